@@ -1,0 +1,44 @@
+package aloof.cli;
+
+import aloof.model.Refusal;
+import aloof.model.Unavailable;
+import java.util.List;
+import java.util.stream.Stream;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+
+/** The {@code aloof} command. */
+@Command(
+    name = "aloof",
+    mixinStandardHelpOptions = true,
+    scope = CommandLine.ScopeType.INHERIT,
+    description = "Finds the most isolated records over banks that may not pool their data.")
+public final class Main {
+  static final int FAILED = 1;
+  static final int BAD_INPUT = 2;
+  static final int INCOMPLETE = 3;
+
+  private Main() {}
+
+  public static void main(String[] args) {
+    CommandLine line = new CommandLine(new Main());
+    Stream.of(
+            ClusterCommands.ALL,
+            StoreCommands.ALL,
+            RunCommands.ALL,
+            IngestCommands.ALL,
+            WebCommands.ALL,
+            BenchCommands.ALL)
+        .flatMap(List::stream)
+        .forEach(line::addSubcommand);
+    line.setExecutionExceptionHandler(
+        (error, command, _) -> {
+          if (!(error instanceof Refusal || error instanceof Unavailable)) {
+            throw error;
+          }
+          command.getErr().println(error.getMessage());
+          return error instanceof Refusal ? BAD_INPUT : FAILED;
+        });
+    System.exit(line.execute(args));
+  }
+}

@@ -1,0 +1,29 @@
+package aloof.model;
+
+/**
+ * The records of one immutable stored piece, with their values as given (not yet scaled). Safe for
+ * many threads. Every read is checked against a checksum and throws {@link Unavailable} on damage.
+ */
+public interface Rows {
+  /** Bulk reads are fastest when they start at a multiple of this and cover whole chunks. */
+  int CHUNK = 512;
+
+  /** Names the content: two pieces with equal names hold equal rows. */
+  String name();
+
+  int count();
+
+  /** Whether some value needs float64. */
+  boolean wide();
+
+  /** Copies rows, one after another, to the start of {@code into}. Only if not {@link #wide}. */
+  void read(int from, int rows, float[] into);
+
+  /** Copies rows, one after another, to the start of {@code into}. Quick for a single row too. */
+  void read(int from, int rows, double[] into);
+
+  RecordId id(int row);
+
+  /** The row with this id, or -1. */
+  int find(RecordId id);
+}

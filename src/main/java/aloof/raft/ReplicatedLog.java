@@ -1,0 +1,28 @@
+package aloof.raft;
+
+import com.google.protobuf.ByteString;
+import java.time.Duration;
+import java.util.Optional;
+
+/**
+ * One member's handle on a Raft group. Blocking calls throw {@link aloof.model.Unavailable} on a
+ * timeout.
+ */
+public interface ReplicatedLog {
+  /** Adds a state machine. All are added before the member starts. */
+  void register(StateMachine machine);
+
+  /** Commits a command from any member and returns its result, or throws the machine's refusal. */
+  ByteString submit(StateMachine machine, ByteString command, Duration timeout);
+
+  /** Returns once this member's machines hold everything that was committed before the call. */
+  void catchUp(Duration timeout);
+
+  /**
+   * The term in which this member leads and has applied all earlier terms, or 0. It may be stale.
+   */
+  long leaderTerm();
+
+  /** The name of the member believed to lead. */
+  Optional<String> leader();
+}

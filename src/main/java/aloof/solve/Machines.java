@@ -1,0 +1,28 @@
+package aloof.solve;
+
+import aloof.proto.ShardReply;
+import aloof.proto.ShardRequest;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** A bank's nodes, as its gateway's solver sees them. */
+public interface Machines {
+  /**
+   * The position pinned for a snapshot. May block. Refuses a snapshot that is unknown or retired.
+   */
+  long position(long snapshot);
+
+  int partitions();
+
+  /**
+   * The nodes to ask for a partition, best first: those that should hold it, then all others, which
+   * would fetch it. First choices are stable and spread evenly over the nodes.
+   */
+  List<String> holders(int partition);
+
+  /** False once a node has missed its heartbeats for about three seconds. Never blocks. */
+  boolean isUp(String node);
+
+  /** Calls {@link NodeSolver#handle} on a node. The timeout is long: a call may build an index. */
+  CompletableFuture<ShardReply> call(String node, ShardRequest request);
+}

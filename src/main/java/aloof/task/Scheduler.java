@@ -1,0 +1,55 @@
+package aloof.task;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.IntConsumer;
+
+/**
+ * Time, threads and chance. Protocol code is plain blocking code that gets all three here and
+ * blocks nowhere else (and never while holding a lock), so a simulation can run it one task at a
+ * time and replay it from a seed. Blocking calls throw {@link CancellationException} once the
+ * process is stopping.
+ */
+public interface Scheduler {
+  /** A clock that never goes back, for intervals. */
+  long nanos();
+
+  Instant now();
+
+  long randomLong();
+
+  /** Runs a task on a thread of its own. */
+  <T> CompletableFuture<T> fork(String name, Callable<T> task);
+
+  /** Runs a background task. A failure is logged. */
+  void start(String name, Runnable task);
+
+  /** Waits until the future is done, well or badly, and says whether it was in time. */
+  boolean await(CompletableFuture<?> future, Duration timeout);
+
+  /** Runs tasks 0 to count - 1, which compute and never block, on all cores. */
+  void parallel(int count, IntConsumer task);
+
+  /** How many tasks {@link #parallel} runs at once. */
+  int cores();
+
+  default void sleep(Duration time) {
+    await(new CompletableFuture<Void>(), time);
+  }
+
+  /** Waits for the result, or throws what the task threw. */
+  default <T> T join(CompletableFuture<T> future) {
+    while (!future.isDone()) {
+      await(future, Duration.ofHours(1));
+    }
+    try {
+      return future.join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : e;
+    }
+  }
+}
