@@ -1,0 +1,125 @@
+package aloof.web;
+
+import aloof.model.Refusal;
+import aloof.proto.AccountsCommand;
+import aloof.proto.AccountsState;
+import aloof.proto.StoredToken;
+import aloof.proto.TokenRevocation;
+import aloof.raft.StateMachine;
+import com.google.protobuf.ByteString;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A bank's tokens, by hash. Tokens and revocations are two sets that only grow, so a command that
+ * is committed twice or late can't bring a revoked token back.
+ */
+final class Accounts implements StateMachine {
+  static final int MAX_TOKENS = 10_000;
+  private static final int ID_LENGTH = 12;
+
+  /**
+   * Comes from the config file and not the log, so a bank that lost all tokens can name another.
+   */
+  private final StoredToken first;
+
+  private final Map<String, StoredToken> tokens = new LinkedHashMap<>();
+  private final Map<String, TokenRevocation> revocations = new LinkedHashMap<>();
+
+  Accounts(String firstTokenHash) {
+    first =
+        StoredToken.newBuilder()
+            .setHash(firstTokenHash)
+            .setName("admin")
+            .addAllRoles(Arrays.stream(StaffRole.values()).map(StaffRole::toString).toList())
+            .build();
+  }
+
+  synchronized Optional<Account> byHash(String hash) {
+    return Optional.ofNullable(hash.equals(first.getHash()) ? first : tokens.get(hash))
+        .map(this::describe);
+  }
+
+  synchronized Optional<String> hashOf(String id) {
+    return stored().map(StoredToken::getHash).filter(hash -> idOf(hash).equals(id)).findFirst();
+  }
+
+  /** Oldest first, revoked and expired ones included. */
+  synchronized List<Account> all() {
+    return stored().map(this::describe).toList();
+  }
+
+  private Stream<StoredToken> stored() {
+    return Stream.concat(Stream.of(first), tokens.values().stream())
+        .filter(token -> !token.getHash().isEmpty());
+  }
+
+  private Account describe(StoredToken token) {
+    TokenRevocation revocation = revocations.get(token.getHash());
+    return new Account(
+        idOf(token.getHash()),
+        token.getName(),
+        token.getRolesList().stream().map(StaffRole::named).toList(),
+        token.getCreatedBy().isEmpty() ? null : token.getCreatedBy(),
+        instant(token.getCreatedMillis()),
+        instant(token.getExpiresMillis()),
+        revocation == null ? null : revocation.getRevokedBy(),
+        revocation == null ? null : Instant.ofEpochMilli(revocation.getRevokedMillis()));
+  }
+
+  private static String idOf(String hash) {
+    return hash.substring(0, ID_LENGTH);
+  }
+
+  private static @Nullable Instant instant(long millis) {
+    return millis == 0 ? null : Instant.ofEpochMilli(millis);
+  }
+
+  @Override
+  public String name() {
+    return "accounts";
+  }
+
+  @Override
+  public synchronized ByteString apply(long index, ByteString bytes) {
+    AccountsCommand command = Stored.parse(AccountsCommand.parser(), bytes);
+    switch (command.getKindCase()) {
+      case CREATE -> {
+        StoredToken token = command.getCreate();
+        if (tokens.size() >= MAX_TOKENS && !tokens.containsKey(token.getHash())) {
+          throw new Refusal("A bank can issue at most 10,000 tokens.");
+        }
+        tokens.putIfAbsent(token.getHash(), token);
+      }
+      case REVOKE -> revocations.putIfAbsent(command.getRevoke().getHash(), command.getRevoke());
+      case KIND_NOT_SET -> throw new Refusal("This release doesn't know that change to a token.");
+    }
+    return ByteString.EMPTY;
+  }
+
+  @Override
+  public synchronized ByteString save() {
+    return AccountsState.newBuilder()
+        .setVersion(Stored.VERSION)
+        .addAllTokens(tokens.values())
+        .addAllRevocations(revocations.values())
+        .build()
+        .toByteString();
+  }
+
+  @Override
+  public synchronized void restore(ByteString saved) {
+    AccountsState state = Stored.parse(AccountsState.parser(), saved);
+    Stored.checkVersion(name(), state.getVersion());
+    tokens.clear();
+    revocations.clear();
+    state.getTokensList().forEach(token -> tokens.put(token.getHash(), token));
+    state.getRevocationsList().forEach(revoked -> revocations.put(revoked.getHash(), revoked));
+  }
+}

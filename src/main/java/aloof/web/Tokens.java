@@ -1,0 +1,29 @@
+package aloof.web;
+
+import com.google.common.hash.Hashing;
+import com.google.common.io.BaseEncoding;
+import java.nio.charset.StandardCharsets;
+import java.security.SecureRandom;
+import java.util.regex.Pattern;
+
+/** Makes and hashes the secrets that people log in with. */
+public final class Tokens {
+  private static final Pattern SHAPE = Pattern.compile("aloof_[A-Za-z0-9_-]{43}");
+
+  private Tokens() {}
+
+  public static String generate() {
+    byte[] secret = new byte[32];
+    new SecureRandom().nextBytes(secret);
+    return "aloof_" + BaseEncoding.base64Url().omitPadding().encode(secret);
+  }
+
+  /** SHA-256 in hex. 256 random bits can't be guessed, so they need no salt and no slow hash. */
+  public static String hash(String token) {
+    return Hashing.sha256().hashString(token, StandardCharsets.UTF_8).toString();
+  }
+
+  static boolean wellFormed(String token) {
+    return SHAPE.matcher(token).matches();
+  }
+}

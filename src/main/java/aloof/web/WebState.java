@@ -1,0 +1,37 @@
+package aloof.web;
+
+import aloof.raft.ReplicatedLog;
+import aloof.raft.StateMachine;
+import aloof.task.Scheduler;
+import com.google.protobuf.Message;
+import java.time.Duration;
+
+/**
+ * The tokens and verdicts in a bank's log. A member makes this before its log starts; it loads none
+ * of the HTTP or JSON classes.
+ */
+public final class WebState {
+  private static final Duration TIMEOUT = Duration.ofSeconds(15);
+
+  private final ReplicatedLog log;
+  final Accounts accounts;
+  final Verdicts verdicts = new Verdicts();
+  final Freshness freshness;
+
+  /**
+   * @param firstTokenHash the {@link Tokens#hash} of a token with every role, or empty for none
+   */
+  public WebState(ReplicatedLog log, Scheduler scheduler, String firstTokenHash) {
+    this.log = log;
+    accounts = new Accounts(firstTokenHash);
+    freshness = new Freshness(log, scheduler);
+    log.register(accounts);
+    log.register(verdicts);
+  }
+
+  /** Commits a command, and returns once this member shows its effect. */
+  void commit(StateMachine machine, Message command) {
+    log.submit(machine, command.toByteString(), TIMEOUT);
+    freshness.current();
+  }
+}
