@@ -1,0 +1,91 @@
+package aloof.sim;
+
+import aloof.model.Entry;
+import aloof.model.RecordId;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * All banks' records in one place, and the list that they give by brute force. It follows the
+ * definition of the answer word for word, and shares no arithmetic or ordering with the product.
+ */
+public final class Pool {
+  private record Key(String bank, RecordId id) {}
+
+  private static final Comparator<Entry> ORDER =
+      Comparator.comparingDouble(Entry::score)
+          .reversed()
+          .thenComparing(entry -> entry.id().bytes().toByteArray(), Arrays::compareUnsigned)
+          .thenComparing(Entry::bank);
+
+  private final double[] scales;
+  private final Map<Key, double[]> records = new LinkedHashMap<>();
+
+  /** Without scales, values count as given. */
+  public Pool(double... scales) {
+    this.scales = scales.clone();
+  }
+
+  /** Adds or replaces a record. */
+  public void put(String bank, RecordId id, double... values) {
+    double[] scaled = values.clone();
+    for (int f = 0; f < scales.length; f++) {
+      scaled[f] /= scales[f];
+    }
+    records.put(new Key(bank, id), scaled);
+  }
+
+  public void remove(String bank, RecordId id) {
+    records.remove(new Key(bank, id));
+  }
+
+  public int size() {
+    return records.size();
+  }
+
+  /** The first {@code top} records by score. There must be more than {@code k}. */
+  public List<Entry> list(int top, int k) {
+    if (size() <= k) {
+      throw new IllegalArgumentException(size() + " records have no " + k + " neighbors");
+    }
+    double[][] points = records.values().toArray(double[][]::new);
+    List<Entry> all = new ArrayList<>();
+    for (Key key : records.keySet()) {
+      all.add(new Entry(key.bank, key.id, score(points, all.size(), k)));
+    }
+    return all.stream().sorted(ORDER).limit(top).toList();
+  }
+
+  private static double score(double[][] points, int self, int k) {
+    double[] nearest = new double[k];
+    Arrays.fill(nearest, Double.POSITIVE_INFINITY);
+    for (int other = 0; other < points.length; other++) {
+      double distance = distance(points[self], points[other]);
+      if (other != self && distance < nearest[k - 1]) {
+        int at = k - 1;
+        for (; at > 0 && nearest[at - 1] > distance; at--) {
+          nearest[at] = nearest[at - 1];
+        }
+        nearest[at] = distance;
+      }
+    }
+    // A plain loop, because a stream's sum is compensated and so rounds differently.
+    double sum = 0;
+    for (double distance : nearest) {
+      sum += distance;
+    }
+    return sum;
+  }
+
+  private static double distance(double[] p, double[] q) {
+    double sum = 0;
+    for (int f = 0; f < p.length; f++) {
+      sum += (p[f] - q[f]) * (p[f] - q[f]);
+    }
+    return Math.sqrt(sum);
+  }
+}

@@ -1,0 +1,187 @@
+package aloof.sim;
+
+import aloof.model.Refusal;
+import aloof.model.Unavailable;
+import aloof.wire.Caller;
+import aloof.wire.Endpoint;
+import aloof.wire.Method;
+import aloof.wire.Network;
+import com.google.protobuf.Message;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+
+/** Calls between simulated processes, with delay, loss, duplication, reordering and partitions. */
+public final class SimNetwork {
+  private record Route(String from, String to) {}
+
+  private final Simulation sim;
+  private final Map<String, Port> ports = new HashMap<>();
+  private final Set<Route> cuts = new HashSet<>();
+  private final Set<String> isolated = new HashSet<>();
+  private Weather weather = Weather.CALM;
+
+  public SimNetwork(Simulation sim) {
+    this.sim = sim;
+  }
+
+  /** Connects a process, in place of any earlier one at the address. */
+  public Port attach(SimProcess process, String address, Caller identity) {
+    Port port = new Port(process, identity);
+    ports.put(address, port);
+    return port;
+  }
+
+  public void weather(Weather weather) {
+    this.weather = weather;
+  }
+
+  Weather weather() {
+    return weather;
+  }
+
+  /** Drops what one process sends to another. The way back stays open. */
+  public void cut(String from, String to) {
+    cuts.add(new Route(from, to));
+  }
+
+  public void isolate(String process) {
+    isolated.add(process);
+  }
+
+  public void heal() {
+    cuts.clear();
+    isolated.clear();
+  }
+
+  boolean reaches(String from, String to) {
+    return from.equals(to)
+        || !(isolated.contains(from)
+            || isolated.contains(to)
+            || cuts.contains(new Route(from, to)));
+  }
+
+  /** Carries one message, to arrive never, once or twice. */
+  void send(SimProcess from, SimProcess to, Runnable arrival) {
+    if (from.crashed() || !reaches(from.name(), to.name()) || sim.chance(weather.loss())) {
+      return;
+    }
+    to.after(latency(), arrival);
+    if (sim.chance(weather.duplication())) {
+      sim.mark("message duplicated");
+      to.after(latency(), arrival);
+    }
+  }
+
+  Duration latency() {
+    return sim.chance(weather.lateness())
+        ? sim.millis(0, (double) weather.maxLate().toMillis())
+        : sim.millis(0.1, 1);
+  }
+
+  /** One process's side of the network. */
+  public final class Port implements Network, Endpoint {
+    private final SimProcess process;
+    private final Caller identity;
+    private final Map<String, BiFunction<Caller, Message, Message>> handlers = new HashMap<>();
+
+    private Port(SimProcess process, Caller identity) {
+      this.process = process;
+      this.identity = identity;
+    }
+
+    @Override
+    public <Q extends Message, R extends Message> void serve(
+        Method<Q, R> method, BiFunction<Caller, Q, R> handler) {
+      var earlier =
+          handlers.put(
+              method.name(),
+              (caller, request) -> handler.apply(caller, as(method.request(), request)));
+      sim.check(earlier == null, "%s is served twice", method.name());
+    }
+
+    @Override
+    public <Q extends Message, R extends Message> CompletableFuture<R> call(
+        String address, Method<Q, R> method, Q request, Duration timeout) {
+      CompletableFuture<R> result = new CompletableFuture<>();
+      Port server = ports.get(address);
+      inspect(method.name() + " to " + address, request);
+      process.after(timeout, () -> giveUp(result, method.name() + " timed out at " + address));
+      if (server == null || server.process.crashed()) {
+        // A dead process usually refuses the connection; a dead machine says nothing.
+        if (sim.chance(0.8)) {
+          process.after(latency(), () -> giveUp(result, address + " is down"));
+        }
+      } else {
+        send(process, server.process, () -> server.receive(this, method, request, result));
+      }
+      return result;
+    }
+
+    private <R extends Message> void receive(
+        Port client, Method<?, R> method, Message request, CompletableFuture<R> result) {
+      var _ =
+          process
+              .fork(method.name(), () -> handle(client.identity, method, request))
+              .whenComplete(
+                  (reply, thrown) ->
+                      send(process, client.process, () -> settle(result, reply, thrown)));
+    }
+
+    private <R extends Message> R handle(Caller caller, Method<?, R> method, Message request) {
+      var handler = handlers.get(method.name());
+      if (handler == null) {
+        throw new Unavailable(process.name() + " does not serve " + method.name());
+      }
+      if (!method.callers().contains(caller.role())
+          || (!identity.bank().isEmpty() && !identity.bank().equals(caller.bank()))) {
+        sim.mark("call not authorized");
+        throw new Refusal(caller + " may not call " + method.name() + " at " + process.name());
+      }
+      try {
+        R reply = as(method.reply(), handler.apply(caller, request));
+        inspect(method.name() + " reply to " + caller.name(), reply);
+        return reply;
+      } catch (Refusal | Unavailable e) {
+        sim.trace(process.name() + " " + method.name() + " threw " + e);
+        throw e;
+      }
+    }
+
+    private void inspect(String what, Message message) {
+      sim.check(message.getSerializedSize() <= MAX_MESSAGE_BYTES, "%s is too large", what);
+      sim.observe(Arrays.hashCode(message.toByteArray()));
+      if (Simulation.TRACING) {
+        String text = message.toString().replaceAll("\\s+", " ");
+        sim.trace(
+            process.name() + " " + what + " " + text.substring(0, Math.min(400, text.length())));
+      }
+    }
+  }
+
+  private static <R> void settle(CompletableFuture<R> result, R reply, Throwable thrown) {
+    if (thrown == null) {
+      result.complete(reply);
+    } else if (thrown instanceof Refusal) {
+      result.completeExceptionally(new Refusal(thrown.getMessage()));
+    } else {
+      giveUp(result, String.valueOf(thrown.getMessage()));
+    }
+  }
+
+  private static void giveUp(CompletableFuture<?> result, String why) {
+    if (!result.isDone()) {
+      result.completeExceptionally(new Unavailable(why));
+    }
+  }
+
+  @SuppressWarnings("unchecked")
+  private static <M extends Message> M as(M prototype, Message message) {
+    return (M) prototype.getClass().cast(message);
+  }
+}

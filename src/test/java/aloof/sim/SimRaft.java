@@ -1,0 +1,345 @@
+package aloof.sim;
+
+import aloof.model.Refusal;
+import aloof.model.Unavailable;
+import aloof.raft.ReplicatedLog;
+import aloof.raft.StateMachine;
+import com.google.protobuf.ByteString;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/**
+ * A model of a Raft group. It takes the one committed log as given and plays out what users of it
+ * can see: no commit without a majority, elections, deposed leaders that don't know it yet, lagging
+ * members, commands committed twice or after their timeout, and restarts from a saved state. It
+ * also checks that the state machines give equal results on all members.
+ */
+public final class SimRaft {
+  /** A command, or the empty entry that opens a term, which has no machine. */
+  private static final class Command {
+    final String machine;
+    final ByteString bytes;
+    final Consumer<Result> onCommit;
+    Result result;
+
+    Command(String machine, ByteString bytes, Consumer<Result> onCommit) {
+      this.machine = machine;
+      this.bytes = bytes;
+      this.onCommit = onCommit;
+    }
+  }
+
+  private record Result(ByteString reply, String refusal) {}
+
+  private record Saved(int index, Map<String, ByteString> states) {}
+
+  /** What a member keeps across restarts. */
+  private static final class Member {
+    final String name;
+    int held;
+    Saved saved;
+    boolean votes = true;
+    Log log;
+
+    Member(String name) {
+      this.name = name;
+    }
+
+    boolean running() {
+      return log != null && log.process.running();
+    }
+  }
+
+  private final Simulation sim;
+  private final SimNetwork network;
+  private final Map<String, Member> members = new TreeMap<>();
+  private final List<Command> committed = new ArrayList<>();
+  private final List<Command> uncommitted = new ArrayList<>();
+  private Log leader;
+  private long term;
+  private long electionAt;
+
+  /** The members are named by their processes. */
+  public SimRaft(Simulation sim, SimNetwork network, List<String> names) {
+    this.sim = sim;
+    this.network = network;
+    names.forEach(name -> members.put(name, new Member(name)));
+    tick();
+  }
+
+  /** The handle for a member's new process. */
+  public Log join(SimProcess process) {
+    return new Log(members.get(process.name()), process);
+  }
+
+  /** The leader of the newest term, unless it has crashed or stepped down. */
+  public Optional<String> leader() {
+    return Optional.ofNullable(leader).filter(Log::leads).map(log -> log.member.name);
+  }
+
+  /** Empties a stopped member's disk. It won't vote until it has caught up. */
+  public void wipe(String name) {
+    Member member = members.get(name);
+    member.held = 0;
+    member.saved = null;
+    member.votes = false;
+  }
+
+  /** Whether every member is fit to vote, so that another may lose its disk. */
+  public boolean whole() {
+    return members.values().stream().allMatch(member -> member.votes);
+  }
+
+  private boolean linked(Member a, Member b) {
+    return a.running()
+        && b.running()
+        && network.reaches(a.name, b.name)
+        && network.reaches(b.name, a.name);
+  }
+
+  private boolean majority(long count) {
+    return count > members.size() / 2;
+  }
+
+  private boolean hasQuorum(Log log) {
+    return log != null
+        && log == leader
+        && log.leads()
+        && majority(
+            members.values().stream().filter(m -> m.votes && linked(log.member, m)).count());
+  }
+
+  private void tick() {
+    if (hasQuorum(leader) && !sim.chance(network.weather().loss() / 10)) {
+      electionAt = sim.nanos() + sim.millis(1000, 2000).toNanos();
+      replicate();
+    } else if (sim.nanos() >= electionAt || hasQuorum(leader)) {
+      elect();
+    }
+    for (Member member : members.values()) {
+      if (member.running() && !hasQuorum(member.log) && sim.chance(0.1)) {
+        member.log.leadingTerm = 0;
+      }
+    }
+    sim.after(sim.millis(150, 350), this::tick);
+  }
+
+  private void elect() {
+    List<Member> candidates = members.values().stream().filter(this::electable).toList();
+    if (candidates.isEmpty()) {
+      return;
+    }
+    leader = sim.pick(candidates).log;
+    term++;
+    sim.note(leader.member.name + " leads term " + term);
+    sim.mark("election");
+    // The winner may hold any prefix of what the last leader had not committed.
+    uncommitted.subList(sim.random().nextInt(uncommitted.size() + 1), uncommitted.size()).clear();
+    uncommitted.add(new Command(null, ByteString.EMPTY, _ -> {}));
+    leader.leadingTerm = term;
+    leader.readyAt = committed.size() + uncommitted.size();
+    electionAt = sim.nanos() + sim.millis(1000, 2000).toNanos();
+    leader.process.after(sim.millis(1, 30), this::replicate);
+  }
+
+  private boolean electable(Member candidate) {
+    return candidate.votes
+        && candidate.held == committed.size()
+        && majority(members.values().stream().filter(m -> m.votes && linked(candidate, m)).count());
+  }
+
+  /** Commits what the leader holds, and tells the members that it can reach. */
+  private void replicate() {
+    if (!hasQuorum(leader)) {
+      return;
+    }
+    committed.addAll(uncommitted);
+    uncommitted.clear();
+    int index = committed.size();
+    Log sender = leader;
+    for (Member member : members.values()) {
+      if (linked(sender.member, member)) {
+        Log log = member.log;
+        member.held = index;
+        member.votes = true;
+        if (log != sender) {
+          log.leadingTerm = 0;
+        }
+        if (log.applied < index || !sender.member.name.equals(log.believedLeader)) {
+          Duration lag = log == sender || sim.chance(0.7) ? Duration.ZERO : sim.millis(0, 300);
+          log.process.after(lag.plus(network.latency()), () -> log.learn(sender.member, index));
+        }
+      }
+    }
+  }
+
+  /** One life of a member. */
+  public final class Log implements ReplicatedLog {
+    private final Member member;
+    private final SimProcess process;
+    private final Map<String, StateMachine> machines = new TreeMap<>();
+    private final TreeMap<Integer, CompletableFuture<Boolean>> awaited = new TreeMap<>();
+    private int applied;
+    private long leadingTerm;
+    private int readyAt;
+    private String believedLeader;
+
+    private Log(Member member, SimProcess process) {
+      this.member = member;
+      this.process = process;
+    }
+
+    @Override
+    public void register(StateMachine machine) {
+      sim.check(member.log != this, "%s was registered after the start", machine.name());
+      sim.check(machines.put(machine.name(), machine) == null, "Two of %s", machine.name());
+    }
+
+    public void start() {
+      member.log = this;
+      if (member.saved != null) {
+        restore(member.saved);
+      }
+    }
+
+    private boolean leads() {
+      return leadingTerm != 0 && !process.crashed();
+    }
+
+    private void restore(Saved saved) {
+      machines.forEach((name, machine) -> machine.restore(saved.states.get(name)));
+      applied = saved.index;
+      member.saved = saved;
+      sim.mark("state restored");
+    }
+
+    private void learn(Member sender, int index) {
+      believedLeader = sender.name;
+      if (sender != member && sender.saved != null && sender.saved.index > applied + 1) {
+        restore(sender.saved);
+      }
+      while (applied < index) {
+        Command command = committed.get(applied++);
+        if (command.machine != null) {
+          apply(command);
+        }
+        if (sim.chance(0.05)) {
+          Map<String, ByteString> states = new TreeMap<>();
+          machines.forEach((name, machine) -> states.put(name, machine.save()));
+          member.saved = new Saved(applied, states);
+        }
+      }
+      while (!awaited.isEmpty() && awaited.firstKey() <= applied) {
+        awaited.pollFirstEntry().getValue().complete(true);
+      }
+    }
+
+    private void apply(Command command) {
+      Result result;
+      try {
+        result = new Result(machines.get(command.machine).apply(applied, command.bytes), null);
+      } catch (Refusal e) {
+        result = new Result(null, e.getMessage());
+      }
+      command.result = Objects.requireNonNullElse(command.result, result);
+      sim.check(
+          command.result.equals(result),
+          "%s's %s differs from another member's at index %d: %s, not %s",
+          member.name,
+          command.machine,
+          applied,
+          result,
+          command.result);
+      if (leads()) {
+        command.onCommit.accept(result);
+      }
+    }
+
+    @Override
+    public ByteString submit(StateMachine machine, ByteString command, Duration timeout) {
+      CompletableFuture<Result> answer = new CompletableFuture<>();
+      askLeader(
+          answer,
+          timeout,
+          target -> {
+            uncommitted.add(
+                new Command(
+                    machine.name(),
+                    command,
+                    result ->
+                        network.send(target.process, process, () -> answer.complete(result))));
+            target.process.after(sim.millis(1, 20), SimRaft.this::replicate);
+          });
+      Result result = answer.join();
+      if (result.refusal != null) {
+        throw new Refusal(result.refusal);
+      }
+      return result.reply;
+    }
+
+    @Override
+    public void catchUp(Duration timeout) {
+      CompletableFuture<Boolean> caughtUp = new CompletableFuture<>();
+      askLeader(
+          caughtUp,
+          timeout,
+          target -> {
+            if (hasQuorum(target)) {
+              int index = committed.size();
+              network.send(target.process, process, () -> whenApplied(index, caughtUp));
+            }
+          });
+    }
+
+    private void whenApplied(int index, CompletableFuture<Boolean> done) {
+      if (applied >= index) {
+        done.complete(true);
+      } else {
+        var _ =
+            awaited
+                .computeIfAbsent(index, _ -> new CompletableFuture<>())
+                .thenAccept(done::complete);
+      }
+    }
+
+    /** Repeats a request, as a Raft client does, until it is answered. */
+    private void askLeader(CompletableFuture<?> answer, Duration timeout, Consumer<Log> request) {
+      long end = sim.nanos() + timeout.toNanos();
+      do {
+        Log target = leader;
+        if (target != null) {
+          network.send(
+              process,
+              target.process,
+              () -> {
+                if (target == leader && target.leads()) {
+                  request.accept(target);
+                }
+              });
+        }
+        long wait = Math.min(end - sim.nanos(), sim.millis(300, 1000).toNanos());
+        if (process.await(answer, Duration.ofNanos(wait))) {
+          return;
+        }
+      } while (sim.nanos() < end);
+      throw new Unavailable("The group of " + member.name + " did not answer in time.");
+    }
+
+    @Override
+    public long leaderTerm() {
+      return applied >= readyAt ? leadingTerm : 0;
+    }
+
+    @Override
+    public Optional<String> leader() {
+      return Optional.ofNullable(believedLeader);
+    }
+  }
+}
