@@ -2,6 +2,7 @@ package aloof.sim;
 
 import aloof.model.Refusal;
 import aloof.model.Unavailable;
+import com.google.errorprone.annotations.FormatMethod;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -9,6 +10,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -149,6 +151,7 @@ public final class Simulation {
     return failure;
   }
 
+  @FormatMethod
   public void check(boolean rule, String format, Object... arguments) {
     if (!rule) {
       throw fail(format.formatted(arguments), null);
@@ -189,7 +192,7 @@ public final class Simulation {
     marks.merge(what, 1L, Long::sum);
   }
 
-  public TreeMap<String, Long> marks() {
+  public Map<String, Long> marks() {
     return new TreeMap<>(marks);
   }
 
