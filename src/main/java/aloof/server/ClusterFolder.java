@@ -1,0 +1,157 @@
+package aloof.server;
+
+import aloof.model.Refusal;
+import aloof.model.Schema;
+import aloof.proto.ClusterConfig;
+import aloof.proto.ProcessEntry;
+import aloof.server.Layout.KeyFiles;
+import aloof.task.Scheduler;
+import aloof.task.ThreadScheduler;
+import aloof.wire.Credentials;
+import aloof.wire.GrpcNetwork;
+import aloof.wire.Network;
+import aloof.wire.Traffic;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** A {@code --cluster} folder: the addresses and credentials with which commands act. */
+public final class ClusterFolder implements AutoCloseable {
+  private final Layout layout;
+  private final ClusterConfig config;
+  private final ThreadScheduler scheduler = new ThreadScheduler();
+  private final Map<String, GrpcNetwork> networks = new ConcurrentHashMap<>();
+
+  private ClusterFolder(Layout layout) {
+    this.layout = layout;
+    this.config = readConfig(layout);
+  }
+
+  public static ClusterFolder open(Path dir) {
+    return new ClusterFolder(new Layout(dir));
+  }
+
+  static ClusterConfig readConfig(Layout layout) {
+    if (!Files.exists(layout.cluster())) {
+      throw new Refusal(layout.dir() + " is not a cluster's folder: it has no cluster.conf.");
+    }
+    return Configs.read(layout.cluster(), ClusterConfig.getDefaultInstance());
+  }
+
+  public Path dir() {
+    return layout.dir();
+  }
+
+  public Scheduler scheduler() {
+    return scheduler;
+  }
+
+  public Schema schema() {
+    return Schema.from(config.getSchema());
+  }
+
+  /** The processes that this folder's keys can call. */
+  public List<ProcessEntry> processes() {
+    return config.getProcessesList().stream().filter(entry -> holds(entry.getBank())).toList();
+  }
+
+  /** The banks for which this folder can act. */
+  public List<String> banks() {
+    return config.getProcessesList().stream()
+        .map(ProcessEntry::getBank)
+        .distinct()
+        .filter(site -> !site.isEmpty() && holds(site))
+        .toList();
+  }
+
+  public List<String> coordinators() {
+    return config.getProcessesList().stream()
+        .filter(entry -> entry.getBank().isEmpty())
+        .map(ProcessEntry::getAddress)
+        .toList();
+  }
+
+  /** The addresses of the members of a bank's Raft group. */
+  public List<String> gateways(String bank) {
+    return gatewayEntries(bank).stream().map(ProcessEntry::getAddress).toList();
+  }
+
+  /** The HTTPS origins of a bank's gateways. */
+  public List<String> apis(String bank) {
+    return gatewayEntries(bank).stream().map(ProcessEntry::getApi).toList();
+  }
+
+  /** The PEM file of the authorities that verify the HTTPS origins. */
+  public Path caCertificate() {
+    return layout.authorities();
+  }
+
+  /** The token that the bank was set up with, if this folder still has it. */
+  public Optional<String> token(String bank) {
+    try {
+      return Optional.of(Files.readString(layout.token(known(bank))).strip());
+    } catch (IOException e) {
+      return Optional.empty();
+    }
+  }
+
+  /** Whether this folder can act for the consortium. */
+  public boolean hasOperator() {
+    return holds("");
+  }
+
+  /** Calls the coordinators as an operator. */
+  public Network operator() {
+    if (!hasOperator()) {
+      throw new Refusal(dir() + " has no operator's key, so it can't act for the consortium.");
+    }
+    return network("");
+  }
+
+  /** Calls a bank's nodes as its client. */
+  public Network bank(String bank) {
+    return network(known(bank));
+  }
+
+  Network network(String site) {
+    KeyFiles files = layout.client(site);
+    return networks.computeIfAbsent(
+        site,
+        _ ->
+            new GrpcNetwork(
+                Credentials.load(files.certificate(), files.key(), layout.authorities()),
+                Configs.routes(config.getRoutesList()),
+                new Traffic()));
+  }
+
+  private List<ProcessEntry> gatewayEntries(String bank) {
+    known(bank);
+    return config.getProcessesList().stream()
+        .filter(entry -> entry.getBank().equals(bank) && !entry.getApi().isEmpty())
+        .toList();
+  }
+
+  private String known(String bank) {
+    List<String> banks = banks();
+    if (!banks.contains(bank)) {
+      throw new Refusal(
+          "Unknown bank '%s': %s has keys for %s."
+              .formatted(bank, dir(), banks.isEmpty() ? "no bank" : String.join(", ", banks)));
+    }
+    return bank;
+  }
+
+  private boolean holds(String site) {
+    return Files.exists(layout.client(site).key());
+  }
+
+  @Override
+  public void close() {
+    networks.values().forEach(GrpcNetwork::close);
+    scheduler.close();
+  }
+}

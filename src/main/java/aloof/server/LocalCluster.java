@@ -1,0 +1,200 @@
+package aloof.server;
+
+import aloof.model.Refusal;
+import aloof.model.Unavailable;
+import aloof.proto.ClusterConfig;
+import aloof.proto.ProcessEntry;
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.File;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/** A whole consortium on this machine: real processes that outlive the command that starts them. */
+public final class LocalCluster {
+  private static final Duration START_TIMEOUT = Duration.ofMinutes(10);
+  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
+  private static final Path SETSID = Path.of("/usr/bin/setsid");
+
+  private final Layout layout;
+
+  private LocalCluster(Layout layout) {
+    this.layout = layout;
+  }
+
+  /** Writes the folder and starts nothing. */
+  public static LocalCluster create(Path dir, Plan plan) {
+    new Setup(dir).writeAllSites(plan);
+    return open(dir);
+  }
+
+  public static LocalCluster open(Path dir) {
+    if (!ClusterFolder.readConfig(new Layout(dir)).getLocal()) {
+      throw new Refusal(dir + " describes machines elsewhere, not a local cluster.");
+    }
+    try {
+      return new LocalCluster(new Layout(dir.toRealPath()));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  public Layout layout() {
+    return layout;
+  }
+
+  public ClusterConfig config() {
+    return ClusterFolder.readConfig(layout);
+  }
+
+  public List<ProcessEntry> processes() {
+    return config().getProcessesList();
+  }
+
+  /** Sets up one more node for a bank, which the next {@link #up} starts. */
+  public ProcessEntry add(String bank) {
+    return new Setup(layout.dir()).add(FreePorts.place(List.of(bank)).getFirst());
+  }
+
+  /** Starts whatever is not running, and returns when everything is ready. */
+  public void up() {
+    Map<String, Process> started = new HashMap<>();
+    // Checked in every round, because a process killed a moment ago may still look alive.
+    Consumer<List<ProcessEntry>> supervise =
+        awaited -> {
+          for (ProcessEntry entry : awaited) {
+            Process child = started.get(entry.getName());
+            if (child == null && running(entry.getName()).isEmpty()) {
+              started.put(entry.getName(), start(entry));
+            } else if (child != null && !child.isAlive()) {
+              throw new Unavailable(
+                  "%s stopped with code %d: %s (see %s)"
+                      .formatted(
+                          entry.getName(),
+                          child.exitValue(),
+                          lastLine(layout.log(entry.getName())),
+                          layout.log(entry.getName())));
+            }
+          }
+        };
+    try (ClusterFolder folder = ClusterFolder.open(layout.dir())) {
+      Readiness.await(folder, START_TIMEOUT, supervise);
+    }
+  }
+
+  /** Starts one process unless it is running, and does not wait for it. */
+  public void start(String name) {
+    if (running(name).isEmpty()) {
+      start(
+          processes().stream()
+              .filter(entry -> entry.getName().equals(name))
+              .findFirst()
+              .orElseThrow(() -> new Refusal("There is no process '" + name + "'.")));
+    }
+  }
+
+  private Process start(ProcessEntry entry) {
+    String name = entry.getName();
+    String kind = entry.getBank().isEmpty() ? "coordinator" : "node";
+    ProcessBuilder builder = Launcher.command(List.of(kind, layout.config(name).toString()));
+    if (Files.isExecutable(SETSID)) {
+      // In a session of its own, it survives the terminal and its Ctrl-C.
+      builder.command().addFirst(SETSID.toString());
+    }
+    builder
+        .environment()
+        .merge(
+            "ALOOF_JAVA_OPTS",
+            "-XX:ActiveProcessorCount=" + coresEach(),
+            (users, ours) -> ours + " " + users);
+    try {
+      Files.createDirectories(layout.log(name).resolveSibling(""));
+      Process process =
+          builder
+              .directory(layout.dir().toFile())
+              .redirectInput(new File("/dev/null"))
+              .redirectErrorStream(true)
+              .redirectOutput(ProcessBuilder.Redirect.appendTo(layout.log(name).toFile()))
+              .start();
+      Configs.writeText(layout.pid(name), process.pid() + "\n");
+      return process;
+    } catch (IOException e) {
+      throw new UncheckedIOException("Can't start " + name, e);
+    }
+  }
+
+  /** A few times a node's fair share, so that a busy node can use the cores that others leave. */
+  private int coresEach() {
+    int cores = Runtime.getRuntime().availableProcessors();
+    long nodes = processes().stream().filter(entry -> !entry.getBank().isEmpty()).count();
+    return Math.clamp(4L * cores / nodes, 1, cores);
+  }
+
+  /** The id with which a process was last started. */
+  public Optional<Long> pid(String name) {
+    try {
+      return Optional.of(Long.parseLong(Files.readString(layout.pid(name)).strip()));
+    } catch (NoSuchFileException | NumberFormatException e) {
+      return Optional.empty();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** The process, if it runs. Its arguments tell it from a zombie and from a reuse of its id. */
+  public Optional<ProcessHandle> running(String name) {
+    String config = layout.config(name).toString();
+    return pid(name)
+        .flatMap(ProcessHandle::of)
+        .filter(process -> process.info().commandLine().orElse("").endsWith(" " + config));
+  }
+
+  /** Stops all processes. The data stays. */
+  public void down() {
+    // Nothing acknowledged depends on a clean stop, and a paused process would ignore a polite one.
+    kill(processes().stream().map(ProcessEntry::getName).toList());
+  }
+
+  /** Kills processes and waits until they are gone. */
+  public void kill(List<String> names) {
+    List<ProcessHandle> victims = names.stream().flatMap(name -> running(name).stream()).toList();
+    victims.forEach(
+        victim -> {
+          List<ProcessHandle> children = victim.descendants().toList();
+          victim.destroyForcibly();
+          children.forEach(ProcessHandle::destroyForcibly);
+        });
+    // An orphan that nobody reaps stays "alive" for ever, hence the limit.
+    long start = System.nanoTime();
+    while (victims.stream().anyMatch(LocalCluster::holdsResources)
+        && System.nanoTime() - start < STOP_TIMEOUT.toNanos()) {
+      Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(10));
+    }
+  }
+
+  /** A dying process keeps its ports and locks until its last thread has gone. */
+  private static boolean holdsResources(ProcessHandle process) {
+    try {
+      String status = Files.readString(Path.of("/proc/" + process.pid() + "/status"));
+      return !(status.contains("State:\tZ") && status.contains("Threads:\t1\n"));
+    } catch (IOException e) {
+      return process.isAlive();
+    }
+  }
+
+  private static String lastLine(Path log) {
+    try (var lines = Files.lines(log)) {
+      return lines.filter(line -> !line.startsWith("\t")).reduce("", (_, later) -> later);
+    } catch (IOException | UncheckedIOException e) {
+      return "its log can't be read";
+    }
+  }
+}

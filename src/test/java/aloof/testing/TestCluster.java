@@ -1,0 +1,118 @@
+package aloof.testing;
+
+import aloof.server.ClusterFolder;
+import aloof.server.Layout;
+import aloof.server.LocalCluster;
+import com.google.common.collect.ObjectArrays;
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * A local cluster of real processes for one test, with the faults that a test can cause. Processes
+ * are named {@code coordinator-1} and {@code bank-01-node-01}.
+ */
+public final class TestCluster implements AutoCloseable {
+  private final LocalCluster local;
+  private final ClusterFolder folder;
+  private final Thread cleaner;
+
+  /** Takes charge of a cluster's folder, and stops its processes when closed. */
+  public TestCluster(Path dir) {
+    local = LocalCluster.open(dir);
+    folder = ClusterFolder.open(dir);
+    cleaner = new Thread(local::down);
+    Runtime.getRuntime().addShutdownHook(cleaner);
+  }
+
+  /** Runs {@code aloof local up} for the folder "cluster" inside {@code parent}. */
+  public static TestCluster start(Path parent, int banks, int nodes, Object... options) {
+    Path dir = parent.resolve("cluster");
+    Object[] up = {"local", "up", dir, "--banks", banks, "--nodes", nodes};
+    Result result = Aloof.run(ObjectArrays.concat(up, options, Object.class));
+    if (result.exit() != 0 && Files.exists(new Layout(dir).cluster())) {
+      LocalCluster.open(dir).down();
+    }
+    result.ok();
+    return new TestCluster(dir);
+  }
+
+  public Path dir() {
+    return folder.dir();
+  }
+
+  public ClusterFolder folder() {
+    return folder;
+  }
+
+  public LocalCluster local() {
+    return local;
+  }
+
+  /** Runs a command with {@code --cluster} added. */
+  public Result run(Object... arguments) {
+    return begin(arguments).join();
+  }
+
+  /** Like {@link #run}, without waiting. */
+  public CompletableFuture<Result> begin(Object... arguments) {
+    return Aloof.start(
+        ObjectArrays.concat(arguments, new Object[] {"--cluster", dir()}, Object.class));
+  }
+
+  public JsonNode status() {
+    return Aloof.run("local", "status", dir(), "--json").ok().json();
+  }
+
+  public long pid(String name) {
+    return local.running(name).orElseThrow().pid();
+  }
+
+  public Path dataDir(String name) {
+    return local.layout().data(name);
+  }
+
+  public void kill(String... names) {
+    local.kill(List.of(names));
+  }
+
+  public void pause(String name) {
+    signal("STOP", name);
+  }
+
+  public void resume(String name) {
+    signal("CONT", name);
+  }
+
+  private void signal(String signal, String name) {
+    Aloof.start(new ProcessBuilder("bash", "-c", "kill -" + signal + " " + pid(name))).join().ok();
+  }
+
+  /** Kills a process and deletes its stored data. */
+  public void wipe(String name) {
+    kill(name);
+    try {
+      MoreFiles.deleteRecursively(dataDir(name), RecursiveDeleteOption.ALLOW_INSECURE);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Starts whatever is not running, and waits until all is ready. */
+  public void up() {
+    local.up();
+  }
+
+  @Override
+  public void close() {
+    folder.close();
+    local.down();
+    Runtime.getRuntime().removeShutdownHook(cleaner);
+  }
+}
