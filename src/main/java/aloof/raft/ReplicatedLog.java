@@ -2,6 +2,7 @@ package aloof.raft;
 
 import com.google.protobuf.ByteString;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -25,4 +26,17 @@ public interface ReplicatedLog {
 
   /** The name of the member believed to lead. */
   Optional<String> leader();
+
+  /**
+   * Socket bytes, sent and received, between this member and the others since it started. On the
+   * leader that is the group's traffic, because followers don't talk to each other.
+   */
+  default long replicationBytes() {
+    return 0;
+  }
+
+  /** Asks every member how it is. One that doesn't answer in time is reported as down. */
+  default List<MemberHealth> members(Duration timeout) {
+    return List.of();
+  }
 }

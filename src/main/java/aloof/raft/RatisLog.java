@@ -1,0 +1,288 @@
+package aloof.raft;
+
+import aloof.model.Refusal;
+import aloof.model.Unavailable;
+import aloof.proto.RaftCall;
+import aloof.proto.RaftCommand;
+import aloof.proto.RaftResult;
+import aloof.proto.RaftStanding;
+import aloof.proto.RaftSubmission;
+import aloof.task.Scheduler;
+import aloof.wire.Endpoint;
+import aloof.wire.Network;
+import com.google.common.base.Preconditions;
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntFunction;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
+import org.apache.ratis.protocol.ClientId;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A {@link ReplicatedLog} on Apache Ratis. A member is started the same way whatever its folder
+ * holds: nothing, an old copy, damaged files or a current log. {@link Floor} says why that is safe.
+ */
+public final class RatisLog implements ReplicatedLog, AutoCloseable {
+  private static final Duration RETRY_PAUSE = Duration.ofMillis(20);
+  private static final Duration LEADER_CHECK_PAUSE = Duration.ofMillis(50);
+  private static final Duration ATTEMPT = Duration.ofSeconds(3);
+  private static final Duration SCRUB_PAUSE = Duration.ofMinutes(1);
+
+  private final RaftConfig config;
+  private final Scheduler scheduler;
+  private final LongSupplier socketBytes;
+  private final Peers peers;
+  private final Machines machines = new Machines();
+  private final ByteString client =
+      ByteString.copyFrom(ClientId.randomId().toByteString().toByteArray());
+  private final AtomicLong calls = new AtomicLong();
+  private volatile @Nullable Keeper keeper;
+
+  /**
+   * Serves the group's calls on the endpoint. They fail until {@link #start}.
+   *
+   * @param socketBytes counts the bytes exchanged with the other members
+   */
+  public RatisLog(
+      RaftConfig config,
+      Network network,
+      Endpoint endpoint,
+      Scheduler scheduler,
+      LongSupplier socketBytes) {
+    this.config = config;
+    this.scheduler = scheduler;
+    this.socketBytes = socketBytes;
+    peers = new Peers(config, network);
+    Transport.serve(peers, endpoint, () -> replica().gate());
+    peers.serve(endpoint, Peers.STANDING, _ -> replica().standing());
+    peers.serve(endpoint, Peers.READ, _ -> readPoint());
+    peers.serve(
+        endpoint, Peers.SUBMIT, call -> scheduler.join(replica().submit(call.getSubmission())));
+  }
+
+  @Override
+  public void register(StateMachine machine) {
+    Preconditions.checkState(keeper == null, "already started");
+    machines.register(machine);
+  }
+
+  /** Applies what the folder shows to be committed, then joins the group in the background. */
+  public void start() {
+    start(SCRUB_PAUSE);
+  }
+
+  void start(Duration scrubPause) {
+    try {
+      Keeper started = new Keeper(config, machines, peers, scheduler, scrubPause);
+      keeper = started;
+      started.start();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override
+  public ByteString submit(StateMachine machine, ByteString command, Duration timeout) {
+    if (command.size() > RatisSettings.COMMAND_LIMIT_BYTES) {
+      throw new Refusal(
+          "A change to the %s is limited to %d MiB."
+              .formatted(machine.name(), RatisSettings.COMMAND_LIMIT_BYTES >> 20));
+    }
+    long deadline = scheduler.nanos() + timeout.toNanos();
+    RaftSubmission submission =
+        RaftSubmission.newBuilder()
+            .setClient(client)
+            .setCall(calls.incrementAndGet())
+            .setCommand(RaftCommand.newBuilder().setMachine(machine.name()).setCommand(command))
+            .build();
+    // A large command needs longer: allow for 1 MB a second.
+    Duration attempt = ATTEMPT.plusMillis(command.size() / 1000);
+    RaftResult result =
+        askLeader(
+            deadline,
+            seat ->
+                seat == config.seat()
+                    ? replica().submit(submission)
+                    : peers.call(
+                        seat,
+                        Peers.SUBMIT,
+                        RaftCall.newBuilder().setSubmission(submission),
+                        attempt));
+    awaitApplied(result.getIndex(), deadline);
+    if (result.hasRefusal()) {
+      throw new Refusal(result.getRefusal());
+    }
+    return result.getValue();
+  }
+
+  /**
+   * Finds a leader whose term a majority still holds, and waits for what it had committed. Ratis's
+   * own linearizable read skips that check while nothing new is committed, so a deposed leader
+   * would pass it.
+   */
+  @Override
+  public void catchUp(Duration timeout) {
+    long deadline = scheduler.nanos() + timeout.toNanos();
+    RaftStanding leader =
+        askLeader(deadline, seat -> seat == config.seat() ? confirmOwnLead() : confirmLead(seat));
+    awaitApplied(leader.getCommitted().getIndex(), deadline);
+  }
+
+  /** This member's standing as leader, with all that any member may have applied. */
+  private RaftStanding readPoint() {
+    Replica replica = replica();
+    long committed = replica.committedIndex();
+    RaftStanding standing = replica.standing();
+    if (!standing.getLeads()) {
+      throw new Unavailable(config.self() + " does not lead.");
+    }
+    return standing.toBuilder()
+        .setCommitted(
+            Place.of(standing.getCommitted())
+                .max(new Place(standing.getTerm(), committed))
+                .toProto())
+        .build();
+  }
+
+  /** The leader and this member are a majority. */
+  private CompletableFuture<RaftStanding> confirmLead(int seat) {
+    RaftStanding own = replica().standing();
+    return peers
+        .call(seat, Peers.READ, RaftCall.newBuilder(), ATTEMPT)
+        .thenApply(leader -> confirmed(leader, own));
+  }
+
+  private CompletableFuture<RaftStanding> confirmOwnLead() {
+    RaftStanding own = readPoint();
+    if (peers.others().isEmpty()) {
+      return CompletableFuture.completedFuture(own);
+    }
+    CompletableFuture<RaftStanding> first = new CompletableFuture<>();
+    CompletableFuture<?>[] asked =
+        peers.others().stream()
+            .map(seat -> peers.standing(seat, ATTEMPT).thenApply(peer -> confirmed(own, peer)))
+            .map(confirmation -> confirmation.thenAccept(first::complete))
+            .toArray(CompletableFuture<?>[]::new);
+    var _ =
+        CompletableFuture.allOf(asked)
+            .whenComplete(
+                (_, _) -> first.completeExceptionally(new Unavailable("No member confirmed.")));
+    return first;
+  }
+
+  private static RaftStanding confirmed(RaftStanding leader, RaftStanding witness) {
+    if (!witness.getCompared() || witness.getTerm() > leader.getTerm()) {
+      throw new Unavailable("The leader may have been deposed.");
+    }
+    return leader;
+  }
+
+  /** Tries whoever leads until it works, and gives up on an attempt when the leader changes. */
+  private <T> T askLeader(long deadline, IntFunction<CompletableFuture<T>> attempt) {
+    while (true) {
+      try {
+        OptionalInt leader = replica().leaderSeat();
+        if (leader.isEmpty()) {
+          throw new Unavailable("No leader is known.");
+        }
+        CompletableFuture<T> answer = attempt.apply(leader.getAsInt());
+        while (!scheduler.await(answer, LEADER_CHECK_PAUSE)) {
+          if (scheduler.nanos() > deadline || !replica().leaderSeat().equals(leader)) {
+            throw new Unavailable("The leader did not answer.");
+          }
+        }
+        return scheduler.join(answer);
+      } catch (Unavailable e) {
+        if (scheduler.nanos() > deadline) {
+          throw new Unavailable(config.self() + " has no working Raft quorum.", e);
+        }
+        scheduler.sleep(RETRY_PAUSE);
+      }
+    }
+  }
+
+  private void awaitApplied(long index, long deadline) {
+    Duration left = Duration.ofNanos(Math.max(0, deadline - scheduler.nanos()));
+    if (!scheduler.await(machines.reaching(index), left)) {
+      throw new Unavailable(config.self() + " is still catching up with its Raft group.");
+    }
+  }
+
+  @Override
+  public long leaderTerm() {
+    return openReplica().map(Replica::leaderTerm).orElse(0L);
+  }
+
+  @Override
+  public Optional<String> leader() {
+    return openReplica().stream()
+        .flatMap(replica -> replica.leaderSeat().stream().mapToObj(peers::name))
+        .findFirst();
+  }
+
+  @Override
+  public long replicationBytes() {
+    return socketBytes.getAsLong();
+  }
+
+  @Override
+  public List<MemberHealth> members(Duration timeout) {
+    List<CompletableFuture<RaftStanding>> asked =
+        new ArrayList<>(peers.others().stream().map(s -> peers.standing(s, timeout)).toList());
+    asked.add(
+        config.seat(), CompletableFuture.supplyAsync(() -> replica().standing(), Runnable::run));
+    return IntStream.range(0, asked.size())
+        .mapToObj(seat -> health(peers.name(seat), asked.get(seat)))
+        .toList();
+  }
+
+  /** How this member is, without asking any other. */
+  public MemberHealth health() {
+    return health(
+        config.self(), CompletableFuture.supplyAsync(() -> replica().standing(), Runnable::run));
+  }
+
+  private MemberHealth health(String name, CompletableFuture<RaftStanding> asked) {
+    try {
+      RaftStanding standing = scheduler.join(asked);
+      return new MemberHealth(
+          name,
+          true,
+          standing.getVoting(),
+          standing.getLeads(),
+          standing.getCommitted().getIndex());
+    } catch (Unavailable _) {
+      return new MemberHealth(name, false, false, false, -1);
+    }
+  }
+
+  private Optional<Replica> openReplica() {
+    return Optional.ofNullable(keeper).map(Keeper::replica);
+  }
+
+  private Replica replica() {
+    return openReplica()
+        .orElseThrow(() -> new Unavailable("Raft is not running on " + config.self() + "."));
+  }
+
+  @Override
+  public void close() {
+    Keeper started = keeper;
+    try {
+      if (started != null) {
+        started.close();
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,120 @@
+package aloof.raft;
+
+import aloof.proto.RaftSnapshot;
+import com.google.common.io.MoreFiles;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.Comparator;
+import java.util.List;
+import org.apache.ratis.server.storage.FileInfo;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.statemachine.SnapshotRetentionPolicy;
+import org.apache.ratis.statemachine.StateMachineStorage;
+import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
+import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
+import org.jspecify.annotations.Nullable;
+
+/** The files {@code snapshot.TERM_INDEX}, each a {@link Sealed} {@link RaftSnapshot}. */
+final class SnapshotFiles implements StateMachineStorage {
+  private final Path folder;
+  private volatile @Nullable SingleFileSnapshotInfo latest;
+
+  SnapshotFiles(Path folder) {
+    this.folder = folder;
+  }
+
+  @Override
+  public @Nullable SnapshotInfo getLatestSnapshot() {
+    return latest;
+  }
+
+  Place place() {
+    SnapshotInfo snapshot = latest;
+    return snapshot == null ? Place.NONE : Place.of(snapshot.getTermIndex());
+  }
+
+  synchronized @Nullable RaftSnapshot readLatest() throws IOException {
+    SingleFileSnapshotInfo snapshot = findLatest();
+    return snapshot == null
+        ? null
+        : RaftSnapshot.parseFrom(Sealed.open(Files.readAllBytes(snapshot.getFile().getPath())));
+  }
+
+  boolean isSound() {
+    try {
+      readLatest();
+      return true;
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  synchronized SnapshotInfo write(RaftSnapshot snapshot) throws IOException {
+    Place place = Place.of(snapshot.getPlace());
+    Path file =
+        folder.resolve(SimpleStateMachineStorage.getSnapshotFileName(place.term(), place.index()));
+    Path partial = Files.write(folder.resolve("partial"), Sealed.seal(snapshot.toByteArray()));
+    sync(partial);
+    Files.move(partial, file, StandardCopyOption.ATOMIC_MOVE);
+    sync(folder);
+    findLatest();
+    return describe(file);
+  }
+
+  /** Makes a snapshot from the leader durable, which Ratis leaves to chance. */
+  synchronized void adoptReceived() throws IOException {
+    SingleFileSnapshotInfo snapshot = findLatest();
+    if (snapshot != null) {
+      sync(snapshot.getFile().getPath());
+      sync(folder);
+      sync(folder.resolve(".."));
+    }
+  }
+
+  @Override
+  public synchronized void cleanupOldSnapshots(SnapshotRetentionPolicy policy) throws IOException {
+    SingleFileSnapshotInfo keep = findLatest();
+    for (Path file : MoreFiles.listFiles(folder)) {
+      if (keep != null && !file.equals(keep.getFile().getPath())) {
+        Files.delete(file);
+      }
+    }
+  }
+
+  private @Nullable SingleFileSnapshotInfo findLatest() throws IOException {
+    List<Path> files = Files.exists(folder) ? MoreFiles.listFiles(folder) : List.of();
+    latest =
+        files.stream()
+            .filter(
+                f ->
+                    SimpleStateMachineStorage.SNAPSHOT_REGEX
+                        .matcher(f.toFile().getName())
+                        .matches())
+            .map(SnapshotFiles::describe)
+            .max(Comparator.comparingLong(SnapshotInfo::getIndex))
+            .orElse(null);
+    return latest;
+  }
+
+  private static SingleFileSnapshotInfo describe(Path file) {
+    return new SingleFileSnapshotInfo(
+        new FileInfo(file, null),
+        SimpleStateMachineStorage.getTermIndexFromSnapshotFile(file.toFile()));
+  }
+
+  private static void sync(Path path) throws IOException {
+    try (FileChannel channel = FileChannel.open(path)) {
+      channel.force(true);
+    }
+  }
+
+  @Override
+  public void init(RaftStorage storage) {}
+
+  @Override
+  public void format() {}
+}

@@ -1,0 +1,252 @@
+package aloof.raft;
+
+import static org.junit.jupiter.api.Assertions.fail;
+
+import aloof.model.Refusal;
+import aloof.model.Unavailable;
+import aloof.task.ThreadScheduler;
+import aloof.wire.Caller;
+import aloof.wire.Endpoint;
+import aloof.wire.Method;
+import aloof.wire.Network;
+import aloof.wire.Role;
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Message;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+
+/** Real Ratis servers on real folders, joined by a network in memory whose links can be cut. */
+final class TestGroup implements AutoCloseable {
+  static final Duration PATIENCE = Duration.ofSeconds(60);
+
+  final ThreadScheduler scheduler = new ThreadScheduler();
+  volatile Duration oneWayDelay = Duration.ZERO;
+  volatile Duration scrubPause = Duration.ofHours(1);
+  volatile List<String> names;
+
+  private final Path root;
+  private final Map<String, Node> running = new ConcurrentHashMap<>();
+  private final Set<List<String>> cuts = ConcurrentHashMap.newKeySet();
+
+  /** One life of a member's process. */
+  final class Node implements Network, Endpoint {
+    final String name;
+    final Words words = new Words("words");
+    final Words others = new Words("others");
+    final RatisLog log;
+    private final Map<String, BiFunction<Caller, Message, Message>> handlers =
+        new ConcurrentHashMap<>();
+
+    private Node(String name) {
+      this.name = name;
+      List<Member> members = names.stream().map(n -> new Member(n, n)).toList();
+      RaftConfig config = new RaftConfig(Role.GATEWAY, name, members, folder(name));
+      log = new RatisLog(config, this, this, scheduler, () -> 0);
+      log.register(words);
+      log.register(others);
+    }
+
+    String add(String word) {
+      return add(word, PATIENCE);
+    }
+
+    String add(String word, Duration timeout) {
+      return log.submit(words, ByteString.copyFromUtf8(word), timeout).toStringUtf8();
+    }
+
+    List<String> read() {
+      log.catchUp(PATIENCE);
+      return words.all();
+    }
+
+    @Override
+    @SuppressWarnings("unchecked")
+    public <Q extends Message, R extends Message> void serve(
+        Method<Q, R> method, BiFunction<Caller, Q, R> handler) {
+      handlers.put(method.name(), (caller, request) -> handler.apply(caller, (Q) request));
+    }
+
+    @Override
+    @SuppressWarnings("unchecked")
+    public <Q extends Message, R extends Message> CompletableFuture<R> call(
+        String address, Method<Q, R> method, Q request, Duration timeout) {
+      return scheduler
+          .fork(
+              "call",
+              () -> {
+                travel(name, address, timeout);
+                Node target = running.get(address);
+                if (target == null || !equals(running.get(name))) {
+                  throw new Unavailable("down");
+                }
+                Caller caller = new Caller(Role.GATEWAY, "bank", name);
+                R reply = (R) target.handlers.get(method.name()).apply(caller, request);
+                travel(address, name, timeout);
+                return reply;
+              })
+          .orTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS)
+          .exceptionally(
+              e -> {
+                throw e instanceof Refusal refusal ? refusal : new Unavailable(e.toString());
+              });
+    }
+  }
+
+  TestGroup(Path root, String... names) {
+    this.root = root;
+    this.names = List.of(names);
+  }
+
+  private void travel(String from, String to, Duration timeout) {
+    if (cuts.contains(List.of(from, to))) {
+      scheduler.sleep(timeout);
+      throw new Unavailable("lost");
+    }
+    scheduler.sleep(oneWayDelay);
+  }
+
+  /** Starts every member that isn't running, and waits until all vote. */
+  TestGroup up() {
+    names.stream().filter(name -> !running.containsKey(name)).forEach(this::start);
+    eventually("all vote", () -> names.stream().allMatch(n -> node(n).log.health().voting()));
+    names.forEach(name -> node(name).read());
+    return this;
+  }
+
+  Node start(String name) {
+    Node node = new Node(name);
+    running.put(name, node);
+    node.log.start(scrubPause);
+    return node;
+  }
+
+  boolean runs(String name) {
+    return running.containsKey(name);
+  }
+
+  Node node(String name) {
+    return running.get(name);
+  }
+
+  Node leader() {
+    while (true) {
+      eventually("a leader", () -> running.values().stream().anyMatch(n -> n.log.leaderTerm() > 0));
+      for (Node node : running.values()) {
+        if (node.log.leaderTerm() > 0) {
+          return node;
+        }
+      }
+    }
+  }
+
+  List<String> followers() {
+    String leader = leader().name;
+    return names.stream().filter(name -> !name.equals(leader)).toList();
+  }
+
+  /** Stops a member as a kill would: without the snapshot that a clean stop writes. */
+  void kill(String name) throws IOException {
+    Node node = running.remove(name);
+    Path atDeath = backUp(name);
+    node.log.close();
+    restore(name, atDeath);
+  }
+
+  void stop(String name) {
+    running.remove(name).log.close();
+  }
+
+  void cut(String from, String to) {
+    cuts.add(List.of(from, to));
+  }
+
+  void isolate(String name) {
+    for (String other : names) {
+      cut(name, other);
+      cut(other, name);
+    }
+  }
+
+  void heal() {
+    cuts.clear();
+  }
+
+  Path folder(String name) {
+    return root.resolve(name);
+  }
+
+  List<Path> files(String name, String prefix) throws IOException {
+    try (Stream<Path> all = Files.walk(folder(name).resolve("log"))) {
+      return all.filter(f -> f.toFile().getName().startsWith(prefix)).sorted().toList();
+    }
+  }
+
+  Path backUp(String name) throws IOException {
+    while (true) {
+      Path copy = Files.createTempDirectory(root, "copy").resolve("folder");
+      // The mark goes first, as a crash never leaves it ahead of the log.
+      byte[] mark = Files.readAllBytes(folder(name).resolve("committed"));
+      try {
+        List<Path> files = list(folder(name));
+        copy(folder(name), copy);
+        Files.write(copy.resolve("committed"), mark);
+        if (files.equals(list(folder(name)))) {
+          return copy;
+        }
+      } catch (IOException | UncheckedIOException _) {
+        // A segment was rolled or purged meanwhile.
+      }
+    }
+  }
+
+  void restore(String name, Path copy) throws IOException {
+    wipe(name);
+    copy(copy, folder(name));
+  }
+
+  void wipe(String name) throws IOException {
+    MoreFiles.deleteRecursively(folder(name), RecursiveDeleteOption.ALLOW_INSECURE);
+  }
+
+  private static List<Path> list(Path folder) throws IOException {
+    try (Stream<Path> all = Files.walk(folder)) {
+      return all.sorted().toList();
+    }
+  }
+
+  private static void copy(Path from, Path to) throws IOException {
+    for (Path file : list(from)) {
+      Files.copy(file, to.resolve(from.relativize(file)));
+    }
+  }
+
+  void eventually(String what, BooleanSupplier condition) {
+    long deadline = System.nanoTime() + PATIENCE.toNanos();
+    while (!condition.getAsBoolean()) {
+      if (System.nanoTime() > deadline) {
+        fail("Still waiting for: " + what);
+      }
+      scheduler.sleep(Duration.ofMillis(10));
+    }
+  }
+
+  @Override
+  public void close() {
+    List.copyOf(running.keySet()).forEach(this::stop);
+    scheduler.close();
+  }
+}
