@@ -1,0 +1,306 @@
+package aloof.consortium;
+
+import aloof.gateway.Stored;
+import aloof.model.Entry;
+import aloof.model.Refusal;
+import aloof.model.Unavailable;
+import aloof.proto.BankReply;
+import aloof.proto.BankRequest;
+import aloof.proto.LedgerCommand;
+import aloof.proto.Progress;
+import aloof.proto.RunRecord;
+import aloof.proto.RunRecord.Status;
+import aloof.proto.RunTally;
+import aloof.proto.SnapshotRecord;
+import aloof.solve.Banks;
+import aloof.solve.Outcome;
+import aloof.solve.RunKeeper;
+import aloof.solve.RunSolver;
+import java.lang.System.Logger.Level;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+
+/** Hosts one run's solver on the leading coordinator, and writes its outcome to the ledger. */
+final class RunDriver implements Banks, RunKeeper {
+  private static final System.Logger LOG = System.getLogger("aloof.consortium");
+
+  private final RunRecord run;
+  private final long id;
+  private final Lead lead;
+  private final NavigableMap<String, BankLine> lines = new TreeMap<>();
+  private final RunTally earlier;
+  private final long replicationAtStart;
+
+  /** Completes when the driver stops waiting for the solver, which releases its calls. */
+  private final CompletableFuture<Void> over = new CompletableFuture<>();
+
+  private volatile Progress progress;
+
+  RunDriver(RunRecord run, Lead lead, Collection<BankLine> allLines) {
+    this.run = run;
+    this.id = run.getQuestion().getRun();
+    this.lead = lead;
+    List<String> banks = lead.ledger.snapshot(run.getQuestion().getSnapshot()).getBanksList();
+    allLines.stream()
+        .filter(line -> banks.contains(line.bank()))
+        .forEach(line -> lines.put(line.bank(), line));
+    RunTally saved = lead.ledger.saved(id).tally();
+    earlier = saved.getBanksCount() > 0 ? saved : run.getTally();
+    progress = earlier.getProgress();
+    replicationAtStart = lead.replicationBytes();
+  }
+
+  /** Returns when the run has ended or the lead is lost. */
+  void drive() {
+    CompletableFuture<Outcome> solving = lead.scheduler.fork("solve run " + id, this::solve);
+    while (true) {
+      CompletableFuture<Void> change = lead.changed.next();
+      if (solving.isDone() || stopped()) {
+        break;
+      }
+      lead.scheduler.await(CompletableFuture.anyOf(change, solving), lead.until(run.getDeadline()));
+    }
+    List<String> busy = busy();
+    over.complete(null);
+    lead.changed.fire();
+    while (isOurs()) {
+      try {
+        conclude(solving, busy);
+        return;
+      } catch (Unavailable e) {
+        lead.scheduler.sleep(Lead.RETRY);
+      }
+    }
+  }
+
+  private Outcome solve() {
+    while (!stopped()) {
+      try {
+        return new RunSolver(run.getQuestion(), this, this, lead.scheduler).solve();
+      } catch (Unavailable e) {
+        LOG.log(Level.INFO, "Run " + id + " resumes from its last round: " + e.getMessage());
+        lead.scheduler.sleep(Lead.RETRY);
+      }
+    }
+    return new Outcome.Stopped(List.of());
+  }
+
+  private void conclude(CompletableFuture<Outcome> solving, List<String> busy) {
+    Outcome outcome;
+    try {
+      outcome = solving.isDone() ? lead.scheduler.join(solving) : new Outcome.Stopped(busy);
+    } catch (Refusal e) {
+      end(Status.REFUSED, String.valueOf(e.getMessage()), List.of());
+      return;
+    } catch (CancellationException e) {
+      throw e;
+    } catch (RuntimeException e) {
+      LOG.log(Level.ERROR, "Run " + id + " failed", e);
+      end(Status.FAILED, "The solver failed; the leading coordinator's log says why.", List.of());
+      return;
+    }
+    switch (outcome) {
+      case Outcome.Proposal proposal -> commit(proposal);
+      case Outcome.OutOfReach(String reason) -> end(Status.INCOMPLETE, reason, unreachable());
+      case Outcome.Stopped _ -> endLate(busy);
+    }
+  }
+
+  private void commit(Outcome.Proposal proposal) {
+    // Every bank has pinned the snapshot, but the ledger may not have heard yet.
+    long snapshot = run.getQuestion().getSnapshot();
+    if (!lead.changed.until(
+        () -> lead.ledger.snapshot(snapshot).getState() != SnapshotRecord.State.CUTTING,
+        Lead.IDLE)) {
+      throw new Unavailable("The snapshot is not in the ledger yet.");
+    }
+    if (lead.history.isGone(snapshot)) {
+      endLate(List.of());
+      return;
+    }
+    try {
+      lead.write(
+          Lead.command()
+              .setCommit(
+                  LedgerCommand.Commit.newBuilder()
+                      .setRun(id)
+                      .setList(Stored.pack(proposal.list()))
+                      .addAllCertificates(proposal.certificates())
+                      .setTally(tally())));
+    } catch (Refusal e) {
+      end(Status.FAILED, String.valueOf(e.getMessage()), List.of());
+    }
+  }
+
+  private void endLate(List<String> busy) {
+    lead.changed.until(() -> unreachable().isEmpty(), lead.until(lead.settledAt()));
+    List<String> away = unreachable();
+    String what =
+        lead.now() >= run.getDeadline()
+            ? "The deadline passed"
+            : "Snapshot " + run.getQuestion().getSnapshot() + " was abandoned";
+    if (!away.isEmpty()) {
+      end(Status.INCOMPLETE, what + " with " + String.join(", ", away) + " unreachable.", away);
+    } else if (!busy.isEmpty()) {
+      end(Status.INCOMPLETE, what + " with " + String.join(", ", busy) + " still working.", busy);
+    } else {
+      end(Status.INCOMPLETE, what + " before a list could be committed.", busy);
+    }
+  }
+
+  void end(Status status, String reason, List<String> waitingFor) {
+    lead.write(
+        Lead.command()
+            .setEnd(
+                LedgerCommand.End.newBuilder()
+                    .setRun(id)
+                    .setStatus(status)
+                    .setReason(reason)
+                    .addAllWaitingFor(waitingFor)
+                    .setTally(tally())));
+  }
+
+  /** The run as it stands now. */
+  RunRecord live() {
+    return run.toBuilder()
+        .setEndedAt(lead.now())
+        .setTally(tally())
+        .addAllWaitingFor(waitingFor())
+        .build();
+  }
+
+  List<String> waitingFor() {
+    List<String> away = unreachable();
+    return away.isEmpty() ? busy() : away;
+  }
+
+  private List<String> unreachable() {
+    return lines.values().stream().filter(line -> !line.isLinked()).map(BankLine::bank).toList();
+  }
+
+  private List<String> busy() {
+    List<String> awaited = progress.getAwaitedList();
+    return lines.keySet().stream()
+        .filter(bank -> awaited.contains(bank) || owesAnswer(bank))
+        .toList();
+  }
+
+  private RunTally tally() {
+    RunTally.Builder tally =
+        RunTally.newBuilder()
+            .setProgress(progress)
+            .setReplicationBytes(
+                earlier.getReplicationBytes() + lead.replicationBytes() - replicationAtStart);
+    earlier.getBanksList().forEach(bank -> tally.addBanks(line(bank.getBank()).tally(id, bank)));
+    return tally.build();
+  }
+
+  private BankLine line(String bank) {
+    return Objects.requireNonNull(lines.get(bank), bank);
+  }
+
+  private boolean isOurs() {
+    return lead.holds() && lead.history.isRunning(id);
+  }
+
+  // Guarded by this: the calls in flight, and the banks whose last call failed.
+  private final List<String> called = new ArrayList<>();
+  private final Set<String> failing = new TreeSet<>();
+
+  private synchronized boolean owesAnswer(String bank) {
+    return called.contains(bank) || failing.contains(bank);
+  }
+
+  private synchronized void noteCall(String bank) {
+    called.add(bank);
+  }
+
+  private synchronized void noteAnswer(String bank, boolean answered) {
+    called.remove(bank);
+    if (answered) {
+      failing.remove(bank);
+    } else {
+      failing.add(bank);
+    }
+  }
+
+  @Override
+  public List<String> names() {
+    return List.copyOf(lines.keySet());
+  }
+
+  /** A call to an absent bank waits for it, so that it goes out the moment the bank is back. */
+  @Override
+  public CompletableFuture<BankReply> call(String bank, BankRequest request) {
+    BankLine line = line(bank);
+    noteCall(bank);
+    return lead.scheduler.fork(
+        "call " + bank,
+        () -> {
+          boolean answered = false;
+          try {
+            while (!over.isDone()) {
+              if (lead.changed.until(() -> over.isDone() || line.isReadyFor(run), Lead.IDLE)
+                  && !over.isDone()) {
+                BankReply reply = line.solve(request, over);
+                answered = true;
+                return reply;
+              }
+            }
+            throw new Unavailable("The run has stopped.");
+          } finally {
+            noteAnswer(bank, answered);
+          }
+        });
+  }
+
+  @Override
+  public List<Entry> saved() {
+    return lead.ledger.saved(id).best();
+  }
+
+  @Override
+  public void save(int round, List<Entry> scored) {
+    // Scores behind the best `top` can never matter, and a command's size is limited.
+    List<Entry> best = scored.stream().sorted().limit(run.getQuestion().getTop()).toList();
+    lead.write(
+        Lead.command()
+            .setSave(
+                LedgerCommand.Save.newBuilder()
+                    .setRun(id)
+                    .setRound(round)
+                    .setScored(Stored.pack(best))
+                    .setTally(tally())));
+  }
+
+  @Override
+  public int round() {
+    return lead.ledger.saved(id).round();
+  }
+
+  @Override
+  public List<Entry> lastList() {
+    return lead.history.latestCommitted().map(lead.history::list).orElse(List.of());
+  }
+
+  @Override
+  public void report(Progress latest) {
+    progress = latest;
+  }
+
+  @Override
+  public boolean stopped() {
+    return over.isDone()
+        || !isOurs()
+        || lead.now() >= run.getDeadline()
+        || lead.history.isGone(run.getQuestion().getSnapshot());
+  }
+}

@@ -1,0 +1,98 @@
+package aloof.gateway;
+
+import aloof.model.Unavailable;
+import aloof.proto.DeskReply;
+import aloof.proto.DeskRequest;
+import aloof.task.Scheduler;
+import aloof.wire.Method;
+import aloof.wire.Network;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** Finds, among a few peers, the one that can answer a request for the leading coordinator. */
+final class Asker {
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration RETRY = Duration.ofMillis(200);
+
+  /** How long the peer that answered last is asked alone. */
+  private static final Duration HEAD_START = Duration.ofSeconds(2);
+
+  private final Network network;
+  private final Method<DeskRequest, DeskReply> method;
+  private final List<String> addresses;
+  private final Scheduler scheduler;
+  private volatile String answeredLast = "";
+
+  Asker(
+      Network network,
+      Method<DeskRequest, DeskReply> method,
+      List<String> addresses,
+      Scheduler scheduler) {
+    this.network = network;
+    this.method = method;
+    this.addresses = addresses;
+    this.scheduler = scheduler;
+  }
+
+  Scheduler scheduler() {
+    return scheduler;
+  }
+
+  /**
+   * @param silence how long to go on while no coordinator answers at all
+   * @param limit how long to go on while some answer but none leads
+   */
+  DeskReply ask(Supplier<DeskRequest> request, Duration silence, Duration limit) {
+    long began = scheduler.nanos();
+    long heard = began;
+    String favorite = answeredLast;
+    Map<String, CompletableFuture<DeskReply>> calls = new TreeMap<>();
+    Map<String, Long> retryAt = new TreeMap<>();
+    while (true) {
+      long now = scheduler.nanos();
+      for (String address : addresses) {
+        CompletableFuture<DeskReply> call = calls.get(address);
+        if (call != null && call.isDone()) {
+          calls.remove(address);
+          Optional<DeskReply> reply = outcome(call);
+          if (reply.isPresent() && !reply.get().getNotLeading()) {
+            answeredLast = address;
+            return reply.get();
+          }
+          heard = reply.isPresent() ? now : heard;
+          favorite = "";
+          retryAt.put(address, now + RETRY.toNanos());
+        }
+      }
+      if (now - heard > silence.toNanos() || now - began > limit.toNanos()) {
+        throw new Unavailable(
+            heard != began && now - heard < CALL_TIMEOUT.toNanos()
+                ? "The coordinators have no leader: most of them must be up and reach each other."
+                : "No coordinator can be reached through " + String.join(", ", addresses) + ".");
+      }
+      boolean everyone = favorite.isEmpty() || now - began > HEAD_START.toNanos();
+      for (String address : addresses) {
+        if ((everyone || address.equals(favorite))
+            && !calls.containsKey(address)
+            && now - retryAt.getOrDefault(address, now) >= 0) {
+          calls.put(address, network.call(address, method, request.get(), CALL_TIMEOUT));
+        }
+      }
+      scheduler.await(
+          CompletableFuture.anyOf(calls.values().toArray(CompletableFuture<?>[]::new)), RETRY);
+    }
+  }
+
+  private Optional<DeskReply> outcome(CompletableFuture<DeskReply> call) {
+    try {
+      return Optional.of(scheduler.join(call));
+    } catch (Unavailable e) {
+      return Optional.empty();
+    }
+  }
+}

@@ -1,0 +1,189 @@
+package aloof.gateway;
+
+import aloof.model.Refusal;
+import aloof.model.Unavailable;
+import aloof.proto.ChangeSettings;
+import aloof.proto.ConsortiumOverview;
+import aloof.proto.CutSnapshot;
+import aloof.proto.DeskReply;
+import aloof.proto.DeskRequest;
+import aloof.proto.LedgerSettings;
+import aloof.proto.Question;
+import aloof.proto.RunRecord;
+import aloof.proto.SnapshotRecord;
+import aloof.proto.StartRun;
+import aloof.task.Scheduler;
+import aloof.wire.Method;
+import aloof.wire.Network;
+import aloof.wire.Role;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.function.Consumer;
+import java.util.function.LongFunction;
+
+/**
+ * Cuts snapshots and starts, follows and cancels runs, through failovers. Calls block, and throw
+ * {@link Refusal} for a bad request and {@link Unavailable} when no leader answers in time.
+ */
+public final class ConsortiumClient {
+  public static final Method<DeskRequest, DeskReply> DESK =
+      new Method<>(
+          "consortium.Desk",
+          DeskRequest.getDefaultInstance(),
+          DeskReply.getDefaultInstance(),
+          Set.of(Role.OPERATOR));
+
+  private final Asker asker;
+  private final Scheduler scheduler;
+  private final Duration patience;
+
+  /** An operator's client. A bank's is {@link Gateway#consortium}. */
+  public ConsortiumClient(Network network, List<String> coordinators, Scheduler scheduler) {
+    this(new Asker(network, DESK, coordinators, scheduler));
+  }
+
+  ConsortiumClient(Asker asker) {
+    this(asker, Duration.ofSeconds(20));
+  }
+
+  private ConsortiumClient(Asker asker, Duration patience) {
+    this.asker = asker;
+    this.scheduler = asker.scheduler();
+    this.patience = patience;
+  }
+
+  /** A client that gives up after this long without an answer. */
+  public ConsortiumClient withPatience(Duration patience) {
+    return new ConsortiumClient(asker, patience);
+  }
+
+  public String newKey() {
+    return new UUID(scheduler.randomLong(), scheduler.randomLong()).toString();
+  }
+
+  /** Starts a run and waits for its end. */
+  public RunResult run(Question question, Duration deadline) {
+    return await(start(newKey(), question, deadline), _ -> {});
+  }
+
+  /**
+   * Starts a run, or finds the one that was started with this key. It goes on without its client.
+   *
+   * @param question snapshot 0 asks for a new snapshot
+   */
+  public RunRecord start(String key, Question question, Duration deadline) {
+    StartRun.Builder start = StartRun.newBuilder().setKey(key).setQuestion(question);
+    return begin(deadline, millis -> request().setStart(start.setDeadlineMillis(millis)))
+        .getRuns(0);
+  }
+
+  /** Waits until the run has ended, reporting its progress about twice a second. */
+  public RunResult await(RunRecord started, Consumer<RunRecord> progress) {
+    long run = started.getQuestion().getRun();
+    while (true) {
+      DeskReply reply;
+      try {
+        reply = watch(request().setWatchRun(run), started.getDeadline());
+      } catch (Unavailable e) {
+        throw new Unavailable(
+            "No leading coordinator could be reached by the deadline, so the outcome of run "
+                + run
+                + " is unknown.",
+            e);
+      }
+      if (reply.getRuns(0).getStatus() != RunRecord.Status.RUNNING) {
+        return result(reply);
+      }
+      progress.accept(reply.getRuns(0));
+    }
+  }
+
+  public RunResult result(long run) {
+    if (run < 1) {
+      throw new Refusal("There is no run " + run + ".");
+    }
+    return result(ask(request().setResult(run)));
+  }
+
+  /** The run that was committed last. */
+  public Optional<RunResult> latest() {
+    DeskReply reply = ask(request().setResult(0));
+    return reply.getRunsCount() == 0 ? Optional.empty() : Optional.of(result(reply));
+  }
+
+  /** Newest first. */
+  public List<RunRecord> runs(int limit) {
+    return ask(request().setRuns(limit)).getRunsList();
+  }
+
+  /** Returns the run as it ended, which may have been before the request. */
+  public RunRecord cancel(long run) {
+    return ask(request().setCancel(run)).getRuns(0);
+  }
+
+  /** Cuts a snapshot and waits until it is ready, or abandoned at the deadline. */
+  public SnapshotRecord snapshot(String key, Duration deadline) {
+    CutSnapshot.Builder cut = CutSnapshot.newBuilder().setKey(key);
+    SnapshotRecord snapshot =
+        begin(deadline, millis -> request().setCut(cut.setDeadlineMillis(millis))).getSnapshots(0);
+    while (snapshot.getState() == SnapshotRecord.State.CUTTING) {
+      snapshot =
+          watch(request().setWatchSnapshot(snapshot.getVersion()), snapshot.getDeadline())
+              .getSnapshots(0);
+    }
+    return snapshot;
+  }
+
+  /** Newest first. */
+  public List<SnapshotRecord> snapshots(int limit) {
+    return ask(request().setSnapshots(limit)).getSnapshotsList();
+  }
+
+  /** Retires a snapshot before its time. For operators only. */
+  public void retire(long snapshot) {
+    ask(request().setRetire(snapshot));
+  }
+
+  /** Sets the retention or the schedule. For operators only. */
+  public LedgerSettings change(ChangeSettings change) {
+    ChangeSettings keyed = change.toBuilder().setKey(newKey()).build();
+    return ask(request().setSettings(keyed)).getOverview().getSettings();
+  }
+
+  public ConsortiumOverview overview() {
+    return ask(request().setOverview(true)).getOverview();
+  }
+
+  private static DeskRequest.Builder request() {
+    return DeskRequest.newBuilder();
+  }
+
+  private static RunResult result(DeskReply reply) {
+    return new RunResult(reply.getRuns(0), Stored.unpack(reply.getList()), reply.getTextIds());
+  }
+
+  private DeskReply ask(DeskRequest.Builder request) {
+    return asker.ask(request::build, patience, patience);
+  }
+
+  /** Sends a request that carries what is left of its deadline. */
+  private DeskReply begin(Duration deadline, LongFunction<DeskRequest.Builder> request) {
+    if (!deadline.isPositive() || deadline.toDays() > 365) {
+      throw new Refusal("A deadline must be positive and at most 365 days.");
+    }
+    long end = scheduler.nanos() + deadline.toNanos();
+    return asker.ask(
+        () -> request.apply(Math.max(1, Math.ceilDiv(end - scheduler.nanos(), 1_000_000))).build(),
+        patience,
+        deadline.plus(patience));
+  }
+
+  /** Outlasts any outage that ends before the deadline. */
+  private DeskReply watch(DeskRequest.Builder request, long deadline) {
+    Duration wait = patience.plusMillis(Math.max(0, deadline - scheduler.now().toEpochMilli()));
+    return asker.ask(request::build, wait, wait);
+  }
+}

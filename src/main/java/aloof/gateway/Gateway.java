@@ -1,0 +1,145 @@
+package aloof.gateway;
+
+import aloof.model.RecordId;
+import aloof.model.Schema;
+import aloof.proto.Crossing;
+import aloof.proto.DeskReply;
+import aloof.proto.DeskRequest;
+import aloof.proto.Explanation;
+import aloof.proto.RunRecord;
+import aloof.raft.ReplicatedLog;
+import aloof.solve.BankSolver;
+import aloof.solve.Machines;
+import aloof.task.Scheduler;
+import aloof.wire.Endpoint;
+import aloof.wire.Method;
+import aloof.wire.Network;
+import aloof.wire.Role;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * A bank's face to the consortium. It runs on every member of the bank's Raft group: each holds the
+ * disclosure log and a copy of the ledger's history, and the group's leader holds the link.
+ */
+public final class Gateway {
+  /** Lets any member reach the coordinators through the one that holds the link. */
+  private static final Method<DeskRequest, DeskReply> RELAY =
+      new Method<>(
+          "gateway.Relay",
+          DeskRequest.getDefaultInstance(),
+          DeskReply.getDefaultInstance(),
+          Set.of(Role.GATEWAY));
+
+  /** Members and coordinators are given by address. */
+  public record Config(
+      String bank,
+      Schema schema,
+      List<String> members,
+      List<String> coordinators,
+      OptionalLong disclosureCap) {}
+
+  private final Config config;
+  private final ReplicatedLog log;
+  private final Scheduler scheduler;
+  private final History history;
+  private final Disclosures disclosures;
+  private final BankSolver solver;
+  private final RunHost host;
+  private final Uplink uplink;
+  private final ConsortiumClient consortium;
+  private final LiveRuns live;
+
+  /**
+   * Construct it before the log starts.
+   *
+   * @param tap sees every message that crosses the site's edge, before it leaves or is acted on
+   */
+  public Gateway(
+      Config config,
+      ReplicatedLog log,
+      Machines machines,
+      Pins pins,
+      Dialer dialer,
+      Network network,
+      Endpoint endpoint,
+      Scheduler scheduler,
+      Consumer<Crossing> tap) {
+    this.config = config;
+    this.log = log;
+    this.scheduler = scheduler;
+    Signal changed = new Signal(scheduler);
+    HistoryCopy copy = new HistoryCopy(changed);
+    log.register(copy);
+    history = copy.history();
+    disclosures = new Disclosures(log, config.disclosureCap(), scheduler);
+    solver = new BankSolver(config.bank(), config.schema(), machines, disclosures, scheduler);
+    host = new RunHost(log, copy, pins, solver, changed, scheduler);
+    Accounts accounts = new Accounts(history, disclosures);
+    uplink = new Uplink(config, log, history, host, accounts, dialer, scheduler, tap);
+    consortium = new ConsortiumClient(new Asker(network, RELAY, config.members(), scheduler));
+    live = new LiveRuns(history, consortium, scheduler);
+    endpoint.serve(RELAY, (_, request) -> uplink.ask(request));
+  }
+
+  public void start() {
+    scheduler.start("link", uplink::linkForever);
+    scheduler.start("tidy", host::tidyForever);
+  }
+
+  public String bank() {
+    return config.bank();
+  }
+
+  public Schema schema() {
+    return config.schema();
+  }
+
+  /** Whether this member leads its bank. */
+  public boolean active() {
+    return log.leaderTerm() != 0;
+  }
+
+  /** Whether this member holds a link to the leading coordinator. */
+  public boolean linked() {
+    return uplink.linked();
+  }
+
+  /** The bank's own copy, readable without any other site. */
+  public History history() {
+    return history;
+  }
+
+  public Optional<RunResult> result(long run) {
+    return history.run(run).map(this::withList);
+  }
+
+  public Optional<RunResult> latest() {
+    return history.latestCommitted().map(this::withList);
+  }
+
+  private RunResult withList(RunRecord run) {
+    return new RunResult(run, history.list(run), config.schema().textIds());
+  }
+
+  /** The running runs with their progress. Never blocks. */
+  public List<RunRecord> live() {
+    return live.get();
+  }
+
+  /** Starts and cancels runs, and cuts snapshots, in this bank's name. */
+  public ConsortiumClient consortium() {
+    return consortium;
+  }
+
+  public Disclosures disclosures() {
+    return disclosures;
+  }
+
+  public List<Explanation> explain(long snapshot, int neighbors, List<RecordId> ids) {
+    return solver.explain(snapshot, neighbors, ids);
+  }
+}

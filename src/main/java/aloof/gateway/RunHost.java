@@ -1,0 +1,154 @@
+package aloof.gateway;
+
+import aloof.model.Refusal;
+import aloof.model.Unavailable;
+import aloof.proto.BankFault;
+import aloof.proto.BankReply;
+import aloof.proto.BankRequest;
+import aloof.proto.Question;
+import aloof.proto.RunRecord;
+import aloof.proto.SyncReply;
+import aloof.proto.SyncRequest;
+import aloof.proto.ToBank;
+import aloof.raft.ReplicatedLog;
+import aloof.solve.BankSolver;
+import aloof.task.Scheduler;
+import java.lang.System.Logger.Level;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+
+/** Does at a bank what the coordinator asks, and cleans up after runs and snapshots that ended. */
+final class RunHost {
+  private static final System.Logger LOG = System.getLogger("aloof.gateway");
+  private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration TIDY_INTERVAL = Duration.ofSeconds(5);
+
+  /** How long past a run's deadline a bank that hears nothing holds its state. Clocks differ. */
+  private static final Duration OVERDUE = Duration.ofMinutes(5);
+
+  private final ReplicatedLog log;
+  private final HistoryCopy copy;
+  private final History history;
+  private final Pins pins;
+  private final BankSolver solver;
+  private final Signal changed;
+  private final Scheduler scheduler;
+
+  /** The runs for which the solver may hold something. Guarded by this. */
+  private final Set<Long> held = new TreeSet<>();
+
+  RunHost(
+      ReplicatedLog log,
+      HistoryCopy copy,
+      Pins pins,
+      BankSolver solver,
+      Signal changed,
+      Scheduler scheduler) {
+    this.log = log;
+    this.copy = copy;
+    this.history = copy.history();
+    this.pins = pins;
+    this.solver = solver;
+    this.changed = changed;
+    this.scheduler = scheduler;
+  }
+
+  /** Answers one request. It blocks for as long as the work takes. */
+  void answer(ToBank message, Border border) {
+    long call = message.getCall();
+    try {
+      if (message.hasSync()) {
+        border.synced(call, sync(message.getSync()));
+      } else {
+        solve(call, message.getSolve(), border);
+      }
+    } catch (CancellationException e) {
+      border.fault(call, BankFault.BANK_UNAVAILABLE);
+    } catch (Refusal e) {
+      LOG.log(Level.WARNING, "Refused the coordinator's request: " + e.getMessage());
+      border.fault(call, BankFault.BANK_REFUSED);
+    } catch (Unavailable e) {
+      LOG.log(Level.INFO, "Could not answer the coordinator yet: " + e.getMessage());
+      border.fault(call, BankFault.BANK_UNAVAILABLE);
+    } catch (RuntimeException e) {
+      LOG.log(Level.ERROR, "Failed to answer the coordinator", e);
+      border.fault(call, BankFault.BANK_UNAVAILABLE);
+    }
+  }
+
+  private SyncReply sync(SyncRequest request) {
+    // The copy and the pins are written side by side, since every run waits for both.
+    var copied =
+        scheduler.fork(
+            "copy history",
+            () -> log.submit(copy, HistoryCopy.command(request.getPage()), WRITE_TIMEOUT));
+    SyncReply.Builder reply = SyncReply.newBuilder();
+    request.getPinList().forEach(snapshot -> reply.addPositions(pins.pin(snapshot)));
+    scheduler.join(copied);
+    return reply.setRevision(history.revision()).build();
+  }
+
+  private void solve(long call, BankRequest request, Border border) {
+    Question question = request.getQuestion();
+    if (!isRegistered(question)) {
+      border.fault(call, BankFault.RUN_NOT_REGISTERED);
+      return;
+    }
+    BankReply reply;
+    hold(question.getRun());
+    try {
+      reply = solver.handle(request);
+    } finally {
+      // If the run was forgotten meanwhile, this call may have brought its state back.
+      hold(question.getRun());
+    }
+    if (isRegistered(question)) {
+      border.solved(call, reply);
+    } else {
+      border.fault(call, BankFault.RUN_NOT_REGISTERED);
+    }
+  }
+
+  private boolean isRegistered(Question question) {
+    return history.run(question.getRun()).filter(this::isOpen).stream()
+        .anyMatch(run -> run.getQuestion().equals(question));
+  }
+
+  private boolean isOpen(RunRecord run) {
+    return run.getStatus() == RunRecord.Status.RUNNING
+        && scheduler.now().toEpochMilli() < run.getDeadline() + OVERDUE.toMillis();
+  }
+
+  private synchronized void hold(long run) {
+    held.add(run);
+  }
+
+  private synchronized List<Long> takeEnded() {
+    List<Long> ended =
+        held.stream().filter(run -> history.run(run).filter(this::isOpen).isEmpty()).toList();
+    ended.forEach(held::remove);
+    return ended;
+  }
+
+  /** Runs on every member, because one that led earlier may still hold a run's state. */
+  void tidyForever() {
+    while (true) {
+      CompletableFuture<Void> change = changed.next();
+      for (long run : takeEnded()) {
+        scheduler.start("forget run", () -> solver.forget(run));
+      }
+      if (log.leaderTerm() != 0) {
+        try {
+          pins.pinned().stream().filter(history::isGone).forEach(pins::retire);
+        } catch (Unavailable e) {
+          LOG.log(Level.INFO, "Could not release a snapshot yet: " + e.getMessage());
+        }
+      }
+      scheduler.await(change, TIDY_INTERVAL);
+    }
+  }
+}

@@ -1,0 +1,194 @@
+package aloof.gateway;
+
+import aloof.model.Refusal;
+import aloof.model.Unavailable;
+import aloof.proto.Crossing;
+import aloof.proto.DeskReply;
+import aloof.proto.DeskRequest;
+import aloof.proto.FromBank;
+import aloof.proto.LinkHello;
+import aloof.proto.ToBank;
+import aloof.raft.ReplicatedLog;
+import aloof.task.Scheduler;
+import aloof.wire.Link;
+import java.io.UncheckedIOException;
+import java.lang.System.Logger.Level;
+import java.time.Duration;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a bank linked to the leading coordinator while this member leads the bank. It dials all
+ * coordinators at once, so a dead one costs no time; only the leader answers the hello.
+ */
+final class Uplink {
+  private static final System.Logger LOG = System.getLogger("aloof.gateway");
+  private static final Duration TERM_CHECK = Duration.ofMillis(100);
+  private static final Duration REDIAL = Duration.ofMillis(400);
+  private static final Duration REDIAL_AFTER_REFUSAL = Duration.ofSeconds(10);
+
+  private final Gateway.Config config;
+  private final ReplicatedLog log;
+  private final History history;
+  private final RunHost host;
+  private final Accounts accounts;
+  private final Dialer dialer;
+  private final Scheduler scheduler;
+  private final Consumer<Crossing> tap;
+  private final Signal changed;
+  private volatile @Nullable Connection current;
+
+  Uplink(
+      Gateway.Config config,
+      ReplicatedLog log,
+      History history,
+      RunHost host,
+      Accounts accounts,
+      Dialer dialer,
+      Scheduler scheduler,
+      Consumer<Crossing> tap) {
+    this.config = config;
+    this.log = log;
+    this.history = history;
+    this.host = host;
+    this.accounts = accounts;
+    this.dialer = dialer;
+    this.scheduler = scheduler;
+    this.tap = tap;
+    this.changed = new Signal(scheduler);
+  }
+
+  boolean linked() {
+    return current != null;
+  }
+
+  /** Passes a request of the bank's staff to the leading coordinator. */
+  DeskReply ask(DeskRequest request) {
+    Connection connection = current;
+    if (connection == null) {
+      throw new Unavailable(config.bank() + " has no link to the coordinators.");
+    }
+    ToBank answer =
+        scheduler.join(connection.calls.make(call -> connection.border.request(call, request)));
+    return switch (answer.getKindCase()) {
+      case REPLY -> answer.getReply();
+      case REFUSAL -> throw new Refusal(answer.getRefusal());
+      default -> throw new Unavailable(answer.getUnavailable());
+    };
+  }
+
+  void linkForever() {
+    while (true) {
+      long term = log.leaderTerm();
+      Connection connection = term == 0 ? null : connect(term);
+      if (connection == null) {
+        scheduler.sleep(TERM_CHECK);
+        continue;
+      }
+      LOG.log(Level.INFO, "Linked to the coordinator at " + connection.address);
+      current = connection;
+      while (log.leaderTerm() == term && !connection.isClosed()) {
+        scheduler.await(connection.link.closed(), TERM_CHECK);
+      }
+      current = null;
+      connection.link.close();
+      connection.calls.fail(config.bank() + " lost its link to the coordinators.");
+      LOG.log(Level.INFO, "The link ended: " + connection.link.closeReason());
+    }
+  }
+
+  /** Null if this member stops leading first. */
+  private @Nullable Connection connect(long term) {
+    Map<String, Connection> tries = new TreeMap<>();
+    try {
+      while (log.leaderTerm() == term) {
+        CompletableFuture<Void> change = changed.next();
+        for (String address : config.coordinators()) {
+          Connection tried = tries.get(address);
+          if (tried != null && tried.welcomed && !tried.isClosed()) {
+            return tries.remove(address);
+          }
+          if (tried == null || (tried.isClosed() && scheduler.nanos() - tried.redialAt >= 0)) {
+            Connection fresh = new Connection(address);
+            tries.put(address, fresh);
+            fresh.hello(term);
+          }
+        }
+        scheduler.await(change, TERM_CHECK);
+      }
+      return null;
+    } finally {
+      tries.values().forEach(tried -> tried.link.close());
+    }
+  }
+
+  private Crossing.Builder crossing() {
+    return Crossing.newBuilder().setAt(scheduler.now().toEpochMilli()).setBank(config.bank());
+  }
+
+  private final class Connection {
+    final String address;
+    final OpenCalls<ToBank> calls = new OpenCalls<>();
+    final Link<FromBank> link;
+    final Border border;
+    volatile long redialAt = scheduler.nanos() + REDIAL.toNanos();
+    volatile boolean welcomed;
+
+    Connection(String address) {
+      this.address = address;
+      // A coordinator says nothing before the hello, so nothing arrives during construction.
+      link = dialer.dial(address, this::receive);
+      border =
+          new Border(link, accounts::list, sent -> tap.accept(crossing().setSent(sent).build()));
+      accounts.count(link);
+    }
+
+    boolean isClosed() {
+      return link.closed().isDone();
+    }
+
+    void hello(long term) {
+      try {
+        border.hello(
+            LinkHello.newBuilder()
+                .setVersion(Dialer.VERSION)
+                .setTerm(term)
+                .setSchema(config.schema().toMessage())
+                .setLedgerId(history.ledgerId())
+                .setRevision(history.revision())
+                .build());
+      } catch (UncheckedIOException e) {
+        giveUp("The traffic record can't be written: " + e.getMessage());
+      }
+    }
+
+    private void giveUp(String reason) {
+      LOG.log(Level.ERROR, reason);
+      redialAt = scheduler.nanos() + REDIAL_AFTER_REFUSAL.toNanos();
+      link.close();
+    }
+
+    private void receive(ToBank message) {
+      try {
+        tap.accept(crossing().setReceived(message).build());
+      } catch (UncheckedIOException e) {
+        giveUp("The traffic record can't be written: " + e.getMessage());
+        return;
+      }
+      if (message.hasWelcome()) {
+        welcomed = true;
+        changed.fire();
+      } else if (!welcomed) {
+        giveUp("The coordinator at " + address + " refused this bank: " + message.getRefusal());
+      } else if (message.hasSync() || message.hasSolve()) {
+        accounts.begin(message.getSync().getPage().getRunsList());
+        scheduler.start("answer the coordinator", () -> host.answer(message, border));
+      } else {
+        calls.answer(message.getCall(), message);
+      }
+    }
+  }
+}
