@@ -1,0 +1,79 @@
+package aloof.bank;
+
+import aloof.proto.BankHealth;
+import aloof.proto.BankVoid;
+import aloof.proto.CatalogCommand;
+import aloof.proto.CatalogQuery;
+import aloof.proto.CatalogReply;
+import aloof.proto.CatalogUpdate;
+import aloof.proto.HeldPieces;
+import aloof.proto.LoadCheckReply;
+import aloof.proto.LoadCheckRequest;
+import aloof.proto.LoadNote;
+import aloof.proto.LoadReceipts;
+import aloof.proto.LoadsQuery;
+import aloof.proto.NodeHeartbeat;
+import aloof.proto.NodeHeartbeatReply;
+import aloof.proto.PieceFiles;
+import aloof.proto.PieceRefs;
+import aloof.proto.PutPiecesReply;
+import aloof.proto.ShardReply;
+import aloof.proto.ShardRequest;
+import aloof.wire.Method;
+import aloof.wire.Role;
+import com.google.protobuf.Message;
+import java.util.Set;
+
+/** Every call made inside a bank for storage, and who may make it. */
+final class BankCalls {
+  static final BankVoid VOID = BankVoid.getDefaultInstance();
+
+  private static final Set<Role> ALL = Set.of(Role.NODE, Role.GATEWAY, Role.CLIENT);
+  private static final Set<Role> NODES = Set.of(Role.NODE, Role.GATEWAY);
+
+  // Served by the catalog's members. CatalogService says who may send which command.
+  static final Method<CatalogCommand, CatalogReply> COMMAND =
+      method(
+          "Command", CatalogCommand.getDefaultInstance(), CatalogReply.getDefaultInstance(), ALL);
+  static final Method<CatalogQuery, CatalogUpdate> QUERY =
+      method("Query", CatalogQuery.getDefaultInstance(), CatalogUpdate.getDefaultInstance(), ALL);
+  static final Method<NodeHeartbeat, NodeHeartbeatReply> HEARTBEAT =
+      method(
+          "Heartbeat",
+          NodeHeartbeat.getDefaultInstance(),
+          NodeHeartbeatReply.getDefaultInstance(),
+          NODES);
+  static final Method<BankVoid, BankHealth> HEALTH =
+      method("Health", VOID, BankHealth.getDefaultInstance(), ALL);
+  static final Method<LoadsQuery, LoadReceipts> LOADS =
+      method("Loads", LoadsQuery.getDefaultInstance(), LoadReceipts.getDefaultInstance(), ALL);
+  static final Method<LoadNote, LoadNote> NOTE =
+      method("Note", LoadNote.getDefaultInstance(), LoadNote.getDefaultInstance(), ALL);
+
+  // Served by every node.
+  static final Method<BankVoid, BankVoid> PING = method("Ping", VOID, VOID, ALL);
+  static final Method<PieceFiles, PutPiecesReply> PUT =
+      method("Put", PieceFiles.getDefaultInstance(), PutPiecesReply.getDefaultInstance(), ALL);
+  static final Method<PieceRefs, HeldPieces> HELD =
+      method("Held", PieceRefs.getDefaultInstance(), HeldPieces.getDefaultInstance(), ALL);
+  static final Method<PieceRefs, PieceFiles> FETCH =
+      method("Fetch", PieceRefs.getDefaultInstance(), PieceFiles.getDefaultInstance(), NODES);
+  static final Method<LoadCheckRequest, LoadCheckReply> CHECK =
+      method(
+          "Check", LoadCheckRequest.getDefaultInstance(), LoadCheckReply.getDefaultInstance(), ALL);
+  static final Method<BankVoid, BankVoid> COMPACT = method("Compact", VOID, VOID, ALL);
+  static final Method<BankVoid, BankVoid> SCRUB = method("Scrub", VOID, VOID, ALL);
+  static final Method<ShardRequest, ShardReply> SOLVE =
+      method(
+          "Solve",
+          ShardRequest.getDefaultInstance(),
+          ShardReply.getDefaultInstance(),
+          Set.of(Role.GATEWAY));
+
+  private BankCalls() {}
+
+  private static <Q extends Message, R extends Message> Method<Q, R> method(
+      String name, Q request, R reply, Set<Role> callers) {
+    return new Method<>("aloof.Bank/" + name, request, reply, callers);
+  }
+}

@@ -1,0 +1,132 @@
+package aloof.bank;
+
+import aloof.model.Refusal;
+import aloof.model.Schema;
+import aloof.proto.BankHealth;
+import aloof.proto.BankMachine;
+import aloof.proto.BankVoid;
+import aloof.proto.CatalogCommand;
+import aloof.proto.CatalogQuery;
+import aloof.proto.CatalogResult;
+import aloof.proto.CatalogUpdate;
+import aloof.proto.LoadNote;
+import aloof.proto.LoadReceipt;
+import aloof.proto.LoadsQuery;
+import aloof.proto.RowExpiry;
+import aloof.task.Scheduler;
+import aloof.wire.Method;
+import aloof.wire.Network;
+import com.google.protobuf.ByteString;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * A bank's storage, for its own staff's programs. Calls block through failovers, and throw {@link
+ * aloof.model.Unavailable} after half a minute without an answer. Safe for many threads.
+ */
+public final class BankClient {
+  private static final Duration UPKEEP_TIMEOUT = Duration.ofHours(6);
+
+  private final Peers peers;
+  private final Scheduler scheduler;
+
+  /**
+   * @param members the addresses of the nodes that hold the bank's catalog
+   */
+  public BankClient(List<String> members, Network network, Scheduler scheduler) {
+    this.peers = new Peers(members, network, scheduler);
+    this.scheduler = scheduler;
+  }
+
+  public Schema schema() {
+    return Schema.from(state().getHead().getSchema());
+  }
+
+  /** Begins or resumes a load that adds rows, replacing any stored ones with the same ids. */
+  public Load load(String key) {
+    return new Load(key, false, peers, scheduler);
+  }
+
+  /** Begins or resumes a load of ids to remove. Repeated and unknown ids are no error. */
+  public Load delete(String key) {
+    return new Load(key, true, peers, scheduler);
+  }
+
+  /** What the last committed load with such a {@link Load#note} left. */
+  public Optional<ByteString> note(String name) {
+    LoadNote note = peers.askCatalog(BankCalls.NOTE, LoadNote.newBuilder().setName(name).build());
+    return note.getName().isEmpty() ? Optional.empty() : Optional.of(note.getValue());
+  }
+
+  /** Removes the stored rows with an earlier event time, and returns the position. */
+  public long expire(Instant before) {
+    var expiry =
+        RowExpiry.newBuilder()
+            .setKey(Long.toHexString(scheduler.randomLong()))
+            .setBeforeMillis(before.toEpochMilli());
+    return command(CatalogCommand.newBuilder().setExpire(expiry)).getPosition();
+  }
+
+  /** From now on, each cut of a snapshot first expires rows older than this. Zero ends the rule. */
+  public void keepFor(Duration age) {
+    if (age.isNegative()) {
+      throw new Refusal("The age to keep records for can't be negative.");
+    }
+    command(CatalogCommand.newBuilder().setKeepMillis(age.toMillis()));
+  }
+
+  /** Does now what happens by itself in time: merges small pieces and erases unseen rows. */
+  public void compact() {
+    onRunningMachines(BankCalls.COMPACT);
+    // The second turn deletes the files that the others' compactions have replaced.
+    onRunningMachines(BankCalls.COMPACT);
+  }
+
+  /** Has every running machine verify all its copies now, and replace the damaged ones. */
+  public void scrub() {
+    onRunningMachines(BankCalls.SCRUB);
+  }
+
+  /** Moves a machine's partitions to the others. {@link #health} shows when they have them. */
+  public void retireMachine(String name) {
+    command(CatalogCommand.newBuilder().setRetireMachine(name));
+  }
+
+  /** Gives a retired machine a share of the partitions again. */
+  public void readmitMachine(String name) {
+    command(CatalogCommand.newBuilder().setReadmitMachine(name));
+  }
+
+  public BankHealth health() {
+    return peers.askCatalog(BankCalls.HEALTH, BankCalls.VOID);
+  }
+
+  /** Newest first. */
+  public List<LoadReceipt> loads(int limit) {
+    var query = LoadsQuery.newBuilder().setLimit(limit).build();
+    return peers.askCatalog(BankCalls.LOADS, query).getReceiptsList();
+  }
+
+  private void onRunningMachines(Method<BankVoid, BankVoid> method) {
+    CatalogUpdate state = state();
+    state.getHead().getLayout().getMachinesList().stream()
+        .filter(machine -> !state.getDownList().contains(machine.getName()))
+        .map(BankMachine::getAddress)
+        .map(
+            address ->
+                scheduler.fork(
+                    "upkeep", () -> peers.call(address, method, BankCalls.VOID, UPKEEP_TIMEOUT)))
+        .toList()
+        .forEach(scheduler::join);
+  }
+
+  private CatalogUpdate state() {
+    return peers.askCatalog(BankCalls.QUERY, CatalogQuery.getDefaultInstance());
+  }
+
+  private CatalogResult command(CatalogCommand.Builder command) {
+    return peers.askCatalog(BankCalls.COMMAND, command.build()).getResult();
+  }
+}

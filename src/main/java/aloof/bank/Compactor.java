@@ -1,0 +1,194 @@
+package aloof.bank;
+
+import aloof.bank.CompactionPlan.Input;
+import aloof.model.RecordId;
+import aloof.model.Refusal;
+import aloof.model.Schema;
+import aloof.model.Unavailable;
+import aloof.proto.CatalogCommand;
+import aloof.proto.CatalogReply;
+import aloof.proto.PieceFile;
+import aloof.proto.PieceRef;
+import aloof.proto.SnapshotPin;
+import aloof.store.Batch;
+import aloof.store.Keys;
+import aloof.store.PieceBuilder;
+import aloof.task.Scheduler;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * Rewrites the partitions for which this node is the first running holder. Output is stored like a
+ * load, and one catalog entry then swaps it in.
+ */
+final class Compactor {
+  /** A little waste in a large piece waits this long, so that one rewrite erases many rows. */
+  private static final Duration ERASURE_DELAY = Duration.ofMinutes(10);
+
+  /** A plan reads only ids, and costs about as much as copying this many bytes a row. */
+  private static final int PLAN_BYTES_PER_ROW = 8;
+
+  /** All that a partition's plan depends on. */
+  private record Basis(long revision, List<SnapshotPin> pins, long lastExpiry) {}
+
+  private final String self;
+  private final Schema schema;
+  private final Follower follower;
+  private final Copies copies;
+  private final Peers peers;
+  private final Pace pace;
+  private final Scheduler scheduler;
+  private final Map<Integer, Basis> settled = new HashMap<>();
+  private final Map<Integer, Long> wasteSince = new HashMap<>();
+
+  Compactor(
+      String self,
+      Schema schema,
+      Follower follower,
+      Copies copies,
+      Peers peers,
+      Pace pace,
+      Scheduler scheduler) {
+    this.self = self;
+    this.schema = schema;
+    this.follower = follower;
+    this.copies = copies;
+    this.peers = peers;
+    this.pace = pace;
+    this.scheduler = scheduler;
+  }
+
+  /** Does at most one job in each partition that has changed. For one thread. */
+  void step() {
+    for (int partition : partitions()) {
+      View view = follower.current(List.of(partition));
+      var expiries = view.head().getExpiriesList();
+      Basis basis =
+          new Basis(
+              view.partition(partition).getRevision(),
+              view.head().getPinsList(),
+              expiries.isEmpty() ? 0 : expiries.getLast().getPosition());
+      long now = scheduler.nanos();
+      boolean thorough = now - wasteSince.getOrDefault(partition, now) > ERASURE_DELAY.toNanos();
+      List<PieceRef> refs = view.partition(partition).getPiecesList();
+      if ((basis.equals(settled.get(partition)) && !thorough) || !copies.missing(refs).isEmpty()) {
+        continue;
+      }
+      pace.spend(PLAN_BYTES_PER_ROW * refs.stream().mapToLong(PieceRef::getRows).sum());
+      CompactionPlan plan = plan(view, partition);
+      Optional<List<Input>> job = plan.nextJob(thorough);
+      if (plan.hasWaste()) {
+        wasteSince.putIfAbsent(partition, now);
+      } else {
+        wasteSince.remove(partition);
+      }
+      if (job.isPresent()) {
+        pace.spend(Copies.bytes(job.get().stream().map(Input::ref).toList()));
+        rewrite(view, partition, job.get());
+      } else {
+        settled.put(partition, basis);
+      }
+    }
+  }
+
+  /** Works at full speed until nothing that was stored before the call is left to do. */
+  void finish() {
+    long position = follower.latest(List.of()).head().getPosition();
+    for (int partition : partitions()) {
+      // Loads may keep adding work. Two passes after the first of them still clear the old.
+      for (int spare = 2; spare > 0; ) {
+        View view = follower.latest(List.of(partition));
+        Optional<List<Input>> job = plan(view, partition).nextJob(true);
+        if (job.isEmpty()) {
+          break;
+        }
+        rewrite(view, partition, job.get());
+        spare -=
+            job.get().stream().anyMatch(input -> input.ref().getPosition() <= position) ? 0 : 1;
+      }
+    }
+  }
+
+  private List<Integer> partitions() {
+    Placement placement = follower.current(List.of()).placement();
+    List<String> down = follower.down();
+    return placement.partitionsOf(self).stream()
+        .filter(p -> placement.firstUp(p, down).filter(m -> m.getName().equals(self)).isPresent())
+        .toList();
+  }
+
+  private CompactionPlan plan(View view, int partition) {
+    List<PieceRef> refs = view.pieces(partition, view.head().getPosition());
+    return new CompactionPlan(view, refs, copies.open(view, refs));
+  }
+
+  private void rewrite(View view, int partition, List<Input> job) {
+    CatalogReply begun = command(CatalogCommand.newBuilder().setBegin(""));
+    long ticket = begun.getResult().getTicket();
+    var uploader = new Uploader(ticket, false, begun.getUpdate(), peers, scheduler);
+    try {
+      List<PieceRef> outputs = new ArrayList<>(write(job, false, partition, uploader));
+      outputs.addAll(write(job, true, partition, uploader));
+      var swap =
+          CatalogCommand.Swap.newBuilder()
+              .setWritten(uploader.written(outputs))
+              .setPartition(partition)
+              .setCompactions(view.partition(partition).getCompactions())
+              .setPosition(job.getFirst().stripe())
+              .addAllInputs(job.stream().map(Input::ref).toList());
+      command(CatalogCommand.newBuilder().setSwap(swap));
+    } catch (Refusal e) {
+      // A cut or another compaction came first, or the swap arrived twice. The next plan will tell.
+      command(CatalogCommand.newBuilder().setAbortTicket(ticket));
+    } catch (Unavailable e) {
+      command(CatalogCommand.newBuilder().setAbortTicket(ticket));
+      throw e;
+    }
+  }
+
+  /** Stores the job's live rows, or its tombstones. */
+  private List<PieceRef> write(
+      List<Input> job, boolean tombstones, int partition, Uploader uploader) {
+    List<PieceRef> outputs = new ArrayList<>();
+    PieceBuilder output = new PieceBuilder(schema, tombstones);
+    double[] values = new double[schema.size()];
+    for (Input input : job) {
+      BitSet rows = tombstones ? input.tombstones() : input.liveRows();
+      long[] times = input.piece().times();
+      for (int row = rows.nextSetBit(0); row >= 0; row = rows.nextSetBit(row + 1)) {
+        RecordId id = input.piece().id(row);
+        output.addId(
+            Keys.of(id, schema.textIds()),
+            schema.textIds() ? id.bytes().toByteArray() : null,
+            tombstones ? Batch.NO_TIME : times[row]);
+        if (!tombstones) {
+          input.piece().read(row, 1, values);
+          output.addValues(values, 0);
+        }
+        if (output.full()) {
+          outputs.add(store(output, partition, uploader));
+          output = new PieceBuilder(schema, tombstones);
+        }
+      }
+    }
+    if (output.rows() > 0) {
+      outputs.add(store(output, partition, uploader));
+    }
+    return outputs;
+  }
+
+  private static PieceRef store(PieceBuilder output, int partition, Uploader uploader) {
+    PieceFile file = output.encode(partition, uploader.ticket());
+    uploader.store(List.of(file));
+    return file.getRef();
+  }
+
+  private CatalogReply command(CatalogCommand.Builder command) {
+    return peers.askCatalog(BankCalls.COMMAND, command.build());
+  }
+}

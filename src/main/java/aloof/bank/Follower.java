@@ -1,0 +1,107 @@
+package aloof.bank;
+
+import aloof.model.Refusal;
+import aloof.model.Schema;
+import aloof.model.Unavailable;
+import aloof.proto.CatalogQuery;
+import aloof.proto.CatalogUpdate;
+import aloof.proto.NodeHeartbeatReply;
+import aloof.proto.PartitionPieces;
+import java.util.Collection;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/**
+ * A node's knowledge of the catalog, for the partitions it has had to do with. It is never stored,
+ * so a node with an old disk can't act on an old catalog.
+ */
+final class Follower {
+  private final Schema schema;
+  private final Peers peers;
+  private volatile View view = View.empty();
+  private long heardRevision;
+  private List<String> down = List.of();
+
+  Follower(Schema schema, Peers peers) {
+    this.schema = schema;
+    this.peers = peers;
+  }
+
+  /** Never blocks, and never goes back. */
+  View view() {
+    return view;
+  }
+
+  synchronized List<String> down() {
+    return down;
+  }
+
+  synchronized void hear(NodeHeartbeatReply reply) {
+    if (reply.getRevision() >= heardRevision) {
+      heardRevision = reply.getRevision();
+      down = reply.getDownList();
+    }
+  }
+
+  private synchronized long heardRevision() {
+    return heardRevision;
+  }
+
+  /** A view of these partitions that is as new as the last heartbeat's answer. */
+  View current(Collection<Integer> partitions) {
+    View known = view;
+    long revision = Math.max(1, heardRevision());
+    return known.head().getRevision() >= revision && covers(known, partitions)
+        ? known
+        : refresh(CatalogQuery.newBuilder().setMinRevision(revision), partitions);
+  }
+
+  /** A view of these partitions that has reached the position. */
+  View reaching(long position, Collection<Integer> partitions) {
+    View known = view;
+    return known.head().getPosition() >= position && covers(known, partitions)
+        ? known
+        : refresh(CatalogQuery.newBuilder().setMinPosition(position), partitions);
+  }
+
+  /** A view of these partitions with everything that was committed before this call. */
+  View latest(Collection<Integer> partitions) {
+    return refresh(CatalogQuery.newBuilder().setLatest(true), partitions);
+  }
+
+  private static boolean covers(View view, Collection<Integer> partitions) {
+    return view.partitions().keySet().containsAll(partitions);
+  }
+
+  private View refresh(CatalogQuery.Builder query, Collection<Integer> partitions) {
+    View base = view;
+    query.setMinRevision(Math.max(query.getMinRevision(), base.head().getRevision()));
+    SortedMap<Integer, PartitionPieces> lists = new TreeMap<>(base.partitions());
+    SortedSet<Integer> wanted = new TreeSet<>(partitions);
+    wanted.addAll(lists.keySet());
+    for (int partition : wanted) {
+      PartitionPieces known = lists.getOrDefault(partition, PartitionPieces.getDefaultInstance());
+      query.addKnownBuilder().setPartition(partition).setRevision(known.getRevision());
+    }
+    CatalogUpdate update = peers.askCatalog(BankCalls.QUERY, query.build());
+    if (update.getHead().getRevision() < query.getMinRevision()
+        || update.getHead().getPosition() < query.getMinPosition()) {
+      throw new Unavailable("The catalog is behind what this machine was told.");
+    }
+    if (!update.getHead().getSchema().equals(schema.toMessage())) {
+      throw new Refusal("This machine's schema differs from the one its bank was founded with.");
+    }
+    update.getPartitionsList().forEach(list -> lists.put(list.getPartition(), list));
+    View fresh =
+        new View(update.getHead(), base.placement().update(update.getHead().getLayout()), lists);
+    synchronized (this) {
+      if (fresh.head().getRevision() >= view.head().getRevision()) {
+        view = fresh;
+      }
+    }
+    return fresh;
+  }
+}

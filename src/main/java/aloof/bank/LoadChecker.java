@@ -1,0 +1,121 @@
+package aloof.bank;
+
+import aloof.model.RecordId;
+import aloof.model.Schema;
+import aloof.model.Unavailable;
+import aloof.proto.LoadCheckReply;
+import aloof.proto.LoadCheckRequest;
+import aloof.proto.PieceRef;
+import aloof.store.IdJoin;
+import aloof.store.Piece;
+import aloof.store.PieceBuilder;
+import aloof.task.Scheduler;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
+
+/**
+ * Compares a load's pieces with each other and with what is stored, before its commit. The loader
+ * can't, since it keeps no ids: this is where an id that it sent twice, far apart, is refused.
+ */
+final class LoadChecker {
+  /** With more than this to fetch first, another holder answers sooner. */
+  private static final long MAX_QUICK_FETCH_BYTES = 32 << 20;
+
+  /** One lookup costs about as much as joining this many rows. */
+  private static final int ROWS_PER_LOOKUP = 64;
+
+  /** A partition's pieces: first the load's own, then the stored ones from newest to oldest. */
+  private record Pieces(View view, List<PieceRef> refs, List<Piece> all, int fresh) {}
+
+  private final Schema schema;
+  private final Follower follower;
+  private final Copies copies;
+  private final Scheduler scheduler;
+
+  LoadChecker(Schema schema, Follower follower, Copies copies, Scheduler scheduler) {
+    this.schema = schema;
+    this.follower = follower;
+    this.copies = copies;
+    this.scheduler = scheduler;
+  }
+
+  LoadCheckReply check(LoadCheckRequest request) {
+    SortedMap<Integer, List<PieceRef>> fresh =
+        request.getPiecesList().stream()
+            .collect(
+                Collectors.groupingBy(PieceRef::getPartition, TreeMap::new, Collectors.toList()));
+    try {
+      return check(follower.reaching(request.getMinPosition(), fresh.keySet()), fresh, request);
+    } catch (Unavailable e) {
+      // A copy has just turned out damaged, or a compaction has replaced a piece.
+      return check(follower.latest(fresh.keySet()), fresh, request);
+    }
+  }
+
+  private LoadCheckReply check(
+      View view, SortedMap<Integer, List<PieceRef>> fresh, LoadCheckRequest request) {
+    List<Pieces> partitions = new ArrayList<>();
+    long toFetch = 0;
+    for (var partition : fresh.entrySet()) {
+      List<PieceRef> refs = new ArrayList<>(partition.getValue());
+      refs.addAll(view.pieces(partition.getKey(), view.head().getPosition()));
+      toFetch += Copies.bytes(copies.missing(refs));
+      if (toFetch > MAX_QUICK_FETCH_BYTES && !request.getPatient()) {
+        throw new Unavailable("This machine is still catching up.");
+      }
+      partitions.add(new Pieces(view, refs, copies.open(view, refs), partition.getValue().size()));
+    }
+    AtomicLong replaced = new AtomicLong();
+    scheduler.parallel(partitions.size(), i -> replaced.addAndGet(replaced(partitions.get(i))));
+    return LoadCheckReply.newBuilder().setReplaced(replaced.get()).build();
+  }
+
+  private long replaced(Pieces pieces) {
+    List<Piece> all = pieces.all();
+    Map<Integer, BitSet> hit = new HashMap<>();
+    IdJoin.Matches matches =
+        (newer, _, older, row) -> {
+          if (older < pieces.fresh() && !all.get(older).tombstones()) {
+            throw PieceBuilder.repeated(schema, all.get(older).id(row));
+          }
+          if (newer < pieces.fresh() && !all.get(older).tombstones()) {
+            hit.computeIfAbsent(older, _ -> new BitSet()).set(row);
+          }
+        };
+    long lookups = (long) all.getFirst().count() * all.size();
+    if (pieces.fresh() == 1
+        && lookups * ROWS_PER_LOOKUP < all.stream().mapToLong(Piece::count).sum()) {
+      lookUp(all, matches);
+    } else {
+      IdJoin.run(all, pieces.fresh(), matches);
+    }
+    View view = pieces.view();
+    hit.forEach(
+        (piece, rows) -> {
+          long before = view.expiredBefore(pieces.refs().get(piece), view.head().getPosition());
+          rows.andNot(all.get(piece).olderThan(before));
+        });
+    return hit.values().stream().mapToLong(BitSet::cardinality).sum();
+  }
+
+  /** Matches each row of the first piece with its newest stored version. */
+  private static void lookUp(List<Piece> all, IdJoin.Matches matches) {
+    for (int row = 0; row < all.getFirst().count(); row++) {
+      RecordId id = all.getFirst().id(row);
+      for (int older = 1; older < all.size(); older++) {
+        int found = all.get(older).find(id);
+        if (found >= 0) {
+          matches.found(0, row, older, found);
+          break;
+        }
+      }
+    }
+  }
+}

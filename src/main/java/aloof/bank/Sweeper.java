@@ -1,0 +1,129 @@
+package aloof.bank;
+
+import aloof.model.Unavailable;
+import aloof.proto.BankMachine;
+import aloof.proto.HeldPieces;
+import aloof.proto.PieceRef;
+import aloof.store.PieceName;
+import aloof.store.PieceStore;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+
+/** The only class that deletes pieces: those the catalog is done with, and spare copies. */
+final class Sweeper {
+  /** A copy that was fetched for a run stays this long after its last use. */
+  private static final Duration SPARE_LIFE = Duration.ofMinutes(10);
+
+  private final String self;
+  private final PieceStore store;
+  private final Follower follower;
+  private final NodeHoldings holdings;
+  private final Peers peers;
+  private final Pace pace;
+
+  Sweeper(
+      String self,
+      PieceStore store,
+      Follower follower,
+      NodeHoldings holdings,
+      Peers peers,
+      Pace pace) {
+    this.self = self;
+    this.store = store;
+    this.follower = follower;
+    this.holdings = holdings;
+    this.peers = peers;
+    this.pace = pace;
+  }
+
+  /** Deletes the pieces of aborted loads, and those that a compaction has replaced. */
+  void dropUnlisted() {
+    Map<Integer, List<PieceName>> files = filesByPartition();
+    View view = follower.current(files.keySet());
+    files.forEach(
+        (partition, names) -> {
+          Set<PieceName> listed =
+              view.partition(partition).getPiecesList().stream()
+                  .map(PieceName::of)
+                  .collect(Collectors.toSet());
+          for (PieceName name : names) {
+            if (!listed.contains(name) && view.ended(name.ticket())) {
+              delete(name, () -> true);
+            }
+          }
+        });
+  }
+
+  /** Deletes copies of other machines' partitions, once each holder has verified its own. */
+  void dropSpares() {
+    Map<Integer, List<PieceName>> files = filesByPartition();
+    View view = follower.current(files.keySet());
+    Placement placement = view.placement();
+    boolean retired =
+        placement.machine(self).filter(m -> m.getState() == BankMachine.State.RETIRED).isPresent();
+    for (var partition : files.entrySet()) {
+      int p = partition.getKey();
+      if (placement.holds(self, p)
+          || (!retired && holdings.readWithin(p, SPARE_LIFE.toNanos()))
+          || placement.holders(p).stream().anyMatch(m -> follower.down().contains(m.getName()))) {
+        continue;
+      }
+      Set<PieceName> here = new HashSet<>(partition.getValue());
+      List<PieceRef> spares =
+          view.partition(p).getPiecesList().stream()
+              .filter(piece -> here.contains(PieceName.of(piece)))
+              .toList();
+      for (List<PieceRef> batch : Copies.batches(spares)) {
+        List<PieceRef> safe = heldByAll(placement, batch);
+        for (PieceRef piece : safe) {
+          delete(
+              PieceName.of(piece), () -> follower.view().placement().epoch() == placement.epoch());
+        }
+        if (safe.size() < batch.size()) {
+          break; // The holders are still fetching.
+        }
+      }
+    }
+  }
+
+  /**
+   * Only a holder that knows the same layout counts. Otherwise two machines could each delete their
+   * copy on the strength of the other's.
+   */
+  private List<PieceRef> heldByAll(Placement placement, List<PieceRef> batch) {
+    pace.spend(Copies.bytes(batch));
+    List<PieceRef> safe = new ArrayList<>(batch);
+    for (BankMachine holder : placement.holders(batch.getFirst().getPartition())) {
+      HeldPieces held =
+          peers.call(
+              holder.getAddress(), BankCalls.HELD, Copies.refs(safe), Copies.TRANSFER_TIMEOUT);
+      safe.retainAll(held.getLayoutEpoch() == placement.epoch() ? held.getPiecesList() : List.of());
+    }
+    return safe;
+  }
+
+  /** Files that name a partition this bank doesn't have are not ours to judge. */
+  private Map<Integer, List<PieceName>> filesByPartition() {
+    int partitions = follower.current(List.of()).placement().partitions();
+    return store.names().stream()
+        .filter(name -> name.partition() < partitions)
+        .collect(Collectors.groupingBy(PieceName::partition, TreeMap::new, Collectors.toList()));
+  }
+
+  private void delete(PieceName name, BooleanSupplier condition) {
+    holdings.forget(name.partition());
+    try {
+      store.deleteIf(name, condition);
+    } catch (IOException e) {
+      throw new Unavailable("The piece " + name + " can't be deleted: " + e.getMessage(), e);
+    }
+  }
+}
