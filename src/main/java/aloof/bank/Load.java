@@ -215,9 +215,10 @@ public final class Load implements AutoCloseable {
     while (sending.size() > atMost) {
       var any = CompletableFuture.anyOf(sending.toArray(CompletableFuture<?>[]::new));
       scheduler.await(any, Duration.ofHours(1));
-      for (var done : sending.stream().filter(CompletableFuture::isDone).toList()) {
-        pieces.addAll(scheduler.join(done));
-        sending.remove(done);
+      for (int i = sending.size() - 1; i >= 0; i--) {
+        if (sending.get(i).isDone()) {
+          pieces.addAll(scheduler.join(sending.remove(i)));
+        }
       }
     }
   }
