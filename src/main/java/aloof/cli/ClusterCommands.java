@@ -2,8 +2,18 @@ package aloof.cli;
 
 import java.util.List;
 
+/** The commands that set up, start and try out clusters. */
 final class ClusterCommands {
-  static final List<Class<?>> ALL = List.of();
+  static final List<Class<?>> ALL =
+      List.of(
+          DemoCommand.class,
+          CheckoutCommand.Test.class,
+          CheckoutCommand.Release.class,
+          LocalCommand.class,
+          SetupCommand.class,
+          ServeCommand.Node.class,
+          ServeCommand.Coordinator.class,
+          WaitCommand.class);
 
   private ClusterCommands() {}
 }

@@ -2,6 +2,7 @@ package aloof.cli;
 
 import aloof.model.Refusal;
 import aloof.model.Unavailable;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.stream.Stream;
 import picocli.CommandLine;
@@ -21,6 +22,10 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] args) {
+    System.exit(execute(args));
+  }
+
+  static int execute(String... args) {
     CommandLine line = new CommandLine(new Main());
     Stream.of(
             ClusterCommands.ALL,
@@ -33,12 +38,16 @@ public final class Main {
         .forEach(line::addSubcommand);
     line.setExecutionExceptionHandler(
         (error, command, _) -> {
+          if (error instanceof UncheckedIOException files) {
+            command.getErr().println(files.getMessage() + " (" + files.getCause() + ").");
+            return FAILED;
+          }
           if (!(error instanceof Refusal || error instanceof Unavailable)) {
             throw error;
           }
           command.getErr().println(error.getMessage());
           return error instanceof Refusal ? BAD_INPUT : FAILED;
         });
-    System.exit(line.execute(args));
+    return line.execute(args);
   }
 }

@@ -14,6 +14,8 @@ import java.nio.file.StandardCopyOption;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
+import aloof.proto.ProcessConfig;
 
 /** Reads and writes config files, which hold the messages of config.proto as text. */
 public final class Configs {
@@ -60,6 +62,12 @@ public final class Configs {
     } catch (IOException e) {
       throw new UncheckedIOException("Can't write " + file, e);
     }
+  }
+
+  static OptionalLong disclosureCap(ProcessConfig config) {
+    return config.hasDisclosureCap()
+        ? OptionalLong.of(config.getDisclosureCap())
+        : OptionalLong.empty();
   }
 
   static Map<String, String> routes(List<DialRoute> routes) {

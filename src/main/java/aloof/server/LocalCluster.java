@@ -16,6 +16,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
+import aloof.proto.ProcessConfig;
 import java.util.function.Consumer;
 
 /** A whole consortium on this machine: real processes that outlive the command that starts them. */
@@ -57,6 +59,14 @@ public final class LocalCluster {
 
   public List<ProcessEntry> processes() {
     return config().getProcessesList();
+  }
+
+  /** The disclosure cap that the first bank was set up with. */
+  public OptionalLong disclosureCap() {
+    ProcessEntry gateway =
+        processes().stream().filter(entry -> !entry.getApi().isEmpty()).findFirst().orElseThrow();
+    return Configs.disclosureCap(
+        Configs.read(layout.config(gateway.getName()), ProcessConfig.getDefaultInstance()));
   }
 
   /** Sets up one more node for a bank, which the next {@link #up} starts. */

@@ -3,6 +3,7 @@ package aloof.server;
 import aloof.model.Refusal;
 import aloof.model.Unavailable;
 import aloof.proto.ProcessEntry;
+import aloof.raft.RatisLog;
 import aloof.task.Scheduler;
 import aloof.wire.Endpoint;
 import aloof.wire.Method;
@@ -39,6 +40,16 @@ public final class Readiness {
           }
           return NOTHING;
         });
+  }
+
+  /** What a member of a Raft group lacks before the group could lose another member. */
+  static Optional<String> lackingOf(RatisLog log) {
+    if (!log.health().voting()) {
+      return Optional.of("It must hear from the other members of its Raft group before it votes.");
+    }
+    boolean led =
+        log.leaderTerm() != 0 || log.leader().filter(n -> !n.equals(log.health().name())).isPresent();
+    return led ? Optional.empty() : Optional.of("Its Raft group has no leader.");
   }
 
   /**

@@ -1,0 +1,74 @@
+package aloof.cli;
+
+import aloof.ingest.Generator;
+import aloof.server.LocalCluster;
+import aloof.server.Plan;
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.Callable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "demo",
+    description = "Starts a small consortium, loads synthetic data, runs, prints the list and stops.")
+final class DemoCommand implements Callable<Integer> {
+  private static final int BANKS = 3;
+  private static final int NODES = 2;
+  private static final int RECORDS = 300_000;
+  private static final int TOP = 100;
+
+  @Option(names = "--stay", description = "Stays up until Ctrl-C, and prints each page's login.")
+  private boolean stay;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    Path dir = Files.createTempDirectory("aloof-demo-");
+    LocalCluster cluster =
+        LocalCluster.create(
+            dir, Plan.local(Generator.SCHEMA, BANKS, NODES, OptionalLong.empty(), false));
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> remove(cluster)));
+    System.err.printf("Starting 3 coordinators and %d banks of %d nodes...%n", BANKS, NODES);
+    cluster.up();
+    System.err.printf("Loading %,d synthetic card transactions...%n", RECORDS);
+    List<String> commands = new ArrayList<>();
+    for (int bank = 0; bank < BANKS; bank++) {
+      commands.add(
+          "ingest --bank %s --generate cards --records %d --banks %d --seed 1"
+              .formatted(Generator.bankName(bank), RECORDS, BANKS));
+    }
+    commands.add("run --top " + TOP);
+    for (String command : commands) {
+      List<String> words = new ArrayList<>(List.of(command.split(" ", -1)));
+      words.addAll(List.of("--cluster", dir.toString()));
+      int exit = Main.execute(words.toArray(String[]::new));
+      if (exit != 0) {
+        return exit;
+      }
+    }
+    if (stay) {
+      System.out.print(System.lineSeparator() + LocalStatus.logins(LocalStatus.report(cluster)));
+      System.out.println("Other commands reach it with --cluster " + dir + ". Ctrl-C stops it.");
+      Thread.currentThread().join();
+    }
+    return 0;
+  }
+
+  private static void remove(LocalCluster cluster) {
+    cluster.down();
+    try {
+      MoreFiles.deleteRecursively(cluster.layout().dir(), RecursiveDeleteOption.ALLOW_INSECURE);
+    } catch (IOException e) {
+      System.err.println("Can't remove " + cluster.layout().dir() + ".");
+    }
+  }
+}

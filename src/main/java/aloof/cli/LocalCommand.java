@@ -1,0 +1,98 @@
+package aloof.cli;
+
+import aloof.model.Refusal;
+import aloof.model.Schema;
+import aloof.proto.ProcessEntry;
+import aloof.server.Layout;
+import aloof.server.LocalCluster;
+import aloof.server.Plan;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "local",
+    description = "Runs a whole consortium on this machine.",
+    subcommands = {LocalCommand.Up.class, LocalStatus.class})
+final class LocalCommand {
+  @Command(
+      name = "up",
+      description = {
+        "Starts a new consortium in DIR, or whatever is not running of an existing one.",
+        "Returns when it is ready."
+      })
+  static final class Up implements Runnable {
+    @Parameters(paramLabel = "DIR")
+    private Path dir = Path.of("");
+
+    @Option(names = "--banks", paramLabel = "B", description = "The number of banks.")
+    private @Nullable Integer banks;
+
+    @Option(names = "--nodes", paramLabel = "N", description = "The number of nodes in each.")
+    private @Nullable Integer nodes;
+
+    @Mixin private PlanOptions options = new PlanOptions();
+
+    @Override
+    public void run() {
+      LocalCluster cluster = Files.exists(new Layout(dir).cluster()) ? existing() : create();
+      cluster.up();
+      System.err.println("All " + cluster.processes().size() + " processes are ready.");
+    }
+
+    private LocalCluster create() {
+      if (banks == null || nodes == null) {
+        throw new Refusal(dir + " holds no cluster: give --banks and --nodes to make one.");
+      }
+      Plan plan =
+          Plan.local(
+              options.schema(), banks, nodes, options.disclosureCap(), options.recordTraffic);
+      if (nodes < 3) {
+        System.err.println(
+            "A bank of fewer than three nodes is for trials: it can't survive a lost machine.");
+      }
+      return LocalCluster.create(dir, plan);
+    }
+
+    /** The command that made the cluster may be repeated, but a different one is a mistake. */
+    private LocalCluster existing() {
+      LocalCluster cluster = LocalCluster.open(dir);
+      Map<String, Long> sizes =
+          cluster.processes().stream()
+              .filter(entry -> !entry.getBank().isEmpty())
+              .collect(Collectors.groupingBy(ProcessEntry::getBank, Collectors.counting()));
+      Schema schema = Schema.from(cluster.config().getSchema());
+      OptionalLong cap = options.disclosureCap();
+      if ((banks != null && banks != sizes.size())
+          || (nodes != null && !sizes.containsValue((long) nodes))
+          || (options.namesSchema() && !options.schema().equals(schema))
+          || (cap.isPresent() && !cap.equals(cluster.disclosureCap()))) {
+        throw new Refusal(
+            dir + " holds a cluster with other settings: leave them out, or use a new folder.");
+      }
+      return cluster;
+    }
+  }
+
+  @Command(name = "down", description = "Stops all processes. The data stays.")
+  void down(@Parameters(paramLabel = "DIR") Path dir) {
+    LocalCluster.open(dir).down();
+  }
+
+  @Command(name = "add", description = "Adds a node to a bank, starts it and prints its name.")
+  void add(
+      @Parameters(paramLabel = "DIR") Path dir,
+      @Option(names = "--bank", required = true, paramLabel = "NAME") String bank) {
+    LocalCluster cluster = LocalCluster.open(dir);
+    String name = cluster.add(bank).getName();
+    cluster.up();
+    System.out.println(name);
+  }
+}

@@ -1,0 +1,98 @@
+package aloof.cli;
+
+import aloof.proto.ProcessEntry;
+import aloof.server.HostsFile;
+import aloof.server.Keys;
+import aloof.server.Layout;
+import aloof.server.Plan;
+import aloof.server.Setup;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "setup", description = "Writes the keys and configs of a cluster of real machines.")
+final class SetupCommand {
+  private static final String HOSTS =
+      "A line for each machine: HOST[:PORT], then its bank's name or 'coordinator'.";
+
+  @Command(
+      name = "authority",
+      description = {
+        "Makes a site's certificate authority and prints the path of its public certificate,",
+        "which is the only file that other sites get."
+      })
+  void authority(
+      @Parameters(paramLabel = "DIR") Path dir,
+      @Option(
+              names = "--bank",
+              paramLabel = "NAME",
+              description = "The bank. Without one, the authority is the consortium's.")
+          @Nullable String bank) {
+    String site = bank == null ? "" : HostsFile.bankName(bank);
+    System.out.println(new Keys(new Layout(dir)).createAuthority(site));
+  }
+
+  @Command(
+      name = "site",
+      description = "Writes the keys and configs of the site whose authority is in DIR.")
+  void site(
+      @Parameters(paramLabel = "DIR") Path dir,
+      @Option(names = "--hosts", required = true, paramLabel = "FILE", description = HOSTS)
+          Path hosts,
+      @Option(
+              names = "--trust",
+              required = true,
+              arity = "1..*",
+              paramLabel = "CERTIFICATE",
+              description = "At a bank, the consortium's authority. At the consortium, all banks'.")
+          List<Path> trusted,
+      @Mixin PlanOptions options) {
+    print(new Setup(dir).write(plan(hosts, options), trusted));
+  }
+
+  @Command(
+      name = "trial",
+      description = "Writes the keys and configs of all sites into one folder. For trials only.")
+  void trial(
+      @Parameters(paramLabel = "DIR") Path dir,
+      @Option(names = "--hosts", required = true, paramLabel = "FILE", description = HOSTS)
+          Path hosts,
+      @Mixin PlanOptions options) {
+    print(new Setup(dir).writeAllSites(plan(hosts, options)));
+  }
+
+  @Command(name = "add", description = "Writes the key and config of one more node of a bank.")
+  void add(
+      @Parameters(paramLabel = "DIR") Path dir,
+      @Option(names = "--bank", required = true, paramLabel = "NAME") String bank,
+      @Option(names = "--host", required = true, paramLabel = "HOST[:PORT]") String host) {
+    print(List.of(new Setup(dir).add(HostsFile.machine(host, bank))));
+  }
+
+  @Command(
+      name = "renew",
+      description = "Replaces the site's keys and certificates. Its authority stays.")
+  void renew(@Parameters(paramLabel = "DIR") Path dir) {
+    print(new Setup(dir).renew());
+  }
+
+  private static Plan plan(Path hosts, PlanOptions options) {
+    return new Plan(
+        options.schema(),
+        HostsFile.read(hosts),
+        false,
+        options.disclosureCap(),
+        options.recordTraffic);
+  }
+
+  private static void print(List<ProcessEntry> processes) {
+    for (ProcessEntry entry : processes) {
+      String kind = entry.getBank().isEmpty() ? "coordinator" : "node";
+      System.out.println(entry.getAddress() + " " + kind + " " + entry.getName());
+    }
+  }
+}

@@ -1,0 +1,135 @@
+package aloof.server;
+
+import aloof.bank.Bank;
+import aloof.gateway.Pins;
+import aloof.bank.BankConfig;
+import aloof.bank.BankNode;
+import aloof.gateway.Dialer;
+import aloof.gateway.Gateway;
+import aloof.gateway.TrafficRecord;
+import aloof.proto.ProcessConfig;
+import aloof.raft.RatisLog;
+import aloof.store.FileDisk;
+import aloof.web.WebState;
+import aloof.wire.Role;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Wires a bank's node to real sockets, disks and threads. A gateway has more parts than the rest. */
+public final class NodeProcess {
+  private final Chassis chassis;
+  private final ProcessConfig config;
+
+  private NodeProcess(Chassis chassis) {
+    this.chassis = chassis;
+    this.config = chassis.config;
+  }
+
+  /** Starts a node, which runs until the JVM ends. */
+  public static void start(Path configFile, @Nullable Path data) {
+    Chassis chassis = new Chassis(configFile, data, List.of(Role.NODE, Role.GATEWAY));
+    if (chassis.self.role() == Role.GATEWAY) {
+      new NodeProcess(chassis).startGateway();
+    } else {
+      new NodeProcess(chassis).startPlain();
+    }
+  }
+
+  private void startPlain() {
+    BankNode node = newNode(null);
+    Readiness.serve(chassis.endpoint, () -> lacking(node));
+    chassis.endpoint.start();
+    node.start();
+  }
+
+  private void startGateway() {
+    chassis.require(config.getCoordinatorsCount() > 0, "coordinators");
+    chassis.require(config.getDisclosureCap() >= 0, "a disclosure_cap of 0 or more");
+    RatisLog log = chassis.newLog();
+    BankNode node = newNode(log);
+    Gateway gateway = newGateway(log, node);
+    WebState accounts =
+        new WebState(log, chassis.scheduler, config.getHttps().getFirstTokenSha256());
+    Readiness.serve(
+        chassis.endpoint,
+        () -> Readiness.lackingOf(log).or(() -> lacking(node)).or(() -> lacking(gateway, node)));
+    chassis.endpoint.start();
+    log.start();
+    node.start();
+    gateway.start();
+  }
+
+  private BankNode newNode(@Nullable RatisLog log) {
+    chassis.require(config.getFoundersCount() > 0, "founders");
+    SortedMap<String, String> founders = new TreeMap<>();
+    config.getFoundersList().forEach(peer -> founders.put(peer.getName(), peer.getAddress()));
+    return new BankNode(
+        new BankConfig(
+            chassis.self.bank(),
+            chassis.schema,
+            founders,
+            Chassis.addresses(config.getMembersList())),
+        chassis.self.name(),
+        config.getAddress(),
+        new FileDisk(chassis.data.resolve("pieces")),
+        log,
+        chassis.network,
+        chassis.endpoint,
+        chassis.scheduler);
+  }
+
+  private Gateway newGateway(RatisLog log, BankNode node) {
+    return new Gateway(
+        new Gateway.Config(
+            chassis.self.bank(),
+            chassis.schema,
+            Chassis.addresses(config.getMembersList()),
+            Chassis.addresses(config.getCoordinatorsList()),
+            Configs.disclosureCap(config)),
+        log,
+        node.bank(),
+        new BankPins(node.bank()),
+        (address, receiver) -> chassis.network.open(address, Dialer.LINK, receiver),
+        chassis.network,
+        chassis.endpoint,
+        chassis.scheduler,
+        config.getRecordTraffic().isEmpty()
+            ? _ -> {}
+            : new TrafficRecord(chassis.path(config.getRecordTraffic())));
+  }
+
+  private record BankPins(Bank bank) implements Pins {
+    @Override
+    public long pin(long snapshot) {
+      return bank.pin(snapshot);
+    }
+
+    @Override
+    public void retire(long snapshot) {
+      bank.retire(snapshot);
+    }
+
+    @Override
+    public List<Long> pinned() {
+      return bank.pinned();
+    }
+  }
+
+  private static Optional<String> lacking(BankNode node) {
+    return node.ready()
+        ? Optional.empty()
+        : Optional.of("It has not heard from its bank's catalog.");
+  }
+
+  private static Optional<String> lacking(Gateway gateway, BankNode node) {
+    if (gateway.active() && !gateway.linked()) {
+      return Optional.of("It has no link to the coordinators.");
+    }
+    return Optional.empty();
+  }
+}

@@ -1,0 +1,66 @@
+package aloof;
+
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+
+import aloof.server.Launcher;
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ArchitectureTest {
+  /** Each package may use only those before it. */
+  private static final List<String> ORDER =
+      List.of(
+          "proto", "model", "task", "kernel", "index", "wire", "raft", "store", "solve", "bank",
+          "gateway", "consortium", "ingest", "web", "server", "cli");
+
+  private static final JavaClasses PRODUCT =
+      new ClassFileImporter().importPath(Launcher.home().resolve("classes"));
+
+  private static String[] packages(List<String> names) {
+    return names.stream().map(name -> "aloof." + name + "..").toArray(String[]::new);
+  }
+
+  @Test
+  void packagesDependInOneDirection() {
+    classes().should().resideInAnyPackage(packages(ORDER)).check(PRODUCT);
+    for (int i = 1; i < ORDER.size(); i++) {
+      noClasses()
+          .that()
+          .resideInAnyPackage(packages(ORDER.subList(0, i)))
+          .should()
+          .dependOnClassesThat()
+          .resideInAnyPackage(packages(ORDER.subList(i, i + 1)))
+          .check(PRODUCT);
+    }
+  }
+
+  @Test
+  void onlyTheKernelUsesTheVectorApi() {
+    onlyIn("kernel", "jdk.incubator.vector..");
+  }
+
+  @Test
+  void onlyTheWireUsesGrpc() {
+    onlyIn("wire", "io.grpc..");
+  }
+
+  @Test
+  void onlyTheRaftPackageUsesRatis() {
+    onlyIn("raft", "org.apache.ratis..");
+  }
+
+  private static void onlyIn(String owner, String library) {
+    noClasses()
+        .that()
+        .resideOutsideOfPackages(packages(List.of(owner)))
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage(library)
+        .check(PRODUCT);
+  }
+}
