@@ -6,8 +6,6 @@ import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import aloof.server.Launcher;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
-import com.tngtech.archunit.core.importer.ImportOption;
-import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -15,8 +13,22 @@ class ArchitectureTest {
   /** Each package may use only those before it. */
   private static final List<String> ORDER =
       List.of(
-          "proto", "model", "task", "kernel", "index", "wire", "raft", "store", "solve", "bank",
-          "gateway", "consortium", "ingest", "web", "server", "cli");
+          "proto",
+          "model",
+          "task",
+          "kernel",
+          "index",
+          "wire",
+          "raft",
+          "store",
+          "solve",
+          "bank",
+          "gateway",
+          "consortium",
+          "ingest",
+          "web",
+          "server",
+          "cli");
 
   private static final JavaClasses PRODUCT =
       new ClassFileImporter().importPath(Launcher.home().resolve("classes"));

@@ -12,15 +12,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.Callable;
-import picocli.CommandLine;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Spec;
 
 @Command(
     name = "demo",
-    description = "Starts a small consortium, loads synthetic data, runs, prints the list and stops.")
+    description =
+        "Starts a small consortium, loads synthetic data, runs, prints the list and stops.")
 final class DemoCommand implements Callable<Integer> {
   private static final int BANKS = 3;
   private static final int NODES = 2;

@@ -2,7 +2,6 @@ package aloof.server;
 
 import aloof.model.Refusal;
 import aloof.model.Schema;
-import aloof.model.Unavailable;
 import aloof.proto.PeerAddress;
 import aloof.proto.ProcessConfig;
 import aloof.raft.Member;

@@ -2,6 +2,7 @@ package aloof.server;
 
 import aloof.model.Refusal;
 import aloof.proto.DialRoute;
+import aloof.proto.ProcessConfig;
 import com.google.common.net.HostAndPort;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
@@ -15,7 +16,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
-import aloof.proto.ProcessConfig;
 
 /** Reads and writes config files, which hold the messages of config.proto as text. */
 public final class Configs {

@@ -26,7 +26,8 @@ final class DataFolder {
     Path own = folder.resolve(owner + ".lock");
     try {
       Files.createDirectories(
-          folder, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+          folder,
+          PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
       try (var locks = Files.newDirectoryStream(folder, "*.lock")) {
         for (Path lock : locks) {
           if (!lock.equals(own)) {

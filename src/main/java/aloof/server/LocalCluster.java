@@ -3,6 +3,7 @@ package aloof.server;
 import aloof.model.Refusal;
 import aloof.model.Unavailable;
 import aloof.proto.ClusterConfig;
+import aloof.proto.ProcessConfig;
 import aloof.proto.ProcessEntry;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.File;
@@ -17,7 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
-import aloof.proto.ProcessConfig;
 import java.util.function.Consumer;
 
 /** A whole consortium on this machine: real processes that outlive the command that starts them. */

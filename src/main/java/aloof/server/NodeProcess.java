@@ -1,11 +1,11 @@
 package aloof.server;
 
 import aloof.bank.Bank;
-import aloof.gateway.Pins;
 import aloof.bank.BankConfig;
 import aloof.bank.BankNode;
 import aloof.gateway.Dialer;
 import aloof.gateway.Gateway;
+import aloof.gateway.Pins;
 import aloof.gateway.TrafficRecord;
 import aloof.proto.ProcessConfig;
 import aloof.raft.RatisLog;
@@ -15,12 +15,13 @@ import aloof.wire.Role;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** Wires a bank's node to real sockets, disks and threads. A gateway has more parts than the rest. */
+/**
+ * Wires a bank's node to real sockets, disks and threads. A gateway has more parts than the rest.
+ */
 public final class NodeProcess {
   private final Chassis chassis;
   private final ProcessConfig config;

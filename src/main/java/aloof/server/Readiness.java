@@ -48,7 +48,8 @@ public final class Readiness {
       return Optional.of("It must hear from the other members of its Raft group before it votes.");
     }
     boolean led =
-        log.leaderTerm() != 0 || log.leader().filter(n -> !n.equals(log.health().name())).isPresent();
+        log.leaderTerm() != 0
+            || log.leader().filter(n -> !n.equals(log.health().name())).isPresent();
     return led ? Optional.empty() : Optional.of("Its Raft group has no leader.");
   }
 

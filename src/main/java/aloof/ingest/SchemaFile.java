@@ -1,0 +1,92 @@
+package aloof.ingest;
+
+import aloof.model.Refusal;
+import aloof.model.Schema;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.StreamReadFeature;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** A schema as JSON: {@code {"ids": "text", "features": [{"name": "amount", "scale": 120}]}}. */
+public final class SchemaFile {
+  private static final int VERSION = 1;
+  private static final JsonMapper JSON =
+      JsonMapper.builder().enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION).build();
+
+  private SchemaFile() {}
+
+  /** The ids are text if either {@code textIds} or the file says so. */
+  public static Schema read(Path file, boolean textIds) {
+    try {
+      return parse(JSON.readTree(Files.readAllBytes(file)), textIds);
+    } catch (IOException e) {
+      throw FileErrors.unreadable(file, e);
+    } catch (JacksonException e) {
+      throw new Refusal(file + " is not valid JSON: " + e.getOriginalMessage() + ".");
+    } catch (Refusal e) {
+      throw new Refusal(file + ": " + e.getMessage());
+    }
+  }
+
+  private static Schema parse(JsonNode root, boolean textIds) {
+    allowOnly(root, List.of("version", "ids", "features"));
+    require(
+        !root.has("version") || root.path("version").toString().equals(String.valueOf(VERSION)),
+        "This release reads schema files of version " + VERSION + " only.");
+    String ids = root.has("ids") ? root.path("ids").stringValue("") : "integer";
+    require(ids.equals("integer") || ids.equals("text"), "'ids' must be 'integer' or 'text'.");
+    require(root.path("features").isArray(), "A schema needs a list named 'features'.");
+    List<Schema.Feature> features = new ArrayList<>();
+    for (JsonNode feature : root.path("features")) {
+      if (feature.isString()) {
+        features.add(new Schema.Feature(feature.stringValue(), 1));
+        continue;
+      }
+      allowOnly(feature, List.of("name", "scale"));
+      require(feature.path("name").isString(), "Each feature needs a 'name'.");
+      double scale = feature.has("scale") ? feature.path("scale").doubleValue(Double.NaN) : 1;
+      features.add(new Schema.Feature(feature.path("name").stringValue(), scale));
+    }
+    return new Schema(features, textIds || ids.equals("text"));
+  }
+
+  // A misspelled "scale" would otherwise change every score without a word.
+  private static void allowOnly(JsonNode object, List<String> keys) {
+    for (String key : object.propertyNames()) {
+      require(keys.contains(key), "The key '" + key + "' is not one of " + keys + ".");
+    }
+  }
+
+  private static void require(boolean holds, String message) {
+    if (!holds) {
+      throw new Refusal(message);
+    }
+  }
+
+  /** One feature a line, for editing. */
+  public static String format(Schema schema) {
+    String features =
+        schema.features().stream()
+            .map(
+                feature ->
+                    "    {\"name\": %s, \"scale\": %s}"
+                        .formatted(JSON.writeValueAsString(feature.name()), feature.scale()))
+            .collect(Collectors.joining(",\n"));
+    return """
+    {
+      "version": %s,
+      "ids": "%s",
+      "features": [
+    %s
+      ]
+    }
+    """
+        .formatted(VERSION, schema.textIds() ? "text" : "integer", features);
+  }
+}
