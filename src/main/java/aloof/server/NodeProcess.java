@@ -7,6 +7,7 @@ import aloof.gateway.Dialer;
 import aloof.gateway.Gateway;
 import aloof.gateway.Pins;
 import aloof.gateway.TrafficRecord;
+import aloof.proto.BankHealth;
 import aloof.proto.ProcessConfig;
 import aloof.raft.RatisLog;
 import aloof.store.FileDisk;
@@ -54,8 +55,7 @@ public final class NodeProcess {
     RatisLog log = chassis.newLog();
     BankNode node = newNode(log);
     Gateway gateway = newGateway(log, node);
-    WebState accounts =
-        new WebState(log, chassis.scheduler, config.getHttps().getFirstTokenSha256());
+    var _ = new WebState(log, chassis.scheduler, config.getHttps().getFirstTokenSha256());
     Readiness.serve(
         chassis.endpoint,
         () -> Readiness.lackingOf(log).or(() -> lacking(node)).or(() -> lacking(gateway, node)));
@@ -128,6 +128,10 @@ public final class NodeProcess {
   }
 
   private static Optional<String> lacking(Gateway gateway, BankNode node) {
+    BankHealth health = node.bank().health();
+    if (!health.getReady()) {
+      return Optional.of(health.getSummary());
+    }
     if (gateway.active() && !gateway.linked()) {
       return Optional.of("It has no link to the coordinators.");
     }
