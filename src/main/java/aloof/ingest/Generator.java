@@ -2,6 +2,7 @@ package aloof.ingest;
 
 import aloof.model.Refusal;
 import aloof.model.Schema;
+import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -22,6 +23,7 @@ public final class Generator {
   private static final long TINY_BANK_RECORDS = 2000;
   private static final long MAX_RECORDS = 1_000_000_000_000L;
 
+  private final String description;
   private final int banks;
   private final long[] starts;
   private final long[] arrivalStarts;
@@ -36,6 +38,7 @@ public final class Generator {
       throw new Refusal("The number of records must be between 0 and 10^12, not " + records + ".");
     }
     this.banks = banks;
+    description = List.of(workload, seed, records, banks, uneven).toString();
     starts = starts(records, banks, uneven, workload == Workload.TINY_BANK && banks > 1);
     arrivalStarts = new long[banks];
     for (int bank = 0; bank < banks; bank++) {
@@ -90,6 +93,11 @@ public final class Generator {
     return row < count(bank) && row % TURNOVER_STEP == TURNOVER_STEP - 1;
   }
 
+  /** The bank's {@code place}-th row, in rising order, among those it holds on the next night. */
+  long nextNightRow(int bank, long place) {
+    return place + Math.min(turnover(bank), place / (TURNOVER_STEP - 1));
+  }
+
   /** Ids interleave the banks, so that ties do too. No two banks share one. */
   public long id(int bank, long row) {
     return row * banks + bank;
@@ -97,11 +105,14 @@ public final class Generator {
 
   /** Writes {@code rows} records, one after another, to the start of {@code into}. */
   public void fill(int bank, long fromRow, int rows, float[] into) {
-    Objects.checkFromIndexSize(fromRow, rows, count(bank) + turnover(bank));
+    fill(bank, LongStream.range(fromRow, fromRow + rows).toArray(), into);
+  }
+
+  void fill(int bank, long[] rows, float[] into) {
     var dice = new Dice(0, 0);
     float[] record = new float[FEATURES];
-    for (int i = 0; i < rows; i++) {
-      long row = fromRow + i;
+    for (int i = 0; i < rows.length; i++) {
+      long row = Objects.checkIndex(rows[i], count(bank) + turnover(bank));
       long position =
           row < count(bank) ? starts[bank] + row : arrivalStarts[bank] + row - count(bank);
       distribution.draw(bank, position, dice, record);
@@ -123,5 +134,10 @@ public final class Generator {
                   .map(at -> at - start + count(bank)));
     }
     return rows.map(row -> id(bank, row)).toArray();
+  }
+
+  @Override
+  public String toString() {
+    return description;
   }
 }

@@ -1,0 +1,46 @@
+package aloof.cli;
+
+import aloof.ingest.GeneratedFiles;
+import aloof.ingest.Generator;
+import aloof.ingest.Slice;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "generate",
+    description = "Writes synthetic banks as Parquet files, and the planted ids.")
+final class GenerateCommand implements Runnable {
+  @Parameters(paramLabel = "WORKLOAD", description = WorkloadFlags.NAMES)
+  String workload = "";
+
+  @Mixin WorkloadFlags flags = new WorkloadFlags();
+
+  @Option(names = "--bank", paramLabel = "NAME", description = "Only this bank.")
+  @Nullable String bank;
+
+  @Option(names = "--out", required = true, paramLabel = "DIR")
+  Path out = Path.of("");
+
+  @Override
+  public void run() {
+    Generator data = flags.generator(workload);
+    Stream<String> banks =
+        bank == null
+            ? IntStream.range(0, data.banks()).mapToObj(Generator::bankName)
+            : Stream.of(bank);
+    List<Slice> slices = banks.map(name -> flags.slice(data, name)).toList();
+    long records = slices.stream().mapToLong(Slice::count).sum();
+    try (var progress = LoadProgress.ofRows("Generating", records)) {
+      GeneratedFiles.write(slices, flags.nextNight, out, progress::progress);
+    }
+    System.out.printf(Locale.ROOT, "Wrote %,d records to %s%n", records, out);
+  }
+}

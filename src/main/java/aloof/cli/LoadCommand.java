@@ -1,0 +1,91 @@
+package aloof.cli;
+
+import aloof.bank.BankClient;
+import aloof.ingest.InputFiles;
+import aloof.ingest.Keys;
+import aloof.ingest.LoadOptions;
+import aloof.ingest.Loader;
+import aloof.ingest.Receipt;
+import aloof.ingest.SqlSource;
+import aloof.model.Refusal;
+import aloof.server.ClusterFolder;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tools.jackson.databind.json.JsonMapper;
+
+/** What {@code ingest} and {@code delete} share. */
+abstract class LoadCommand implements Runnable {
+  @Mixin ClusterOption cluster = new ClusterOption();
+  @Mixin ReadFlags read = new ReadFlags();
+
+  @Option(names = "--bank", required = true, paramLabel = "NAME")
+  String bank = "";
+
+  @Parameters(
+      paramLabel = "FILE",
+      arity = "0..*",
+      description = "Parquet or CSV files, or folders of them.")
+  @Nullable List<Path> files;
+
+  @Option(names = "--dry-run", description = "Check everything and change nothing.")
+  boolean dryRun;
+
+  @Option(
+      names = "--rejects",
+      paramLabel = "FILE",
+      description = "Write bad rows to this CSV file and go on with the rest.")
+  @Nullable Path rejects;
+
+  @Option(
+      names = "--key",
+      paramLabel = "KEY",
+      description =
+          "Name this load. A repeat with the same key changes nothing and gets the first receipt.")
+  @Nullable String key;
+
+  @Option(names = "--json", description = "Print the receipt as JSON.")
+  boolean json;
+
+  @ArgGroup(exclusive = false, heading = "%nFrom a SQL database:%n")
+  @Nullable SqlFlags sql;
+
+  void loadSource(LoadOptions options) {
+    if (files != null && sql == null) {
+      InputFiles input = InputFiles.of(files, System.err::println);
+      load(
+          LoadProgress.ofBytes(bank, input.bytes()),
+          loader -> List.of(loader.files(input, options)));
+    } else if (sql != null && files == null) {
+      SqlSource source = sql.source();
+      load(LoadProgress.ofRows(bank, -1), loader -> List.of(loader.query(source, options)));
+    } else {
+      throw new Refusal("Name either files to read or a database with --jdbc.");
+    }
+  }
+
+  void load(LoadProgress progress, Function<Loader, List<Receipt>> work) {
+    List<Receipt> receipts;
+    try (progress;
+        ClusterFolder folder = cluster.open()) {
+      var client = new BankClient(folder.gateways(bank), folder.bank(bank), folder.scheduler());
+      Keys keys =
+          key != null
+              ? Keys.given(key)
+              : sql != null
+                  ? Keys.random()
+                  : Keys.keptIn(folder.dir().resolve("loads"), bank, progress);
+      receipts = work.apply(new Loader(client, keys, progress));
+    }
+    for (Receipt receipt : receipts) {
+      receipt.warnings().forEach(warning -> System.err.println("Warning: " + warning));
+      System.out.println(
+          json ? JsonMapper.shared().writeValueAsString(receipt.json()) : receipt.sentence());
+    }
+  }
+}

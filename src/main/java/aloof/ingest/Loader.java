@@ -1,0 +1,196 @@
+package aloof.ingest;
+
+import aloof.bank.BankClient;
+import aloof.bank.Load;
+import aloof.model.Refusal;
+import aloof.model.Schema;
+import aloof.proto.FeatureProfile;
+import aloof.proto.LoadReceipt;
+import aloof.store.Batch;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/** Loads files, queries and generated records into one bank. Each load is all or nothing. */
+public final class Loader {
+  private static final String PROFILE_NOTE = "profile/1";
+
+  /** Reads a source through the scan, and returns the notes to store with its rows. */
+  private interface Source {
+    Map<String, ByteString> read(Scan scan, Consumer<Batch> sink);
+  }
+
+  private record Checked(long accepted, long rejected, List<String> warnings) {}
+
+  private final BankClient bank;
+  private final Keys keys;
+  private final Listener listener;
+
+  public Loader(BankClient bank, Keys keys, Listener listener) {
+    this.bank = bank;
+    this.keys = keys;
+    this.listener = listener;
+  }
+
+  public Receipt files(InputFiles input, LoadOptions options) {
+    Path rejects = options.rejects();
+    if (rejects != null && input.contains(rejects)) {
+      throw new Refusal("The rejects file " + rejects + " is one of the files to load.");
+    }
+    String fingerprint = input.fingerprint();
+    return load(
+        fingerprint + options,
+        options,
+        (scan, sink) -> {
+          scan.read(input, sink);
+          if (!input.fingerprint().equals(fingerprint)) {
+            throw new Refusal("A file changed while it was being read; load it once it is whole.");
+          }
+          return Map.of();
+        });
+  }
+
+  /** A query's rows come in no fixed order, so one that dies starts again at its watermark. */
+  public Receipt query(SqlSource source, LoadOptions options) {
+    return load(
+        UUID.randomUUID().toString(),
+        options,
+        (scan, sink) -> {
+          String note = source.noteName(options.delete());
+          Watermark watermark =
+              source.watermarkColumn() == null
+                  ? null
+                  : new Watermark(source, source.fromStart() ? null : bank.note(note).orElse(null));
+          try (Table table = new SqlTable(source, watermark)) {
+            scan.read(table, sink);
+          }
+          return watermark == null ? Map.of() : watermark.toNote(note, listener);
+        });
+  }
+
+  /** Loads the slice's share of the first night. Progress is in rows. */
+  public Receipt firstNight(Slice slice) {
+    return generated("first " + slice, false, slice.holdings(false));
+  }
+
+  /** Loads the slice's share of the next night's arrivals, then deletes its share of old rows. */
+  public List<Receipt> nextNight(Slice slice) {
+    return List.of(
+        generated("arrivals " + slice, false, slice.arrivals()),
+        generated("deletions " + slice, true, slice.deletions()));
+  }
+
+  private Receipt generated(String fingerprint, boolean delete, Stream<Slice.Span> spans) {
+    Schema schema = bank.schema();
+    if (schema.size() != Generator.FEATURES || schema.textIds()) {
+      throw new Refusal("Generated records need a schema of 40 features and integer ids.");
+    }
+    return withLoad(
+        fingerprint,
+        delete,
+        load -> {
+          Parallel.map(
+                  spans,
+                  span -> delete ? Batch.ofIds(span.ids()) : Batch.of(span.ids(), span.values()))
+              .forEachOrdered(
+                  batch -> {
+                    load.add(batch);
+                    listener.progress(batch.rows());
+                  });
+          LoadReceipt stored = load.commit();
+          return new Receipt(stored.getRows(), 0, List.of(), stored);
+        });
+  }
+
+  private Receipt load(String fingerprint, LoadOptions options, Source source) {
+    Schema schema = bank.schema();
+    if (options.dryRun()) {
+      try (var ids = new DuplicateIds()) {
+        Checked checked = check(schema, options, source, ids::add, (_, _) -> {});
+        if (!options.delete()) {
+          ids.check(schema);
+        }
+        return new Receipt(checked.accepted(), checked.rejected(), checked.warnings(), null);
+      }
+    }
+    return withLoad(
+        fingerprint,
+        options.delete(),
+        load -> {
+          Checked checked = check(schema, options, source, load::add, load::note);
+          return new Receipt(
+              checked.accepted(), checked.rejected(), checked.warnings(), load.commit());
+        });
+  }
+
+  /** The rejects file is whole by the time this returns, and so before any commit. */
+  private Checked check(
+      Schema schema,
+      LoadOptions options,
+      Source source,
+      Consumer<Batch> rows,
+      BiConsumer<String, ByteString> notes) {
+    try (var scan =
+        new Scan(schema, options.delete(), options.read(), options.rejects(), listener)) {
+      source.read(scan, rows).forEach(notes);
+      if (options.delete()) {
+        return new Checked(scan.accepted(), scan.rejected(), List.of());
+      }
+      Profile history =
+          bank.note(PROFILE_NOTE).map(Loader::profile).orElse(new Profile(schema.size()));
+      List<String> warnings = scan.warnings(history);
+      if (options.strict() && !warnings.isEmpty()) {
+        throw new Refusal("Refused under --strict: " + warnings.getFirst());
+      }
+      history.add(scan.profile());
+      notes.accept(PROFILE_NOTE, history.toMessage().toByteString());
+      return new Checked(scan.accepted(), scan.rejected(), warnings);
+    }
+  }
+
+  private static Profile profile(ByteString note) {
+    try {
+      return new Profile(FeatureProfile.parseFrom(note));
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException("The catalog's feature profile is unreadable", e);
+    }
+  }
+
+  private Receipt withLoad(String fingerprint, boolean delete, Function<Load, Receipt> work) {
+    try (Keys.Key key = keys.take(fingerprint);
+        Load load = open(key, delete)) {
+      if (load.resumed()) {
+        listener.note("Note: resuming load " + key.value() + "; what it stored is not sent again.");
+      }
+      try {
+        Receipt receipt = work.apply(load);
+        key.forget();
+        return receipt;
+      } catch (Refusal refusal) {
+        key.forget();
+        load.abort();
+        throw refusal;
+      }
+    }
+  }
+
+  /**
+   * A leftover key may belong to a load that committed unheard. Its rows may have been deleted
+   * since, so its receipt would not make this command true: the rows are loaded afresh.
+   */
+  private Load open(Keys.Key key, boolean delete) {
+    Load load = delete ? bank.delete(key.value()) : bank.load(key.value());
+    if (load.committed().isPresent() && key.renew()) {
+      load.close();
+      return open(key, delete);
+    }
+    return load;
+  }
+}

@@ -1,0 +1,129 @@
+package aloof.ingest;
+
+import java.util.Arrays;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.io.NumberInput;
+
+/** What is known of a table's decimal mark, and the reading of numbers that follows from it. */
+enum NumberText {
+  POINT,
+  COMMA,
+  /** 1.234 is a fraction, as usual with commas between fields, but 1,234 could be either. */
+  POINT_LIKELY,
+  /** Both 1.234 and 1,234 could be either. */
+  UNKNOWN;
+
+  private static final int MAX_CHARS = 1200;
+  private static final Pattern WITH_POINT = spelling('.', ',');
+  private static final Pattern WITH_COMMA = spelling(',', '.');
+  private static final Pattern NEGATIVE = Pattern.compile("\\((.+)\\)|(.+)-|\u2212(.+)");
+  private static final Pattern NOT_FINITE = Pattern.compile("(?i)[+-]?(nan|inf|infinity)");
+
+  /** Thousands marks count only in their proper places, Indian lakhs included. */
+  private static Pattern spelling(char decimal, char thousands) {
+    return Pattern.compile(
+        ("[+-]?(?=[D]?\\d)"
+                + "(\\d*|[1-9]\\d{0,2}([T '\u2019\u00a0\u202f])(?:(?:\\d{3}\\2)*|(?:\\d{2}\\2)*)\\d{3})"
+                + "([D]\\d*)?([eE][+-]?\\d+)?")
+            .replace('D', decimal)
+            .replace('T', thousands));
+  }
+
+  /** The mark that this text proves, or null if it fits both or neither. */
+  static @Nullable NumberText provenBy(String text) {
+    String signed = signFirst(text);
+    boolean point = read(WITH_POINT, signed) != null;
+    boolean comma = read(WITH_COMMA, signed) != null;
+    return point == comma ? null : point ? POINT : COMMA;
+  }
+
+  /** The nearest float64. */
+  double parse(String text) {
+    return Double.parseDouble(plain(text));
+  }
+
+  /** The number as Java spells it. */
+  String plain(String text) {
+    String signed = signFirst(text);
+    String point = read(WITH_POINT, signed);
+    String comma = read(WITH_COMMA, signed);
+    if (point == null) {
+      if (comma == null) {
+        throw new BadCell(
+            NOT_FINITE.matcher(text).matches() ? "is not a finite number" : "is not a number");
+      }
+      if (this == POINT) {
+        throw new BadCell("has a decimal comma, but the file has decimal points (see --decimal)");
+      }
+      return comma;
+    }
+    if (this == COMMA) {
+      if (comma == null) {
+        throw new BadCell("has a decimal point, but the file has decimal commas (see --decimal)");
+      }
+      return comma;
+    }
+    boolean settled = this == POINT || (this == POINT_LIKELY && text.indexOf(',') < 0);
+    if (!settled && comma != null && !comma.equals(point)) {
+      throw new BadCell(
+          "is ambiguous, since its mark could be a decimal or a thousands mark;"
+              + " give --decimal point or --decimal comma");
+    }
+    return point;
+  }
+
+  /** As {@link #parse} for the plainest spellings, and NaN for all others. */
+  double quick(char[] chars, int from, int to) {
+    char mark = this == COMMA ? ',' : '.';
+    int start = from < to && chars[from] == '-' ? from + 1 : from;
+    int at = skipDigits(chars, start, to);
+    if (at == start) {
+      return Double.NaN;
+    }
+    int markAt = this != UNKNOWN && at < to && chars[at] == mark ? at : -1;
+    at = markAt < 0 ? at : skipDigits(chars, at + 1, to);
+    if (at < to && (chars[at] == 'e' || chars[at] == 'E')) {
+      int exponent =
+          at + 1 < to && (chars[at + 1] == '-' || chars[at + 1] == '+') ? at + 2 : at + 1;
+      at = exponent < to ? skipDigits(chars, exponent, to) : at;
+    }
+    if (at != to) {
+      return Double.NaN;
+    }
+    if (markAt < 0 || mark == '.') {
+      return NumberInput.parseDouble(chars, from, to - from, true);
+    }
+    char[] copy = Arrays.copyOfRange(chars, from, to);
+    copy[markAt - from] = '.';
+    return NumberInput.parseDouble(copy, true);
+  }
+
+  private static int skipDigits(char[] chars, int from, int to) {
+    int at = from;
+    while (at < to && chars[at] >= '0' && chars[at] <= '9') {
+      at++;
+    }
+    return at;
+  }
+
+  /** Respells the negatives of accounting, (5) and 5-, and the typographic minus. */
+  private static String signFirst(String text) {
+    Matcher negative = NEGATIVE.matcher(text);
+    return negative.matches() ? negative.replaceFirst("-$1$2$3") : text;
+  }
+
+  private static @Nullable String read(Pattern spelling, String text) {
+    Matcher parts = text.length() > MAX_CHARS ? null : spelling.matcher(text);
+    if (parts == null || !parts.matches()) {
+      return null;
+    }
+    String whole =
+        parts.group(2) == null ? parts.group(1) : parts.group(1).replace(parts.group(2), "");
+    return (text.startsWith("-") ? "-" : "")
+        + whole
+        + (parts.group(3) == null ? "" : "." + parts.group(3).substring(1))
+        + (parts.group(4) == null ? "" : parts.group(4));
+  }
+}

@@ -1,0 +1,16 @@
+package aloof.ingest;
+
+import java.util.function.Function;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+
+/** Work on several cores that keeps its order, which resuming needs, and a bounded backlog. */
+final class Parallel {
+  private static final int WIDTH = Math.min(16, Runtime.getRuntime().availableProcessors());
+
+  private Parallel() {}
+
+  static <T, R> Stream<R> map(Stream<T> inputs, Function<T, R> work) {
+    return inputs.gather(Gatherers.mapConcurrent(WIDTH, work));
+  }
+}

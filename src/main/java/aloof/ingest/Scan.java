@@ -1,0 +1,133 @@
+package aloof.ingest;
+
+import aloof.model.Refusal;
+import aloof.model.Schema;
+import aloof.store.Batch;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/** One pass over a load's tables: it passes on the good rows, in order, and deals with the bad. */
+final class Scan implements AutoCloseable {
+  private final Schema schema;
+  private final ReadOptions options;
+  private final Listener listener;
+  private final List<String> features;
+  private final double[] scales;
+  private final EventTimes times;
+  private final @Nullable RejectsFile rejects;
+  private final Set<String> noted = new HashSet<>();
+  private final Profile profile;
+  private long accepted;
+  private long rejected;
+  private long untimed;
+
+  /** Without a {@code rejectsFile}, the first bad row is a {@link Refusal}. */
+  Scan(
+      Schema schema,
+      boolean idsOnly,
+      ReadOptions options,
+      @Nullable Path rejectsFile,
+      Listener listener) {
+    this.schema = schema;
+    this.options = options;
+    this.listener = listener;
+    features = idsOnly ? List.of() : schema.features().stream().map(Schema.Feature::name).toList();
+    scales = idsOnly ? new double[0] : schema.scales();
+    times = new EventTimes(options.timeFormat(), options.zone());
+    profile = new Profile(features.size());
+    rejects =
+        rejectsFile == null ? null : new RejectsFile(rejectsFile, columnNames(features, options));
+  }
+
+  private static List<String> columnNames(List<String> features, ReadOptions options) {
+    List<String> names = new ArrayList<>(features);
+    names.addFirst(options.idColumn());
+    if (options.timeColumn() != null) {
+      names.add(options.timeColumn());
+    }
+    return names;
+  }
+
+  void read(InputFiles input, Consumer<Batch> sink) {
+    for (Path file : input.files()) {
+      try (Table table = InputFiles.open(file, columnNames(features, options), options)) {
+        read(table, sink);
+      }
+    }
+  }
+
+  void read(Table table, Consumer<Batch> sink) {
+    Layout layout = Layout.match(table, features, options);
+    if (layout.list() != Layout.NONE) {
+      note("taking the features from the list '" + table.columns().get(layout.list()).name() + "'");
+    }
+    List<String> ignored = layout.ignored(table);
+    if (!ignored.isEmpty() && !features.isEmpty()) {
+      note("ignoring the column" + (ignored.size() > 1 ? "s " : " ") + Layout.names(ignored));
+    }
+    var plan = new Decoder.Plan(layout, table.columns(), schema.textIds(), scales, times);
+    Parallel.map(table.read(layout.wanted()), block -> Decoder.decode(plan, block))
+        .forEachOrdered(decoded -> take(table.name(), decoded, sink));
+  }
+
+  private void take(String source, Decoder.Decoded decoded, Consumer<Batch> sink) {
+    for (Decoder.Reject reject : decoded.rejects()) {
+      if (rejects == null) {
+        throw new Refusal(
+            "%s, %s, column '%s': %s."
+                .formatted(source, reject.place(), reject.column(), reject.reason()));
+      }
+      rejects.add(source, reject);
+      rejected++;
+    }
+    Batch batch = decoded.batch();
+    if (batch.rows() > 0) {
+      sink.accept(batch);
+    }
+    long[] stamps = batch.times();
+    untimed += stamps == null ? 0 : LongStream.of(stamps).filter(t -> t == Batch.NO_TIME).count();
+    accepted += batch.rows();
+    profile.add(decoded.profile());
+    listener.progress(decoded.work());
+  }
+
+  /** Once, though a folder may hold a thousand like files. */
+  private void note(String text) {
+    if (noted.add(text)) {
+      listener.note("Note: " + text + ".");
+    }
+  }
+
+  long accepted() {
+    return accepted;
+  }
+
+  long rejected() {
+    return rejected;
+  }
+
+  Profile profile() {
+    return profile;
+  }
+
+  List<String> warnings(Profile earlier) {
+    List<String> warnings = new ArrayList<>(profile.warnings(schema, earlier));
+    if (untimed > 0) {
+      warnings.add(untimed + " of the rows have no event time and will never expire.");
+    }
+    return warnings;
+  }
+
+  @Override
+  public void close() {
+    if (rejects != null) {
+      rejects.close();
+    }
+  }
+}
