@@ -31,6 +31,8 @@ final class RunCommands {
           SnapshotCommands.Listing.class,
           SnapshotCommands.Retention.class,
           SnapshotCommands.Retire.class,
+          PrivacyCommands.Listing.class,
+          PrivacyCommands.Cap.class,
           TrafficCommand.class);
 
   private RunCommands() {}

@@ -74,11 +74,15 @@ public final class Disclosures implements DisclosureLog {
 
   /** Takes effect at once, also in a running run. Empty returns to the configured cap. */
   public void setCap(OptionalLong cap) {
-    if (cap.orElse(0) < 0) {
-      throw new Refusal("A disclosure cap can't be negative.");
-    }
     CapChange.Builder change = CapChange.newBuilder().setKey(scheduler.randomLong());
     cap.ifPresent(change::setCap);
+    change(change.build());
+  }
+
+  void change(CapChange change) {
+    if (change.getCap() < 0) {
+      throw new Refusal("A disclosure cap can't be negative.");
+    }
     submit(DisclosureCommand.newBuilder().setChange(change));
   }
 

@@ -1,5 +1,6 @@
 package aloof.gateway;
 
+import aloof.bank.Bank;
 import aloof.model.RecordId;
 import aloof.model.Schema;
 import aloof.proto.Crossing;
@@ -9,7 +10,6 @@ import aloof.proto.Explanation;
 import aloof.proto.RunRecord;
 import aloof.raft.ReplicatedLog;
 import aloof.solve.BankSolver;
-import aloof.solve.Machines;
 import aloof.task.Scheduler;
 import aloof.wire.Endpoint;
 import aloof.wire.Method;
@@ -52,6 +52,7 @@ public final class Gateway {
   private final Uplink uplink;
   private final ConsortiumClient consortium;
   private final LiveRuns live;
+  private final LinkWatch linkWatch;
 
   /**
    * Construct it before the log starts.
@@ -61,8 +62,7 @@ public final class Gateway {
   public Gateway(
       Config config,
       ReplicatedLog log,
-      Machines machines,
-      Pins pins,
+      Bank bank,
       Dialer dialer,
       Network network,
       Endpoint endpoint,
@@ -76,13 +76,17 @@ public final class Gateway {
     log.register(copy);
     history = copy.history();
     disclosures = new Disclosures(log, config.disclosureCap(), scheduler);
-    solver = new BankSolver(config.bank(), config.schema(), machines, disclosures, scheduler);
-    host = new RunHost(log, copy, pins, solver, changed, scheduler);
+    solver = new BankSolver(config.bank(), config.schema(), bank, disclosures, scheduler);
+    host = new RunHost(log, copy, bank, solver, changed, scheduler);
     Accounts accounts = new Accounts(history, disclosures);
     uplink = new Uplink(config, log, history, host, accounts, dialer, scheduler, tap);
     consortium = new ConsortiumClient(new Asker(network, RELAY, config.members(), scheduler));
     live = new LiveRuns(history, consortium, scheduler);
     endpoint.serve(RELAY, (_, request) -> uplink.ask(request));
+    linkWatch = new LinkWatch(config.members(), network, scheduler);
+    endpoint.serve(LinkWatch.LINKED, (_, _) -> com.google.protobuf.BoolValue.of(uplink.linked()));
+    DisclosureDesk desk = new DisclosureDesk(disclosures, log, config.schema());
+    endpoint.serve(DisclosureDesk.QUERY, (_, query) -> desk.answer(query));
   }
 
   public void start() {
@@ -106,6 +110,11 @@ public final class Gateway {
   /** Whether this member holds a link to the leading coordinator. */
   public boolean linked() {
     return uplink.linked();
+  }
+
+  /** Whether any member of this bank does, or did a moment ago. Blocks for 300 ms at most. */
+  public boolean bankLinked() {
+    return linked() || linkWatch.anyLinked();
   }
 
   /** The bank's own copy, readable without any other site. */

@@ -1,5 +1,6 @@
 package aloof.gateway;
 
+import aloof.bank.Bank;
 import aloof.model.Refusal;
 import aloof.model.Unavailable;
 import aloof.proto.BankFault;
@@ -33,7 +34,7 @@ final class RunHost {
   private final ReplicatedLog log;
   private final HistoryCopy copy;
   private final History history;
-  private final Pins pins;
+  private final Bank bank;
   private final BankSolver solver;
   private final Signal changed;
   private final Scheduler scheduler;
@@ -44,14 +45,14 @@ final class RunHost {
   RunHost(
       ReplicatedLog log,
       HistoryCopy copy,
-      Pins pins,
+      Bank bank,
       BankSolver solver,
       Signal changed,
       Scheduler scheduler) {
     this.log = log;
     this.copy = copy;
     this.history = copy.history();
-    this.pins = pins;
+    this.bank = bank;
     this.solver = solver;
     this.changed = changed;
     this.scheduler = scheduler;
@@ -87,7 +88,7 @@ final class RunHost {
             "copy history",
             () -> log.submit(copy, HistoryCopy.command(request.getPage()), WRITE_TIMEOUT));
     SyncReply.Builder reply = SyncReply.newBuilder();
-    request.getPinList().forEach(snapshot -> reply.addPositions(pins.pin(snapshot)));
+    request.getPinList().forEach(snapshot -> reply.addPositions(bank.pin(snapshot)));
     scheduler.join(copied);
     return reply.setRevision(history.revision()).build();
   }
@@ -143,7 +144,7 @@ final class RunHost {
       }
       if (log.leaderTerm() != 0) {
         try {
-          pins.pinned().stream().filter(history::isGone).forEach(pins::retire);
+          bank.pinned().stream().filter(history::isGone).forEach(bank::retire);
         } catch (Unavailable e) {
           LOG.log(Level.INFO, "Could not release a snapshot yet: " + e.getMessage());
         }

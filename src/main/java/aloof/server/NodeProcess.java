@@ -1,11 +1,9 @@
 package aloof.server;
 
-import aloof.bank.Bank;
 import aloof.bank.BankConfig;
 import aloof.bank.BankNode;
 import aloof.gateway.Dialer;
 import aloof.gateway.Gateway;
-import aloof.gateway.Pins;
 import aloof.gateway.TrafficRecord;
 import aloof.proto.BankHealth;
 import aloof.proto.ProcessConfig;
@@ -94,7 +92,6 @@ public final class NodeProcess {
             Configs.disclosureCap(config)),
         log,
         node.bank(),
-        new BankPins(node.bank()),
         (address, receiver) -> chassis.network.open(address, Dialer.LINK, receiver),
         chassis.network,
         chassis.endpoint,
@@ -102,23 +99,6 @@ public final class NodeProcess {
         config.getRecordTraffic().isEmpty()
             ? _ -> {}
             : new TrafficRecord(chassis.path(config.getRecordTraffic())));
-  }
-
-  private record BankPins(Bank bank) implements Pins {
-    @Override
-    public long pin(long snapshot) {
-      return bank.pin(snapshot);
-    }
-
-    @Override
-    public void retire(long snapshot) {
-      bank.retire(snapshot);
-    }
-
-    @Override
-    public List<Long> pinned() {
-      return bank.pinned();
-    }
   }
 
   private static Optional<String> lacking(BankNode node) {
