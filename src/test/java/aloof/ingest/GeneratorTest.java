@@ -1,0 +1,156 @@
+package aloof.ingest;
+
+import static aloof.ingest.Generator.FEATURES;
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class GeneratorTest {
+  private static float[] rows(Generator data, int bank, long from, int count) {
+    float[] values = new float[count * FEATURES];
+    data.fill(bank, from, count, values);
+    return values;
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aSliceDependsOnTheSeedAndOnNoOtherSlice(Workload workload) {
+    var data = new Generator(workload, 7, 4_200_000_000L, 14, true);
+    long from = data.count(1) - 500;
+    float[] whole = rows(data, 1, from, 1000);
+    assertArrayEquals(
+        Arrays.copyOfRange(whole, 333 * FEATURES, whole.length),
+        rows(new Generator(workload, 7, 4_200_000_000L, 14, true), 1, from + 333, 667));
+    assertFalse(
+        Arrays.equals(
+            whole, rows(new Generator(workload, 8, 4_200_000_000L, 14, true), 1, from, 1000)));
+    assertEquals(4_200_000_000L, IntStream.range(0, 14).mapToLong(data::count).sum());
+  }
+
+  @Test
+  void about1500ArePlantedAtAnySize() {
+    for (long records : new long[] {100_000, 28_000_000, 4_200_000_000L}) {
+      var data = new Generator(Workload.PLANTED, 1, records, 14, true);
+      assertEquals(
+          1500, IntStream.range(0, 14).map(b -> data.plantedIds(b, false).length).sum(), 16);
+    }
+  }
+
+  private static long[] ids(Generator data, Function<Slice, Stream<Slice.Span>> part) {
+    return IntStream.range(0, 7)
+        .mapToObj(index -> new Slice(data, 2, index, 7))
+        .flatMap(part)
+        .flatMapToLong(span -> LongStream.of(span.ids()))
+        .toArray();
+  }
+
+  @Test
+  void theNextNightIsTheFirstLessItsDeletionsPlusItsArrivals() {
+    var data = new Generator(Workload.PLANTED, 1, 200_111, 3, false);
+    long[] first = ids(data, slice -> slice.holdings(false));
+    long[] deleted = ids(data, Slice::deletions);
+    long[] arrived = ids(data, Slice::arrivals);
+    assertEquals(data.count(2), LongStream.of(first).distinct().count());
+    assertEquals(first.length / 50, deleted.length);
+    assertTrue(arrived[0] > first[first.length - 1]);
+    assertArrayEquals(
+        LongStream.concat(
+                LongStream.of(first).filter(id -> Arrays.binarySearch(deleted, id) < 0),
+                LongStream.of(arrived))
+            .toArray(),
+        ids(data, slice -> slice.holdings(true)));
+    assertArrayEquals(
+        data.plantedIds(2, true),
+        IntStream.range(0, 7)
+            .boxed()
+            .flatMapToLong(at -> new Slice(data, 2, at, 7).plantedIds(true))
+            .toArray());
+  }
+
+  /** The score of a record among these, which include it. */
+  private static double score(float[] record, List<float[]> banks) {
+    double[] nearest = new double[51];
+    Arrays.fill(nearest, Double.POSITIVE_INFINITY);
+    for (float[] values : banks) {
+      for (int at = 0; at < values.length; at += FEATURES) {
+        double sum = 0;
+        for (int f = 0; f < FEATURES; f++) {
+          double gap = (double) record[f] - values[at + f];
+          sum += gap * gap;
+        }
+        if (sum < nearest[50]) {
+          nearest[50] = sum;
+          Arrays.sort(nearest);
+        }
+      }
+    }
+    return Arrays.stream(nearest).map(Math::sqrt).sum();
+  }
+
+  private static List<float[]> banks(Generator data) {
+    return IntStream.range(0, data.banks())
+        .mapToObj(b -> rows(data, b, 0, (int) data.count(b)))
+        .toList();
+  }
+
+  @Test
+  void duplicatesTieAcrossRank1000FarAheadOfOrdinaryRecords() {
+    var data = new Generator(Workload.DUPLICATES, 1, 100_000, 2, false);
+    List<float[]> banks = banks(data);
+    List<Double> scores =
+        IntStream.range(0, 2)
+            .boxed()
+            .flatMap(
+                b ->
+                    LongStream.of(data.plantedIds(b, false))
+                        .mapToObj(id -> rows(data, b, id / 2, 1)))
+            .toList()
+            .parallelStream()
+            .map(record -> score(record, banks))
+            .sorted(Comparator.reverseOrder())
+            .toList();
+    assertEquals(1200, scores.size());
+    assertEquals(scores.get(999), scores.get(1000));
+    double[] sample =
+        IntStream.range(0, 200)
+            .mapToDouble(row -> score(rows(data, 0, row, 1), banks))
+            .sorted()
+            .toArray();
+    assertEquals(0, sample[40]);
+    assertTrue(sample[85] > 0 && sample[85] < 1, "near-equal groups");
+    assertTrue(sample[190] < scores.getLast() / 2);
+  }
+
+  @Test
+  void segmentsHasRecordsThatOnlyLookIsolatedAtHome() {
+    var data = new Generator(Workload.SEGMENTS, 1, 140_000, 14, false);
+    List<float[]> banks = banks(data);
+    long explainedAway =
+        IntStream.range(0, 500)
+            .parallel()
+            .mapToObj(row -> rows(data, 0, row, 1))
+            .filter(
+                record -> score(record, banks.subList(0, 1)) > 400 && score(record, banks) < 250)
+            .count();
+    assertTrue(explainedAway >= 10, explainedAway + " of 500");
+  }
+
+  @Test
+  void oneHotSetsSevenFeaturesAndTheTinyBankIsTiny() {
+    float[] record = rows(new Generator(Workload.ONE_HOT, 1, 10, 1, false), 0, 3, 1);
+    assertEquals(7, IntStream.range(0, FEATURES).filter(f -> record[f] == 1).count());
+    assertEquals(2000, new Generator(Workload.TINY_BANK, 1, 28_000_000, 14, false).count(0));
+  }
+}

@@ -1,0 +1,58 @@
+package aloof.ingest;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import aloof.model.Schema;
+import aloof.store.Batch;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** What a scan hands to the bank, each row as "id:[values]". */
+final class Scanned implements Consumer<Batch> {
+  static final Schema AB = schema(false, "a", "b");
+
+  final List<String> rows = new ArrayList<>();
+  final List<Long> times = new ArrayList<>();
+  final List<String> notes = new ArrayList<>();
+
+  static Schema schema(boolean textIds, String... names) {
+    return new Schema(Stream.of(names).map(name -> new Schema.Feature(name, 1)).toList(), textIds);
+  }
+
+  static Scanned of(Schema schema, Path file) {
+    return of(schema, file, ReadOptions.DEFAULT, null);
+  }
+
+  static Scanned of(Schema schema, Path file, ReadOptions options, Path rejects) {
+    var scanned = new Scanned();
+    try (var scan = new Scan(schema, false, options, rejects, scanned.notes::add)) {
+      scan.read(InputFiles.of(List.of(file), scanned.notes::add), scanned);
+    }
+    return scanned;
+  }
+
+  @Override
+  public void accept(Batch batch) {
+    double[] values =
+        batch.floats() == null
+            ? batch.doubles()
+            : IntStream.range(0, batch.floats().length)
+                .mapToDouble(i -> batch.floats()[i])
+                .toArray();
+    int width = values.length / batch.rows();
+    for (int row = 0; row < batch.rows(); row++) {
+      String id =
+          batch.ids() == null ? new String(batch.textIds()[row], UTF_8) : "" + batch.ids()[row];
+      rows.add(
+          id + ":" + Arrays.toString(Arrays.copyOfRange(values, row * width, (row + 1) * width)));
+      if (batch.times() != null) {
+        times.add(batch.times()[row]);
+      }
+    }
+  }
+}
