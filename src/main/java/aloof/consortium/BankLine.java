@@ -17,6 +17,7 @@ import aloof.proto.SnapshotRecord;
 import aloof.proto.SyncReply;
 import aloof.proto.SyncRequest;
 import aloof.proto.ToBank;
+import aloof.task.Scheduler;
 import aloof.wire.Link;
 import java.lang.System.Logger.Level;
 import java.util.List;
@@ -46,13 +47,14 @@ final class BankLine {
   /** One link from a gateway. */
   static final class Session {
     final Link<ToBank> link;
-    final OpenCalls<FromBank> calls = new OpenCalls<>();
+    final OpenCalls<FromBank> calls;
     final long term;
 
     /** What the bank's copy of the history is known to hold. */
     volatile long revision;
 
-    Session(Link<ToBank> link, LinkHello hello) {
+    Session(Link<ToBank> link, LinkHello hello, Scheduler scheduler) {
+      this.calls = new OpenCalls<>(scheduler);
       this.link = link;
       this.term = hello.getTerm();
       this.revision = hello.getRevision();

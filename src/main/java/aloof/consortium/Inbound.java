@@ -67,7 +67,7 @@ final class Inbound implements Consumer<FromBank> {
       link.close();
       return;
     }
-    BankLine.Session session = new BankLine.Session(link, hello);
+    BankLine.Session session = new BankLine.Session(link, hello, scheduler);
     admitted = new Admitted(line, session, coordinator.desk(leader));
     line.noteAccounts(message.getAccountsList());
     // A bank that is ahead of this ledger has met a later leader.

@@ -1,6 +1,7 @@
 package aloof.gateway;
 
 import aloof.model.Unavailable;
+import aloof.task.Scheduler;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -12,6 +13,11 @@ public final class OpenCalls<R> {
   private final Map<Long, CompletableFuture<R>> open = new TreeMap<>();
   private long last;
   private @Nullable String failure;
+
+  /** Numbers start at random, so that an answer from an earlier link matches no call. */
+  public OpenCalls(Scheduler scheduler) {
+    last = scheduler.randomLong() >>> 16;
+  }
 
   /** Numbers a call and lets {@code send} write it. */
   public CompletableFuture<R> make(java.util.function.LongConsumer send) {

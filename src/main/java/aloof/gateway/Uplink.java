@@ -131,7 +131,7 @@ final class Uplink {
 
   private final class Connection {
     final String address;
-    final OpenCalls<ToBank> calls = new OpenCalls<>();
+    final OpenCalls<ToBank> calls = new OpenCalls<>(scheduler);
     final Link<FromBank> link;
     final Border border;
     volatile long redialAt = scheduler.nanos() + REDIAL.toNanos();
