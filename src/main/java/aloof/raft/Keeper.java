@@ -1,7 +1,7 @@
 package aloof.raft;
 
+import static java.lang.System.Logger.Level.DEBUG;
 import static java.lang.System.Logger.Level.ERROR;
-import static java.lang.System.Logger.Level.INFO;
 import static java.lang.System.Logger.Level.WARNING;
 
 import aloof.model.Refusal;
@@ -93,7 +93,7 @@ final class Keeper implements AutoCloseable {
       } catch (CancellationException _) {
         return;
       } catch (IOException | RuntimeException e) {
-        LOG.log(closed.isDone() ? INFO : ERROR, "Raft failed and will be opened again: " + e);
+        LOG.log(closed.isDone() ? DEBUG : ERROR, "Raft failed and will be opened again: " + e);
       }
       try {
         shut();
@@ -156,7 +156,7 @@ final class Keeper implements AutoCloseable {
         }
       }
     }
-    LOG.log(WARNING, "Raft has stopped and will be opened again.");
+    throw new IOException("its server has stopped");
   }
 
   /** Looks twice, because a segment may be rolled or purged during one look. */

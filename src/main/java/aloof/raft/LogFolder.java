@@ -1,6 +1,7 @@
 package aloof.raft;
 
 import aloof.model.Refusal;
+import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
@@ -9,7 +10,6 @@ import java.nio.channels.OverlappingFileLockException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.Comparator;
 import java.util.List;
@@ -27,7 +27,7 @@ import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
  * format-1-of-N   empty and locked; its name gives the layout's version and the group's size
  * committed       the {@link CommitMark}
  * log/            Ratis's log segments and term, and the {@link SnapshotFiles}
- * damaged/        the files last set aside
+ * damaged/        files set aside, until the log is sound again
  * </pre>
  */
 final class LogFolder implements AutoCloseable {
@@ -102,9 +102,7 @@ final class LogFolder implements AutoCloseable {
       setAside("its log is damaged or stale", segments);
     } else if (end < mark.place().index()) {
       // Ratis cuts the open segment off at the damage.
-      Path last = segments.getLast();
-      setAside("the end of its log is damaged", List.of(last));
-      Files.copy(root.resolve("damaged").resolve(last.getFileName()), last);
+      keepCopies("the end of its log is damaged", List.of(segments.getLast()));
     }
     Path meta = current.resolve("raft-meta");
     if (!Files.exists(meta)
@@ -162,13 +160,21 @@ final class LogFolder implements AutoCloseable {
   }
 
   private void setAside(String reason, List<Path> files) throws IOException {
-    if (files.isEmpty()) {
-      return;
-    }
-    Path damaged = Files.createDirectories(root.resolve("damaged"));
-    LOG.log(System.Logger.Level.WARNING, root + ": " + reason + "; keeping it in " + damaged);
+    keepCopies(reason, files);
     for (Path file : files) {
-      Files.move(file, damaged.resolve(file.getFileName()), StandardCopyOption.REPLACE_EXISTING);
+      Files.delete(file);
+    }
+  }
+
+  /** Names each copy by its content, so that a later start can't overwrite it. */
+  private void keepCopies(String reason, List<Path> files) throws IOException {
+    for (Path file : files) {
+      byte[] bytes = Files.readAllBytes(file);
+      Path copy =
+          Files.createDirectories(root.resolve("damaged"))
+              .resolve(file.getFileName() + "." + Hashing.crc32c().hashBytes(bytes));
+      Files.write(copy, bytes);
+      LOG.log(System.Logger.Level.WARNING, root + ": " + reason + "; keeping " + copy);
     }
   }
 

@@ -15,6 +15,7 @@ import com.google.common.io.RecursiveDeleteOption;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -24,9 +25,11 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Real Ratis servers on real folders, joined by a network in memory whose links can be cut. */
@@ -34,13 +37,13 @@ final class TestGroup implements AutoCloseable {
   static final Duration PATIENCE = Duration.ofSeconds(60);
 
   final ThreadScheduler scheduler = new ThreadScheduler();
-  volatile Duration oneWayDelay = Duration.ZERO;
   volatile Duration scrubPause = Duration.ofHours(1);
   volatile List<String> names;
 
   private final Path root;
   private final Map<String, Node> running = new ConcurrentHashMap<>();
   private final Set<List<String>> cuts = ConcurrentHashMap.newKeySet();
+  private final Set<String> muted = ConcurrentHashMap.newKeySet();
 
   /** One life of a member's process. */
   final class Node implements Network, Endpoint {
@@ -89,6 +92,9 @@ final class TestGroup implements AutoCloseable {
               "call",
               () -> {
                 travel(name, address, timeout);
+                if (isMuted(name)) {
+                  throw new Unavailable("muted");
+                }
                 Node target = running.get(address);
                 if (target == null || !equals(running.get(name))) {
                   throw new Unavailable("down");
@@ -112,11 +118,10 @@ final class TestGroup implements AutoCloseable {
   }
 
   private void travel(String from, String to, Duration timeout) {
-    if (cuts.contains(List.of(from, to))) {
+    if (isCut(from, to)) {
       scheduler.sleep(timeout);
       throw new Unavailable("lost");
     }
-    scheduler.sleep(oneWayDelay);
   }
 
   /** Starts every member that isn't running, and waits until all vote. */
@@ -132,10 +137,6 @@ final class TestGroup implements AutoCloseable {
     running.put(name, node);
     node.log.start(scrubPause);
     return node;
-  }
-
-  boolean runs(String name) {
-    return running.containsKey(name);
   }
 
   Node node(String name) {
@@ -181,17 +182,78 @@ final class TestGroup implements AutoCloseable {
     }
   }
 
+  /** Fails the member's own requests. It still answers others. */
+  void mute(String name) {
+    muted.add(name);
+  }
+
   void heal() {
+    heal(() -> {});
+  }
+
+  /** Replaces all faults with new ones, and lets no message through in between. */
+  synchronized void heal(Runnable newFaults) {
     cuts.clear();
+    muted.clear();
+    newFaults.run();
+  }
+
+  private synchronized boolean isCut(String from, String to) {
+    return cuts.contains(List.of(from, to));
+  }
+
+  private synchronized boolean isMuted(String name) {
+    return muted.contains(name);
+  }
+
+  /** Writes enough for a snapshot, several segments and a purge. */
+  void fill(Node node) {
+    String padding = " " + "x".repeat(3000);
+    IntStream.range(0, 20)
+        .mapToObj(
+            writer ->
+                scheduler.fork(
+                    "writer",
+                    () ->
+                        IntStream.range(0, 70)
+                            .mapToObj(i -> node.add(writer + "-" + i + padding))
+                            .toList()))
+        .toList()
+        .forEach(scheduler::join);
+  }
+
+  /** Flips a bit at this fraction of the file, not counting the zeros that pad its end. */
+  static void flip(Path file, double where) throws IOException {
+    byte[] bytes = Files.readAllBytes(file);
+    int used = bytes.length;
+    while (used > 1 && bytes[used - 1] == 0) {
+      used--;
+    }
+    int at = (int) (used * where);
+    try (RandomAccessFile open = new RandomAccessFile(file.toFile(), "rw")) {
+      open.seek(at);
+      open.write(bytes[at] ^ 4);
+    }
   }
 
   Path folder(String name) {
     return root.resolve(name);
   }
 
-  List<Path> files(String name, String prefix) throws IOException {
-    try (Stream<Path> all = Files.walk(folder(name).resolve("log"))) {
-      return all.filter(f -> f.toFile().getName().startsWith(prefix)).sorted().toList();
+  /** The member's files that hold something and whose names start so. */
+  List<Path> files(String name, String prefix) {
+    while (true) {
+      try {
+        return list(folder(name)).stream()
+            .filter(f -> Files.isRegularFile(f) && f.toFile().length() > 0)
+            .filter(f -> f.toFile().getName().startsWith(prefix))
+            .filter(f -> !f.getParent().endsWith("damaged"))
+            .toList();
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      } catch (UncheckedIOException _) {
+        // A file went during the walk.
+      }
     }
   }
 
@@ -246,7 +308,11 @@ final class TestGroup implements AutoCloseable {
 
   @Override
   public void close() {
-    List.copyOf(running.keySet()).forEach(this::stop);
+    // Ratis takes a second to close, so all do it at once.
+    List.copyOf(running.keySet()).stream()
+        .map(name -> scheduler.fork("stop", Executors.callable(() -> stop(name))))
+        .toList()
+        .forEach(scheduler::join);
     scheduler.close();
   }
 }
