@@ -9,6 +9,8 @@ import aloof.proto.BankHealth;
 import aloof.proto.ProcessConfig;
 import aloof.raft.RatisLog;
 import aloof.store.FileDisk;
+import aloof.web.Web;
+import aloof.web.WebConfig;
 import aloof.web.WebState;
 import aloof.wire.Role;
 import java.nio.file.Path;
@@ -24,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 public final class NodeProcess {
   private final Chassis chassis;
   private final ProcessConfig config;
+  private volatile Optional<String> webLacks = Optional.of("Its HTTPS server is starting.");
 
   private NodeProcess(Chassis chassis) {
     this.chassis = chassis;
@@ -53,14 +56,45 @@ public final class NodeProcess {
     RatisLog log = chassis.newLog();
     BankNode node = newNode(log);
     Gateway gateway = newGateway(log, node);
-    var _ = new WebState(log, chassis.scheduler, config.getHttps().getFirstTokenSha256());
+    WebState state = new WebState(log, chassis.scheduler, config.getHttps().getFirstTokenSha256());
     Readiness.serve(
         chassis.endpoint,
-        () -> Readiness.lackingOf(log).or(() -> lacking(node)).or(() -> lacking(gateway, node)));
+        () ->
+            Readiness.lackingOf(log)
+                .or(() -> lacking(node))
+                .or(() -> lacking(gateway, node))
+                .or(() -> webLacks));
     chassis.endpoint.start();
     log.start();
     node.start();
     gateway.start();
+    chassis.scheduler.start("https", () -> startWeb(state, gateway, node));
+  }
+
+  /** A member that can't serve its pages still stores, votes and searches. */
+  private void startWeb(WebState state, Gateway gateway, BankNode node) {
+    try {
+      Web.start(
+          new WebConfig(
+              config.getListenHost(),
+              config.getHttps().getPort(),
+              chassis.path(config.getHttps().getCertificate()),
+              chassis.path(config.getHttps().getKey()),
+              new WebConfig.Identity(
+                  chassis.path(config.getCertificate()),
+                  chassis.path(config.getKey()),
+                  chassis.path(config.getAuthorities())),
+              Chassis.addresses(config.getMembersList()),
+              chassis.data.resolve("uploads")),
+          state,
+          gateway,
+          node.bank(),
+          chassis.scheduler);
+      webLacks = Optional.empty();
+    } catch (RuntimeException e) {
+      webLacks = Optional.of("Its HTTPS server can't start: " + e.getMessage());
+      throw e;
+    }
   }
 
   private BankNode newNode(@Nullable RatisLog log) {

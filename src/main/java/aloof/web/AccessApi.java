@@ -1,0 +1,120 @@
+package aloof.web;
+
+import static aloof.web.StaffRole.AUDITOR;
+import static aloof.web.StaffRole.OPERATOR;
+
+import aloof.model.Refusal;
+import aloof.proto.AccountsCommand;
+import aloof.proto.StoredToken;
+import aloof.proto.TokenRevocation;
+import aloof.task.Scheduler;
+import aloof.web.HttpLimits.Rate;
+import io.helidon.http.Status;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Logging in, and issuing and revoking tokens. */
+record AccessApi(String bank, WebState state, Doorman doorman, Scheduler scheduler) {
+  private static final int MAX_DAYS = 3650;
+
+  record Login(@Nullable String token) {}
+
+  record Identity(String bank, Account account) {}
+
+  record TokenRequest(
+      @Nullable String name, @Nullable List<StaffRole> roles, @Nullable Integer expiresInDays) {}
+
+  record NewToken(String token, Account account) {}
+
+  List<Route> routes() {
+    return List.of(
+        Route.of("POST /v1/login", "Checks a token and says whose it is.")
+            .body("Login")
+            .answers("Identity", this::login),
+        Route.of("GET /v1/me", "Says whose token this is.", StaffRole.values())
+            .answers("Identity", call -> new Identity(bank, call.account())),
+        Route.of("GET /v1/tokens", "Lists all tokens ever issued here.", OPERATOR, AUDITOR)
+            .answers("Tokens", _ -> tokens()),
+        Route.of("POST /v1/tokens", "Issues a token. Its secret is shown only once.", OPERATOR)
+            .body("TokenRequest")
+            .status(Status.CREATED_201)
+            .answers("NewToken", this::create),
+        Route.of("DELETE /v1/tokens/{token}", "Revokes a token for good.", OPERATOR)
+            .answers("Account", this::revoke));
+  }
+
+  private Identity login(Call call) {
+    String token = Objects.requireNonNullElse(call.json(Login.class).token(), "");
+    Optional<Account> account = doorman.identify(token.strip());
+    if (account.isEmpty()) {
+      doorman.charge(Rate.FAILED_LOGIN, call.address());
+      throw Doorman.stranger();
+    }
+    doorman.charge(Rate.READ, account.get().id());
+    return new Identity(bank, account.get());
+  }
+
+  private Object tokens() {
+    state.freshness.current();
+    return Map.of("tokens", state.accounts.all());
+  }
+
+  private NewToken create(Call call) {
+    TokenRequest request = call.json(TokenRequest.class);
+    String name = Objects.requireNonNullElse(request.name(), "").strip();
+    if (name.isEmpty()
+        || name.length() > HttpLimits.NAME_CHARACTERS
+        || name.chars().anyMatch(Character::isISOControl)) {
+      throw new Refusal("A token needs its holder's name: 1 to 100 printable characters.");
+    }
+    List<StaffRole> roles = request.roles();
+    if (roles == null || roles.isEmpty() || roles.stream().anyMatch(Objects::isNull)) {
+      throw new Refusal("A token needs roles: analyst, loader, operator or auditor.");
+    }
+    String secret = Tokens.generate();
+    Instant now = scheduler.now();
+    StoredToken.Builder token =
+        StoredToken.newBuilder()
+            .setHash(Tokens.hash(secret))
+            .setName(name)
+            .addAllRoles(roles.stream().distinct().sorted().map(StaffRole::toString).toList())
+            .setCreatedBy(call.account().name())
+            .setCreatedMillis(now.toEpochMilli());
+    Integer days = request.expiresInDays();
+    if (days != null) {
+      if (days < 1 || days > MAX_DAYS) {
+        throw new Refusal("A token can expire in 1 to 3,650 days.");
+      }
+      token.setExpiresMillis(now.plus(Duration.ofDays(days)).toEpochMilli());
+    }
+    state.commit(state.accounts, AccountsCommand.newBuilder().setCreate(token).build());
+    return new NewToken(secret, state.accounts.byHash(token.getHash()).orElseThrow());
+  }
+
+  private Account revoke(Call call) {
+    state.freshness.current();
+    String id = call.path("token");
+    String hash =
+        state.accounts.hashOf(id).orElseThrow(() -> Problem.notFound("No token has this id."));
+    Instant now = scheduler.now();
+    if (state.accounts.all().stream()
+        .noneMatch(
+            other ->
+                !other.id().equals(id) && other.validAt(now) && other.roles().contains(OPERATOR))) {
+      throw new Problem(
+          Status.CONFLICT_409, "This is the bank's last operator token. Issue another one first.");
+    }
+    TokenRevocation.Builder revocation =
+        TokenRevocation.newBuilder()
+            .setHash(hash)
+            .setRevokedBy(call.account().name())
+            .setRevokedMillis(now.toEpochMilli());
+    state.commit(state.accounts, AccountsCommand.newBuilder().setRevoke(revocation).build());
+    return state.accounts.byHash(hash).orElseThrow();
+  }
+}

@@ -1,0 +1,80 @@
+package aloof.web;
+
+import aloof.model.Entry;
+import aloof.model.RecordId;
+import aloof.proto.Question;
+import aloof.proto.RunRecord;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Marks a list's records as new, still here or dropped since the night before. */
+final class Comparison {
+  static final String NEW = "new";
+  static final String STILL = "still";
+  static final String DROPPED = "dropped";
+
+  /** Snapshots closer than this belong to one night. */
+  private static final Duration NIGHT = Duration.ofHours(12);
+
+  /**
+   * A dropped record has no rank, and keeps its earlier score. Without an earlier list there is no
+   * change.
+   */
+  record Line(
+      Entry entry,
+      @Nullable Integer rank,
+      @Nullable Integer previousRank,
+      @Nullable String change) {}
+
+  private record Key(String bank, RecordId id) {}
+
+  private Comparison() {}
+
+  /**
+   * The run to compare with: the same question on the newest snapshot of an earlier night or, with
+   * none so old, on the newest earlier snapshot. So a second run after a correction at dawn doesn't
+   * make the night's new records look seen.
+   */
+  static Optional<RunRecord> baseline(
+      RunRecord run, List<RunRecord> history, ToLongFunction<RunRecord> snapshotMillis) {
+    Question asked = run.getQuestion();
+    long nightBefore = snapshotMillis.applyAsLong(run) - NIGHT.toMillis();
+    return history.stream()
+        .filter(other -> other.getStatus() == RunRecord.Status.COMMITTED)
+        .filter(other -> other.getQuestion().getSnapshot() < asked.getSnapshot())
+        .filter(other -> other.getQuestion().getTop() == asked.getTop())
+        .filter(other -> other.getQuestion().getNeighbors() == asked.getNeighbors())
+        .max(
+            Comparator.comparing(
+                    (RunRecord other) -> snapshotMillis.applyAsLong(other) <= nightBefore)
+                .thenComparingLong(other -> other.getQuestion().getSnapshot())
+                .thenComparingLong(other -> -Runs.id(other)));
+  }
+
+  /** The list in its order, then the dropped records in theirs. */
+  static List<Line> lines(List<Entry> list, @Nullable List<Entry> previous) {
+    Map<Key, Line> dropped = new LinkedHashMap<>();
+    for (Entry entry : previous == null ? List.<Entry>of() : previous) {
+      dropped.put(
+          new Key(entry.bank(), entry.id()), new Line(entry, null, dropped.size() + 1, DROPPED));
+    }
+    List<Line> lines = new ArrayList<>();
+    for (Entry entry : list) {
+      Line before = dropped.remove(new Key(entry.bank(), entry.id()));
+      int rank = lines.size() + 1;
+      lines.add(
+          before != null
+              ? new Line(entry, rank, before.previousRank(), STILL)
+              : new Line(entry, rank, null, previous == null ? null : NEW));
+    }
+    lines.addAll(dropped.values());
+    return List.copyOf(lines);
+  }
+}

@@ -1,0 +1,122 @@
+package aloof.web;
+
+import aloof.model.RecordId;
+import aloof.model.Refusal;
+import aloof.model.Unavailable;
+import aloof.proto.Explanation;
+import aloof.proto.Question;
+import aloof.task.Scheduler;
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import io.helidon.http.Status;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Own records as their own-bank neighbors see them. This makes all the bank's nodes search, so a
+ * list's records are searched for together, once, when somebody first looks, and in the background.
+ */
+final class Explanations {
+  /** A list's own records past this many are explained one by one, when they are opened. */
+  static final int PER_LIST = 2000;
+
+  private static final Duration RETRY = Duration.ofSeconds(5);
+  private static final int LOOKUPS_AT_ONCE = 4;
+
+  interface Explainer {
+    List<Explanation> explain(long snapshot, int neighbors, List<RecordId> ids);
+  }
+
+  /**
+   * @param state "pending", "ready" or "unavailable"
+   * @param reason why they are unavailable
+   */
+  record Found(String state, @Nullable String reason, Map<RecordId, Explanation> byId) {
+    static final Found PENDING = new Found("pending", null, Map.of());
+
+    boolean ready() {
+      return state.equals("ready");
+    }
+  }
+
+  private record Search(CompletableFuture<Found> found, long startNanos) {}
+
+  /** A snapshot's records never change, so reruns share one search. */
+  private record Key(long snapshot, int neighbors, int top) {}
+
+  private final Explainer explainer;
+  private final Scheduler scheduler;
+  private final Semaphore lookups = new Semaphore(LOOKUPS_AT_ONCE);
+
+  /** Entries expire so that the values of a retired snapshot's records leave memory too. */
+  private final Cache<Key, Search> searches =
+      CacheBuilder.newBuilder().maximumSize(4).expireAfterWrite(Duration.ofHours(24)).build();
+
+  Explanations(Explainer explainer, Scheduler scheduler) {
+    this.explainer = explainer;
+    this.scheduler = scheduler;
+  }
+
+  /** Starts the search if need be, and waits for it no longer than {@code patience}. */
+  Found ofList(Question question, Supplier<List<RecordId>> ownIds, Duration patience) {
+    Key key = new Key(question.getSnapshot(), question.getNeighbors(), question.getTop());
+    Search search =
+        searches.asMap().compute(key, (_, old) -> worthKeeping(old) ? old : start(key, ownIds));
+    if (patience.isPositive()) {
+      scheduler.await(search.found(), patience);
+    }
+    return search.found().isDone() ? scheduler.join(search.found()) : Found.PENDING;
+  }
+
+  private boolean worthKeeping(@Nullable Search search) {
+    if (search == null) {
+      return false;
+    }
+    CompletableFuture<Found> found = search.found();
+    boolean failed =
+        found.isCompletedExceptionally() || found.getNow(Found.PENDING).reason() != null;
+    return !failed || scheduler.nanos() - search.startNanos() < RETRY.toNanos();
+  }
+
+  private Search start(Key key, Supplier<List<RecordId>> ownIds) {
+    return new Search(
+        scheduler.fork(
+            "explain",
+            () ->
+                search(
+                    key.snapshot, key.neighbors, ownIds.get().stream().limit(PER_LIST).toList())),
+        scheduler.nanos());
+  }
+
+  /** Searches for one record now. */
+  Found lookUp(Question question, RecordId id) {
+    if (!lookups.tryAcquire()) {
+      throw new Problem(Status.TOO_MANY_REQUESTS_429, "Four lookups are under way already.");
+    }
+    try {
+      return search(question.getSnapshot(), question.getNeighbors(), List.of(id));
+    } finally {
+      lookups.release();
+    }
+  }
+
+  private Found search(long snapshot, int neighbors, List<RecordId> ids) {
+    try {
+      Map<RecordId, Explanation> byId = new HashMap<>();
+      if (!ids.isEmpty()) {
+        explainer
+            .explain(snapshot, neighbors, ids)
+            .forEach(each -> byId.put(new RecordId(each.getId()), each));
+      }
+      return new Found("ready", null, byId);
+    } catch (Refusal | Unavailable e) {
+      return new Found("unavailable", String.valueOf(e.getMessage()), Map.of());
+    }
+  }
+}

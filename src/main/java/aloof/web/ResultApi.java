@@ -1,0 +1,46 @@
+package aloof.web;
+
+import static aloof.web.StaffRole.ANALYST;
+
+import aloof.gateway.Gateway;
+import aloof.gateway.RunJson;
+import aloof.proto.RunRecord;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
+import java.util.List;
+
+/** Results in the contract's form. A committed one is encoded once, however many people read it. */
+final class ResultApi {
+  /** Room for a list of the largest size, and for hundreds of the usual one. */
+  private static final long CACHE_BYTES = 24 << 20;
+
+  private final Runs runs;
+  private final LoadingCache<Long, Reply> committed;
+
+  ResultApi(Gateway gateway, Runs runs) {
+    this.runs = runs;
+    committed =
+        CacheBuilder.newBuilder()
+            .concurrencyLevel(1)
+            .maximumWeight(CACHE_BYTES)
+            .weigher((Long _, Reply reply) -> reply.body().length)
+            .build(
+                CacheLoader.from(
+                    run -> Reply.json(RunJson.of(gateway.result(run).orElseThrow())).compressed()));
+  }
+
+  List<Route> routes() {
+    return List.of(
+        Route.of("GET /v1/results/latest", "Gives the newest committed run and its list.", ANALYST)
+            .answers("Run", _ -> result(runs.named("latest"))),
+        Route.of("GET /v1/results/{run}", "Gives a run, with its list if committed.", ANALYST)
+            .answers("Run", call -> result(runs.named(call))));
+  }
+
+  private Object result(RunRecord run) {
+    return run.getStatus() == RunRecord.Status.COMMITTED
+        ? committed.getUnchecked(Runs.id(run))
+        : runs.summary(run);
+  }
+}

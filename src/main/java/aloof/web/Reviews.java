@@ -1,0 +1,113 @@
+package aloof.web;
+
+import aloof.gateway.Gateway;
+import aloof.model.Entry;
+import aloof.model.Limits;
+import aloof.model.RecordId;
+import aloof.proto.Explanation;
+import aloof.proto.RunRecord;
+import aloof.proto.SnapshotRecord;
+import aloof.web.Comparison.Line;
+import aloof.web.Explanations.Found;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Joins a committed list with the night before, the bank's explanations and its verdicts. */
+final class Reviews {
+  /** A list beside the one it is compared with. */
+  record Compared(RunRecord run, @Nullable RunRecord previous, List<Line> lines, double cutoff) {}
+
+  /** The history's revision is part of the key because a later run can be the better baseline. */
+  private record Key(long run, Optional<Long> since, long revision) {}
+
+  private final Gateway gateway;
+  private final Runs runs;
+  private final Verdicts verdicts;
+  private final Explanations explanations;
+  private final LoadingCache<Key, Compared> compared =
+      CacheBuilder.newBuilder()
+          .concurrencyLevel(1)
+          .maximumWeight(2L * Limits.MAX_TOP)
+          .weigher((Key _, Compared value) -> value.lines().size())
+          .expireAfterAccess(Duration.ofHours(1))
+          .build(CacheLoader.from(this::compare));
+
+  Reviews(Gateway gateway, Runs runs, Verdicts verdicts, Explanations explanations) {
+    this.gateway = gateway;
+    this.runs = runs;
+    this.verdicts = verdicts;
+    this.explanations = explanations;
+  }
+
+  Compared of(RunRecord run, Optional<RunRecord> since) {
+    return compared.getUnchecked(
+        new Key(Runs.id(run), since.map(Runs::id), gateway.history().revision()));
+  }
+
+  private Compared compare(Key key) {
+    RunRecord run = gateway.history().run(key.run).orElseThrow();
+    RunRecord previous =
+        key.since
+            .flatMap(gateway.history()::run)
+            .or(
+                () ->
+                    Comparison.baseline(run, gateway.history().runs(Integer.MAX_VALUE), this::cut))
+            .orElse(null);
+    List<Entry> list = gateway.history().list(run);
+    return new Compared(
+        run,
+        previous,
+        Comparison.lines(list, previous == null ? null : gateway.history().list(previous)),
+        list.getLast().score());
+  }
+
+  private long cut(RunRecord run) {
+    return runs.snapshot(run).map(SnapshotRecord::getRequestedAt).orElse(run.getRequestedAt());
+  }
+
+  Found explained(Compared list, Duration patience) {
+    return explanations.ofList(
+        list.run().getQuestion(),
+        () ->
+            list.lines().stream()
+                .filter(line -> line.rank() != null && own(line.entry()))
+                .map(line -> line.entry().id())
+                .toList(),
+        patience);
+  }
+
+  Found lookUp(Compared list, RecordId id) {
+    return explanations.lookUp(list.run().getQuestion(), id);
+  }
+
+  boolean own(Entry entry) {
+    return entry.bank().equals(gateway.bank());
+  }
+
+  /** Another bank's record may have the same id as one of ours, so the bank is checked first. */
+  Optional<Verdict> verdict(Entry entry) {
+    return own(entry) ? verdicts.of(entry.id()).map(Verdict::of) : Optional.empty();
+  }
+
+  Row row(Line line, Found found) {
+    Entry entry = line.entry();
+    Explanation explanation = own(entry) ? found.byId().get(entry.id()) : null;
+    return new Row(
+        line.rank(),
+        entry.bank(),
+        gateway.schema().format(entry.id()),
+        Double.isNaN(entry.score()) ? null : entry.score(),
+        line.change(),
+        line.previousRank(),
+        explanation == null || Double.isInfinite(explanation.getOwnBankScore())
+            ? null
+            : explanation.getOwnBankScore(),
+        explanation == null ? null : Row.drivers(Row.features(gateway.schema(), explanation)),
+        verdict(entry).orElse(null));
+  }
+}

@@ -1,0 +1,119 @@
+package aloof.web;
+
+import aloof.web.HttpLimits.Rate;
+import com.google.common.base.Splitter;
+import io.helidon.http.Method;
+import io.helidon.http.Status;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One operation of the API. The dispatcher enforces this declaration and the OpenAPI document is
+ * made from it, so the two can't disagree about paths, parameters or roles.
+ *
+ * @param roles any one of them admits; none means that the operation needs no login
+ * @param request the body's name in schemas.json, {@link #FILE}, or null for no body
+ * @param handler returns a {@link Reply}, or a value to send as JSON
+ */
+record Route(
+    Method method,
+    String path,
+    String summary,
+    List<StaffRole> roles,
+    Rate rate,
+    List<Parameter> query,
+    @Nullable String request,
+    Status status,
+    String response,
+    boolean alsoCsv,
+    Function<Call, Object> handler) {
+  static final String FILE = "File";
+
+  /** A query parameter, with its JSON Schema type. */
+  record Parameter(String name, String type, boolean required, String description) {
+    static Parameter optional(String name, String type, String description) {
+      return new Parameter(name, type, false, description);
+    }
+  }
+
+  static final Parameter ID = new Parameter("id", "string", true, "One of this bank's record ids.");
+  static final Parameter LIMIT =
+      Parameter.optional("limit", "integer", "How many to return: 1 to 1,000, by default 100.");
+  static final Parameter KEY =
+      Parameter.optional(
+          "key",
+          "string",
+          "Your name for this request: up to 100 letters, digits, dots, dashes and underscores."
+              + " Repeating a request with its key does it once.");
+  static final Parameter OFFSET = Parameter.optional("offset", "integer", "How many to skip.");
+
+  /** Starts a declaration from a line such as "GET /v1/runs". */
+  static Builder of(String line, String summary, StaffRole... roles) {
+    List<String> parts = Splitter.on(' ').splitToList(line);
+    return new Builder(Method.create(parts.get(0)), parts.get(1), summary, List.of(roles));
+  }
+
+  static final class Builder {
+    private final Method method;
+    private final String path;
+    private final String summary;
+    private final List<StaffRole> roles;
+    private final List<Parameter> query = new ArrayList<>();
+    private Rate rate;
+    private @Nullable String request;
+    private Status status = Status.OK_200;
+    private boolean alsoCsv;
+
+    private Builder(Method method, String path, String summary, List<StaffRole> roles) {
+      this.method = method;
+      this.path = path;
+      this.summary = summary;
+      this.roles = roles;
+      rate = method.equals(Method.GET) ? Rate.READ : Rate.WORK;
+    }
+
+    Builder query(Parameter... parameters) {
+      query.addAll(List.of(parameters));
+      return this;
+    }
+
+    Builder body(String schema) {
+      request = schema;
+      return this;
+    }
+
+    Builder status(Status success) {
+      status = success;
+      return this;
+    }
+
+    /** Counts a read against the limit on changes, because it costs as much. */
+    Builder costly() {
+      rate = Rate.WORK;
+      return this;
+    }
+
+    /** A file to download, as CSV or JSON. */
+    Builder export() {
+      alsoCsv = true;
+      return costly().query(Csv.FORMAT);
+    }
+
+    Route answers(String schema, Function<Call, Object> handler) {
+      return new Route(
+          method,
+          path,
+          summary,
+          roles,
+          rate,
+          List.copyOf(query),
+          request,
+          status,
+          schema,
+          alsoCsv,
+          handler);
+    }
+  }
+}

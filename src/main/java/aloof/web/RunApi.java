@@ -1,0 +1,114 @@
+package aloof.web;
+
+import static aloof.web.StaffRole.LOADER;
+import static aloof.web.StaffRole.OPERATOR;
+import static java.util.Objects.requireNonNullElse;
+
+import aloof.gateway.Gateway;
+import aloof.gateway.RunJson;
+import aloof.model.Limits;
+import aloof.model.Refusal;
+import aloof.model.Unavailable;
+import aloof.proto.Question;
+import aloof.proto.SnapshotRecord;
+import io.helidon.http.Status;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Runs and snapshots. Reading is local; starting and cancelling ask the coordinators. */
+record RunApi(Gateway gateway, Runs runs) {
+  private static final Duration SNAPSHOT_DEADLINE = Duration.ofSeconds(30);
+  private static final long DEFAULT_DEADLINE_SECONDS = Duration.ofHours(6).toSeconds();
+  private static final long MAX_DEADLINE_SECONDS = Duration.ofDays(7).toSeconds();
+
+  record RunRequest(
+      @Nullable Long snapshot,
+      @Nullable Integer top,
+      @Nullable Integer neighbors,
+      @Nullable Long deadlineSeconds,
+      @Nullable String method,
+      @Nullable Boolean cold) {}
+
+  List<Route> routes() {
+    return List.of(
+        Route.of("GET /v1/runs", "Lists runs, newest first.", StaffRole.values())
+            .query(Route.OFFSET, Route.LIMIT)
+            .answers("Runs", this::list),
+        Route.of("POST /v1/runs", "Starts a run and returns at once.", OPERATOR)
+            .query(Route.KEY)
+            .body("RunRequest")
+            .status(Status.ACCEPTED_202)
+            .answers("Run", this::start),
+        Route.of("GET /v1/runs/{run}", "Shows a run, live while it lasts.", StaffRole.values())
+            .answers("Run", call -> runs.summary(runs.named(call))),
+        Route.of("POST /v1/runs/{run}/cancel", "Cancels a run.", OPERATOR)
+            .answers("Run", this::cancel),
+        Route.of("GET /v1/snapshots", "Lists snapshots, newest first.", StaffRole.values())
+            .query(Route.OFFSET, Route.LIMIT)
+            .answers("Snapshots", this::snapshots),
+        Route.of("POST /v1/snapshots", "Cuts a snapshot of all banks.", LOADER, OPERATOR)
+            .query(Route.KEY)
+            .status(Status.CREATED_201)
+            .answers("Snapshot", this::cut));
+  }
+
+  private Object list(Call call) {
+    return Map.of("runs", runs.summaries(call.page(gateway.history().runs(call.pageEnd()))));
+  }
+
+  private Object snapshots(Call call) {
+    List<SnapshotRecord> page = call.page(gateway.history().snapshots(call.pageEnd()));
+    return Map.of("snapshots", page.stream().map(RunJson::of).toList());
+  }
+
+  private Object start(Call call) {
+    RunRequest request = call.json(RunRequest.class);
+    long seconds = requireNonNullElse(request.deadlineSeconds(), DEFAULT_DEADLINE_SECONDS);
+    if (seconds < 1 || seconds > MAX_DEADLINE_SECONDS) {
+      throw new Refusal("deadlineSeconds must be between 1 and 604,800.");
+    }
+    if (request.snapshot() != null && request.snapshot() < 1) {
+      throw new Refusal("A snapshot's version is a positive number.");
+    }
+    Question question =
+        Question.newBuilder()
+            .setSnapshot(requireNonNullElse(request.snapshot(), 0L))
+            .setTop(requireNonNullElse(request.top(), 1000))
+            .setNeighbors(requireNonNullElse(request.neighbors(), 50))
+            .setMethod(method(requireNonNullElse(request.method(), "ladder")))
+            .setCold(requireNonNullElse(request.cold(), false))
+            .build();
+    Limits.checkQuestion(question.getTop(), question.getNeighbors());
+    return runs.summary(
+        gateway.consortium().start(key(call), question, Duration.ofSeconds(seconds)));
+  }
+
+  private static Question.Method method(String name) {
+    return switch (name) {
+      case "ladder" -> Question.Method.LADDER;
+      case "classic" -> Question.Method.CLASSIC;
+      default -> throw new Refusal("method must be ladder or classic.");
+    };
+  }
+
+  private Object cancel(Call call) {
+    return runs.summary(gateway.consortium().cancel(Runs.id(runs.named(call))));
+  }
+
+  private Object cut(Call call) {
+    SnapshotRecord snapshot = gateway.consortium().snapshot(key(call), SNAPSHOT_DEADLINE);
+    if (snapshot.getState() == SnapshotRecord.State.ABANDONED) {
+      throw new Unavailable(
+          "No snapshot was cut: no answer from %s. Try again with a new key."
+              .formatted(String.join(", ", snapshot.getWaitingForList())));
+    }
+    return RunJson.of(snapshot);
+  }
+
+  /** The ledger's keys are shared by all banks, so one bank's must not match another's. */
+  private String key(Call call) {
+    return gateway.bank() + "/" + call.key();
+  }
+}

@@ -1,0 +1,70 @@
+package aloof.web;
+
+import aloof.gateway.Gateway;
+import aloof.gateway.RunJson;
+import aloof.proto.RunRecord;
+import aloof.proto.SnapshotRecord;
+import com.google.common.primitives.Longs;
+import io.helidon.http.Status;
+import java.time.Instant;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** Finds and describes runs in the bank's own copy of the history. */
+record Runs(Gateway gateway) {
+  /** The run that the path names. */
+  RunRecord named(Call call) {
+    return named(call.path("run"));
+  }
+
+  /** A run by its id, or the newest committed one for "latest". */
+  RunRecord named(String name) {
+    if (name.equals("latest")) {
+      return gateway
+          .history()
+          .latestCommitted()
+          .orElseThrow(() -> Problem.notFound("No run has been committed yet."));
+    }
+    return Optional.ofNullable(Longs.tryParse(name))
+        .flatMap(gateway.history()::run)
+        .orElseThrow(() -> Problem.notFound("This bank knows of no such run."));
+  }
+
+  RunRecord committed(String name) {
+    RunRecord run = named(name);
+    if (run.getStatus() != RunRecord.Status.COMMITTED) {
+      throw new Problem(Status.CONFLICT_409, "Run " + id(run) + " has no committed list.");
+    }
+    return run;
+  }
+
+  /** The contract's object without the list, and with live figures while the run lasts. */
+  Map<String, Object> summary(RunRecord run) {
+    RunRecord newest =
+        run.getStatus() != RunRecord.Status.RUNNING
+            ? run
+            : gateway.live().stream().filter(live -> id(live) == id(run)).findAny().orElse(run);
+    Map<String, Object> json = new LinkedHashMap<>(RunJson.summary(newest));
+    snapshot(run)
+        .ifPresent(
+            snapshot -> {
+              json.put("snapshotAt", Instant.ofEpochMilli(snapshot.getRequestedAt()));
+              json.put("members", snapshot.getBanksList());
+            });
+    return json;
+  }
+
+  List<Map<String, Object>> summaries(List<RunRecord> runs) {
+    return runs.stream().map(this::summary).toList();
+  }
+
+  Optional<SnapshotRecord> snapshot(RunRecord run) {
+    return gateway.history().snapshot(run.getQuestion().getSnapshot());
+  }
+
+  static long id(RunRecord run) {
+    return run.getQuestion().getRun();
+  }
+}

@@ -1,0 +1,102 @@
+package aloof.web;
+
+import aloof.bank.BankClient;
+import aloof.ingest.InputFiles;
+import aloof.ingest.Keys;
+import aloof.ingest.LoadOptions;
+import aloof.ingest.Loader;
+import aloof.ingest.ReadOptions;
+import aloof.ingest.Receipt;
+import aloof.model.Refusal;
+import aloof.model.Unavailable;
+import aloof.task.ThreadScheduler;
+import aloof.wire.Credentials;
+import aloof.wire.GrpcNetwork;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Loads one upload as {@code aloof ingest} would. It reads its job from standard input, and finds
+ * the file and leaves its outcome in the working folder.
+ */
+final class UploadProcess {
+  /** Errors name the file by this. */
+  static final String FILE = "upload";
+
+  static final String OUTCOME = "outcome.json";
+
+  record Options(
+      String key,
+      boolean delete,
+      boolean dryRun,
+      boolean strict,
+      String idColumn,
+      @Nullable String timeColumn,
+      @Nullable String timeFormat) {}
+
+  record Job(WebConfig.Identity identity, List<String> members, Options options) {}
+
+  record Outcome(@Nullable Map<String, Object> receipt, boolean refused, String error) {}
+
+  private UploadProcess() {}
+
+  public static void main(String[] args) {
+    // Once the member is gone, nobody can hear the acknowledgement. The key resumes the load.
+    ProcessHandle.current()
+        .parent()
+        .ifPresent(parent -> parent.onExit().thenRun(() -> Runtime.getRuntime().halt(1)).isDone());
+    try {
+      Json.MAPPER.writeValue(
+          Path.of(OUTCOME), attempt(Json.MAPPER.readValue(System.in, Job.class)));
+    } catch (RuntimeException e) {
+      System.getLogger("aloof.web").log(System.Logger.Level.ERROR, "An upload failed.", e);
+      System.exit(1);
+    }
+    System.exit(0);
+  }
+
+  private static Outcome attempt(Job job) {
+    try {
+      return new Outcome(load(job), false, "");
+    } catch (Refusal | Unavailable e) {
+      return new Outcome(null, e instanceof Refusal, String.valueOf(e.getMessage()));
+    }
+  }
+
+  private static Map<String, Object> load(Job job) {
+    WebConfig.Identity self = job.identity();
+    Options options = job.options();
+    ReadOptions usual = ReadOptions.DEFAULT;
+    ReadOptions read =
+        new ReadOptions(
+            options.idColumn(),
+            usual.listColumn(),
+            options.timeColumn(),
+            options.timeFormat(),
+            usual.zone(),
+            usual.decimalComma(),
+            usual.encoding());
+    List<String> notes = Collections.synchronizedList(new ArrayList<>());
+    try (var scheduler = new ThreadScheduler();
+        var network =
+            new GrpcNetwork(Credentials.load(self.certificate(), self.key(), self.authorities()))) {
+      Receipt receipt =
+          new Loader(
+                  new BankClient(job.members(), network, scheduler),
+                  Keys.given(options.key()),
+                  notes::add)
+              .files(
+                  new InputFiles(List.of(Path.of(FILE))),
+                  new LoadOptions(
+                      read, options.delete(), options.dryRun(), options.strict(), null));
+      Map<String, Object> json = new LinkedHashMap<>(receipt.json());
+      json.put("notes", notes);
+      return json;
+    }
+  }
+}

@@ -1,0 +1,123 @@
+package aloof.web;
+
+import aloof.model.Refusal;
+import aloof.model.Unavailable;
+import aloof.web.UploadProcess.Job;
+import aloof.web.UploadProcess.Options;
+import aloof.web.UploadProcess.Outcome;
+import com.google.common.base.Splitter;
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import io.helidon.http.Status;
+import java.io.File;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+
+/**
+ * Saves an upload and has a process of its own load it. The readers need hundreds of megabytes, and
+ * a damaged file can ask for any amount: in the node's heap that would stop a member of the bank.
+ */
+final class Uploads {
+  private static final Duration QUEUE_TIME = Duration.ofMinutes(1);
+  private static final Duration LOAD_TIME = Duration.ofMinutes(30);
+
+  private final WebConfig config;
+  private final Semaphore turn = new Semaphore(1, true);
+
+  Uploads(WebConfig config) {
+    this.config = config;
+    clear();
+  }
+
+  /** Returns the receipt once the bank has acknowledged the load. */
+  Map<String, Object> load(Call call, Options options) {
+    call.checkLength(HttpLimits.UPLOAD_BYTES);
+    try {
+      if (!turn.tryAcquire(QUEUE_TIME.toSeconds(), TimeUnit.SECONDS)) {
+        throw new Problem(Status.TOO_MANY_REQUESTS_429, "A member loads one upload at a time.");
+      }
+      try {
+        try (OutputStream out =
+            Files.newOutputStream(config.scratch().resolve(UploadProcess.FILE))) {
+          call.copyBody(out, HttpLimits.UPLOAD_BYTES);
+        }
+        return receipt(run(options));
+      } finally {
+        try {
+          clear();
+        } finally {
+          turn.release();
+        }
+      }
+    } catch (IOException e) {
+      throw new Unavailable("The upload could not be saved: " + e.getMessage(), e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new Unavailable("This member is stopping.", e);
+    }
+  }
+
+  private Outcome run(Options options) throws IOException, InterruptedException {
+    Process process =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-Xmx1g",
+                "-XX:+UseSerialGC",
+                "-XX:+ExitOnOutOfMemoryError",
+                "--enable-native-access=ALL-UNNAMED",
+                "--sun-misc-unsafe-memory-access=allow",
+                "-cp",
+                classPath(),
+                UploadProcess.class.getName())
+            .directory(config.scratch().toFile())
+            .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+            .redirectError(ProcessBuilder.Redirect.INHERIT)
+            .start();
+    try {
+      try (OutputStream in = process.getOutputStream()) {
+        Json.MAPPER.writeValue(in, new Job(config.identity(), config.members(), options));
+      }
+      if (!process.waitFor(LOAD_TIME) || process.exitValue() != 0) {
+        throw new Unavailable(
+            ("The loader stopped, perhaps at its limit of 1 GiB or 30 minutes. Repeat the request"
+                    + " with the key %s, or use aloof ingest.")
+                .formatted(options.key()));
+      }
+      return Json.MAPPER.readValue(config.scratch().resolve(UploadProcess.OUTCOME), Outcome.class);
+    } finally {
+      process.destroyForcibly().waitFor();
+    }
+  }
+
+  private static Map<String, Object> receipt(Outcome outcome) {
+    if (outcome.receipt() != null) {
+      return outcome.receipt();
+    }
+    throw outcome.refused() ? new Refusal(outcome.error()) : new Unavailable(outcome.error());
+  }
+
+  /** Absolute, because the loader works in the scratch folder. */
+  private static String classPath() {
+    return Splitter.on(File.pathSeparatorChar)
+        .splitToStream(System.getProperty("java.class.path"))
+        .map(entry -> Path.of(entry).toAbsolutePath().toString())
+        .collect(Collectors.joining(File.pathSeparator));
+  }
+
+  private void clear() {
+    try {
+      MoreFiles.deleteDirectoryContents(
+          Files.createDirectories(config.scratch()), RecursiveDeleteOption.ALLOW_INSECURE);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

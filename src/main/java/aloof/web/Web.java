@@ -1,0 +1,85 @@
+package aloof.web;
+
+import aloof.bank.Bank;
+import aloof.gateway.Gateway;
+import aloof.task.Scheduler;
+import io.helidon.common.configurable.Resource;
+import io.helidon.common.pki.Keys;
+import io.helidon.common.tls.Tls;
+import io.helidon.webserver.WebServer;
+import io.helidon.webserver.http.HttpRouting;
+import io.helidon.webserver.http1.Http1Config;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** A member's HTTPS server: the API and the pages, answered from its own bank's state. */
+public final class Web implements AutoCloseable {
+  private final WebServer server;
+
+  private Web(WebServer server) {
+    this.server = server;
+  }
+
+  /** Loads the HTTP and JSON classes, which takes about a second: call it once the node is up. */
+  public static Web start(
+      WebConfig config, WebState state, Gateway gateway, Bank bank, Scheduler scheduler) {
+    Doorman doorman = new Doorman(state, scheduler);
+    Runs runs = new Runs(gateway);
+    Reviews reviews =
+        new Reviews(gateway, runs, state.verdicts, new Explanations(gateway::explain, scheduler));
+    List<Route> routes =
+        Stream.of(
+                new AccessApi(gateway.bank(), state, doorman, scheduler).routes(),
+                new StatusApi(gateway, bank, runs, scheduler).routes(),
+                new RunApi(gateway, runs).routes(),
+                new ResultApi(gateway, runs).routes(),
+                new ReviewApi(gateway, runs, reviews).routes(),
+                new VerdictApi(gateway, state, scheduler).routes(),
+                new LoadApi(bank, new Uploads(config)).routes(),
+                new PrivacyApi(gateway, state.freshness).routes())
+            .flatMap(List::stream)
+            .toList();
+    HttpRouting.Builder routing = HttpRouting.builder();
+    new Dispatcher(doorman).mount(routes, routing);
+    Pages.mount(() -> OpenApi.describe(routes), routing);
+    return new Web(
+        WebServer.builder()
+            .host(config.host())
+            .port(config.port())
+            .tls(tls(config))
+            .routing(routing)
+            .addProtocol(
+                Http1Config.builder()
+                    .maxPrologueLength(HttpLimits.REQUEST_LINE_BYTES)
+                    .maxHeadersSize(HttpLimits.HEADER_BYTES)
+                    .build())
+            .maxTcpConnections(HttpLimits.CONNECTIONS)
+            .idleConnectionTimeout(Duration.ofMinutes(1))
+            .idleConnectionPeriod(Duration.ofSeconds(30))
+            .connectionOptions(socket -> socket.tcpNoDelay(true))
+            .shutdownHook(false)
+            .build()
+            .start());
+  }
+
+  private static Tls tls(WebConfig config) {
+    Keys keys =
+        Keys.builder()
+            .pem(
+                pem ->
+                    pem.key(Resource.create(config.key()))
+                        .certChain(Resource.create(config.certificate())))
+            .build();
+    return Tls.builder()
+        .privateKey(keys)
+        .privateKeyCertChain(keys)
+        .enabledProtocols(List.of("TLSv1.3", "TLSv1.2"))
+        .build();
+  }
+
+  @Override
+  public void close() {
+    server.stop();
+  }
+}

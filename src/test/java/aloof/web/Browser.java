@@ -1,0 +1,169 @@
+package aloof.web;
+
+import java.io.File;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.openqa.selenium.By;
+import org.openqa.selenium.OutputType;
+import org.openqa.selenium.StaleElementReferenceException;
+import org.openqa.selenium.WebElement;
+import org.openqa.selenium.chrome.ChromeDriver;
+import org.openqa.selenium.chrome.ChromeDriverService;
+import org.openqa.selenium.chrome.ChromeOptions;
+import org.openqa.selenium.logging.LogEntry;
+import org.openqa.selenium.logging.LogType;
+import org.openqa.selenium.support.ui.Select;
+import org.openqa.selenium.support.ui.WebDriverWait;
+
+/** Debian's Chromium, headless. Every step waits for the page, which redraws as answers arrive. */
+final class Browser implements AutoCloseable {
+  private static final Path SCREENSHOTS = Path.of("target", "screenshots");
+
+  final ChromeDriver driver;
+  private final Path downloads;
+
+  Browser(Path folder) throws IOException {
+    downloads = Files.createDirectories(folder.resolve("downloads"));
+    var options =
+        new ChromeOptions()
+            .setBinary("/usr/bin/chromium")
+            .addArguments(
+                "--headless=new",
+                "--disable-dev-shm-usage",
+                "--disable-background-networking",
+                "--disable-component-update",
+                "--hide-scrollbars")
+            .setExperimentalOption(
+                "prefs", Map.of("download.default_directory", downloads.toString()));
+    // Chromium's sandbox can't start as root, nor in most containers.
+    options.addArguments("--no-sandbox");
+    // The API's tests verify the certificate; Chromium has no option to trust one authority's file.
+    options.setAcceptInsecureCerts(true);
+    driver =
+        new ChromeDriver(
+            new ChromeDriverService.Builder()
+                .usingDriverExecutable(new File("/usr/bin/chromedriver"))
+                .build(),
+            options);
+    resize(1440, 1000);
+  }
+
+  void resize(int width, int height) {
+    driver.executeCdpCommand(
+        "Emulation.setDeviceMetricsOverride",
+        Map.of("width", width, "height", height, "deviceScaleFactor", 1, "mobile", false));
+  }
+
+  void prefer(String colors) {
+    driver.executeCdpCommand(
+        "Emulation.setEmulatedMedia",
+        Map.of("features", List.of(Map.of("name", "prefers-color-scheme", "value", colors))));
+  }
+
+  /** Opens a person's login link. */
+  void signIn(Http person, String name) {
+    driver.get(person.origin() + "/#token=" + person.token());
+    shows("#who", name);
+  }
+
+  private void until(String css, Predicate<List<WebElement>> condition) {
+    new WebDriverWait(driver, Duration.ofMinutes(2), Duration.ofMillis(50))
+        .ignoring(StaleElementReferenceException.class)
+        .withMessage(() -> css + " on a page that says: " + texts("body"))
+        .until(_ -> condition.test(driver.findElements(By.cssSelector(css))));
+  }
+
+  /** Waits until an element holds all of these texts. */
+  void shows(String css, String... texts) {
+    until(
+        css,
+        found ->
+            found.stream()
+                .map(WebElement::getText)
+                .anyMatch(text -> List.of(texts).stream().allMatch(text::contains)));
+  }
+
+  /** Waits until the matching elements hold exactly these texts. */
+  void lists(String css, List<String> expected) {
+    until(css, _ -> texts(css).equals(expected));
+  }
+
+  List<String> texts(String css) {
+    String script = "return [...document.querySelectorAll(arguments[0])].map(e => e.textContent)";
+    return ((List<?>) driver.executeScript(script, css)).stream().map(String::valueOf).toList();
+  }
+
+  void click(String css) {
+    click(css, "");
+  }
+
+  void click(String css, String text) {
+    until(
+        css,
+        found -> {
+          var match = found.stream().filter(each -> each.getText().contains(text)).findFirst();
+          match.ifPresent(WebElement::click);
+          return match.isPresent();
+        });
+  }
+
+  void type(String css, CharSequence... keys) {
+    until(css, found -> !found.isEmpty());
+    WebElement input = driver.findElement(By.cssSelector(css));
+    input.clear();
+    input.sendKeys(keys);
+  }
+
+  void choose(String css, String value) {
+    until(
+        css,
+        found -> {
+          found.forEach(select -> new Select(select).selectByValue(value));
+          return !found.isEmpty();
+        });
+  }
+
+  String downloaded(String name) throws IOException {
+    Path file = downloads.resolve(name);
+    until("body", _ -> file.toFile().length() > 0);
+    return Files.readString(file);
+  }
+
+  /** Script errors and breaches of the content security policy. A refused request is neither. */
+  List<String> errors() {
+    return driver.manage().logs().get(LogType.BROWSER).getAll().stream()
+        .map(LogEntry::getMessage)
+        .filter(message -> !message.contains("Failed to load resource"))
+        .toList();
+  }
+
+  /** Controls that a screen reader could not name. */
+  List<String> unnamedControls() {
+    return driver.findElements(By.cssSelector("input, select, textarea, [role=img]")).stream()
+        .filter(control -> control.isDisplayed() && control.getAccessibleName().isBlank())
+        .map(control -> control.getDomProperty("outerHTML"))
+        .toList();
+  }
+
+  void screenshot(String name) {
+    try {
+      driver.executeScript("scrollTo(0, 0)");
+      Files.write(
+          Files.createDirectories(SCREENSHOTS).resolve(name + ".png"),
+          driver.getScreenshotAs(OutputType.BYTES));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override
+  public void close() {
+    driver.quit();
+  }
+}

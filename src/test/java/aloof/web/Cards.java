@@ -1,0 +1,102 @@
+package aloof.web;
+
+import de.siegmar.fastcsv.writer.CsvWriter;
+import java.io.IOException;
+import java.io.StringWriter;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.DoubleStream;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Made-up card transactions with named features and text ids. */
+final class Cards {
+  static final List<String> NAMES =
+      List.of("amount", "hour", "km_from_home", "payments_24h", "merchant_risk", "card_age_days");
+  static final double[] SCALES = {250, 6, 200, 3, 0.25, 700};
+
+  /** Ids that a page or a spreadsheet would misread. */
+  static final String MARKUP = "<img src=x onerror=alert(1)>";
+
+  static final String FORMULA = "=1+2";
+  static final String LONG = "9007199254740993";
+  static final String AWKWARD = "a/../[%41] b+c,\"d\"&é";
+
+  private Cards() {}
+
+  static Path schemaFile(Path folder) throws IOException {
+    var features =
+        IntStream.range(0, NAMES.size())
+            .mapToObj(f -> Map.of("name", NAMES.get(f), "scale", SCALES[f]))
+            .toList();
+    return Files.writeString(
+        folder.resolve("schema.json"),
+        Json.MAPPER.writeValueAsString(Map.of("features", features, "ids", "text")));
+  }
+
+  static Map<String, double[]> ordinary(long seed, int rows) {
+    Random random = new Random(seed);
+    Map<String, double[]> cards = new LinkedHashMap<>();
+    while (cards.size() < rows) {
+      cards.put(
+          "T" + random.nextLong(1_000_000_000L, 10_000_000_000L),
+          new double[] {
+            Math.round(100 * Math.exp(3.6 + 1.1 * random.nextGaussian())) / 100.0,
+            Math.floorMod(Math.round(14 + 4 * random.nextGaussian()), 24),
+            Math.round(Math.exp(2.6 + 1.3 * random.nextGaussian())),
+            Math.round(Math.exp(0.6 + 0.7 * random.nextGaussian())),
+            Math.round(100 * Math.pow(random.nextDouble(), 3)) / 100.0,
+            random.nextInt(1, 2000)
+          });
+    }
+    return cards;
+  }
+
+  /** A transaction that only its amount sets apart. */
+  static double[] paying(double amount) {
+    return new double[] {amount, 14, 12, 2, 0.1, 900};
+  }
+
+  static String csv(Map<String, double[]> cards) {
+    List<List<String>> lines = new ArrayList<>();
+    lines.add(Stream.concat(Stream.of("id"), NAMES.stream()).toList());
+    cards.forEach(
+        (id, values) ->
+            lines.add(
+                Stream.concat(Stream.of(id), DoubleStream.of(values).mapToObj(Double::toString))
+                    .toList()));
+    var text = new StringWriter();
+    try (CsvWriter csv = CsvWriter.builder().build(text)) {
+      lines.forEach(csv::writeRecord);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return text.toString();
+  }
+
+  /** The contract's score of one record among these, by brute force. */
+  static double score(String id, Map<String, double[]> cards, int neighbors) {
+    double[] own = cards.get(id);
+    return cards.keySet().stream()
+        .filter(other -> !other.equals(id))
+        .mapToDouble(other -> distance(own, cards.get(other)))
+        .sorted()
+        .limit(neighbors)
+        .reduce(0, Double::sum);
+  }
+
+  private static double distance(double[] p, double[] q) {
+    double sum = 0;
+    for (int f = 0; f < p.length; f++) {
+      double gap = p[f] / SCALES[f] - q[f] / SCALES[f];
+      sum += gap * gap;
+    }
+    return Math.sqrt(sum);
+  }
+}
