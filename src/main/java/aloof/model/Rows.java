@@ -22,6 +22,16 @@ public interface Rows {
   /** Copies rows, one after another, to the start of {@code into}. Quick for a single row too. */
   void read(int from, int rows, double[] into);
 
+  /** A record's values as the distance uses them. */
+  default double[] scaled(int row, double[] scales) {
+    double[] values = new double[scales.length];
+    read(row, 1, values);
+    for (int f = 0; f < values.length; f++) {
+      values[f] /= scales[f];
+    }
+    return values;
+  }
+
   RecordId id(int row);
 
   /** The row with this id, or -1. */

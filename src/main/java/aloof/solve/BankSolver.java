@@ -5,29 +5,80 @@ import aloof.model.Schema;
 import aloof.proto.BankReply;
 import aloof.proto.BankRequest;
 import aloof.proto.Explanation;
+import aloof.proto.Question;
 import aloof.task.Scheduler;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** A gateway's side of all runs. */
-@SuppressWarnings("DoNotCallSuggester")
 public final class BankSolver {
+  private final String bank;
+  private final Schema schema;
+  private final Machines machines;
+  private final DisclosureLog log;
+  private final Scheduler scheduler;
+  private final Map<Long, BankRun> runs = new HashMap<>();
+  private final EndedRuns ended = new EndedRuns();
+
   public BankSolver(
-      String bank, Schema schema, Machines machines, DisclosureLog log, Scheduler scheduler) {}
+      String bank, Schema schema, Machines machines, DisclosureLog log, Scheduler scheduler) {
+    this.bank = bank;
+    this.schema = schema;
+    this.machines = machines;
+    this.log = log;
+    this.scheduler = scheduler;
+  }
 
   /** Blocks until the answer is ready. Safe to repeat. */
   public BankReply handle(BankRequest request) {
-    throw new UnsupportedOperationException("not built yet");
+    Question question = request.getQuestion();
+    BankRun run;
+    synchronized (this) {
+      run = runs.get(question.getRun());
+    }
+    if (run == null) {
+      BankRun fresh = new BankRun(question, view(question), log);
+      synchronized (this) {
+        ended.check(question.getRun());
+        run = runs.computeIfAbsent(question.getRun(), _ -> fresh);
+      }
+    }
+    return run.handle(request);
+  }
+
+  private BankView view(Question question) {
+    Cutoff cutoff = new Cutoff();
+    Shards shards = new Shards(question, machines, cutoff, scheduler);
+    return new BankView(
+        bank,
+        schema,
+        question.getNeighbors(),
+        shards,
+        new BankSearch(shards, schema.size()),
+        cutoff,
+        new Judged(bank),
+        scheduler);
   }
 
   /**
    * Describes own records by their own-bank neighbors. Ids that the snapshot lacks are left out.
    */
   public List<Explanation> explain(long snapshot, int neighbors, List<RecordId> ids) {
-    throw new UnsupportedOperationException("not built yet");
+    return new Explainer(
+            view(Question.newBuilder().setSnapshot(snapshot).setNeighbors(neighbors).build()))
+        .explain(ids);
   }
 
   /** Drops all that is held for a run that has ended, other banks' candidates included. */
   public void forget(long run) {
-    throw new UnsupportedOperationException("not built yet");
+    BankRun dropped;
+    synchronized (this) {
+      ended.add(run);
+      dropped = runs.remove(run);
+    }
+    if (dropped != null) {
+      dropped.close();
+    }
   }
 }

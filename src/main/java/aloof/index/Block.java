@@ -1,0 +1,61 @@
+package aloof.index;
+
+import static aloof.kernel.Layout.WIDTH;
+
+import aloof.kernel.Layout;
+import java.util.Arrays;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Up to {@code WIDTH} encoded records of one cell, in the {@link Layout}. Immutable.
+ *
+ * @param live a bit for each row that holds a record
+ * @param reach no record is farther than this from the cell's center
+ * @param error no record is farther than this from its decoded position
+ * @param twins for a row that stands for several equal records, all their references; null if the
+ *     block has no such row
+ */
+record Block(int[] data, int live, float reach, float error, int @Nullable [] @Nullable [] twins) {
+  int ref(Layout layout, int row) {
+    int[] group = twins == null ? null : twins[row];
+    return group == null ? data[layout.refField() * WIDTH + row] : group[0];
+  }
+
+  /** The references of all records that a row stands for. */
+  int[] refs(Layout layout, int row) {
+    int[] group = twins == null ? null : twins[row];
+    return group == null ? new int[] {ref(layout, row)} : group;
+  }
+
+  int copies(int row) {
+    int[] group = twins == null ? null : twins[row];
+    return group == null ? 1 : group.length;
+  }
+
+  int records() {
+    int records = 0;
+    for (int bits = twins == null ? 0 : live; bits != 0; bits &= bits - 1) {
+      records += copies(Integer.numberOfTrailingZeros(bits)) - 1;
+    }
+    return records + Integer.bitCount(live);
+  }
+
+  /** This block without some records. */
+  Block without(Layout layout, BitSet dead) {
+    int left = live;
+    int @Nullable [] @Nullable [] groups = twins == null ? null : twins.clone();
+    for (int bits = live; bits != 0; bits &= bits - 1) {
+      int row = Integer.numberOfTrailingZeros(bits);
+      int[] group = groups == null ? null : groups[row];
+      if (groups != null && group != null) {
+        int[] alive = Arrays.stream(group).filter(ref -> !dead.get(ref)).toArray();
+        groups[row] = alive;
+        left &= alive.length == 0 ? ~(1 << row) : -1;
+      } else if (dead.get(data[layout.refField() * WIDTH + row])) {
+        left &= ~(1 << row);
+      }
+    }
+    return new Block(data, left, reach, error, groups);
+  }
+}

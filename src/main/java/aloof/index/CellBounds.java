@@ -1,0 +1,200 @@
+package aloof.index;
+
+import static aloof.kernel.Kernel.GROUP;
+import static aloof.kernel.Layout.WIDTH;
+
+import aloof.kernel.Kernel;
+import aloof.kernel.Layout;
+
+/**
+ * Bounds on scores from a record's own cell. Any k other records bound a score from above, and the
+ * innermost ones are the best blind guess: in many dimensions, |p - x|² is about |p|² + |x|². A
+ * cell's core is its innermost blocks that hold more than k rows. For one thread.
+ */
+final class CellBounds {
+  /** Covers the rounding of a float32 sum of a few thousand squares. */
+  private static final double SUM_MARGIN = 1.001;
+
+  private final Index index;
+  private final Layout layout;
+  private final int k;
+  private final int stride;
+  private final double unit;
+  private final float[] own;
+  private final float[] centered;
+  private final float[] norms = new float[GROUP];
+  private final float[] noLimits = new float[GROUP];
+  private float[] tile = {};
+  private float[] out = new float[WIDTH];
+
+  CellBounds(Index index, int k) {
+    this.index = index;
+    this.k = k;
+    layout = index.layout;
+    stride = layout.stride();
+    unit = index.shape.frame().unit;
+    own = new float[layout.tileFloats()];
+    centered = layout.newRows(GROUP);
+  }
+
+  /** The first of the innermost blocks that hold this many rows, or -1 if the cell has too few. */
+  private static int inner(Block[] blocks, int rows) {
+    for (int b = blocks.length - 1, found = 0; b >= 0; b--) {
+      found += Integer.bitCount(blocks[b].live());
+      if (found >= rows) {
+        return b;
+      }
+    }
+    return -1;
+  }
+
+  /** A bound for each whole block: through the center, the core is within the two reaches. */
+  void byReach(int cell, Ranking into) {
+    Block[] blocks = index.cells[cell];
+    int core = inner(blocks, k + 1);
+    for (int b = 0; b < blocks.length; b++) {
+      into.add(
+          core < 0
+              ? Double.POSITIVE_INFINITY
+              : k * ((double) blocks[b].reach() + blocks[core].reach()) / unit,
+          index.slot(cell, b, 0));
+    }
+  }
+
+  /**
+   * Bounds for the rows of some blocks from the core's moments, at one distance a row. If the
+   * core's m rows have mean μ and mean squared norm s, their mean squared distance from p is |p -
+   * μ|² + s - |μ|². The k nearest are on average no farther than all, and a mean is at most the
+   * root mean square. If p is one of the m, the others' mean is m / (m - 1) times as large.
+   */
+  void byMoments(int cell, long[] items, int from, int to, Ranking into) {
+    Block[] blocks = index.cells[cell];
+    int core = cell == index.shape.wildCell() ? -1 : inner(blocks, k + 1);
+    Moments moments = core < 0 ? null : moments(blocks, core);
+    for (int i = from; i < to; i++) {
+      int slot = Ranking.number(items[i]);
+      Block block = index.blockOf(slot);
+      double doubt = 0;
+      double factor = 1;
+      if (moments != null) {
+        Kernel.ACTIVE.scanOne(layout, block.data(), centered, 0, moments.meanNorm(), out);
+        doubt = index.shape.margins().square(block.reach(), blocks[core].reach());
+        factor = index.placeOf(slot) >= core ? moments.rows() / (moments.rows() - 1.0) : 1;
+      }
+      for (int bits = block.live(); bits != 0; bits &= bits - 1) {
+        int row = Integer.numberOfTrailingZeros(bits);
+        double bound = Ranking.bound(items[i]);
+        if (block.copies(row) > k) {
+          bound = 0;
+        } else if (moments != null) {
+          bound =
+              Math.min(
+                  bound, score((out[row] + doubt) * factor, cell, block, row, moments.error()));
+        }
+        into.add(bound, slot + row);
+      }
+    }
+  }
+
+  private record Moments(int rows, float meanNorm, double error) {}
+
+  /** Also leaves the core's mean in {@code centered}, as a query. */
+  private Moments moments(Block[] blocks, int core) {
+    double[] sums = new double[stride + 1];
+    int rows = 0;
+    double error = 0;
+    for (int b = core; b < blocks.length; b++) {
+      Kernel.ACTIVE.decode(layout, blocks[b].data(), blocks[b].live(), own, 0);
+      for (int bits = blocks[b].live(); bits != 0; bits &= bits - 1) {
+        int row = Integer.numberOfTrailingZeros(bits);
+        for (int f = 0; f <= stride; f++) {
+          sums[f] += own[f * WIDTH + row];
+        }
+        rows++;
+      }
+      error = Math.max(error, blocks[b].error());
+    }
+    for (int f = 0; f < stride; f++) {
+      centered[f] = (float) (-2 * sums[f] / rows);
+    }
+    return new Moments(rows, (float) (sums[stride] / rows), error);
+  }
+
+  /**
+   * Bounds from the nearest of the cell's innermost rows. If c of them lie within some radius, p
+   * aside, and c is at least k, the score is at most k times their root mean square distance.
+   */
+  void byInnerRows(int cell, int rows, long[] items, int from, int to, Ranking into) {
+    Block[] blocks = index.cells[cell];
+    int first = Math.max(0, inner(blocks, rows));
+    int count = blocks.length - first;
+    if (tile.length < count * layout.tileFloats()) {
+      tile = new float[count * layout.tileFloats()];
+      out = new float[GROUP * count * WIDTH];
+    }
+    double error = 0;
+    for (int b = 0; b < count; b++) {
+      Kernel.ACTIVE.decode(
+          layout,
+          blocks[first + b].data(),
+          blocks[first + b].live(),
+          tile,
+          b * layout.tileFloats());
+      error = Math.max(error, blocks[first + b].error());
+    }
+    int decoded = -1;
+    for (int i = from; i < to; i += GROUP) {
+      int members = Math.min(GROUP, to - i);
+      for (int j = 0; j < members; j++) {
+        decoded = query(Ranking.number(items[i + j]), decoded, j);
+      }
+      Kernel.ACTIVE.scan(stride, tile, count, centered, norms, 0, noLimits, out);
+      for (int j = 0; j < members; j++) {
+        into.add(
+            fromSquares(cell, first, items[i + j], j * count * WIDTH, count * WIDTH, error),
+            Ranking.number(items[i + j]));
+      }
+    }
+  }
+
+  /** Makes a row query {@code j}, and returns the number of the block that is now decoded. */
+  private int query(int slot, int decoded, int j) {
+    if (slot / WIDTH != decoded) {
+      Kernel.ACTIVE.decode(layout, index.blockOf(slot).data(), -1, own, 0);
+    }
+    int row = slot % WIDTH;
+    for (int f = 0; f < stride; f++) {
+      centered[j * stride + f] = -2 * own[f * WIDTH + row];
+    }
+    norms[j] = own[stride * WIDTH + row];
+    return slot / WIDTH;
+  }
+
+  private double fromSquares(int cell, int first, long item, int at, int count, double error) {
+    int slot = Ranking.number(item);
+    Block block = index.blockOf(slot);
+    double reach = index.cells[cell][first].reach();
+    int self = index.placeOf(slot) >= first ? 1 : 0;
+    double guess = Math.min(Ranking.bound(item) * unit / k, block.reach() + reach);
+    float limit = Threshold.find(out, at, count, k + self, (float) (guess * guess));
+    int others = Kernel.ACTIVE.countUnder(out, at, count, limit) - self;
+    if (others < k || error == Double.POSITIVE_INFINITY) {
+      return Ranking.bound(item);
+    }
+    // Each computed square plus its doubt is at least zero, p's own too, so keeping that one is
+    // safe.
+    double doubt = index.shape.margins().square(block.reach(), reach) * SUM_MARGIN;
+    double sum =
+        (Kernel.ACTIVE.sumUnder(out, at, count, limit) + doubt * (others + self)) * SUM_MARGIN;
+    return Math.min(Ranking.bound(item), score(sum / others, cell, block, slot % WIDTH, error));
+  }
+
+  /** The bound from a mean square between decoded positions, in the records' own units. */
+  private double score(double meanSquare, int cell, Block block, int row, double othersError) {
+    return k
+        * (Math.sqrt(Math.max(0, meanSquare))
+            + index.shape.error(cell, layout.scale(block.data(), row))
+            + othersError)
+        / unit;
+  }
+}

@@ -1,0 +1,57 @@
+package aloof.index;
+
+import aloof.model.Score;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+
+/**
+ * Also remembers each row that might be among the k nearest, and measures from the stored values
+ * those that still might at the end.
+ */
+final class ExactNearest extends Nearest {
+  private record Suspect(double lower, int ref, int copies) {}
+
+  private final Index index;
+  private final Search.Query query;
+  private final List<Suspect> suspects = new ArrayList<>();
+  private final List<Search.Neighbor> found = new ArrayList<>();
+
+  ExactNearest(Index index, Search.Query query, int k, double radius) {
+    super(k, radius);
+    this.index = index;
+    this.query = query;
+  }
+
+  @Override
+  void offer(Block block, int row, double lower, double upper) {
+    super.offer(block, row, lower, upper);
+    suspects.add(new Suspect(lower, block.ref(index.layout, row), block.copies(row)));
+    // Float32 can't rank the neighbors of a very distant query, so their number must be bounded.
+    if (suspects.size() >= 8 * k + 256) {
+      suspects.removeIf(suspect -> suspect.lower > radius);
+      if (suspects.size() >= 4 * k + 128) {
+        measure();
+      }
+    }
+  }
+
+  /** The k nearest within the query's radius so far, nearest first. */
+  List<Search.Neighbor> measure() {
+    double limit = found.size() == k ? Math.nextDown(found.getLast().square()) : query.square();
+    for (Suspect suspect : suspects) {
+      if (suspect.lower <= radius) {
+        double square = Score.squaredDistance(index.point(suspect.ref), query.point());
+        if (square <= limit) {
+          found.addAll(
+              Collections.nCopies(
+                  Math.min(k, suspect.copies), new Search.Neighbor(square, suspect.ref)));
+        }
+      }
+    }
+    suspects.clear();
+    found.sort(Search.Neighbor.NEAREST_FIRST);
+    found.subList(Math.min(k, found.size()), found.size()).clear();
+    return found;
+  }
+}

@@ -1,0 +1,113 @@
+package aloof.index;
+
+import java.util.Arrays;
+import java.util.function.LongConsumer;
+import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/**
+ * Numbers with bounds, from which the highest can be taken in bulk. Bounds are rounded up to
+ * float32.
+ */
+public final class Ranking {
+  /** The bound's bits, which order as the bound does, above the number. */
+  private long[] items = new long[16];
+
+  private int size;
+
+  public static double bound(long item) {
+    return Float.intBitsToFloat((int) (item >> 32));
+  }
+
+  public static int number(long item) {
+    return (int) item;
+  }
+
+  void add(double bound, int number) {
+    float rounded = (float) bound;
+    add(
+        (long) Float.floatToRawIntBits(rounded < bound ? Math.nextUp(rounded) : rounded) << 32
+            | number);
+  }
+
+  private void add(long item) {
+    if (size == items.length) {
+      items = Arrays.copyOf(items, size + size / 2);
+    }
+    items[size++] = item;
+  }
+
+  void addAll(Ranking other) {
+    for (int i = 0; i < other.size; i++) {
+      add(other.items[i]);
+    }
+  }
+
+  LongStream stream() {
+    return Arrays.stream(items, 0, size);
+  }
+
+  static void sortByNumber(long[] items) {
+    Arrays.setAll(items, i -> Long.rotateLeft(items[i], 32));
+    Arrays.sort(items);
+    Arrays.setAll(items, i -> Long.rotateLeft(items[i], 32));
+  }
+
+  public int size() {
+    return size;
+  }
+
+  /** The highest bound, or -1 if there is none. */
+  public double best() {
+    long best = -1;
+    for (int i = 0; i < size; i++) {
+      best = Math.max(best, items[i]);
+    }
+    return best < 0 ? -1 : bound(best);
+  }
+
+  /**
+   * Removes and returns the highest items at or over the floor: all, or roughly {@code most} of
+   * them.
+   */
+  public long[] take(double floor, long most) {
+    int start = moveToEnd(0, item -> bound(item) >= floor);
+    if (size - start > most) {
+      // A sample's quantile will do, since the order of work is only a matter of speed.
+      int step = (int) Math.max(1, most / 64);
+      int first = start;
+      long[] sample =
+          IntStream.range(0, (size - start) / step)
+              .mapToLong(i -> items[first + i * step])
+              .toArray();
+      Arrays.sort(sample);
+      long least = sample[(int) Math.max(0, sample.length - Math.max(1, most / step))];
+      start = moveToEnd(start, item -> item >= least);
+    }
+    long[] taken = Arrays.copyOfRange(items, start, size);
+    size = start;
+    return taken;
+  }
+
+  /** Removes the items under the cut-off, and shows them to the caller. */
+  void drop(double cutoff, LongConsumer dropped) {
+    int start = moveToEnd(0, item -> bound(item) < cutoff);
+    for (int i = start; i < size; i++) {
+      dropped.accept(items[i]);
+    }
+    size = start;
+  }
+
+  private int moveToEnd(int from, LongPredicate chosen) {
+    int start = size;
+    for (int i = size - 1; i >= from; i--) {
+      long item = items[i];
+      if (chosen.test(item)) {
+        items[i] = items[--start];
+        items[start] = item;
+      }
+    }
+    return start;
+  }
+}

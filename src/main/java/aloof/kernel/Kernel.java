@@ -1,0 +1,99 @@
+package aloof.kernel;
+
+/**
+ * The inner loops. The float32 ones only filter, so the vector and plain forms may round
+ * differently. They hold no state.
+ */
+public interface Kernel {
+  /** {@code -Daloof.kernel=plain} chooses the plain twin. */
+  Kernel ACTIVE =
+      "plain".equals(System.getProperty("aloof.kernel")) ? new PlainKernel() : new VectorKernel();
+
+  /** Queries that {@link #scan} takes at once. */
+  int GROUP = 4;
+
+  /** Rows that {@link #route} takes at once. */
+  int ROUTED = 8;
+
+  /** Points in a block of {@link #exactSquares}. */
+  int EXACT_WIDTH = 2 * Layout.WIDTH;
+
+  /**
+   * Writes {@code (raw - origin) * unit} for each of {@code count} rows, from row {@code at} on.
+   * {@code unit} is zero past the last feature.
+   */
+  void shift(
+      Layout layout, float[] raw, int count, float[] origin, float[] unit, float[] rows, int at);
+
+  /**
+   * For the {@link #ROUTED} rows whose offsets are {@code offsets[at]} and on, writes to {@code
+   * picks[at]} and on the lane with the least {@code bias + row · weights}. The table has a vector
+   * of weights for each feature, then the biases. A row that isn't finite gets any lane. The last
+   * {@code ROUTED * LANES} ints of {@code picks} are scratch space.
+   */
+  void route(int stride, float[] table, float[] rows, int[] offsets, int at, int[] picks);
+
+  /**
+   * Writes a row's words, scale and norm, row-major. Each feature is within 0.5001 scales of the
+   * row's offset from the center.
+   *
+   * @return the largest size of a feature's offset; nothing useful is written unless it is finite
+   */
+  float encode(
+      Layout layout, float[] rows, int row, float[] centers, int center, int[] block, int at);
+
+  /**
+   * Adds the difference of two rows to {@code sum}, whose values past the row are left undefined.
+   */
+  void addGap(int stride, float[] rows, int row, int other, float[] sum);
+
+  /** Decodes a block. Rows whose bit in {@code live} is clear get an infinite norm. */
+  void decode(Layout layout, int[] block, int live, float[] tile, int at);
+
+  /** Writes {@code -2 (row - center)} and returns {@code |row - center|²}. */
+  float center(
+      int stride, float[] rows, int row, float[] centers, int center, float[] into, int at);
+
+  /**
+   * Squared distances from {@link #GROUP} centered queries to decoded blocks. Query {@code j}
+   * starts at {@code queries[(first + j) * stride]} and its results at {@code out[j * blocks *
+   * WIDTH]}.
+   *
+   * @return bit {@code GROUP * b + j} is set if block {@code b} has a result under {@code
+   *     limits[j]}
+   */
+  int scan(
+      int stride,
+      float[] tile,
+      int blocks,
+      float[] queries,
+      float[] norms,
+      int first,
+      float[] limits,
+      float[] out);
+
+  /**
+   * Squared distances from one centered query to a block, dead rows included, without decoding it.
+   */
+  void scanOne(Layout layout, int[] block, float[] queries, int query, float norm, float[] out);
+
+  /** Squared distances from a row to {@code count} points, held column-major in blocks. */
+  void squares(int stride, float[] columns, int count, float[] rows, int row, float[] out);
+
+  /** A bit for each of the {@code WIDTH} values from {@code at} that is under the limit. */
+  int under(float[] values, int at, float limit);
+
+  /** A bit for each of the {@code WIDTH} values from {@code at} that is under its own limit. */
+  int under(float[] values, int at, float[] limits, int limitsAt);
+
+  /** How many of {@code count} values, a multiple of {@code WIDTH}, are under the limit. */
+  int countUnder(float[] values, int at, int count, float limit);
+
+  float sumUnder(float[] values, int at, int count, float limit);
+
+  /**
+   * The defining float64 squared distances, bit for bit, from a point to {@link #EXACT_WIDTH}
+   * points held column-major.
+   */
+  void exactSquares(double[] columns, double[] point, double[] out);
+}

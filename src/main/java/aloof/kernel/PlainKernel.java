@@ -1,0 +1,184 @@
+package aloof.kernel;
+
+import static aloof.kernel.Layout.LANES;
+import static aloof.kernel.Layout.WIDTH;
+
+import aloof.model.Score;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+
+/** The kernel in plain loops: the twin that tests compare {@link VectorKernel} with. */
+final class PlainKernel implements Kernel {
+  @Override
+  public void shift(
+      Layout layout, float[] raw, int count, float[] origin, float[] unit, float[] rows, int at) {
+    for (int r = 0; r < count; r++) {
+      for (int f = 0; f < layout.stride(); f++) {
+        rows[(at + r) * layout.stride() + f] =
+            (raw[r * layout.features() + f] - origin[f]) * unit[f];
+      }
+    }
+  }
+
+  @Override
+  public void route(int stride, float[] table, float[] rows, int[] offsets, int at, int[] picks) {
+    for (int r = at; r < at + ROUTED; r++) {
+      float least = Float.POSITIVE_INFINITY;
+      picks[r] = 0;
+      for (int lane = 0; lane < LANES; lane++) {
+        float sum = table[stride * LANES + lane];
+        for (int f = 0; f < stride; f++) {
+          sum += table[f * LANES + lane] * rows[offsets[r] + f];
+        }
+        if (sum < least) {
+          least = sum;
+          picks[r] = lane;
+        }
+      }
+    }
+  }
+
+  @Override
+  public float encode(
+      Layout layout, float[] rows, int row, float[] centers, int center, int[] block, int at) {
+    int words = layout.words();
+    float largest = 0;
+    for (int f = 0; f < layout.stride(); f++) {
+      largest = Math.max(largest, Math.abs(rows[row + f] - centers[center + f]));
+    }
+    float inverse = largest < 0x1p-100f ? 0 : 127 / largest;
+    float squares = 0;
+    Arrays.fill(block, at, at + words, 0);
+    for (int f = 0; f < layout.stride(); f++) {
+      int code = (int) Math.rint((double) (rows[row + f] - centers[center + f]) * inverse);
+      block[at + f % words] |= (code & 0xff) << (8 * (f / words));
+      squares += (float) (code * code);
+    }
+    float scale = largest * (1f / 127);
+    block[at + layout.scaleField()] = Float.floatToRawIntBits(scale);
+    block[at + layout.normField()] = Float.floatToRawIntBits(scale * squares * scale);
+    return largest;
+  }
+
+  @Override
+  public void addGap(int stride, float[] rows, int row, int other, float[] sum) {
+    for (int f = 0; f < stride; f++) {
+      sum[f] += rows[row + f] - rows[other + f];
+    }
+  }
+
+  @Override
+  public void decode(Layout layout, int[] block, int live, float[] tile, int at) {
+    for (int r = 0; r < WIDTH; r++) {
+      for (int f = 0; f < layout.stride(); f++) {
+        tile[at + f * WIDTH + r] = layout.offset(block, r, f);
+      }
+      tile[at + layout.stride() * WIDTH + r] =
+          (live >>> r & 1) == 0 ? Float.POSITIVE_INFINITY : layout.norm(block, r);
+    }
+  }
+
+  @Override
+  public float center(
+      int stride, float[] rows, int row, float[] centers, int center, float[] into, int at) {
+    float sum = 0;
+    for (int f = 0; f < stride; f++) {
+      float gap = rows[row + f] - centers[center + f];
+      into[at + f] = -2 * gap;
+      sum += gap * gap;
+    }
+    return sum;
+  }
+
+  @Override
+  public int scan(
+      int stride,
+      float[] tile,
+      int blocks,
+      float[] queries,
+      float[] norms,
+      int first,
+      float[] limits,
+      float[] out) {
+    int hits = 0;
+    for (int j = 0; j < GROUP; j++) {
+      for (int r = 0; r < blocks * WIDTH; r++) {
+        int at = r / WIDTH * (stride + 1) * WIDTH + r % WIDTH;
+        float sum = tile[at + stride * WIDTH];
+        for (int f = 0; f < stride; f++) {
+          sum += tile[at + f * WIDTH] * queries[(first + j) * stride + f];
+        }
+        sum += norms[first + j];
+        out[j * blocks * WIDTH + r] = sum;
+        hits |= sum < limits[j] ? 1 << (GROUP * (r / WIDTH) + j) : 0;
+      }
+    }
+    return hits;
+  }
+
+  @Override
+  public void scanOne(
+      Layout layout, int[] block, float[] queries, int query, float norm, float[] out) {
+    for (int r = 0; r < WIDTH; r++) {
+      float sum = layout.norm(block, r);
+      for (int f = 0; f < layout.stride(); f++) {
+        sum += layout.offset(block, r, f) * queries[query + f];
+      }
+      out[r] = sum + norm;
+    }
+  }
+
+  @Override
+  public void squares(int stride, float[] columns, int count, float[] rows, int row, float[] out) {
+    for (int i = 0; i < Math.ceilDiv(count, WIDTH) * WIDTH; i++) {
+      out[i] = 0;
+      for (int f = 0; f < stride; f++) {
+        float gap = columns[(i / WIDTH * stride + f) * WIDTH + i % WIDTH] - rows[row + f];
+        out[i] += gap * gap;
+      }
+    }
+  }
+
+  @Override
+  public int under(float[] values, int at, float limit) {
+    int bits = 0;
+    for (int r = 0; r < WIDTH; r++) {
+      bits |= values[at + r] < limit ? 1 << r : 0;
+    }
+    return bits;
+  }
+
+  @Override
+  public int under(float[] values, int at, float[] limits, int limitsAt) {
+    int bits = 0;
+    for (int r = 0; r < WIDTH; r++) {
+      bits |= values[at + r] < limits[limitsAt + r] ? 1 << r : 0;
+    }
+    return bits;
+  }
+
+  @Override
+  public int countUnder(float[] values, int at, int count, float limit) {
+    return (int) IntStream.range(at, at + count).filter(i -> values[i] < limit).count();
+  }
+
+  @Override
+  public float sumUnder(float[] values, int at, int count, float limit) {
+    return (float)
+        IntStream.range(at, at + count)
+            .filter(i -> values[i] < limit)
+            .mapToDouble(i -> values[i])
+            .sum();
+  }
+
+  @Override
+  public void exactSquares(double[] columns, double[] point, double[] out) {
+    double[] other = new double[point.length];
+    for (int i = 0; i < EXACT_WIDTH; i++) {
+      for (int f = 0; f < point.length; f++) {
+        other[f] = columns[f * EXACT_WIDTH + i];
+      }
+      out[i] = Score.squaredDistance(other, point);
+    }
+  }
+}

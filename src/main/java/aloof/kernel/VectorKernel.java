@@ -1,0 +1,414 @@
+package aloof.kernel;
+
+import static aloof.kernel.Layout.LANES;
+import static aloof.kernel.Layout.WIDTH;
+
+import java.util.stream.IntStream;
+import jdk.incubator.vector.DoubleVector;
+import jdk.incubator.vector.FloatVector;
+import jdk.incubator.vector.IntVector;
+import jdk.incubator.vector.VectorOperators;
+import jdk.incubator.vector.VectorSpecies;
+
+/** The kernel on the Vector API. Loops are unrolled by hand so that sums stay in registers. */
+final class VectorKernel implements Kernel {
+  private static final VectorSpecies<Float> F = FloatVector.SPECIES_PREFERRED;
+  private static final VectorSpecies<Integer> I = IntVector.SPECIES_PREFERRED;
+  private static final VectorSpecies<Double> D = DoubleVector.SPECIES_PREFERRED;
+
+  /** Adding this rounds a small float to an integer, which is then the low byte of its bits. */
+  private static final float ROUNDER = 0x1.8p23f;
+
+  /** From index {@code LANES - n}, a vector that keeps its first n lanes. */
+  private static final int[] KEEP =
+      IntStream.range(0, 2 * LANES).map(i -> i < LANES ? -1 : 0).toArray();
+
+  private static FloatVector load(float[] array, int at) {
+    return FloatVector.fromArray(F, array, at);
+  }
+
+  private static FloatVector all(float value) {
+    return FloatVector.broadcast(F, value);
+  }
+
+  private static IntVector keep(int lanes) {
+    return IntVector.fromArray(I, KEEP, LANES - Math.min(lanes, LANES));
+  }
+
+  private static FloatVector gap(
+      float[] rows, int row, float[] centers, int center, IntVector keep) {
+    return load(rows, row)
+        .sub(load(centers, center))
+        .reinterpretAsInts()
+        .and(keep)
+        .reinterpretAsFloats();
+  }
+
+  /** The signed byte that starts {@code 24 - shift} bits up each word. */
+  private static FloatVector code(IntVector words, int shift) {
+    return (FloatVector)
+        words
+            .lanewise(VectorOperators.LSHL, shift)
+            .lanewise(VectorOperators.ASHR, 24)
+            .convert(VectorOperators.I2F, 0);
+  }
+
+  @Override
+  public void shift(
+      Layout layout, float[] raw, int count, float[] origin, float[] unit, float[] rows, int at) {
+    int features = layout.features();
+    int stride = layout.stride();
+    for (int r = 0; r < count; r++) {
+      for (int f = 0; f < stride; f += LANES) {
+        load(raw, r * features + f)
+            .sub(load(origin, f))
+            .mul(load(unit, f))
+            .intoArray(rows, (at + r) * stride + f);
+      }
+    }
+  }
+
+  @Override
+  public void route(int stride, float[] table, float[] rows, int[] offsets, int at, int[] picks) {
+    int o0 = offsets[at], o1 = offsets[at + 1], o2 = offsets[at + 2], o3 = offsets[at + 3];
+    int o4 = offsets[at + 4], o5 = offsets[at + 5], o6 = offsets[at + 6], o7 = offsets[at + 7];
+    FloatVector s0 = load(table, stride * LANES),
+        s1 = s0,
+        s2 = s0,
+        s3 = s0,
+        s4 = s0,
+        s5 = s0,
+        s6 = s0,
+        s7 = s0;
+    for (int f = 0; f < stride; f++) {
+      FloatVector w = load(table, f * LANES);
+      s0 = w.fma(all(rows[o0 + f]), s0);
+      s1 = w.fma(all(rows[o1 + f]), s1);
+      s2 = w.fma(all(rows[o2 + f]), s2);
+      s3 = w.fma(all(rows[o3 + f]), s3);
+      s4 = w.fma(all(rows[o4 + f]), s4);
+      s5 = w.fma(all(rows[o5 + f]), s5);
+      s6 = w.fma(all(rows[o6 + f]), s6);
+      s7 = w.fma(all(rows[o7 + f]), s7);
+    }
+    // Through memory, since eight inlined reductions would pass the compiler's inlining limit.
+    int spare = picks.length - ROUTED * LANES;
+    s0.reinterpretAsInts().intoArray(picks, spare);
+    s1.reinterpretAsInts().intoArray(picks, spare + LANES);
+    s2.reinterpretAsInts().intoArray(picks, spare + 2 * LANES);
+    s3.reinterpretAsInts().intoArray(picks, spare + 3 * LANES);
+    s4.reinterpretAsInts().intoArray(picks, spare + 4 * LANES);
+    s5.reinterpretAsInts().intoArray(picks, spare + 5 * LANES);
+    s6.reinterpretAsInts().intoArray(picks, spare + 6 * LANES);
+    s7.reinterpretAsInts().intoArray(picks, spare + 7 * LANES);
+    least(picks, spare, at);
+  }
+
+  private static final int[] LANE_NUMBERS = IntStream.range(0, LANES).toArray();
+
+  /** Flips negative floats so that they order as ints, and lets the low bits carry the lane. */
+  private static void least(int[] picks, int spare, int at) {
+    IntVector lane = IntVector.fromArray(I, LANE_NUMBERS, 0);
+    for (int r = 0; r < ROUTED; r++) {
+      IntVector bits = IntVector.fromArray(I, picks, spare + r * LANES);
+      IntVector flip = bits.lanewise(VectorOperators.ASHR, 31).lanewise(VectorOperators.LSHR, 1);
+      picks[at + r] =
+          bits.lanewise(VectorOperators.XOR, flip)
+                  .and(-LANES)
+                  .or(lane)
+                  .reduceLanes(VectorOperators.MIN)
+              & (LANES - 1);
+    }
+  }
+
+  @Override
+  public float encode(
+      Layout layout, float[] rows, int row, float[] centers, int center, int[] block, int at) {
+    int words = layout.words();
+    float largest = largestGap(4 * words, rows, row, centers, center);
+    float inverse = largest < 0x1p-100f ? 0 : 127 / largest;
+    float squares = 0;
+    for (int g = 0; g < words; g += LANES) {
+      squares += pack(words, words - g, rows, row + g, centers, center + g, inverse, block, at + g);
+    }
+    float scale = largest * (1f / 127);
+    block[at + words] = Float.floatToRawIntBits(scale);
+    block[at + words + 1] = Float.floatToRawIntBits(scale * squares * scale);
+    return largest;
+  }
+
+  private static float largestGap(int stride, float[] rows, int row, float[] centers, int center) {
+    IntVector most = IntVector.zero(I);
+    for (int f = 0; f < stride; f += LANES) {
+      most =
+          most.max(
+              load(rows, row + f)
+                  .sub(load(centers, center + f))
+                  .reinterpretAsInts()
+                  .and(keep(stride - f))
+                  .and(Integer.MAX_VALUE));
+    }
+    return Float.intBitsToFloat(most.reduceLanes(VectorOperators.MAX));
+  }
+
+  private static float pack(
+      int words,
+      int lanes,
+      float[] rows,
+      int row,
+      float[] centers,
+      int center,
+      float inverse,
+      int[] block,
+      int at) {
+    IntVector keep = keep(lanes);
+    IntVector packed = IntVector.zero(I);
+    FloatVector squares = FloatVector.zero(F);
+    for (int b = 3; b >= 0; b--) {
+      FloatVector rounded =
+          gap(rows, row + b * words, centers, center + b * words, keep)
+              .fma(all(inverse), all(ROUNDER));
+      packed = packed.lanewise(VectorOperators.LSHL, 8).or(rounded.reinterpretAsInts().and(0xff));
+      FloatVector code = rounded.sub(ROUNDER);
+      squares = code.fma(code, squares);
+    }
+    packed.intoArray(block, at);
+    return squares.reduceLanes(VectorOperators.ADD);
+  }
+
+  @Override
+  public void addGap(int stride, float[] rows, int row, int other, float[] sum) {
+    for (int f = 0; f < stride; f += LANES) {
+      load(rows, row + f).sub(load(rows, other + f)).add(load(sum, f)).intoArray(sum, f);
+    }
+  }
+
+  @Override
+  public void decode(Layout layout, int[] block, int live, float[] tile, int at) {
+    int column = layout.words() * WIDTH;
+    for (int half = 0; half < WIDTH; half += LANES) {
+      FloatVector scale = IntVector.fromArray(I, block, column + half).reinterpretAsFloats();
+      for (int g = half; g < column; g += WIDTH) {
+        IntVector words = IntVector.fromArray(I, block, g);
+        code(words, 24).mul(scale).intoArray(tile, at + g);
+        code(words, 16).mul(scale).intoArray(tile, at + column + g);
+        code(words, 8).mul(scale).intoArray(tile, at + 2 * column + g);
+        code(words, 0).mul(scale).intoArray(tile, at + 3 * column + g);
+      }
+      IntVector.fromArray(I, block, column + WIDTH + half)
+          .reinterpretAsFloats()
+          .intoArray(tile, at + 4 * column + half);
+    }
+    for (int dead = ~live & (-1 >>> (32 - WIDTH)); dead != 0; dead &= dead - 1) {
+      tile[at + 4 * column + Integer.numberOfTrailingZeros(dead)] = Float.POSITIVE_INFINITY;
+    }
+  }
+
+  @Override
+  public float center(
+      int stride, float[] rows, int row, float[] centers, int center, float[] into, int at) {
+    FloatVector sum = FloatVector.zero(F);
+    for (int f = 0; f < stride; f += LANES) {
+      FloatVector gap = gap(rows, row + f, centers, center + f, keep(stride - f));
+      gap.mul(-2).intoArray(into, at + f);
+      sum = gap.fma(gap, sum);
+    }
+    return sum.reduceLanes(VectorOperators.ADD);
+  }
+
+  @Override
+  public int scan(
+      int stride,
+      float[] tile,
+      int blocks,
+      float[] queries,
+      float[] norms,
+      int first,
+      float[] limits,
+      float[] out) {
+    int hits = 0;
+    for (int b = 0; b < blocks; b++) {
+      hits |=
+          scanBlock(
+                  stride,
+                  tile,
+                  b * (stride + 1) * WIDTH,
+                  queries,
+                  norms,
+                  first,
+                  limits,
+                  out,
+                  b * WIDTH,
+                  blocks * WIDTH)
+              << (GROUP * b);
+    }
+    return hits;
+  }
+
+  private static int scanBlock(
+      int stride,
+      float[] tile,
+      int at,
+      float[] queries,
+      float[] norms,
+      int first,
+      float[] limits,
+      float[] out,
+      int outAt,
+      int outStep) {
+    int q0 = first * stride, q1 = q0 + stride, q2 = q1 + stride, q3 = q2 + stride;
+    FloatVector a0 = load(tile, at + stride * WIDTH), b0 = a0, c0 = a0, d0 = a0;
+    FloatVector a1 = load(tile, at + stride * WIDTH + LANES), b1 = a1, c1 = a1, d1 = a1;
+    for (int f = 0; f < stride; f++) {
+      FloatVector x0 = load(tile, at + f * WIDTH);
+      FloatVector x1 = load(tile, at + f * WIDTH + LANES);
+      FloatVector q = all(queries[q0 + f]);
+      a0 = x0.fma(q, a0);
+      a1 = x1.fma(q, a1);
+      q = all(queries[q1 + f]);
+      b0 = x0.fma(q, b0);
+      b1 = x1.fma(q, b1);
+      q = all(queries[q2 + f]);
+      c0 = x0.fma(q, c0);
+      c1 = x1.fma(q, c1);
+      q = all(queries[q3 + f]);
+      d0 = x0.fma(q, d0);
+      d1 = x1.fma(q, d1);
+    }
+    FloatVector n = all(norms[first]);
+    a0 = a0.add(n);
+    a1 = a1.add(n);
+    n = all(norms[first + 1]);
+    b0 = b0.add(n);
+    b1 = b1.add(n);
+    n = all(norms[first + 2]);
+    c0 = c0.add(n);
+    c1 = c1.add(n);
+    n = all(norms[first + 3]);
+    d0 = d0.add(n);
+    d1 = d1.add(n);
+    a0.intoArray(out, outAt);
+    a1.intoArray(out, outAt + LANES);
+    b0.intoArray(out, outAt + outStep);
+    b1.intoArray(out, outAt + outStep + LANES);
+    c0.intoArray(out, outAt + 2 * outStep);
+    c1.intoArray(out, outAt + 2 * outStep + LANES);
+    d0.intoArray(out, outAt + 3 * outStep);
+    d1.intoArray(out, outAt + 3 * outStep + LANES);
+    return anyUnder(out, outAt, outStep, limits);
+  }
+
+  private static int anyUnder(float[] out, int at, int step, float[] limits) {
+    int hits = 0;
+    for (int j = 0; j < GROUP; j++) {
+      FloatVector limit = all(limits[j]);
+      hits |=
+          load(out, at + j * step)
+                  .lt(limit)
+                  .or(load(out, at + j * step + LANES).lt(limit))
+                  .anyTrue()
+              ? 1 << j
+              : 0;
+    }
+    return hits;
+  }
+
+  @Override
+  public void scanOne(
+      Layout layout, int[] block, float[] queries, int query, float norm, float[] out) {
+    int words = layout.words();
+    for (int half = 0; half < WIDTH; half += LANES) {
+      FloatVector s0 = FloatVector.zero(F), s1 = s0, s2 = s0, s3 = s0;
+      for (int g = 0; g < words; g++) {
+        IntVector packed = IntVector.fromArray(I, block, g * WIDTH + half);
+        s0 = code(packed, 24).fma(all(queries[query + g]), s0);
+        s1 = code(packed, 16).fma(all(queries[query + words + g]), s1);
+        s2 = code(packed, 8).fma(all(queries[query + 2 * words + g]), s2);
+        s3 = code(packed, 0).fma(all(queries[query + 3 * words + g]), s3);
+      }
+      FloatVector scale = IntVector.fromArray(I, block, words * WIDTH + half).reinterpretAsFloats();
+      FloatVector norms =
+          IntVector.fromArray(I, block, (words + 1) * WIDTH + half).reinterpretAsFloats();
+      s0.add(s1).add(s2.add(s3)).fma(scale, norms).add(norm).intoArray(out, half);
+    }
+  }
+
+  @Override
+  public void squares(int stride, float[] columns, int count, float[] rows, int row, float[] out) {
+    for (int i = 0; i < count; i += WIDTH) {
+      int at = i * stride;
+      FloatVector s0 = FloatVector.zero(F), s1 = s0, s2 = s0, s3 = s0;
+      for (int f = 0; f < stride; f += 2) {
+        FloatVector q = all(rows[row + f]);
+        FloatVector gap = load(columns, at + f * WIDTH).sub(q);
+        s0 = gap.fma(gap, s0);
+        gap = load(columns, at + f * WIDTH + LANES).sub(q);
+        s1 = gap.fma(gap, s1);
+        q = all(rows[row + f + 1]);
+        gap = load(columns, at + f * WIDTH + WIDTH).sub(q);
+        s2 = gap.fma(gap, s2);
+        gap = load(columns, at + f * WIDTH + WIDTH + LANES).sub(q);
+        s3 = gap.fma(gap, s3);
+      }
+      s0.add(s2).intoArray(out, i);
+      s1.add(s3).intoArray(out, i + LANES);
+    }
+  }
+
+  @Override
+  public int under(float[] values, int at, float limit) {
+    return (int)
+        (load(values, at).lt(limit).toLong()
+            | load(values, at + LANES).lt(limit).toLong() << LANES);
+  }
+
+  @Override
+  public int under(float[] values, int at, float[] limits, int limitsAt) {
+    return (int)
+        (load(values, at).lt(load(limits, limitsAt)).toLong()
+            | load(values, at + LANES).lt(load(limits, limitsAt + LANES)).toLong() << LANES);
+  }
+
+  @Override
+  public int countUnder(float[] values, int at, int count, float limit) {
+    int found = 0;
+    for (int i = 0; i < count; i += LANES) {
+      found += load(values, at + i).lt(limit).trueCount();
+    }
+    return found;
+  }
+
+  @Override
+  public float sumUnder(float[] values, int at, int count, float limit) {
+    FloatVector sum = FloatVector.zero(F);
+    for (int i = 0; i < count; i += LANES) {
+      FloatVector value = load(values, at + i);
+      sum = sum.add(value, value.lt(limit));
+    }
+    return sum.reduceLanes(VectorOperators.ADD);
+  }
+
+  @Override
+  public void exactSquares(double[] columns, double[] point, double[] out) {
+    int lanes = D.length();
+    for (int i = 0; i < EXACT_WIDTH; i += 4 * lanes) {
+      DoubleVector s0 = DoubleVector.zero(D), s1 = s0, s2 = s0, s3 = s0;
+      for (int f = 0; f < point.length; f++) {
+        int at = f * EXACT_WIDTH + i;
+        DoubleVector p = DoubleVector.broadcast(D, point[f]);
+        DoubleVector gap = DoubleVector.fromArray(D, columns, at).sub(p);
+        s0 = s0.add(gap.mul(gap));
+        gap = DoubleVector.fromArray(D, columns, at + lanes).sub(p);
+        s1 = s1.add(gap.mul(gap));
+        gap = DoubleVector.fromArray(D, columns, at + 2 * lanes).sub(p);
+        s2 = s2.add(gap.mul(gap));
+        gap = DoubleVector.fromArray(D, columns, at + 3 * lanes).sub(p);
+        s3 = s3.add(gap.mul(gap));
+      }
+      s0.intoArray(out, i);
+      s1.intoArray(out, i + lanes);
+      s2.intoArray(out, i + 2 * lanes);
+      s3.intoArray(out, i + 3 * lanes);
+    }
+  }
+}

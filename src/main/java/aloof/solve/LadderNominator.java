@@ -1,0 +1,268 @@
+package aloof.solve;
+
+import aloof.index.Search;
+import aloof.kernel.ExactPoints;
+import aloof.model.RecordId;
+import aloof.model.Score;
+import aloof.model.Squares;
+import aloof.proto.ShardReply;
+import aloof.proto.ShardRequest;
+import aloof.proto.ShardTake;
+import com.google.common.collect.Lists;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * The bound ladder at a gateway. It works best bound first: only on records that could still be
+ * among the bank's {@code wanted} best, with a beam that widens until none is left. So the cut-off
+ * rises before the bulk of the records is touched.
+ */
+final class LadderNominator implements Nominator {
+  /** Past this many waiting records, disclosure must make room before more are taken. */
+  private static final int MAX_SUSPECT_VALUES = 16 << 20;
+
+  private static final int MAX_BEAM = 1 << 16;
+
+  private static final int HOME_CELLS = Integer.getInteger("homeCells", 24);
+  private static final int FOREIGN_CELLS = Integer.getInteger("foreignCells", 8);
+
+  /**
+   * A record waits a round if a nominee is so near that this share of its bound would cover the
+   * gap.
+   */
+  private static final double SHADOW = Double.parseDouble(System.getProperty("shadow", "0.6"));
+
+  /** What a group last said of the records that it still holds. */
+  private static final class Source {
+    double rest = Double.POSITIVE_INFINITY;
+    final Map<Shards.Shard, ShardTake> cursors = new HashMap<>();
+  }
+
+  private final BankView view;
+  private final int k;
+  private final List<Source> sources;
+  private final Map<RecordId, Suspect> suspects = new LinkedHashMap<>();
+  private final Tallies settled = new Tallies();
+
+  /**
+   * How many widenings a survey may make once it has something to show. It grows with each survey.
+   */
+  private int effort = 3;
+
+  LadderNominator(BankView view) {
+    this.view = view;
+    k = view.k();
+    sources = Stream.generate(Source::new).limit(view.shards().groups()).toList();
+  }
+
+  @Override
+  public Nominees nominate(int wanted) {
+    Suspect.learn(
+        suspects.values().stream().filter(suspect -> suspect.home.probed > 0).toList(), view);
+    int beam = Math.max(4, Math.ceilDiv(2 * wanted, sources.size()));
+    for (int pass = 0; ; pass++, beam = Math.min(MAX_BEAM, 4 * beam)) {
+      sweep();
+      List<Suspect> best = choose(wanted);
+      Suspect bar = best.size() == wanted ? best.getLast() : null;
+      double floor = Math.max(view.cutoff().score(), bar == null ? 0 : bar.bound);
+      Predicate<Suspect> unfinished =
+          suspect ->
+              !suspect.exact
+                  && !view.settled(suspect.id, suspect.bound)
+                  && (bar == null || Suspect.BEST_FIRST.compare(suspect, bar) < 0);
+      boolean roomy = (long) suspects.size() * (view.schema().size() + 2 * k) < MAX_SUSPECT_VALUES;
+      boolean taking = roomy && sources.stream().anyMatch(source -> source.rest >= floor);
+      if ((!taking && suspects.values().stream().noneMatch(unfinished))
+          || (pass >= effort && !best.isEmpty())) {
+        effort++;
+        boolean more =
+            suspects.size() > best.size()
+                || sources.stream().anyMatch(source -> source.rest >= view.cutoff().score());
+        return new Nominees(
+            best.stream()
+                .map(
+                    s ->
+                        new Nominee(
+                            new Bounded(s.id, s.point, s.bound), Squares.radius(s.neighbors(k), k)))
+                .toList(),
+            more);
+      }
+      if (taking) {
+        take(floor, beam);
+      }
+      long budget = (long) beam * sources.size();
+      probe(
+          best(unfinished.and(suspect -> !view.search().finished(suspect.home)), 2 * budget),
+          unfinished);
+      Suspect.searchExactly(
+          best(
+              unfinished.and(suspect -> view.search().finished(suspect.home)),
+              Math.max(wanted, budget / 4)),
+          view);
+    }
+  }
+
+  private List<Suspect> best(Predicate<Suspect> chosen, long most) {
+    return suspects.values().stream()
+        .filter(chosen)
+        .sorted(Suspect.BEST_FIRST)
+        .limit(most)
+        .toList();
+  }
+
+  /** Drops the records that are settled. */
+  private void sweep() {
+    for (Iterator<Suspect> each = suspects.values().iterator(); each.hasNext(); ) {
+      Suspect suspect = each.next();
+      if (view.settled(suspect.id, suspect.bound)) {
+        settled.add(suspect.rung.label, view.judged().own.containsKey(suspect.id) ? 0 : 1, 0, 0);
+        each.remove();
+      }
+    }
+  }
+
+  /**
+   * The best records that have climbed every rung at home. Of a small group that looks isolated
+   * only in this bank, one goes first, since its verdict may settle the others by the triangle
+   * bound.
+   */
+  private List<Suspect> choose(int wanted) {
+    List<Suspect> chosen = new ArrayList<>();
+    ExactPoints points = new ExactPoints();
+    for (Suspect suspect : best(s -> s.exact, Long.MAX_VALUE)) {
+      double gap = SHADOW * suspect.bound / k;
+      BitSet near = new BitSet();
+      if (gap > 0 && gap * gap < suspect.nearestJudged) {
+        points.within(suspect.point, 0, gap * gap, (place, _) -> near.set(place));
+      }
+      if (near.isEmpty()) {
+        chosen.add(suspect);
+        points.add(suspect.point);
+      }
+      if (chosen.size() == wanted) {
+        break;
+      }
+    }
+    return chosen;
+  }
+
+  private void take(double floor, int beam) {
+    List<List<Shards.Reply>> replies =
+        view.shards()
+            .ask(
+                group -> sources.get(group).rest >= floor,
+                (group, shard) ->
+                    ShardRequest.newBuilder()
+                        .setTake(
+                            sources
+                                .get(group)
+                                .cursors
+                                .getOrDefault(shard, ShardTake.getDefaultInstance())
+                                .toBuilder()
+                                .setFloor(floor)
+                                .setBeam(beam)));
+    for (int group = 0; group < replies.size(); group++) {
+      Source source = sources.get(group);
+      for (Shards.Reply reply : replies.get(group)) {
+        ShardReply message = reply.message();
+        for (Bounded record : Bounded.from(message.getItems())) {
+          suspects.putIfAbsent(record.id(), new Suspect(record, group));
+        }
+        source.cursors.put(
+            reply.shard(),
+            ShardTake.newBuilder()
+                .setIncarnation(message.getIncarnation())
+                .setReceived(message.getHanded())
+                .build());
+      }
+      // An earlier answer for the group stays true, whoever gave it.
+      replies.get(group).stream()
+          .mapToDouble(reply -> reply.message().getRest())
+          .max()
+          .ifPresent(rest -> source.rest = Math.min(source.rest, rest));
+    }
+  }
+
+  private void probe(List<Suspect> chosen, Predicate<Suspect> unfinished) {
+    for (List<Suspect> open = chosen; !open.isEmpty(); ) {
+      view.search()
+          .probe(
+              Lists.transform(open, suspect -> suspect.home),
+              k + 1,
+              4,
+              HOME_CELLS * Math.ceilDiv(k, 64));
+      open.forEach(suspect -> suspect.rescore(k));
+      Suspect.learn(open.stream().filter(unfinished).toList(), view);
+      open =
+          open.stream()
+              .filter(unfinished)
+              .filter(suspect -> !view.search().finished(suspect.home))
+              .toList();
+    }
+  }
+
+  @Override
+  public List<double[]> measure(
+      List<Candidate> candidates, List<Double> squares, boolean exhaustive) {
+    List<double[]> lists = new ArrayList<>();
+    List<Integer> places = new ArrayList<>();
+    List<BankSearch.Hunt> hunts = new ArrayList<>();
+    for (int c = 0; c < candidates.size(); c++) {
+      Candidate candidate = candidates.get(c);
+      Suspect own = view.owns(candidate) ? suspects.get(candidate.key().id()) : null;
+      lists.add(own != null && own.exact ? own.home.list : Squares.NONE);
+      if (own == null || !own.exact) {
+        places.add(c);
+        hunts.add(new BankSearch.Hunt(candidate.point(), squares.get(c), c % sources.size()));
+      }
+    }
+    List<double[]> found =
+        exhaustive
+            ? view.search()
+                .exact(
+                    Lists.transform(hunts, hunt -> new Search.Query(hunt.point, hunt.square)),
+                    k + 1)
+            : probeAll(hunts);
+    for (int h = 0; h < places.size(); h++) {
+      lists.set(places.get(h), found.get(h));
+    }
+    return IntStream.range(0, lists.size())
+        .mapToObj(c -> view.others(candidates.get(c), lists.get(c)))
+        .toList();
+  }
+
+  /** Stops early for a candidate that this bank's records alone put behind the cut-off. */
+  private List<double[]> probeAll(List<BankSearch.Hunt> hunts) {
+    for (List<BankSearch.Hunt> open = hunts; !open.isEmpty(); ) {
+      view.search().probe(open, k + 1, 16, FOREIGN_CELLS * Math.ceilDiv(k, 64));
+      open =
+          open.stream()
+              .filter(
+                  hunt ->
+                      !view.search().finished(hunt)
+                          && Score.of(hunt.list, k) >= view.cutoff().score())
+              .toList();
+    }
+    return Lists.transform(hunts, hunt -> hunt.list);
+  }
+
+  @Override
+  public void tally(Tallies tallies) {
+    for (Suspect.Rung rung : Suspect.Rung.values()) {
+      tallies.add(
+          rung.label,
+          0,
+          suspects.values().stream().filter(suspect -> suspect.rung == rung).count(),
+          0);
+    }
+    tallies.addAll(settled.list());
+  }
+}

@@ -1,0 +1,140 @@
+package aloof.solve;
+
+import aloof.index.Index;
+import aloof.index.Search;
+import aloof.model.LiveRows;
+import aloof.model.RecordId;
+import aloof.model.Rows;
+import aloof.model.Schema;
+import aloof.proto.Question;
+import aloof.proto.ShardFetch;
+import aloof.proto.ShardLook;
+import aloof.proto.ShardReply;
+import aloof.proto.ShardRequest;
+import aloof.task.Scheduler;
+import aloof.task.Turns;
+import com.google.common.collect.Lists;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** One run's work on one shard. */
+final class ShardRun {
+  private final Question question;
+  private final Schema schema;
+  private final List<LiveRows> pieces;
+  private final Index index;
+  private final Scheduler scheduler;
+  private final Search search;
+  private final Turns turns;
+  private final Cutoff cutoff = new Cutoff();
+  private final Tallies times = new Tallies();
+  private @Nullable LadderShard ladder;
+  private @Nullable ClassicShard classic;
+
+  ShardRun(
+      Question question,
+      Schema schema,
+      List<LiveRows> pieces,
+      Index index,
+      long buildNanos,
+      Scheduler scheduler) {
+    this.question = question;
+    this.schema = schema;
+    this.pieces = pieces;
+    this.index = index;
+    this.scheduler = scheduler;
+    search = new Search(index, scheduler);
+    turns = new Turns(scheduler);
+    times.add("index", 0, 0, buildNanos);
+  }
+
+  ShardReply handle(ShardRequest request) {
+    return turns.take(() -> answer(request));
+  }
+
+  private ShardReply answer(ShardRequest request) {
+    cutoff.raise(request.getCutoff());
+    var reply = ShardReply.newBuilder().setRecords(index.records()).setCutoff(cutoff.toMessage());
+    switch (request.getStepCase()) {
+      case TAKE -> ladder().take(request.getTake(), reply);
+      case PEEK -> classic().peek(request.getPeek(), reply);
+      case LOOK -> look(request.getLook(), reply);
+      case FETCH -> reply.setItems(Bounded.toMessage(fetch(request.getFetch())));
+      case FORGET, STEP_NOT_SET -> throw new IllegalArgumentException("no step");
+    }
+    Tallies all = new Tallies().addAll(times.list().subList(0, 1));
+    all.addAll(ladder == null ? List.of() : ladder.tallies())
+        .addAll(times.list().subList(1, times.list().size()));
+    return reply.addAllRungs(all.list()).build();
+  }
+
+  private LadderShard ladder() {
+    if (ladder == null) {
+      ladder =
+          new LadderShard(question, index, cutoff, Codec.batchLimit(schema.size(), 0), scheduler);
+    }
+    return ladder;
+  }
+
+  private ClassicShard classic() {
+    if (classic == null) {
+      classic = new ClassicShard(question, index, cutoff, scheduler);
+    }
+    return classic;
+  }
+
+  private void look(ShardLook look, ShardReply.Builder reply) {
+    long start = scheduler.nanos();
+    List<Search.Query> queries = Codec.queries(look);
+    if (look.getCells() > 0) {
+      reply.setDistances(
+          Codec.distances(
+              Arrays.asList(search.probe(queries, look.getNeighbors(), look.getCells())), false));
+      times.add("probes", 0, 0, scheduler.nanos() - start);
+      return;
+    }
+    List<List<Search.Neighbor>> found =
+        look.hasAbsorb()
+            ? classic().absorb(look.getAbsorb(), queries, look.getNeighbors())
+            : search.exact(queries, look.getNeighbors());
+    reply.setDistances(
+        Codec.distances(
+            Lists.transform(
+                found, list -> list.stream().mapToDouble(Search.Neighbor::square).toArray()),
+            true));
+    if (look.getWithNeighbors()) {
+      reply.setNeighbors(
+          Codec.points(
+              found.stream()
+                  .flatMap(List::stream)
+                  .map(neighbor -> index.point(neighbor.ref()))
+                  .toList()));
+    }
+    times.add("exact searches", 0, 0, scheduler.nanos() - start);
+  }
+
+  private List<Bounded> fetch(ShardFetch fetch) {
+    double[] scales =
+        fetch.getUnscaled() ? Schema.numbered(schema.size(), false).scales() : schema.scales();
+    SplittableRandom random = new SplittableRandom(question.getSnapshot());
+    List<Bounded> found = new ArrayList<>();
+    for (LiveRows piece : pieces) {
+      Rows rows = piece.rows();
+      IntStream byId = fetch.getIdsList().stream().mapToInt(id -> rows.find(new RecordId(id)));
+      long draws = (long) (rows.count() * fetch.getShare() + random.nextDouble());
+      IntStream drawn = draws == 0 ? IntStream.empty() : random.ints(draws, 0, rows.count());
+      IntStream.concat(byId, drawn)
+          .filter(row -> row >= 0 && !piece.dead().get(row))
+          .forEach(
+              row ->
+                  found.add(
+                      new Bounded(
+                          rows.id(row), rows.scaled(row, scales), Double.POSITIVE_INFINITY)));
+    }
+    return found;
+  }
+}

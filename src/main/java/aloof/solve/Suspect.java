@@ -1,0 +1,133 @@
+package aloof.solve;
+
+import aloof.index.Search;
+import aloof.model.RecordId;
+import aloof.model.Score;
+import aloof.model.Squares;
+import com.google.common.collect.Lists;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+
+/** A record that its node couldn't settle, and all that the gateway has learned about it since. */
+final class Suspect {
+  static final Comparator<Suspect> BEST_FIRST =
+      (a, b) -> a.bound != b.bound ? Double.compare(b.bound, a.bound) : a.id.compareTo(b.id);
+
+  /** The rung that gave the bound. */
+  enum Rung {
+    NODE("own node"),
+    BANK("own bank"),
+    EXACT("own bank, exact"),
+    FOREIGN("foreign candidates"),
+    TRIANGLE("triangle");
+
+    final String label;
+
+    Rung(String label) {
+      this.label = label;
+    }
+  }
+
+  final RecordId id;
+  final double[] point;
+
+  /** The search of its own bank, for k + 1 neighbors since it finds the record itself. */
+  final BankSearch.Hunt home;
+
+  boolean exact;
+  double bound;
+  Rung rung = Rung.NODE;
+
+  /** The squared distance to the nearest judged candidate that could lower the bound. */
+  double nearestJudged = Double.POSITIVE_INFINITY;
+
+  private double[] foreign = Squares.NONE;
+  private int seen;
+
+  Suspect(Bounded record, int group) {
+    id = record.id();
+    point = record.point();
+    bound = record.bound();
+    home = new BankSearch.Hunt(point, Double.POSITIVE_INFINITY, group);
+  }
+
+  /** Finds their nearest neighbors in their own bank, exactly. */
+  static void searchExactly(List<Suspect> suspects, BankView view) {
+    List<double[]> lists =
+        view.search()
+            .exact(
+                Lists.transform(
+                    suspects, suspect -> new Search.Query(suspect.point, suspect.home.square)),
+                view.k() + 1);
+    for (int s = 0; s < suspects.size(); s++) {
+      Suspect suspect = suspects.get(s);
+      suspect.home.list = lists.get(s);
+      suspect.exact = true;
+      suspect.rescore(view.k());
+    }
+  }
+
+  static void learn(List<Suspect> suspects, BankView view) {
+    List<List<Suspect>> parts = Lists.partition(suspects, 256);
+    view.scheduler()
+        .parallel(
+            parts.size(),
+            part -> parts.get(part).forEach(suspect -> suspect.learn(view.judged(), view.k())));
+  }
+
+  private void lower(double value, Rung source) {
+    if (value < bound) {
+      bound = value;
+      rung = source;
+    }
+  }
+
+  /**
+   * Its nearest known neighbors. Foreign candidates are never in its own bank, so none counts
+   * twice.
+   */
+  double[] neighbors(int k) {
+    return Squares.merge(Squares.withoutSelf(home.list), foreign, k);
+  }
+
+  /** Takes in a change to its home list. */
+  void rescore(int k) {
+    lower(Score.of(Squares.withoutSelf(home.list), k), exact ? Rung.EXACT : Rung.BANK);
+    lower(Score.of(neighbors(k), k), Rung.FOREIGN);
+  }
+
+  /**
+   * Takes in the candidates judged since the last call: as neighbors, and by the triangle bound.
+   * Each of q's k neighbors is within dist(p, q) more of p, and if p is one of them, q takes its
+   * place; so score(p) ≤ score(q) + k dist(p, q). Rounding moves each side by under (d + k + 3)
+   * 2^-53 of its size, and underflow by under k 2^-530. Equal records have the same score to the
+   * bit.
+   */
+  private void learn(Judged judged, int k) {
+    if (seen == judged.points.size()) {
+      return;
+    }
+    Squares.Smallest nearest = new Squares.Smallest(k, foreign);
+    double limit = Math.max(Squares.radius(neighbors(k), k), bound / k * (bound / k));
+    judged.points.within(
+        point,
+        seen,
+        limit,
+        (place, square) -> {
+          if (judged.foreign(place)) {
+            nearest.add(square);
+          }
+          boolean equal = square == 0 && Arrays.equals(point, judged.candidates.get(place).point());
+          lower(
+              equal
+                  ? judged.verdict(place)
+                  : (judged.verdict(place) + k * Math.sqrt(square)) * (1 + 1e-12) + 1e-150,
+              Rung.TRIANGLE);
+          nearestJudged = Math.min(nearestJudged, square);
+        });
+    seen = judged.points.size();
+    foreign = nearest.list();
+    rescore(k);
+  }
+}

@@ -1,0 +1,215 @@
+package aloof.solve;
+
+import aloof.ingest.Generator;
+import aloof.model.Entry;
+import aloof.model.Limits;
+import aloof.model.LiveRows;
+import aloof.model.RecordId;
+import aloof.model.Schema;
+import aloof.proto.BankReply;
+import aloof.proto.BankRequest;
+import aloof.proto.Progress;
+import aloof.proto.Question;
+import aloof.proto.ShardReply;
+import aloof.proto.ShardRequest;
+import aloof.task.Scheduler;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/**
+ * The production solvers joined by plain calls, with no store, ledger or network. One partition a
+ * node.
+ */
+final class MemoryConsortium implements Banks {
+  record Result(Outcome outcome, Progress progress, long disclosed, long bytes) {
+    List<Entry> list() {
+      return ((Outcome.Proposal) outcome).list();
+    }
+  }
+
+  /** By bank, then by node. Changing it makes the next snapshot. */
+  final List<List<List<LiveRows>>> data = new ArrayList<>();
+
+  final List<BankSolver> gateways = new ArrayList<>();
+  long cap = -1;
+  private final Scheduler scheduler;
+  private final Map<String, Set<RecordId>> disclosed = new ConcurrentHashMap<>();
+  private final LongAdder bytes = new LongAdder();
+  private long runs;
+
+  MemoryConsortium(Schema schema, int banks, int nodes, Scheduler scheduler) {
+    this.scheduler = scheduler;
+    for (int b = 0; b < banks; b++) {
+      List<List<LiveRows>> bank =
+          Stream.<List<LiveRows>>generate(ArrayList::new).limit(nodes).toList();
+      data.add(bank);
+      List<NodeSolver> solvers =
+          Stream.generate(
+                  () ->
+                      new NodeSolver(
+                          schema,
+                          (_, partitions) -> List.copyOf(bank.get(partitions.getFirst())),
+                          scheduler))
+              .limit(nodes)
+              .toList();
+      gateways.add(
+          new BankSolver(
+              Generator.bankName(b),
+              schema,
+              machines(solvers),
+              log(Generator.bankName(b)),
+              scheduler));
+    }
+  }
+
+  private Machines machines(List<NodeSolver> solvers) {
+    return new Machines() {
+      @Override
+      public long position(long snapshot) {
+        return snapshot;
+      }
+
+      @Override
+      public int partitions() {
+        return solvers.size();
+      }
+
+      @Override
+      public List<String> holders(int partition) {
+        return List.of(Integer.toString(partition));
+      }
+
+      @Override
+      public boolean isUp(String node) {
+        return true;
+      }
+
+      @Override
+      public CompletableFuture<ShardReply> call(String node, ShardRequest request) {
+        return scheduler.fork("node", () -> solvers.get(Integer.parseInt(node)).handle(request));
+      }
+    };
+  }
+
+  private DisclosureLog log(String bank) {
+    return new DisclosureLog() {
+      @Override
+      public long cap(long records) {
+        return cap < 0 ? Limits.defaultDisclosureCap(records) : cap;
+      }
+
+      @Override
+      public long count(long run) {
+        return disclosed.getOrDefault(bank, Set.of()).size();
+      }
+
+      @Override
+      public int record(long run, long snapshot, List<RecordId> ids, long most) {
+        Set<RecordId> out = disclosed.computeIfAbsent(bank, _ -> new HashSet<>());
+        int taken = 0;
+        while (taken < ids.size() && (out.size() < most || out.contains(ids.get(taken)))) {
+          out.add(ids.get(taken++));
+        }
+        return taken;
+      }
+    };
+  }
+
+  @Override
+  public List<String> names() {
+    return IntStream.range(0, gateways.size()).mapToObj(Generator::bankName).toList();
+  }
+
+  @Override
+  public CompletableFuture<BankReply> call(String bank, BankRequest request) {
+    return scheduler.fork(
+        "bank",
+        () -> {
+          BankReply reply = gateways.get(names().indexOf(bank)).handle(request);
+          bytes.add(request.getSerializedSize() + reply.getSerializedSize());
+          return reply;
+        });
+  }
+
+  /** Gives each node an even share of some rows of each bank. */
+  void generate(Generator generator, boolean arrivals) {
+    int nodes = data.getFirst().size();
+    IntStream.range(0, data.size() * nodes)
+        .parallel()
+        .forEach(
+            task -> {
+              int bank = task / nodes;
+              long first = arrivals ? generator.count(bank) : 0;
+              long count = arrivals ? generator.turnover(bank) : generator.count(bank);
+              long from = first + count * (task % nodes) / nodes;
+              int rows = (int) (first + count * (task % nodes + 1) / nodes - from);
+              float[] values = new float[rows * Generator.FEATURES];
+              generator.fill(bank, from, rows, values);
+              long[] ids =
+                  LongStream.range(from, from + rows).map(row -> generator.id(bank, row)).toArray();
+              data.get(bank)
+                  .get(task % nodes)
+                  .add(
+                      new LiveRows(
+                          new MemoryRows(
+                              "rows from " + from, Generator.FEATURES, ids, values, null),
+                          new BitSet()));
+            });
+  }
+
+  Result run(Question.Builder question) {
+    runs++;
+    disclosed.clear();
+    bytes.reset();
+    Progress[] last = {Progress.getDefaultInstance()};
+    RunKeeper keeper =
+        new RunKeeper() {
+          @Override
+          public List<Entry> saved() {
+            return List.of();
+          }
+
+          @Override
+          public void save(int round, List<Entry> scored) {}
+
+          @Override
+          public int round() {
+            return 0;
+          }
+
+          @Override
+          public List<Entry> lastList() {
+            return List.of();
+          }
+
+          @Override
+          public void report(Progress progress) {
+            last[0] = progress;
+          }
+
+          @Override
+          public boolean stopped() {
+            return false;
+          }
+        };
+    try {
+      Outcome outcome =
+          new RunSolver(question.setRun(runs).setSnapshot(runs).build(), this, keeper, scheduler)
+              .solve();
+      return new Result(
+          outcome, last[0], disclosed.values().stream().mapToLong(Set::size).sum(), bytes.sum());
+    } finally {
+      gateways.forEach(gateway -> gateway.forget(runs));
+    }
+  }
+}

@@ -1,0 +1,177 @@
+package aloof.solve;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import aloof.ingest.Generator;
+import aloof.model.Entry;
+import aloof.model.LiveRows;
+import aloof.model.Refusal;
+import aloof.model.Schema;
+import aloof.model.Score;
+import aloof.proto.Question;
+import aloof.proto.RungCount;
+import aloof.task.Scheduler;
+import aloof.task.ThreadScheduler;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.ShrinkingMode;
+
+/** Both methods against pooled brute force, bit for bit, on awkward data. */
+class SolverPropertiesTest {
+  private static final Scheduler SCHEDULER = new ThreadScheduler(3);
+
+  @Property(tries = 250, seed = "20270105", shrinking = ShrinkingMode.OFF)
+  void equalsThePooledListOnEveryNight(@ForAll long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    int features = new int[] {1, 2, 3, 7, 17, 40, 40, 67, 131}[random.nextInt(9)];
+    boolean scaled = random.nextInt(5) == 0;
+    Schema schema =
+        new Schema(
+            IntStream.range(0, features)
+                .mapToObj(f -> new Schema.Feature("f" + f, scaled ? 1 + random.nextDouble(9) : 1))
+                .toList(),
+            false);
+    MemoryConsortium consortium =
+        new MemoryConsortium(schema, 1 + random.nextInt(4), 1 + random.nextInt(3), SCHEDULER);
+    consortium.cap = Long.MAX_VALUE;
+    Supplier<double[]> points = points(random, features);
+    int most = random.nextInt(8) == 0 ? 2500 : 200;
+    for (int night = 0; night < 2; night++) {
+      change(consortium, random, night, night == 0 ? most : most / 10, points);
+      int k = new int[] {1, 2, 5, 20, 50, 50, 130}[random.nextInt(7)];
+      int top = new int[] {1, 3, 10, 40, 300}[random.nextInt(5)];
+      List<Entry> all = pooled(consortium, schema, k);
+      for (Question.Method method : List.of(Question.Method.LADDER, Question.Method.CLASSIC)) {
+        var question =
+            Question.newBuilder()
+                .setTop(top)
+                .setNeighbors(k)
+                .setMethod(method)
+                .setBatch(random.nextInt(3) * 37);
+        if (all.size() <= k) {
+          assertThrows(Refusal.class, () -> consortium.run(question));
+        } else {
+          var result = consortium.run(question);
+          assertEquals(
+              all.subList(0, Math.min(top, all.size())),
+              result.list(),
+              method + " on night " + night);
+          assertEquals(
+              all.size(),
+              result.progress().getRungsList().stream().mapToLong(RungCount::getSettled).sum());
+        }
+      }
+    }
+  }
+
+  /** Deletes some records and adds a piece to most nodes. Banks share ids, and some stay empty. */
+  private static void change(
+      MemoryConsortium consortium,
+      SplittableRandom random,
+      int night,
+      int most,
+      Supplier<double[]> points) {
+    for (List<List<LiveRows>> bank : consortium.data) {
+      boolean empty = random.nextInt(6) == 0;
+      for (int node = 0; node < bank.size(); node++) {
+        bank.get(node)
+            .replaceAll(
+                piece -> {
+                  BitSet dead = new BitSet();
+                  random.ints(piece.count() / 5, 0, Math.max(1, piece.count())).forEach(dead::set);
+                  return new LiveRows(piece.rows(), dead);
+                });
+        int count = empty ? 0 : random.nextInt(most);
+        long offset = node + 3L * night;
+        long[] ids =
+            LongStream.range(0, count).map(i -> (i * 7919 % 10007 - 5000) * 6 + offset).toArray();
+        double[] values =
+            Stream.generate(points).limit(count).flatMapToDouble(Arrays::stream).toArray();
+        if (count > 0) {
+          bank.get(node)
+              .add(
+                  new LiveRows(
+                      MemoryRows.of("night " + night, values.length / count, ids, values),
+                      new BitSet()));
+        }
+      }
+    }
+  }
+
+  private static Supplier<double[]> points(SplittableRandom random, int features) {
+    int shape = random.nextInt(6);
+    double size =
+        new double[] {1, 1, 1, 1e-3, 1e-20, 1e-42, 1e-160, 1e-310, 1e12, 1e26}[random.nextInt(10)];
+    double offset = new double[] {0, 0, 0, 1e6, 1e13}[random.nextInt(5)] * Math.min(size, 1e12);
+    double wild = new double[] {0, 0, 0.002, 0.1}[random.nextInt(4)];
+    boolean narrow = random.nextBoolean();
+    double[][] centers = new double[1 + random.nextInt(30)][];
+    Arrays.setAll(centers, _ -> random.doubles(features, -10, 10).toArray());
+    return () -> {
+      double[] center = centers[(int) (centers.length * Math.pow(random.nextDouble(), 3))];
+      double tail = Math.exp(random.nextGaussian());
+      boolean twin = random.nextInt(10) > 0;
+      double[] point = new double[features];
+      Arrays.setAll(
+          point,
+          f ->
+              offset
+                  + size
+                      * switch (shape) {
+                        case 0 -> random.nextGaussian();
+                        case 1 -> center[f] + 0.2 * tail * random.nextGaussian();
+                        case 2 -> f < 4 ? random.nextInt(4) : 0;
+                        case 3 -> center[f] + (twin ? 0 : tail * random.nextGaussian());
+                        case 4 -> center[f] + (twin ? 1e-7 : 1) * random.nextGaussian();
+                        default -> f == 0 ? random.nextInt(3000) : 0;
+                      });
+      if (random.nextDouble() < wild) {
+        point[random.nextInt(features)] =
+            (random.nextBoolean() ? 1 : -1) * Math.pow(10, random.nextInt(30));
+      }
+      return narrow ? Arrays.stream(point).map(value -> (float) value).toArray() : point;
+    };
+  }
+
+  static List<Entry> pooled(MemoryConsortium consortium, Schema schema, int k) {
+    List<Candidate> all = new ArrayList<>();
+    for (int b = 0; b < consortium.data.size(); b++) {
+      for (LiveRows piece : consortium.data.get(b).stream().flatMap(List::stream).toList()) {
+        for (int row = piece.dead().nextClearBit(0);
+            row < piece.rows().count();
+            row = piece.dead().nextClearBit(row + 1)) {
+          all.add(
+              new Candidate(
+                  new Candidate.Key(Generator.bankName(b), piece.rows().id(row)),
+                  piece.rows().scaled(row, schema.scales())));
+        }
+      }
+    }
+    return IntStream.range(0, all.size())
+        .parallel()
+        .mapToObj(
+            i -> {
+              double[] squares =
+                  IntStream.range(0, all.size())
+                      .filter(j -> j != i)
+                      .mapToDouble(
+                          j -> Score.squaredDistance(all.get(i).point(), all.get(j).point()))
+                      .toArray();
+              Arrays.sort(squares);
+              return new Entry(
+                  all.get(i).key().bank(), all.get(i).key().id(), Score.of(squares, k));
+            })
+        .sorted()
+        .toList();
+  }
+}
