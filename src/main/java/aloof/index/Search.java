@@ -159,7 +159,7 @@ public final class Search {
   List<List<Neighbor>> sweep(List<Query> part, int k, Scanner.@Nullable Watcher watcher) {
     Queries queries = place(part);
     float[] columns = index.layout.columns(queries.rows, queries.count);
-    int workers = Math.clamp(index.records() * part.size() >> 22, 1, scheduler.cores());
+    int workers = Math.clamp(index.records() * part.size() / 4_000_000, 1, scheduler.cores());
     ExactNearest[][] nearest = new ExactNearest[workers][part.size()];
     AtomicInteger next = new AtomicInteger();
     scheduler.parallel(
