@@ -6,6 +6,7 @@ import aloof.wire.Caller;
 import aloof.wire.Endpoint;
 import aloof.wire.Method;
 import aloof.wire.Network;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.Message;
 import java.time.Duration;
 import java.util.Arrays;
@@ -19,6 +20,9 @@ import java.util.function.BiFunction;
 /** Calls between simulated processes, with delay, loss, duplication, reordering and partitions. */
 public final class SimNetwork {
   private record Route(String from, String to) {}
+
+  /** How long a connection may be silent before it is closed. */
+  static final Duration SILENCE = Duration.ofSeconds(5);
 
   private final Simulation sim;
   private final Map<String, Port> ports = new HashMap<>();
@@ -66,16 +70,18 @@ public final class SimNetwork {
             || cuts.contains(new Route(from, to)));
   }
 
-  /** Carries one message, to arrive never, once or twice. */
-  void send(SimProcess from, SimProcess to, Runnable arrival) {
+  /** Carries one message, to arrive once or twice, unless it returns false. */
+  @CanIgnoreReturnValue
+  boolean send(SimProcess from, SimProcess to, Runnable arrival) {
     if (from.crashed() || !reaches(from.name(), to.name()) || sim.chance(weather.loss())) {
-      return;
+      return false;
     }
     to.after(latency(), arrival);
     if (sim.chance(weather.duplication())) {
       sim.mark("message duplicated");
       to.after(latency(), arrival);
     }
+    return true;
   }
 
   Duration latency() {
@@ -108,29 +114,12 @@ public final class SimNetwork {
     @Override
     public <Q extends Message, R extends Message> CompletableFuture<R> call(
         String address, Method<Q, R> method, Q request, Duration timeout) {
-      CompletableFuture<R> result = new CompletableFuture<>();
-      Port server = ports.get(address);
       inspect(method.name() + " to " + address, request);
-      process.after(timeout, () -> giveUp(result, method.name() + " timed out at " + address));
-      if (server == null || server.process.crashed()) {
-        // A dead process usually refuses the connection; a dead machine says nothing.
-        if (sim.chance(0.8)) {
-          process.after(latency(), () -> giveUp(result, address + " is down"));
-        }
-      } else {
-        send(process, server.process, () -> server.receive(this, method, request, result));
+      Port server = ports.get(address);
+      if (server == null) {
+        return CompletableFuture.failedFuture(new Unavailable(address + " is unknown"));
       }
-      return result;
-    }
-
-    private <R extends Message> void receive(
-        Port client, Method<?, R> method, Message request, CompletableFuture<R> result) {
-      var _ =
-          process
-              .fork(method.name(), () -> handle(client.identity, method, request))
-              .whenComplete(
-                  (reply, thrown) ->
-                      send(process, client.process, () -> settle(result, reply, thrown)));
+      return new Call<>(this, server, method, request, timeout).result;
     }
 
     private <R extends Message> R handle(Caller caller, Method<?, R> method, Message request) {
@@ -164,18 +153,66 @@ public final class SimNetwork {
     }
   }
 
-  private static <R> void settle(CompletableFuture<R> result, R reply, Throwable thrown) {
-    if (thrown == null) {
-      result.complete(reply);
-    } else if (thrown instanceof Refusal) {
-      result.completeExceptionally(new Refusal(thrown.getMessage()));
-    } else {
-      giveUp(result, String.valueOf(thrown.getMessage()));
-    }
-  }
+  /** As on the real network, a call fails within seconds once its connection is lost or silent. */
+  private final class Call<R extends Message> {
+    final CompletableFuture<R> result = new CompletableFuture<>();
+    private final SimProcess client;
+    private final SimProcess server;
+    private final String title;
+    private final long deadline;
+    private boolean lost;
 
-  private static void giveUp(CompletableFuture<?> result, String why) {
-    if (!result.isDone()) {
+    Call(Port from, Port to, Method<?, R> method, Message request, Duration timeout) {
+      client = from.process;
+      server = to.process;
+      title = method.name();
+      deadline = sim.nanos() + timeout.toNanos();
+      lost =
+          !send(
+              client,
+              server,
+              () -> {
+                var _ =
+                    server
+                        .fork(title, () -> to.handle(from.identity, method, request))
+                        .whenComplete(this::reply);
+              });
+      // A dead process usually refuses the connection; a dead machine says nothing.
+      watchAfter(server.crashed() && sim.chance(0.8) ? latency() : SILENCE);
+    }
+
+    private void watchAfter(Duration wait) {
+      client.after(Duration.ofNanos(Math.min(wait.toNanos(), deadline - sim.nanos())), this::watch);
+    }
+
+    private void watch() {
+      if (result.isDone()) {
+        return;
+      }
+      if (sim.nanos() >= deadline) {
+        giveUp(title + " timed out at " + server.name());
+      } else if (lost || !server.running() || !reaches(server.name(), client.name())) {
+        giveUp(title + " lost its connection to " + server.name());
+      } else {
+        watchAfter(SILENCE);
+      }
+    }
+
+    private void reply(R reply, Throwable thrown) {
+      lost |= !send(server, client, () -> settle(reply, thrown));
+    }
+
+    private void settle(R reply, Throwable thrown) {
+      if (thrown == null) {
+        result.complete(reply);
+      } else if (thrown instanceof Refusal) {
+        result.completeExceptionally(new Refusal(thrown.getMessage()));
+      } else {
+        giveUp(String.valueOf(thrown.getMessage()));
+      }
+    }
+
+    private void giveUp(String why) {
       result.completeExceptionally(new Unavailable(why));
     }
   }

@@ -35,6 +35,7 @@ public final class SimProcess implements Scheduler {
   private boolean paused;
 
   final class Task {
+    final SimProcess process = SimProcess.this;
     private final String title;
     private final Coroutine coroutine;
     private int waits;
@@ -133,6 +134,7 @@ public final class SimProcess implements Scheduler {
         delay,
         () -> {
           if (running()) {
+            sim.active = this;
             action.run();
           } else if (!crashed) {
             heldBack.add(action);

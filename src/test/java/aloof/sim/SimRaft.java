@@ -5,11 +5,12 @@ import aloof.model.Unavailable;
 import aloof.raft.ReplicatedLog;
 import aloof.raft.StateMachine;
 import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -36,9 +37,15 @@ public final class SimRaft {
     }
   }
 
+  /** Sees each accepted command once, when the first member applies it. */
+  interface Observer {
+    void applied(String machine, ByteString command, ByteString reply) throws IOException;
+  }
+
   private record Result(ByteString reply, String refusal) {}
 
-  private record Saved(int index, Map<String, ByteString> states) {}
+  /** The machines' states after an index. */
+  record Saved(int index, Map<String, ByteString> states) {}
 
   /** What a member keeps across restarts. */
   private static final class Member {
@@ -62,6 +69,7 @@ public final class SimRaft {
   private final Map<String, Member> members = new TreeMap<>();
   private final List<Command> committed = new ArrayList<>();
   private final List<Command> uncommitted = new ArrayList<>();
+  private Observer observer = (_, _, _) -> {};
   private Log leader;
   private long term;
   private long electionAt;
@@ -79,6 +87,10 @@ public final class SimRaft {
     return new Log(members.get(process.name()), process);
   }
 
+  void observe(Observer observer) {
+    this.observer = observer;
+  }
+
   /** The leader of the newest term, unless it has crashed or stepped down. */
   public Optional<String> leader() {
     return Optional.ofNullable(leader).filter(Log::leads).map(log -> log.member.name);
@@ -86,15 +98,20 @@ public final class SimRaft {
 
   /** Empties a stopped member's disk. It won't vote until it has caught up. */
   public void wipe(String name) {
-    Member member = members.get(name);
-    member.held = 0;
-    member.saved = null;
-    member.votes = false;
+    rollBack(name, null);
   }
 
-  /** Whether every member is fit to vote, so that another may lose its disk. */
-  public boolean whole() {
-    return members.values().stream().allMatch(member -> member.votes);
+  /** The last state that a member saved, or null. */
+  Saved saved(String name) {
+    return members.get(name).saved;
+  }
+
+  /** Gives a stopped member an old disk. It won't vote until it has caught up. */
+  void rollBack(String name, Saved saved) {
+    Member member = members.get(name);
+    member.held = saved == null ? 0 : saved.index;
+    member.saved = saved;
+    member.votes = false;
   }
 
   private boolean linked(Member a, Member b) {
@@ -180,6 +197,16 @@ public final class SimRaft {
     }
   }
 
+  private void report(Command command) {
+    try {
+      if (command.result.refusal == null) {
+        observer.applied(command.machine, command.bytes, command.result.reply);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   /** One life of a member. */
   public final class Log implements ReplicatedLog {
     private final Member member;
@@ -248,7 +275,10 @@ public final class SimRaft {
       } catch (Refusal e) {
         result = new Result(null, e.getMessage());
       }
-      command.result = Objects.requireNonNullElse(command.result, result);
+      if (command.result == null) {
+        command.result = result;
+        report(command);
+      }
       sim.check(
           command.result.equals(result),
           "%s's %s differs from another member's at index %d: %s, not %s",

@@ -60,6 +60,9 @@ public final class Simulation {
   /** The task that is running, or null between tasks. */
   SimProcess.Task task;
 
+  /** The process in which the current event ran, or null. */
+  SimProcess active;
+
   public Simulation(long seed) {
     this.seed = seed;
     this.random = new SplittableRandom(seed);
@@ -112,12 +115,14 @@ public final class Simulation {
       throw fail("A callback blocked, but only a task may.", new IllegalStateException());
     }
     long end = nanos + limit.toNanos();
-    while (failure == null && !condition.getAsBoolean()) {
-      if (events.isEmpty() || events.peek().nanos > end) {
-        nanos = end;
-        return false;
+    try (var _ = ProductLog.sendTo(this)) {
+      while (failure == null && !condition.getAsBoolean()) {
+        if (events.isEmpty() || events.peek().nanos > end) {
+          nanos = end;
+          return false;
+        }
+        step(events.remove());
       }
-      step(events.remove());
     }
     if (failure != null) {
       throw failure;
@@ -129,6 +134,7 @@ public final class Simulation {
     nanos = event.nanos;
     observe(nanos ^ event.order);
     inEvent = true;
+    active = null;
     try {
       event.action.run();
       rules.forEach(Runnable::run);

@@ -1,0 +1,81 @@
+package aloof.sim;
+
+import com.google.protobuf.ByteString;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** A machine: its disk, its place in a Raft group if it has one, and the process that it runs. */
+final class Host {
+  /** Everything that the machine stores, at one moment. */
+  record Backup(Map<String, ByteString> files, SimRaft.Saved state) {}
+
+  final String name;
+  final SimDisk disk;
+
+  /** Null unless the machine is a member. */
+  final SimRaft group;
+
+  private final Simulation sim;
+  private final Consumer<Host> program;
+  private SimProcess process;
+
+  Host(Simulation sim, String name, SimRaft group, Consumer<Host> program) {
+    this.sim = sim;
+    this.name = name;
+    this.group = group;
+    this.program = program;
+    this.disk = new SimDisk(sim);
+  }
+
+  static String addressOf(String name) {
+    return name + ":7000";
+  }
+
+  String address() {
+    return addressOf(name);
+  }
+
+  SimProcess process() {
+    return process;
+  }
+
+  /** Starts the process, unless it is there. */
+  void start() {
+    if (process == null || process.crashed()) {
+      if (process != null) {
+        sim.note("start " + name);
+      }
+      process = sim.process(name);
+      program.accept(this);
+    }
+  }
+
+  void kill() {
+    sim.note("kill " + name);
+    process.crash();
+  }
+
+  void cutPower() {
+    sim.note("cut the power of " + name);
+    process.crash();
+    disk.losePower();
+  }
+
+  Backup backup() {
+    return new Backup(disk.image(), group == null ? null : group.saved(name));
+  }
+
+  /** Stops the machine and gives it an old disk. */
+  void rollBack(Backup backup) {
+    sim.note("give " + name + " a disk with " + backup.files.size() + " files");
+    process.crash();
+    disk.restore(backup.files);
+    if (group != null) {
+      group.rollBack(name, backup.state);
+    }
+  }
+
+  void wipe() {
+    rollBack(new Backup(Map.of(), null));
+  }
+}

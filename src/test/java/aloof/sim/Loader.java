@@ -1,0 +1,202 @@
+package aloof.sim;
+
+import aloof.bank.BankClient;
+import aloof.bank.Load;
+import aloof.model.RecordId;
+import aloof.model.Refusal;
+import aloof.model.Unavailable;
+import aloof.proto.LoadReceipt;
+import aloof.sim.Change.Row;
+import aloof.sim.World.Site;
+import aloof.store.Batch;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+
+/** A bank's data engineer, whose program loads, replaces, deletes and expires, and may die. */
+final class Loader {
+  private static final int LATEST_TIME = 1000;
+  private static final Duration PATIENCE = Duration.ofMinutes(10);
+
+  private final Simulation sim;
+  private final Plan plan;
+  private final Site site;
+  private final Books books;
+  private final SimProcess driver;
+  private final List<Change> sent = new ArrayList<>();
+  private int keys;
+
+  /** Runs just after each acknowledgement. */
+  Runnable onAcknowledgement = () -> {};
+
+  Loader(World world, Site site, Books books, SimProcess driver) {
+    this.sim = world.sim;
+    this.plan = world.plan;
+    this.site = site;
+    this.books = books;
+    this.driver = driver;
+  }
+
+  /** Does one thing at random, and sometimes dies while doing it. */
+  void act() {
+    int size =
+        sim.random().nextInt(1 + sim.pick(List.of(3, 20, plan.records().get(site.number) / 4)));
+    switch (sim.random().nextInt(12)) {
+      case 0, 1, 2, 3, 4 -> storeUnreliably(load(size));
+      case 5, 6 -> storeUnreliably(deletion(size));
+      case 7 -> {
+        // The same rows under a new key must count again.
+        Change earlier = sent.isEmpty() ? load(size) : sim.pick(sent);
+        storeUnreliably(change(earlier.deletion(), earlier.rows()));
+      }
+      case 8 -> loadAnIdTwice(load(size + 1));
+      case 9 -> expire(sim.random().nextInt(LATEST_TIME / 2));
+      case 10 -> attempt(sim.millis(0, 20_000), Loader::compact);
+      default -> {
+        // The same key must not.
+        Change earlier = sent.isEmpty() ? load(size) : sim.pick(sent);
+        storeUnreliably(books.committed(earlier) ? earlier : load(size));
+      }
+    }
+  }
+
+  Change change(boolean deletion, List<Row> rows) {
+    return new Change(site.name + "-load-" + ++keys, deletion, rows);
+  }
+
+  Change load(int size) {
+    boolean narrow = sim.chance(plan.layout() % 2 == 0 ? 1 : 0.1);
+    boolean timed = sim.chance(0.5);
+    Map<RecordId, Row> rows = new LinkedHashMap<>();
+    for (int i = 0; i < size; i++) {
+      double[] values =
+          plan.shape().draw(sim.random(), plan.layout(), site.number, plan.schema().size());
+      for (int f = 0; narrow && f < values.length; f++) {
+        values[f] = (float) values[f];
+      }
+      RecordId id = anyId();
+      rows.put(id, new Row(id, values, timed ? sim.random().nextInt(LATEST_TIME) : Batch.NO_TIME));
+    }
+    return change(false, List.copyOf(rows.values()));
+  }
+
+  private Change deletion(int size) {
+    List<RecordId> stored = List.copyOf(books.rowsAt(books.position()).keySet());
+    List<Row> rows = new ArrayList<>();
+    for (int i = 0; i < size; i++) {
+      RecordId id = stored.isEmpty() || sim.chance(0.2) ? anyId() : sim.pick(stored);
+      rows.add(new Row(id, new double[0], Batch.NO_TIME));
+    }
+    return change(true, rows);
+  }
+
+  /** From few enough ids that loads replace rows and banks share ids. */
+  private RecordId anyId() {
+    int range = 10 + 2 * plan.records().get(site.number);
+    long number = sim.random().nextLong(-range, range);
+    if (plan.schema().textIds()) {
+      return RecordId.of(
+          List.of("", "é", "\uFFFD", "\uD83D\uDE00").get((int) (number & 3)) + number);
+    }
+    return RecordId.of(number % 7 == 0 ? Long.MAX_VALUE + number : number);
+  }
+
+  /** Repeats a change under its key until it is acknowledged. */
+  void store(Change change) {
+    books.intend(change);
+    sent.add(change);
+    resume(change);
+  }
+
+  private void storeUnreliably(Change change) {
+    if (sim.chance(0.7)) {
+      store(change);
+      return;
+    }
+    books.intend(change);
+    if (!tryToStore(change, sim.millis(0, 100))) {
+      sim.mark("loader died");
+      driver.sleep(sim.millis(0, 5000));
+      if (sim.chance(0.7)) {
+        resume(change);
+      }
+    }
+  }
+
+  private void resume(Change change) {
+    while (!tryToStore(change, PATIENCE)) {
+      driver.sleep(sim.millis(100, 3000));
+    }
+  }
+
+  private boolean tryToStore(Change change, Duration life) {
+    Optional<LoadReceipt> receipt = attempt(life, client -> send(client, change));
+    if (receipt.isPresent()) {
+      books.acknowledge(change, receipt.get());
+      sim.mark("load acknowledged");
+      onAcknowledgement.run();
+    }
+    return receipt.isPresent();
+  }
+
+  private LoadReceipt send(BankClient client, Change change) {
+    try (Load load = change.deletion() ? client.delete(change.key()) : client.load(change.key())) {
+      int size = change.rows().size();
+      int cut = sim.random().nextInt(size + 1);
+      load.add(change.batch(plan.schema(), 0, cut));
+      load.add(change.batch(plan.schema(), cut, size));
+      return load.commit();
+    } catch (Refusal e) {
+      // An earlier attempt that met full disks gave up its ticket, and that may arrive late.
+      if (e.getMessage().contains("aborted")) {
+        throw new Unavailable(e.getMessage());
+      }
+      throw e;
+    }
+  }
+
+  private void loadAnIdTwice(Change good) {
+    List<Row> rows = new ArrayList<>(good.rows());
+    rows.add(sim.pick(rows));
+    try {
+      var receipt = attempt(PATIENCE, client -> send(client, change(false, rows)));
+      sim.check(receipt.isEmpty(), "A load with an id twice was acknowledged");
+    } catch (Refusal e) {
+      sim.mark("bad load refused");
+    }
+  }
+
+  private void expire(long before) {
+    attempt(PATIENCE, client -> client.expire(Instant.ofEpochMilli(before)))
+        .ifPresent(books::acknowledge);
+  }
+
+  static boolean compact(BankClient client) {
+    try {
+      client.compact();
+    } catch (Refusal e) {
+      // Another compaction or a new pin came first.
+      return false;
+    }
+    return true;
+  }
+
+  /** Runs a program that is killed if it lives too long. Empty if it gave no answer. */
+  <T> Optional<T> attempt(Duration life, Function<BankClient, T> program) {
+    SimProcess process = sim.process(site.clientName());
+    var result = process.fork("client", () -> program.apply(site.client(process)));
+    try {
+      return driver.await(result, life) ? Optional.of(driver.join(result)) : Optional.empty();
+    } catch (Unavailable e) {
+      sim.note(process.name() + ": " + e.getMessage());
+      return Optional.empty();
+    } finally {
+      process.crash();
+    }
+  }
+}

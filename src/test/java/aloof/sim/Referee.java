@@ -1,0 +1,176 @@
+package aloof.sim;
+
+import aloof.gateway.History;
+import aloof.gateway.RunResult;
+import aloof.model.Entry;
+import aloof.proto.Question;
+import aloof.proto.RunRecord;
+import aloof.proto.SnapshotRecord;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/**
+ * Checks, after every event, all that any coordinator or gateway would show a reader. A list is
+ * compared with brute force at the moment it first appears.
+ */
+final class Referee {
+  private final Simulation sim;
+  private final World world;
+  private final List<Books> books;
+  private final Map<History, Long> seenRevisions = new HashMap<>();
+  private final NavigableMap<Long, List<Long>> positions = new TreeMap<>();
+  private final Map<Long, RunResult> ended = new HashMap<>();
+  private final Map<String, Long> runOfKey = new HashMap<>();
+
+  /** Each bank's acknowledged position when a request for a snapshot was first sent, by key. */
+  private final Map<String, List<Long>> owed = new HashMap<>();
+
+  Referee(World world) {
+    this.sim = world.sim;
+    this.world = world;
+    this.books = world.sites.stream().map(site -> new Books(world, site)).toList();
+    sim.always(() -> world.histories.values().forEach(this::inspect));
+  }
+
+  Books books(World.Site site) {
+    return books.get(site.number);
+  }
+
+  /** Call it before asking for a run or a snapshot under this key. */
+  void requesting(String key) {
+    owed.put(key, books.stream().map(Books::acknowledged).toList());
+  }
+
+  /** The versions that have been ready, in rising order. */
+  List<Long> snapshots() {
+    return List.copyOf(positions.keySet());
+  }
+
+  /** How a run ended, or null if it has not. */
+  RunResult ended(long run) {
+    return ended.get(run);
+  }
+
+  private void inspect(History history) {
+    Long before = seenRevisions.get(history);
+    long revision = history.revision();
+    if (before != null && before == revision) {
+      return;
+    }
+    sim.check(before == null || before < revision, "A history went back to revision %d", revision);
+    seenRevisions.put(history, revision);
+    history.snapshots(Integer.MAX_VALUE).stream()
+        .filter(snapshot -> snapshot.getPositionsCount() > 0)
+        .forEach(this::checkSnapshot);
+    history
+        .runs(Integer.MAX_VALUE)
+        .forEach(
+            run -> checkRun(new RunResult(run, history.list(run), world.plan.schema().textIds())));
+  }
+
+  private void checkSnapshot(SnapshotRecord snapshot) {
+    long version = snapshot.getVersion();
+    List<Long> pinned = snapshot.getPositionsList();
+    List<Long> first = positions.putIfAbsent(version, pinned);
+    if (first != null) {
+      sim.check(first.equals(pinned), "Snapshot %d moved from %s to %s", version, first, pinned);
+      return;
+    }
+    sim.note("snapshot " + version + " is at " + pinned);
+    checkCovers(version, snapshot.getKey());
+    positions.headMap(version).values().forEach(earlier -> checkOrder(earlier, pinned, version));
+    positions.tailMap(version).values().forEach(later -> checkOrder(pinned, later, version));
+  }
+
+  /** A snapshot holds all that was acknowledged before it was asked for. */
+  void checkCovers(long version, String key) {
+    if (owed.containsKey(key)) {
+      checkOrder(owed.get(key), positions.get(version), version);
+    }
+  }
+
+  private void checkOrder(List<Long> low, List<Long> high, long version) {
+    for (int bank = 0; bank < books.size(); bank++) {
+      sim.check(
+          low.get(bank) <= high.get(bank), "Snapshot %d: %s lacks some of %s", version, high, low);
+    }
+  }
+
+  /** Also checks what a client was told. */
+  void checkRun(RunResult result) {
+    RunRecord run = result.run();
+    long id = run.getQuestion().getRun();
+    sim.check(
+        runOfKey.computeIfAbsent(run.getKey(), _ -> id) == id, "%s began two runs", run.getKey());
+    sim.check(result.committed() || result.list().isEmpty(), "Run %d shows a partial list", id);
+    if (run.getStatus() == RunRecord.Status.RUNNING) {
+      return;
+    }
+    RunResult first = ended.putIfAbsent(id, result);
+    if (first != null) {
+      sim.check(first.equals(result), "Run %d ended twice: %s, then %s", id, first, result);
+      return;
+    }
+    sim.note("run " + id + " is " + run.getStatus() + " " + run.getReason());
+    sim.mark("run " + run.getStatus());
+    sim.check(run.getStatus() != RunRecord.Status.FAILED, "Run %d failed: %s", id, run.getReason());
+    if (result.committed()) {
+      checkList(run, result.list());
+    }
+  }
+
+  private void checkList(RunRecord run, List<Entry> list) {
+    Question question = run.getQuestion();
+    sim.check(
+        positions.containsKey(question.getSnapshot()), "A list has no snapshot: %s", question);
+    if (run.getOwnSnapshot()) {
+      checkCovers(question.getSnapshot(), run.getKey());
+    }
+    Pool pool = pool(question.getSnapshot());
+    List<Entry> expected = pool.list(question.getTop(), question.getNeighbors());
+    for (int rank = 0; rank < Math.max(list.size(), expected.size()); rank++) {
+      sim.check(
+          rank < list.size() && rank < expected.size() && list.get(rank).equals(expected.get(rank)),
+          "Run %d differs from brute force at rank %d: %s, not %s",
+          question.getRun(),
+          rank + 1,
+          describe(list, rank),
+          describe(expected, rank));
+    }
+    sim.check(
+        run.getDigest().equals(Entry.digest(list)), "Run %d has a wrong digest", question.getRun());
+    sim.check(
+        RunResult.records(run) == pool.size(),
+        "Run %d counted %d of %d records",
+        question.getRun(),
+        RunResult.records(run),
+        pool.size());
+    sim.mark("list checked, " + question.getMethod());
+  }
+
+  private String describe(List<Entry> list, int rank) {
+    if (rank >= list.size()) {
+      return "nothing";
+    }
+    Entry entry = list.get(rank);
+    return entry.bank() + "/" + world.plan.schema().format(entry.id()) + ":" + entry.score();
+  }
+
+  /** Whether the snapshot has been seen ready. */
+  boolean knows(long snapshot) {
+    return positions.containsKey(snapshot);
+  }
+
+  Pool pool(long snapshot) {
+    Pool pool = new Pool(world.plan.schema().scales());
+    for (var site : world.sites) {
+      books(site)
+          .rowsAt(positions.get(snapshot).get(site.number))
+          .forEach((id, row) -> pool.put(site.name, id, row.values()));
+    }
+    return pool;
+  }
+}

@@ -1,0 +1,195 @@
+package aloof.sim;
+
+import aloof.store.Disk;
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/**
+ * A machine's disk, which outlives its processes. It can lose what was not synced, fill up, flip
+ * bits, be wiped, and go back to an earlier image. Syncing takes time, so faults land between the
+ * steps of a write.
+ */
+public final class SimDisk {
+  private static final class File {
+    byte[] bytes;
+    boolean synced;
+
+    /** The bytes before the first flip, since a second one may undo it. */
+    byte[] original;
+
+    File(byte[] bytes, boolean synced) {
+      this.bytes = bytes;
+      this.synced = synced;
+    }
+  }
+
+  private final Simulation sim;
+  private final Map<String, File> folder = new TreeMap<>();
+  private final Map<String, File> durableFolder = new TreeMap<>();
+  private final List<Consumer<Map<String, File>>> unsyncedChanges = new ArrayList<>();
+  private long changesSynced;
+  private boolean full;
+  private boolean admitsFull;
+
+  public SimDisk(Simulation sim) {
+    this.sim = sim;
+  }
+
+  /** Call it once the process has crashed. A mere kill leaves unsynced writes in place. */
+  public void losePower() {
+    double kept = sim.pick(List.of(0.0, 0.0, 0.5, 1.0));
+    unsyncedChanges.stream().filter(_ -> sim.chance(kept)).forEach(c -> c.accept(durableFolder));
+    unsyncedChanges.clear();
+    for (File file : durableFolder.values()) {
+      if (!file.synced && !sim.chance(kept / 2)) {
+        byte[] start = Arrays.copyOf(file.bytes, sim.random().nextInt(file.bytes.length + 1));
+        file.bytes = sim.chance(0.5) ? start : Arrays.copyOf(start, file.bytes.length);
+        sim.mark("unsynced file torn");
+      }
+      file.synced = true;
+    }
+    folder.clear();
+    folder.putAll(durableFolder);
+  }
+
+  /** A backup, for {@link #restore}. */
+  public Map<String, ByteString> image() {
+    Map<String, ByteString> image = new TreeMap<>();
+    folder.forEach((name, file) -> image.put(name, ByteString.copyFrom(file.bytes)));
+    return image;
+  }
+
+  /** Replaces all files while no process runs. An empty image wipes the disk. */
+  public void restore(Map<String, ByteString> image) {
+    folder.clear();
+    durableFolder.clear();
+    unsyncedChanges.clear();
+    image.forEach((name, bytes) -> folder.put(name, new File(bytes.toByteArray(), true)));
+    durableFolder.putAll(folder);
+  }
+
+  public List<String> names() {
+    return List.copyOf(folder.keySet());
+  }
+
+  /** Whether the file would survive a power loss. */
+  public boolean holdsDurably(String name) {
+    return durableFolder.containsKey(name) && durableFolder.get(name).synced;
+  }
+
+  /** Flips one bit of a file, also under a process that has it mapped. */
+  public void flipBit(String name) {
+    File file = folder.get(name);
+    if (file.bytes.length > 0) {
+      file.original = file.original == null ? file.bytes.clone() : file.original;
+      file.bytes[sim.random().nextInt(file.bytes.length)] ^= (byte) (1 << sim.random().nextInt(8));
+    }
+  }
+
+  /** Whether the file is in place with a flipped bit. */
+  public boolean damaged(String name) {
+    File file = folder.get(name);
+    return file != null && file.original != null && !Arrays.equals(file.original, file.bytes);
+  }
+
+  /** A full disk may show in the free space, or only when a write fails. */
+  public void full(boolean full) {
+    this.full = full;
+    this.admitsFull = full && sim.chance(0.5);
+  }
+
+  private File existing(String name) throws NoSuchFileException {
+    File file = folder.get(name);
+    if (file == null) {
+      throw new NoSuchFileException(name);
+    }
+    return file;
+  }
+
+  private void change(Consumer<Map<String, File>> change) {
+    change.accept(folder);
+    unsyncedChanges.add(change);
+  }
+
+  /** The disk as one process uses it. */
+  public Disk mount(SimProcess process) {
+    return new Disk() {
+      @Override
+      public List<String> list() {
+        return names();
+      }
+
+      @Override
+      public void write(String name, ByteString bytes) throws IOException {
+        File file =
+            new File(bytes.substring(0, bytes.size() / (full ? 2 : 1)).toByteArray(), false);
+        change(files -> files.put(name, file));
+        if (full) {
+          sim.mark("write to a full disk");
+          throw new IOException("No space left on device");
+        }
+      }
+
+      @Override
+      public void sync(String name) throws IOException {
+        File file = existing(name);
+        takeTime();
+        file.synced = true;
+      }
+
+      @Override
+      public void rename(String from, String to) throws IOException {
+        File file = existing(from);
+        change(
+            files -> {
+              files.remove(from);
+              files.put(to, file);
+            });
+      }
+
+      @Override
+      public void delete(String name) {
+        change(files -> files.remove(name));
+      }
+
+      @Override
+      public void syncFolder() {
+        // Changes that other tasks make meanwhile are not covered.
+        long through = changesSynced + unsyncedChanges.size();
+        takeTime();
+        for (; changesSynced < through; changesSynced++) {
+          unsyncedChanges.removeFirst().accept(durableFolder);
+        }
+      }
+
+      @Override
+      public ByteString read(String name) throws IOException {
+        return ByteString.copyFrom(existing(name).bytes);
+      }
+
+      @Override
+      public MemorySegment map(String name) throws IOException {
+        return MemorySegment.ofArray(existing(name).bytes).asReadOnly();
+      }
+
+      @Override
+      public long freeBytes() {
+        return admitsFull ? 0 : 1L << 40;
+      }
+
+      private void takeTime() {
+        if (sim.task != null) {
+          process.sleep(sim.chance(0.02) ? sim.millis(10, 500) : sim.millis(0.2, 5));
+        }
+      }
+    };
+  }
+}

@@ -1,0 +1,49 @@
+package aloof.sim;
+
+import com.google.common.base.Throwables;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.Executors;
+
+/** Runs a range of seeds, several at a time: {@code Sweep FIRST COUNT THREADS}. */
+public final class Sweep {
+  /** How often each notable thing happened in the seeds that passed. */
+  final Map<String, Long> marks = new TreeMap<>();
+
+  final Map<Long, Throwable> failures = new ConcurrentSkipListMap<>();
+
+  Sweep(long first, int count, int threads) {
+    try (var pool = Executors.newFixedThreadPool(threads)) {
+      for (long seed = first; seed < first + count; seed++) {
+        long thisSeed = seed;
+        pool.execute(() -> play(thisSeed));
+      }
+    }
+  }
+
+  private void play(long seed) {
+    try {
+      Simulation sim = Trial.run(seed);
+      synchronized (marks) {
+        sim.marks().forEach((what, times) -> marks.merge(what, times, Long::sum));
+        marks.merge("simulated seconds", sim.nanos() / 1_000_000_000, Long::sum);
+      }
+    } catch (RuntimeException | AssertionError e) {
+      failures.put(seed, e);
+      System.out.println("FAILED " + seed + ": " + e.toString().lines().findFirst().orElseThrow());
+    }
+  }
+
+  public static void main(String[] args) {
+    int count = Integer.parseInt(args[1]);
+    Sweep sweep = new Sweep(Long.parseLong(args[0]), count, Integer.parseInt(args[2]));
+    sweep.marks.forEach((what, times) -> System.out.printf("%12d %s%n", times, what));
+    sweep.failures.values().stream()
+        .limit(1)
+        .map(Throwables::getStackTraceAsString)
+        .forEach(System.out::println);
+    System.out.println(count - sweep.failures.size() + " of " + count + " seeds passed");
+    System.exit(sweep.failures.isEmpty() ? 0 : 1);
+  }
+}

@@ -1,0 +1,140 @@
+package aloof.sim;
+
+import aloof.gateway.RunResult;
+import aloof.proto.BankHealth;
+import aloof.sim.World.Site;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+
+/** One seed: a consortium is loaded, then works through storms and must recover after each. */
+final class Trial {
+  /** How long after the last fault all waiting work must be done, and all copies restored. */
+  private static final Duration RECOVERY = Duration.ofMinutes(3);
+
+  final Simulation sim;
+  final World world;
+  final Referee referee;
+  final Analyst analyst;
+  final List<Loader> loaders;
+  private final Nemesis nemesis;
+  private final SimProcess driver;
+  private boolean working;
+
+  Trial(Simulation sim, Plan plan) {
+    this.sim = sim;
+    sim.note(plan.toString());
+    world = new World(sim, plan);
+    referee = new Referee(world);
+    analyst = new Analyst(world, referee);
+    nemesis = new Nemesis(world);
+    driver = sim.process("driver");
+    loaders =
+        world.sites.stream().map(s -> new Loader(world, s, referee.books(s), driver)).toList();
+    world.sites.forEach(
+        s -> loaders.get(s.number).onAcknowledgement = () -> nemesis.acknowledged(s));
+  }
+
+  /** Throws {@link Simulation.Failure} if a rule is broken. */
+  static Simulation run(long seed) {
+    Simulation sim = new Simulation(seed);
+    new Trial(sim, Plan.draw(sim)).play();
+    return sim;
+  }
+
+  private void play() {
+    List<CompletableFuture<?>> work = new ArrayList<>();
+    for (Site site : world.sites) {
+      Loader loader = loaders.get(site.number);
+      work.add(fork(() -> loader.store(loader.load(world.plan.records().get(site.number)))));
+    }
+    // Some storms hit a consortium that is still being founded.
+    if (sim.chance(0.8)) {
+      finish("the first loads", work);
+    }
+    for (int storms = sim.random().nextInt(1, 3); storms > 0; storms--) {
+      working = true;
+      nemesis.begin();
+      loaders.forEach(loader -> employ(work, driver, loader::act));
+      employ(work, analyst.process(), analyst::act);
+      sim.runFor(sim.millis(5_000, 90_000));
+      working = false;
+      nemesis.end();
+      finish("the work begun in the storm", work);
+      checkRecovered();
+    }
+  }
+
+  /** Sets one to three clients to repeat an act, side by side. */
+  private void employ(List<CompletableFuture<?>> work, SimProcess process, Runnable act) {
+    for (int clients = sim.random().nextInt(1, 4); clients > 0; clients--) {
+      work.add(
+          fork(
+              () -> {
+                while (working) {
+                  act.run();
+                  process.sleep(sim.millis(0, sim.pick(List.of(500.0, 30_000.0))));
+                }
+              }));
+    }
+  }
+
+  /** A client's script handles all that it expects, so any exception is a failure. */
+  CompletableFuture<?> fork(Runnable script) {
+    return driver.fork(
+        "script",
+        () -> {
+          try {
+            script.run();
+            return true;
+          } catch (RuntimeException e) {
+            throw sim.fail("A client got " + e, e);
+          }
+        });
+  }
+
+  void finish(String what, List<CompletableFuture<?>> work) {
+    expect(
+        what + " to finish",
+        CompletableFuture.allOf(work.toArray(CompletableFuture<?>[]::new))::isDone);
+  }
+
+  void expect(String what, BooleanSupplier condition) {
+    sim.check(sim.runUntil(condition, RECOVERY), "Waited in vain for %s", what);
+  }
+
+  /** Without anyone's help, a run commits, every member shows it and every bank is whole again. */
+  void checkRecovered() {
+    List<RunResult> last = new ArrayList<>();
+    finish(
+        "a run in the calm",
+        List.of(
+            fork(
+                () ->
+                    last.add(
+                        analyst.await(
+                            analyst.start(analyst.question(0), Analyst.LONG_DEADLINE))))));
+    var run = last.getFirst().run();
+    expect(
+        "every member to show the last run",
+        () -> world.histories.values().stream().allMatch(h -> h.revision() >= run.getRevision()));
+    finish(
+        "the repairs",
+        world.sites.stream().<CompletableFuture<?>>map(s -> fork(() -> awaitWhole(s))).toList());
+  }
+
+  void awaitWhole(Site site) {
+    while (true) {
+      BankHealth health = site.client(driver).health();
+      List<String> lacking = referee.books(site).shortOfCopies();
+      if (health.getReady() && health.getPartitionsShort() == 0 && lacking.isEmpty()) {
+        site.harmed = false;
+        return;
+      }
+      sim.note(site.name + ": " + health.getSummary() + " Short of copies: " + lacking);
+      driver.sleep(Duration.ofSeconds(10));
+    }
+  }
+}

@@ -1,0 +1,222 @@
+package aloof.sim;
+
+import aloof.bank.BankClient;
+import aloof.bank.BankConfig;
+import aloof.bank.BankNode;
+import aloof.consortium.Coordinator;
+import aloof.gateway.ConsortiumClient;
+import aloof.gateway.Gateway;
+import aloof.gateway.History;
+import aloof.proto.FromBank;
+import aloof.proto.ToBank;
+import aloof.wire.Caller;
+import aloof.wire.Link;
+import aloof.wire.Role;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** A whole consortium of the production classes, on simulated machines. */
+final class World {
+  /** Sees messages between banks and coordinators, and may tamper with them. */
+  interface Tap {
+    default void leaving(Site site, FromBank message) {}
+
+    default void entering(Site site, ToBank message) {}
+
+    /** Called in place of handing a message to the coordinator. */
+    default void arriving(Site site, FromBank message, Consumer<FromBank> coordinator) {
+      coordinator.accept(message);
+    }
+  }
+
+  /** A bank. */
+  final class Site {
+    final String name;
+    final int number;
+    final List<Host> hosts = new ArrayList<>();
+    final SimRaft group;
+
+    /** The newest process of each member. */
+    final Map<String, Gateway> gateways = new TreeMap<>();
+
+    /** Whether one of its machines may have lost stored data since the bank was last whole. */
+    boolean harmed;
+
+    private final BankConfig config;
+
+    private Site(int number) {
+      this.number = number;
+      this.name = "bank-" + (number + 1);
+      List<String> names = numbered(name + "-node-", plan.nodes().get(number));
+      List<String> members = names.subList(0, Math.min(3, names.size()));
+      SortedMap<String, String> founders = new TreeMap<>();
+      names.forEach(node -> founders.put(node, Host.addressOf(node)));
+      config =
+          new BankConfig(
+              name, plan.schema(), founders, members.stream().map(Host::addressOf).toList());
+      group = new SimRaft(sim, network, members);
+      names.forEach(
+          node ->
+              hosts.add(new Host(sim, node, members.contains(node) ? group : null, this::boot)));
+    }
+
+    /** Starts a machine that the bank was not founded with. */
+    Host addMachine() {
+      Host host = new Host(sim, name + "-node-" + (hosts.size() + 1), null, this::boot);
+      hosts.add(host);
+      host.start();
+      return host;
+    }
+
+    private void boot(Host host) {
+      SimProcess process = host.process();
+      Caller identity = new Caller(host.group == null ? Role.NODE : Role.GATEWAY, name, host.name);
+      var port = network.attach(process, host.address(), identity);
+      SimRaft.Log log = host.group == null ? null : group.join(process);
+      var node =
+          new BankNode(
+              config,
+              host.name,
+              host.address(),
+              host.disk.mount(process),
+              log,
+              port,
+              port,
+              process);
+      if (log != null) {
+        var gateway =
+            new Gateway(
+                new Gateway.Config(
+                    name, plan.schema(), config.members(), coordinatorAddresses(), plan.cap()),
+                log,
+                node.bank(),
+                (address, receiver) -> dial(host, identity, address, receiver),
+                port,
+                port,
+                process,
+                crossing -> {
+                  if (crossing.hasSent()) {
+                    taps.forEach(tap -> tap.leaving(this, crossing.getSent()));
+                  } else {
+                    taps.forEach(tap -> tap.entering(this, crossing.getReceived()));
+                  }
+                });
+        gateways.put(host.name, gateway);
+        histories.put(host.name, gateway.history());
+        log.start();
+        gateway.start();
+      }
+      node.start();
+    }
+
+    private Link<FromBank> dial(
+        Host host, Caller identity, String address, Consumer<ToBank> receiver) {
+      Host server = coordinators.get(coordinatorAddresses().indexOf(address));
+      Coordinator coordinator = coordinatorAt.get(server.name);
+      return SimLink.<FromBank, ToBank>open(
+          sim,
+          network,
+          host.process(),
+          identity,
+          receiver,
+          server.process(),
+          link -> tapped(coordinator.accept(link)));
+    }
+
+    private Consumer<FromBank> tapped(Consumer<FromBank> coordinator) {
+      return message -> {
+        Consumer<FromBank> chain = coordinator;
+        for (Tap tap : taps) {
+          Consumer<FromBank> next = chain;
+          chain = m -> tap.arriving(this, m, next);
+        }
+        chain.accept(message);
+      };
+    }
+
+    /** The name of the process that loads this bank's records. */
+    String clientName() {
+      return name + "-client";
+    }
+
+    BankClient client(SimProcess process) {
+      var identity = new Caller(Role.CLIENT, name, process.name());
+      return new BankClient(
+          config.members(), network.attach(process, process.name(), identity), process);
+    }
+  }
+
+  final Simulation sim;
+  final Plan plan;
+  final SimNetwork network;
+  final SimRaft ledger;
+  final List<Host> coordinators;
+  final List<Site> sites;
+  final List<Tap> taps = new ArrayList<>();
+
+  /** What the newest process of each coordinator and gateway would show its readers. */
+  final Map<String, History> histories = new TreeMap<>();
+
+  private final Map<String, Coordinator> coordinatorAt = new HashMap<>();
+
+  World(Simulation sim, Plan plan) {
+    this.sim = sim;
+    this.plan = plan;
+    network = new SimNetwork(sim);
+    List<String> names = numbered("coordinator-", 3);
+    ledger = new SimRaft(sim, network, names);
+    coordinators = names.stream().map(name -> new Host(sim, name, ledger, this::boot)).toList();
+    sites = IntStream.range(0, plan.nodes().size()).mapToObj(Site::new).toList();
+    hosts().forEach(Host::start);
+  }
+
+  private static List<String> numbered(String prefix, int count) {
+    return IntStream.rangeClosed(1, count).mapToObj(n -> prefix + n).toList();
+  }
+
+  private void boot(Host host) {
+    var identity = new Caller(Role.COORDINATOR, "", host.name);
+    SimRaft.Log log = ledger.join(host.process());
+    var coordinator =
+        new Coordinator(
+            new Coordinator.Config(
+                host.name, plan.schema(), sites.stream().map(s -> s.name).toList()),
+            log,
+            network.attach(host.process(), host.address(), identity),
+            host.process());
+    coordinatorAt.put(host.name, coordinator);
+    histories.put(host.name, coordinator.ledger().history());
+    log.start();
+    coordinator.start();
+  }
+
+  private List<String> coordinatorAddresses() {
+    return coordinators.stream().map(Host::address).toList();
+  }
+
+  List<Host> hosts() {
+    return Stream.concat(coordinators.stream(), sites.stream().flatMap(s -> s.hosts.stream()))
+        .toList();
+  }
+
+  Host host(String name) {
+    return hosts().stream().filter(host -> host.name.equals(name)).findAny().orElseThrow();
+  }
+
+  Site site(String name) {
+    return sites.stream().filter(site -> site.name.equals(name)).findAny().orElseThrow();
+  }
+
+  ConsortiumClient operator(SimProcess process) {
+    var identity = new Caller(Role.OPERATOR, "", process.name());
+    return new ConsortiumClient(
+        network.attach(process, process.name(), identity), coordinatorAddresses(), process);
+  }
+}
