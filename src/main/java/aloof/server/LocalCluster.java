@@ -1,5 +1,8 @@
 package aloof.server;
 
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
 import aloof.model.Refusal;
 import aloof.model.Unavailable;
 import aloof.proto.ClusterConfig;
@@ -9,6 +12,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -82,9 +86,9 @@ public final class LocalCluster {
         awaited -> {
           for (ProcessEntry entry : awaited) {
             Process child = started.get(entry.getName());
-            if (child == null && running(entry.getName()).isEmpty()) {
-              started.put(entry.getName(), start(entry));
-            } else if (child != null && !child.isAlive()) {
+            if (child == null) {
+              startIfStopped(entry).ifPresent(process -> started.put(entry.getName(), process));
+            } else if (!child.isAlive()) {
               throw new Unavailable(
                   "%s stopped with code %d: %s (see %s)"
                       .formatted(
@@ -102,16 +106,26 @@ public final class LocalCluster {
 
   /** Starts one process unless it is running, and does not wait for it. */
   public void start(String name) {
-    if (running(name).isEmpty()) {
-      start(
-          processes().stream()
-              .filter(entry -> entry.getName().equals(name))
-              .findFirst()
-              .orElseThrow(() -> new Refusal("There is no process '" + name + "'.")));
+    startIfStopped(
+        processes().stream()
+            .filter(entry -> entry.getName().equals(name))
+            .findFirst()
+            .orElseThrow(() -> new Refusal("There is no process '" + name + "'.")));
+  }
+
+  /** Threads and commands take turns here, or two could start a process and one id be lost. */
+  private Optional<Process> startIfStopped(ProcessEntry entry) {
+    synchronized (LocalCluster.class) {
+      try (FileChannel turn = FileChannel.open(layout.dir().resolve(".lock"), CREATE, WRITE)) {
+        turn.lock();
+        return running(entry.getName()).isPresent() ? Optional.empty() : Optional.of(spawn(entry));
+      } catch (IOException e) {
+        throw new UncheckedIOException("Can't start " + entry.getName(), e);
+      }
     }
   }
 
-  private Process start(ProcessEntry entry) {
+  private Process spawn(ProcessEntry entry) throws IOException {
     String name = entry.getName();
     String kind = entry.getBank().isEmpty() ? "coordinator" : "node";
     ProcessBuilder builder = Launcher.command(List.of(kind, layout.config(name).toString()));
@@ -125,20 +139,16 @@ public final class LocalCluster {
             "ALOOF_JAVA_OPTS",
             "-XX:ActiveProcessorCount=" + coresEach(),
             (users, ours) -> ours + " " + users);
-    try {
-      Files.createDirectories(layout.log(name).resolveSibling(""));
-      Process process =
-          builder
-              .directory(layout.dir().toFile())
-              .redirectInput(new File("/dev/null"))
-              .redirectErrorStream(true)
-              .redirectOutput(ProcessBuilder.Redirect.appendTo(layout.log(name).toFile()))
-              .start();
-      Configs.writeText(layout.pid(name), process.pid() + "\n");
-      return process;
-    } catch (IOException e) {
-      throw new UncheckedIOException("Can't start " + name, e);
-    }
+    Files.createDirectories(layout.log(name).resolveSibling(""));
+    Process process =
+        builder
+            .directory(layout.dir().toFile())
+            .redirectInput(new File("/dev/null"))
+            .redirectErrorStream(true)
+            .redirectOutput(ProcessBuilder.Redirect.appendTo(layout.log(name).toFile()))
+            .start();
+    Configs.writeText(layout.pid(name), process.pid() + "\n");
+    return process;
   }
 
   /** A few times a node's fair share, so that a busy node can use the cores that others leave. */
@@ -162,9 +172,19 @@ public final class LocalCluster {
   /** The process, if it runs. Its arguments tell it from a zombie and from a reuse of its id. */
   public Optional<ProcessHandle> running(String name) {
     String config = layout.config(name).toString();
-    return pid(name)
-        .flatMap(ProcessHandle::of)
-        .filter(process -> process.info().commandLine().orElse("").endsWith(" " + config));
+    return pid(name).flatMap(ProcessHandle::of).filter(p -> commandLine(p).endsWith(" " + config));
+  }
+
+  /** A command line is blank for a moment while the launcher turns into the JVM. */
+  private static String commandLine(ProcessHandle process) {
+    for (int attempt = 0; attempt < 100 && holdsResources(process); attempt++) {
+      Optional<String> line = process.info().commandLine().filter(text -> text.contains(" "));
+      if (line.isPresent()) {
+        return line.get();
+      }
+      Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(5));
+    }
+    return "";
   }
 
   /** Stops all processes. The data stays. */

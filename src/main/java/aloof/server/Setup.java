@@ -37,7 +37,7 @@ public final class Setup {
 
   /** Sets up every site in one folder, which then holds everyone's keys. That is for trials. */
   public List<ProcessEntry> writeAllSites(Plan plan) {
-    check(plan);
+    describe(plan);
     plan.machines().stream().map(Machine::bank).distinct().forEach(keys::createAuthority);
     return write(plan, List.of());
   }
@@ -48,14 +48,7 @@ public final class Setup {
    * @param trusted the certificates of the other sites' authorities
    */
   public List<ProcessEntry> write(Plan plan, List<Path> trusted) {
-    check(plan);
-    var draft =
-        ClusterConfig.newBuilder()
-            .setVersion(Configs.VERSION)
-            .setLocal(plan.local())
-            .setSchema(plan.schema().toMessage());
-    plan.machines().forEach(machine -> append(draft, machine, true));
-    ClusterConfig cluster = draft.build();
+    ClusterConfig cluster = describe(plan);
     List<String> banks = writeAuthorities(plan, trusted);
     Map<String, ProcessConfig> shared = new HashMap<>();
     List<ProcessEntry> own = keys.issueAll(cluster);
@@ -95,7 +88,8 @@ public final class Setup {
     return keys.issueAll(ClusterFolder.readConfig(layout));
   }
 
-  private void check(Plan plan) {
+  /** Names the plan's processes, or refuses the plan. */
+  private ClusterConfig describe(Plan plan) {
     if (Files.exists(layout.cluster())) {
       throw new Refusal(layout.dir() + " is already set up.");
     }
@@ -103,6 +97,13 @@ public final class Setup {
     if (coordinators != 1 && coordinators != 3) {
       throw new Refusal("List 3 coordinators (or 1 for a trial), not " + coordinators + ".");
     }
+    var draft =
+        ClusterConfig.newBuilder()
+            .setVersion(Configs.VERSION)
+            .setLocal(plan.local())
+            .setSchema(plan.schema().toMessage());
+    plan.machines().forEach(machine -> append(draft, machine, true));
+    return draft.build();
   }
 
   private static ProcessEntry append(

@@ -32,6 +32,8 @@ import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 
 /** The certificate authority of one bank, or of the consortium, whose bank is the empty string. */
 public final class Authority {
+  static final String SIGNATURE = "SHA256withECDSA";
+
   private static final Duration AUTHORITY_LIFE = Duration.ofDays(20 * 365);
 
   /** The longest life that all common browsers accept from a private authority. */
@@ -145,8 +147,7 @@ public final class Authority {
       }
       return new JcaX509CertificateConverter()
           .getCertificate(
-              builder.build(
-                  new JcaContentSignerBuilder("SHA256withECDSA").build(signer.getPrivate())));
+              builder.build(new JcaContentSignerBuilder(SIGNATURE).build(signer.getPrivate())));
     } catch (GeneralSecurityException | IOException | OperatorCreationException e) {
       throw new IllegalStateException(e);
     }

@@ -3,7 +3,9 @@ package aloof.wire;
 import aloof.model.Refusal;
 import io.grpc.util.AdvancedTlsX509KeyManager;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
 import java.security.PrivateKey;
+import java.security.Signature;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.util.List;
@@ -40,7 +42,23 @@ public final class Credentials {
     } catch (CertificateException e) {
       throw new Refusal(certificate + " can't be used: " + e.getMessage() + ".");
     }
+    if (!loaded.keyFitsCertificate()) {
+      throw new Refusal(key + " is not the key of " + certificate + ".");
+    }
     return loaded;
+  }
+
+  /** TLS would only show a mismatch as every peer being unreachable. */
+  private boolean keyFitsCertificate() {
+    try {
+      Signature proof = Signature.getInstance(Authority.SIGNATURE);
+      proof.initSign(privateKey);
+      byte[] signature = proof.sign();
+      proof.initVerify(certificate.getPublicKey());
+      return proof.verify(signature);
+    } catch (GeneralSecurityException e) {
+      return false;
+    }
   }
 
   /** Who the peer of a finished handshake is. */

@@ -1,6 +1,7 @@
 package aloof.wire;
 
 import aloof.model.Unavailable;
+import com.google.common.base.Suppliers;
 import com.google.common.net.HostAndPort;
 import com.google.protobuf.Message;
 import io.grpc.CallOptions;
@@ -31,6 +32,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLException;
 
 /**
@@ -42,7 +44,7 @@ public final class GrpcNetwork implements Network, AutoCloseable {
   private static final int CONNECT_TIMEOUT_MILLIS = 2500;
 
   private final SslContext ownSide;
-  private final SslContext coordinators;
+  private final Supplier<SslContext> coordinators;
   private final Map<String, String> routes;
   private final Traffic traffic;
   private final Map<String, ManagedChannel> channels = new ConcurrentHashMap<>();
@@ -61,7 +63,8 @@ public final class GrpcNetwork implements Network, AutoCloseable {
   public GrpcNetwork(Credentials credentials, Map<String, String> routes, Traffic traffic) {
     String bank = credentials.self().bank();
     this.ownSide = tls(credentials, peer -> peer.bank().equals(bank) && serves(peer.role()));
-    this.coordinators = tls(credentials, peer -> peer.role() == Role.COORDINATOR);
+    this.coordinators =
+        Suppliers.memoize(() -> tls(credentials, peer -> peer.role() == Role.COORDINATOR));
     this.routes = Map.copyOf(routes);
     this.traffic = traffic;
     this.redialer =
@@ -123,7 +126,7 @@ public final class GrpcNetwork implements Network, AutoCloseable {
   public <Q extends Message, R extends Message> Link<Q> open(
       String address, Method<Q, R> method, Consumer<R> receiver) {
     Meter meter = new Meter();
-    ManagedChannel channel = dial(address, coordinators, meter);
+    ManagedChannel channel = dial(address, coordinators.get(), meter);
     StreamLink<Q> link = new StreamLink<>(null, meter);
     links.add(link);
     // Holding the link's lock keeps an early message's answer waiting until there is a way out.

@@ -1,0 +1,173 @@
+package aloof.server;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import aloof.model.Refusal;
+import aloof.model.Schema;
+import aloof.proto.ProcessConfig;
+import aloof.server.Plan.Machine;
+import aloof.wire.Caller;
+import aloof.wire.Credentials;
+import aloof.wire.Role;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.OptionalLong;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
+import org.junit.jupiter.api.io.TempDir;
+
+class SetupTest {
+  private static final String HOSTS =
+      """
+      # The consortium.
+      c1 coordinator
+      c2:9000   coordinator
+      [::1]:9000 coordinator
+
+      n1 north # The first gateway.
+      n2 north
+      n3 north
+      n4 north
+      s1 south
+      """;
+  private static final Schema SCHEMA =
+      new Schema(
+          List.of(new Schema.Feature("Größe \"€\"", 0.1 + 0.2), new Schema.Feature("b", 1)), true);
+
+  @TempDir Path temp;
+
+  private Plan plan(String hosts) throws IOException {
+    return new Plan(
+        SCHEMA,
+        HostsFile.read(Files.writeString(temp.resolve("hosts"), hosts)),
+        false,
+        OptionalLong.of(0),
+        false);
+  }
+
+  private Layout trial() throws IOException {
+    Layout layout = new Layout(temp.resolve("trial"));
+    new Setup(layout.dir()).writeAllSites(plan(HOSTS));
+    return layout;
+  }
+
+  private static ProcessConfig config(Layout layout, String name) {
+    return Configs.read(layout.config(name), ProcessConfig.getDefaultInstance());
+  }
+
+  private static Credentials credentials(Layout layout, String name) {
+    var files = layout.process(name);
+    return Credentials.load(files.certificate(), files.key(), layout.authorities());
+  }
+
+  private static void refused(String reason, Executable action) {
+    String message = assertThrows(Refusal.class, action).getMessage();
+    assertTrue(message.contains(reason), message);
+  }
+
+  @Test
+  void givesEachMachineItsRoleAndAnExactSchema() throws IOException {
+    Layout layout = trial();
+    assertEquals(Role.GATEWAY, credentials(layout, "north-node-03").self().role());
+    assertEquals(
+        new Caller(Role.NODE, "north", "north-node-04"),
+        credentials(layout, "north-node-04").self());
+    assertEquals("[::1]:9000", config(layout, "coordinator-3").getAddress());
+    assertEquals(List.of("north", "south"), config(layout, "coordinator-1").getBanksList());
+    ProcessConfig gateway = config(layout, "south-node-01");
+    assertEquals(SCHEMA, Schema.from(gateway.getSchema()));
+    assertEquals(OptionalLong.of(0), Configs.disclosureCap(gateway));
+    assertEquals(
+        "rw-------",
+        PosixFilePermissions.toString(
+            Files.getPosixFilePermissions(layout.process("south-node-01").key())));
+  }
+
+  @Test
+  void aBanksFolderHoldsNoKeyOfAnotherSite() throws IOException {
+    Path consortium = new Keys(new Layout(temp.resolve("hub"))).createAuthority("");
+    Layout north = new Layout(temp.resolve("north"));
+    new Keys(north).createAuthority("north");
+    refused("consortium's authority", () -> new Setup(north.dir()).write(plan(HOSTS), List.of()));
+    new Setup(north.dir()).write(plan(HOSTS), List.of(consortium));
+    try (var files = Files.walk(north.dir())) {
+      var keys =
+          files.map(f -> f.getFileName().toString()).filter(n -> n.endsWith(".key")).toList();
+      assertEquals(1 + 1 + 4 + 3, keys.size(), "authority, client, nodes and pages");
+      assertTrue(keys.stream().allMatch(name -> name.startsWith("north")), keys::toString);
+    }
+    try (ClusterFolder folder = ClusterFolder.open(north.dir())) {
+      assertEquals(List.of("north"), folder.banks());
+      refused("Unknown bank 'south'", () -> folder.bank("south"));
+      refused("no operator's key", folder::operator);
+    }
+  }
+
+  @Test
+  void anAddedMachineIsNeverAMemberAndChangesNoOtherConfig() throws IOException {
+    Layout layout = trial();
+    ProcessConfig before = config(layout, "south-node-01");
+    new Setup(layout.dir()).add(new Machine("south", "s2", 7400));
+    ProcessConfig added = config(layout, "south-node-02");
+    assertEquals(Role.NODE, credentials(layout, "south-node-02").self().role());
+    assertEquals(before.getMembersList(), added.getMembersList());
+    assertFalse(added.hasHttps());
+    assertEquals(before, config(layout, "south-node-01"));
+    refused("clashes", () -> new Setup(layout.dir()).add(new Machine("south", "s2", 7402)));
+    refused("no authority", () -> new Setup(layout.dir()).add(new Machine("west", "w1", 7400)));
+  }
+
+  @Test
+  void renewedCertificatesAreNewAndStillTrusted() throws IOException {
+    Layout layout = trial();
+    Credentials old = credentials(layout, "north-node-01");
+    String authorities = Files.readString(layout.authorities());
+    new Setup(layout.dir()).renew();
+    Credentials renewed = credentials(layout, "north-node-01");
+    assertEquals(old.self(), renewed.self());
+    assertNotEquals(old.certificate().getPublicKey(), renewed.certificate().getPublicKey());
+    assertEquals(authorities, Files.readString(layout.authorities()));
+  }
+
+  @Test
+  void badPlansAreRefusedBeforeAnythingIsWritten() throws IOException {
+    refused("line 2", () -> plan("a coordinator\nb\n"));
+    refused("line 1", () -> plan("a ../bank\n"));
+    refused("line 1", () -> plan("a:99999 north\n"));
+    Setup setup = new Setup(temp.resolve("bad"));
+    refused("not 2", () -> setup.writeAllSites(plan("a coordinator\nb coordinator\nc north")));
+    refused("clashes", () -> setup.writeAllSites(plan("a coordinator\na north")));
+    assertFalse(Files.exists(temp.resolve("bad")));
+    Layout layout = trial();
+    refused("already set up", () -> new Setup(layout.dir()).writeAllSites(plan(HOSTS)));
+  }
+
+  @Test
+  void aBadConfigIsRefusedWithItsCause() throws IOException {
+    Layout layout = trial();
+    Path file = layout.config("north-node-01");
+    String good = Files.readString(file);
+    refused("not a COORDINATOR", () -> CoordinatorProcess.start(file, null));
+    Files.writeString(file, good.replace("version: 1", "version: 2"));
+    refused("has version 2", () -> NodeProcess.start(file, null));
+    Files.writeString(file, good.replace("disclosure_cap", "disclosure_cup"));
+    refused("disclosure_cup", () -> NodeProcess.start(file, null));
+    Files.writeString(file, good + "disclosure_cap: 7\n");
+    refused("disclosure_cap", () -> NodeProcess.start(file, null));
+    Files.writeString(file, good.replace("north-node-01.key", "north-node-02.key"));
+    refused("is not the key of", () -> NodeProcess.start(file, null));
+  }
+
+  @Test
+  void aDataFolderKeepsItsOwner() {
+    DataFolder.claim(temp, "north-node-01");
+    refused("another process's data", () -> DataFolder.claim(temp, "north-node-02"));
+  }
+}
