@@ -95,7 +95,8 @@ class LocalClusterTest {
     List<String> sites = Collections.nCopies(200, "bank");
     assertEquals(
         400,
-        Stream.of(1, 2).flatMap(_ -> FreePorts.place(sites).stream())
+        Stream.of(1, 2)
+            .flatMap(_ -> FreePorts.place(sites).stream())
             .map(Machine::port)
             .distinct()
             .count());
