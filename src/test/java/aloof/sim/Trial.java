@@ -18,6 +18,7 @@ final class Trial {
   final World world;
   final Referee referee;
   final Analyst analyst;
+  final BorderWatch border;
   final List<Loader> loaders;
   private final Nemesis nemesis;
   private final SimProcess driver;
@@ -29,6 +30,7 @@ final class Trial {
     world = new World(sim, plan);
     referee = new Referee(world);
     analyst = new Analyst(world, referee);
+    border = new BorderWatch(world);
     nemesis = new Nemesis(world);
     driver = sim.process("driver");
     loaders =

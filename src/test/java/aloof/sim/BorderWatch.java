@@ -1,0 +1,127 @@
+package aloof.sim;
+
+import aloof.model.Limits;
+import aloof.model.RecordId;
+import aloof.proto.Candidates;
+import aloof.proto.FromBank;
+import aloof.proto.LedgerCommand;
+import aloof.proto.Question;
+import aloof.proto.ToBank;
+import aloof.sim.World.Site;
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * Watches records leave their banks. Each must be in its bank's log first, within the cap and
+ * counted in the run's report, and only completed rounds may let more out.
+ */
+final class BorderWatch implements World.Tap {
+  private static final class Run {
+    final Map<String, Set<RecordId>> left = new HashMap<>();
+    int round;
+    int leftByLastRound;
+
+    int total() {
+      return left.values().stream().mapToInt(Set::size).sum();
+    }
+
+    Set<RecordId> left(String bank) {
+      return left.computeIfAbsent(bank, _ -> new HashSet<>());
+    }
+  }
+
+  private final Simulation sim;
+  private final World world;
+  private final Map<Long, Question> questionOfAttempt = new HashMap<>();
+  private final Map<Long, Run> runs = new HashMap<>();
+
+  BorderWatch(World world) {
+    this.sim = world.sim;
+    this.world = world;
+    world.taps.add(this);
+    world.ledger.observe((_, command, _) -> applied(command));
+  }
+
+  /** How many distinct records have left their banks in a run. */
+  int disclosed(long run) {
+    return run(run).total();
+  }
+
+  private Run run(long id) {
+    return runs.computeIfAbsent(id, _ -> new Run());
+  }
+
+  @Override
+  public void entering(Site site, ToBank message) {
+    if (message.hasSolve()) {
+      questionOfAttempt.put(
+          message.getSolve().getNews().getAttempt(), message.getSolve().getQuestion());
+    }
+  }
+
+  @Override
+  public void leaving(Site site, FromBank message) {
+    Candidates candidates = message.getSolved().getDisclose().getCandidates();
+    if (candidates.getIdsCount() == 0) {
+      return;
+    }
+    Question question = questionOfAttempt.get(message.getSolved().getAttempt());
+    Run run = run(question.getRun());
+    Set<RecordId> left = run.left(site.name);
+    Set<RecordId> logged =
+        site.gateways.values().stream()
+            .flatMap(gateway -> gateway.disclosures().inRun(question.getRun()).stream())
+            .map(disclosure -> disclosure.id())
+            .collect(Collectors.toSet());
+    for (ByteString bytes : candidates.getIdsList()) {
+      RecordId id = new RecordId(bytes);
+      sim.check(logged.contains(id), "A record left %s before it was logged", site.name);
+      left.add(id);
+    }
+    sim.check(
+        left.size() <= world.plan.cap().orElse(Limits.defaultDisclosureCap(0)),
+        "%s passed its cap with %d records",
+        site.name,
+        left.size());
+    int fresh = run.total() - run.leftByLastRound;
+    sim.check(
+        fresh <= allowance(question, run),
+        "Run %d let %d records out without completing a round",
+        question.getRun(),
+        fresh);
+  }
+
+  /**
+   * A batch is about {@code top}, or as much as has been scored. The factor allows for a new leader
+   * that chooses other records.
+   */
+  private static int allowance(Question question, Run run) {
+    int classicBatch = question.getBatch() > 0 ? question.getBatch() : 100;
+    boolean growing = run.round > 0;
+    int batch = growing && question.getMethod() == Question.Method.CLASSIC ? classicBatch : 4;
+    return 2 * Math.max(Math.max(batch, run.leftByLastRound), question.getTop() * 5 / 4);
+  }
+
+  private void applied(ByteString bytes) throws IOException {
+    LedgerCommand command = LedgerCommand.parseFrom(bytes);
+    if (command.hasSave()) {
+      Run run = run(command.getSave().getRun());
+      if (command.getSave().getRound() > run.round) {
+        run.round = command.getSave().getRound();
+        run.leftByLastRound = run.total();
+      }
+    } else if (command.hasCommit()) {
+      long id = command.getCommit().getRun();
+      for (var tally : command.getCommit().getTally().getBanksList()) {
+        int left = run(id).left(tally.getBank()).size();
+        sim.check(
+            tally.getDisclosedRecords() >= left, "Run %d reports %s, but %d left", id, tally, left);
+      }
+    }
+  }
+}

@@ -1,0 +1,184 @@
+package aloof.sim;
+
+import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import aloof.gateway.RunResult;
+import aloof.model.RecordId;
+import aloof.proto.FromBank;
+import aloof.proto.Question;
+import aloof.proto.RunRecord;
+import aloof.sim.World.Site;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Known ways to get a wrong list, each arranged on purpose. All of the simulation's rules apply.
+ */
+class ScenarioTest {
+  private static final Question.Method LADDER = Question.Method.LADDER;
+
+  /** Around each of a bank's replies, delivers that reply and all its earlier ones again. */
+  private static final class Echo implements World.Tap {
+    final List<FromBank> heard = new ArrayList<>();
+    int probesAfterExact;
+
+    @Override
+    public void arriving(Site site, FromBank message, Consumer<FromBank> coordinator) {
+      if (site.number != 0 || !message.hasSolved()) {
+        coordinator.accept(message);
+        return;
+      }
+      heard.forEach(coordinator);
+      heard.add(message);
+      coordinator.accept(message);
+      heard.forEach(coordinator);
+      if (message.getSolved().getMeasure().getSquaresCount() > 0) {
+        probesAfterExact += heard.stream().anyMatch(Echo::isProbe) ? 1 : 0;
+      }
+    }
+
+    private static boolean isProbe(FromBank message) {
+      return message.getSolved().getMeasure().getUppersCount() > 0;
+    }
+  }
+
+  /** Acts once, in place of delivering the first message that matches. */
+  private static final class Ambush implements World.Tap {
+    private final Predicate<FromBank> trigger;
+    private final Runnable action;
+    boolean sprung;
+
+    Ambush(Line line, Predicate<FromBank> trigger, Runnable action) {
+      this.trigger = trigger;
+      this.action = action;
+      line.world.taps.add(this);
+    }
+
+    @Override
+    public void arriving(Site site, FromBank message, Consumer<FromBank> coordinator) {
+      if (!sprung && trigger.test(message)) {
+        sprung = true;
+        action.run();
+      } else {
+        coordinator.accept(message);
+      }
+    }
+  }
+
+  private static boolean disclosesFirstRecord(FromBank message) {
+    return message
+        .getSolved()
+        .getDisclose()
+        .getCandidates()
+        .getIdsList()
+        .contains(RecordId.of(0).bytes());
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"LADDER", "CLASSIC"})
+  void aReplyCountsOnceAtOnceARoundLaterAfterARestartAndInTheNextRun(Question.Method method) {
+    Line line = new Line(1, method);
+    Echo echo = new Echo();
+    line.world.taps.add(echo);
+    Ambush restart = new Ambush(line, m -> m.getSolved().hasCertify(), line::killCoordinator);
+    assertEquals(Line.LEADERS, line.list());
+    assertTrue(restart.sprung);
+    assertEquals(Line.LEADERS, line.list());
+    line.killCoordinator();
+    line.perform(line::deleteFirst);
+    assertTrue(line.list().startsWith("1:1275 100:1275 2:1226 99:1226"));
+  }
+
+  @Test
+  void theExactAnswerStandsWhenAProbeArrivesAfterIt() {
+    Line line = new Line(2, LADDER);
+    Echo echo = new Echo();
+    line.world.taps.add(echo);
+    assertEquals(Line.LEADERS, line.list());
+    assertTrue(echo.probesAfterExact > 0);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"LADDER", "CLASSIC"})
+  void aRecordIsListedThoughTheCoordinatorDiesAfterItsNomination(Question.Method method) {
+    Line line = new Line(3, method);
+    Ambush death = new Ambush(line, ScenarioTest::disclosesFirstRecord, line::killCoordinator);
+    assertEquals(Line.LEADERS, line.list());
+    assertTrue(death.sprung);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"LADDER", "CLASSIC"})
+  void aBankCutOffInMidRunIsNamedAndCausesNoMassDisclosure(Question.Method method) {
+    Line line = new Line(4, method);
+    new Ambush(
+        line, m -> m.getSolved().hasDisclose(), () -> line.world.network.isolate("bank-2-node-1"));
+    RunResult result = line.await(line.start(ofSeconds(100)));
+    assertEquals(RunRecord.Status.INCOMPLETE, result.run().getStatus());
+    assertEquals(List.of("bank-2"), result.run().getWaitingForList());
+    assertEquals(List.of(), result.list());
+    int disclosed = line.trial.border.disclosed(result.run().getQuestion().getRun());
+    assertTrue(disclosed <= 6 * 5 / 4, disclosed + " records left for a top 6");
+    line.world.network.heal();
+    assertEquals(Line.LEADERS, line.list());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRunWaitsForTheOnlyCopyOfAnAcknowledgedRecord(boolean oldDisk) {
+    Line line = new Line(5, LADDER);
+    Host a = line.bank().hosts.get(0);
+    Host b = line.bank().hosts.get(1);
+    Host c = line.bank().hosts.get(2);
+    Host.Backup before = b.backup();
+    c.kill();
+    line.perform(line::loadOutlier);
+    a.process().pause();
+    line.bank().harmed = true;
+    if (oldDisk) {
+      b.rollBack(before);
+    } else {
+      b.wipe();
+    }
+    b.start();
+    c.start();
+    RunRecord run = line.start(Analyst.LONG_DEADLINE);
+    line.sim.runFor(ofSeconds(90));
+    assertNull(line.trial.referee.ended(run.getQuestion().getRun()));
+    a.process().resume();
+    assertTrue(line.list(run).startsWith("101:46225"));
+  }
+
+  @Test
+  void aDeletedRecordStaysDeletedWhenACopyThatMissedItServes() {
+    Line line = new Line(6, LADDER);
+    for (Host late : line.bank().hosts) {
+      late.kill();
+      line.perform(line::deleteFirst);
+      late.start();
+      assertTrue(line.list().startsWith("1:1275 100:1275 2:1226 99:1226"));
+    }
+  }
+
+  @Test
+  void aRecordSurvivesAPowerLossAndAFlippedBitAndTheCopyIsRepaired() {
+    Line line = new Line(7, LADDER);
+    Host damaged = line.bank().hosts.getFirst();
+    line.loader().onAcknowledgement = () -> line.bank().hosts.forEach(Host::cutPower);
+    line.perform(line::loadOutlier);
+    damaged.disk.names().forEach(damaged.disk::flipBit);
+    line.bank().hosts.forEach(Host::start);
+    assertTrue(line.list().startsWith("101:46225"));
+    line.trial.checkRecovered();
+    assertTrue(damaged.disk.names().stream().noneMatch(damaged.disk::damaged));
+  }
+}

@@ -1,0 +1,64 @@
+package aloof.sim;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assertions.fail;
+
+import java.util.List;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/** The promises hold through seeded storms of faults. */
+class SimulationTest {
+  private static final int THREADS = Math.min(16, Runtime.getRuntime().availableProcessors());
+
+  @Test
+  void thePromisesHoldForFortySeeds() {
+    assertHappened(sweep(0, 40), List.of("list checked, LADDER", "list checked, CLASSIC"));
+  }
+
+  @Test
+  @Tag("long")
+  void thePromisesHoldForHundredsOfSeedsAndTheRareBranchesRun() {
+    assertHappened(
+        sweep(40, 600),
+        List.of(
+            "bad load refused",
+            "compaction",
+            "expiry",
+            "fault in mid-run",
+            "load committed twice",
+            "loader died",
+            "power lost right after an acknowledgement",
+            "reply replayed",
+            "run CANCELLED",
+            "run INCOMPLETE",
+            "run REFUSED",
+            "state restored",
+            "unsynced file torn",
+            "write to a full disk"));
+  }
+
+  @Test
+  void aSeedReplaysExactly() {
+    for (long seed = 0; seed < 4; seed++) {
+      assertEquals(Trial.run(seed).fingerprint(), Trial.run(seed).fingerprint(), "seed " + seed);
+    }
+    assertNotEquals(Trial.run(0).fingerprint(), Trial.run(1).fingerprint());
+  }
+
+  private static Sweep sweep(long first, int count) {
+    Sweep sweep = new Sweep(first, count, THREADS);
+    if (!sweep.failures.isEmpty()) {
+      fail(
+          "Seeds " + sweep.failures.keySet() + " failed",
+          sweep.failures.values().iterator().next());
+    }
+    return sweep;
+  }
+
+  private static void assertHappened(Sweep sweep, List<String> marks) {
+    marks.forEach(mark -> assertTrue(sweep.marks.containsKey(mark), "Never happened: " + mark));
+  }
+}
