@@ -271,14 +271,20 @@ final class RunDriver implements Banks, RunKeeper {
   public void save(int round, List<Entry> scored) {
     // Scores behind the best `top` can never matter, and a command's size is limited.
     List<Entry> best = scored.stream().sorted().limit(run.getQuestion().getTop()).toList();
-    lead.write(
+    LedgerCommand.Builder save =
         Lead.command()
             .setSave(
                 LedgerCommand.Save.newBuilder()
                     .setRun(id)
                     .setRound(round)
                     .setScored(Stored.pack(best))
-                    .setTally(tally())));
+                    .setTally(tally()));
+    if (best.isEmpty()) {
+      // Only counts would be lost with this write, so the next round need not wait for it.
+      var _ = lead.scheduler.fork("save counts", () -> lead.write(save));
+    } else {
+      lead.write(save);
+    }
   }
 
   @Override

@@ -75,7 +75,7 @@ public final class ConsortiumClient {
    * @param question snapshot 0 asks for a new snapshot
    */
   public RunRecord start(String key, Question question, Duration deadline) {
-    StartRun.Builder start = StartRun.newBuilder().setKey(key).setQuestion(question);
+    StartRun.Builder start = StartRun.newBuilder().setKey(hashed(key)).setQuestion(question);
     return begin(deadline, millis -> request().setStart(start.setDeadlineMillis(millis)))
         .getRuns(0);
   }
@@ -126,7 +126,7 @@ public final class ConsortiumClient {
 
   /** Cuts a snapshot and waits until it is ready, or abandoned at the deadline. */
   public SnapshotRecord snapshot(String key, Duration deadline) {
-    CutSnapshot.Builder cut = CutSnapshot.newBuilder().setKey(key);
+    CutSnapshot.Builder cut = CutSnapshot.newBuilder().setKey(hashed(key));
     SnapshotRecord snapshot =
         begin(deadline, millis -> request().setCut(cut.setDeadlineMillis(millis))).getSnapshots(0);
     while (snapshot.getState() == SnapshotRecord.State.CUTTING) {
@@ -155,6 +155,14 @@ public final class ConsortiumClient {
 
   public ConsortiumOverview overview() {
     return ask(request().setOverview(true)).getOverview();
+  }
+
+  /** Keys reach every bank in the history, so the text that someone chose for one stays here. */
+  private static String hashed(String key) {
+    if (key.isEmpty()) {
+      throw new Refusal("A key can't be empty.");
+    }
+    return UUID.nameUUIDFromBytes(key.getBytes(java.nio.charset.StandardCharsets.UTF_8)).toString();
   }
 
   private static DeskRequest.Builder request() {

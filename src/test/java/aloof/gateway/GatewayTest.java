@@ -1,0 +1,162 @@
+package aloof.gateway;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import aloof.bank.BankConfig;
+import aloof.bank.BankNode;
+import aloof.model.Entry;
+import aloof.model.RecordId;
+import aloof.model.Schema;
+import aloof.proto.BankFault;
+import aloof.proto.BankRequest;
+import aloof.proto.FromBank;
+import aloof.proto.LinkHello;
+import aloof.proto.Question;
+import aloof.proto.RunRecord;
+import aloof.proto.SnapshotRecord;
+import aloof.proto.SyncRequest;
+import aloof.proto.ToBank;
+import aloof.raft.MemoryLog;
+import aloof.sim.SimNetwork;
+import aloof.sim.SimProcess;
+import aloof.sim.Simulation;
+import aloof.store.FileDisk;
+import aloof.wire.Caller;
+import aloof.wire.Role;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A one-node bank in virtual time, with the test playing the coordinators. */
+class GatewayTest {
+  private static final Schema SCHEMA = Schema.numbered(2, false);
+  private static final Question QUESTION =
+      Question.newBuilder().setRun(1).setSnapshot(1).setTop(1).setNeighbors(1).build();
+
+  private record Dial(HeldLink<FromBank> link, Consumer<ToBank> receiver) {}
+
+  private final Simulation sim = new Simulation(1);
+  private final SimProcess process = sim.process("node");
+  private final Map<String, Dial> dials = new TreeMap<>();
+  private final History ledger = new History();
+  private BankNode node;
+  private Gateway gateway;
+  private Dial leader;
+
+  @BeforeEach
+  void start(@TempDir Path dir) {
+    var port = new SimNetwork(sim).attach(process, "node:1", new Caller(Role.GATEWAY, "a", "node"));
+    var log = new MemoryLog();
+    List<String> members = List.of("node:1");
+    var config = new BankConfig("a", SCHEMA, new TreeMap<>(Map.of("node", "node:1")), members);
+    node = new BankNode(config, "node", "node:1", new FileDisk(dir), log, port, port, process);
+    gateway =
+        new Gateway(
+            new Gateway.Config("a", SCHEMA, members, List.of("c1", "c2"), OptionalLong.empty()),
+            log,
+            node.bank(),
+            (address, receiver) -> {
+              var link = new HeldLink<FromBank>(new Caller(Role.COORDINATOR, "", address));
+              dials.put(address, new Dial(link, receiver));
+              return link;
+            },
+            port,
+            port,
+            process,
+            _ -> {});
+    node.start();
+    gateway.start();
+    ledger.found(7);
+    welcome("c2");
+  }
+
+  private LinkHello welcome(String coordinator) {
+    sim.runFor(Duration.ofSeconds(1));
+    leader = dials.get(coordinator);
+    LinkHello hello = leader.link.take(sim, FromBank::hasHello).getHello();
+    leader.receiver.accept(ToBank.newBuilder().setWelcome(true).build());
+    sim.runFor(Duration.ofMillis(1));
+    return hello;
+  }
+
+  private FromBank call(ToBank.Builder request) {
+    leader.receiver.accept(request.setCall(9).build());
+    return leader.link.take(sim, message -> message.getCall() == 9);
+  }
+
+  private FromBank sync(Long... pins) {
+    var sync = SyncRequest.newBuilder().setPage(ledger.page(0, 1 << 20)).addAllPin(List.of(pins));
+    return call(ToBank.newBuilder().setSync(sync));
+  }
+
+  private FromBank solve(Question question) {
+    return call(ToBank.newBuilder().setSolve(BankRequest.newBuilder().setQuestion(question)));
+  }
+
+  private RunRecord.Builder run() {
+    return RunRecord.newBuilder()
+        .setQuestion(QUESTION)
+        .setDeadline(process.now().plusSeconds(60).toEpochMilli());
+  }
+
+  @Test
+  void keepsOnlyTheLinkToTheLeaderAndDialsAgainWhenItBreaks() {
+    assertTrue(gateway.linked() && dials.get("c1").link.closed().isDone());
+    ledger.change(run());
+    sync();
+    leader.link.close();
+    LinkHello hello = welcome("c1");
+    assertEquals(1, hello.getRevision());
+    assertEquals(7, hello.getLedgerId());
+    assertTrue(gateway.bankLinked());
+  }
+
+  @Test
+  void answersOnlyTheQuestionOfARegisteredRunThatHasNotEnded() {
+    assertEquals(BankFault.RUN_NOT_REGISTERED, solve(QUESTION).getFault());
+    ledger.change(run());
+    sync(1L);
+    assertNotEquals(BankFault.RUN_NOT_REGISTERED, solve(QUESTION).getFault());
+    assertEquals(
+        BankFault.RUN_NOT_REGISTERED, solve(QUESTION.toBuilder().setTop(9).build()).getFault());
+    ledger.change(run().setStatus(RunRecord.Status.CANCELLED));
+    sync();
+    assertEquals(BankFault.RUN_NOT_REGISTERED, solve(QUESTION).getFault());
+  }
+
+  @Test
+  void releasesSnapshotsThatTheLedgerRetiredOrAbandoned() {
+    sync(1L, 2L, 3L);
+    var snapshot = SnapshotRecord.newBuilder();
+    ledger.change(snapshot.setVersion(1).setState(SnapshotRecord.State.RETIRED));
+    ledger.change(snapshot.setVersion(2).setState(SnapshotRecord.State.READY));
+    ledger.change(snapshot.setVersion(3).setState(SnapshotRecord.State.ABANDONED));
+    sync();
+    sim.runFor(Duration.ofSeconds(1));
+    assertEquals(List.of(2L), node.bank().pinned());
+    assertEquals(BankFault.BANK_REFUSED, sync(1L).getFault());
+  }
+
+  @Test
+  void servesItsCopyOfAListWithoutAnyLink() {
+    List<Entry> list = List.of(new Entry("b", RecordId.of(4), 2.5));
+    ledger.commit(
+        run().setStatus(RunRecord.Status.COMMITTED).setDigest(Entry.digest(list)),
+        Stored.pack(list));
+    sync();
+    leader.link.close();
+    sim.runFor(Duration.ofSeconds(10));
+    assertFalse(gateway.bankLinked());
+    assertEquals(list, gateway.latest().orElseThrow().list());
+  }
+}
