@@ -1,9 +1,11 @@
 package aloof.wire;
 
 import io.grpc.netty.shaded.io.netty.channel.ChannelHandlerContext;
-import io.grpc.netty.shaded.io.netty.channel.ChannelInboundHandlerAdapter;
+import io.grpc.netty.shaded.io.netty.channel.ChannelDuplexHandler;
 import io.grpc.netty.shaded.io.netty.handler.codec.http2.Http2ConnectionHandler;
 import io.grpc.netty.shaded.io.netty.handler.codec.http2.Http2Settings;
+import io.grpc.netty.shaded.io.netty.channel.ChannelPromise;
+import io.grpc.netty.shaded.io.netty.buffer.ByteBuf;
 import java.net.SocketTimeoutException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -14,16 +16,17 @@ import org.jspecify.annotations.Nullable;
  * client keepalive can't be set below ten seconds.
  *
  * <p>After a second of silence it sends an empty HTTP/2 SETTINGS frame, which the peer's socket
- * thread must acknowledge however busy its handlers are. (gRPC keeps PING frames for itself.)
+ * thread must acknowledge however busy its handlers are. (gRPC keeps PING frames for itself.) An end that only receives sends the frame too, because on a slow line the sender's own frame waits behind its data.
  * Silence is counted in ticks of this process, not by the clock, so a pause of our own never
  * condemns a peer. An idle connection is left alone and costs nothing.
  */
-final class SilenceWatch extends ChannelInboundHandlerAdapter {
+final class SilenceWatch extends ChannelDuplexHandler {
   private static final long TICK_MILLIS = 500;
   private static final int TICKS_TO_PROBE = 2;
   private static final int TICKS_TO_CLOSE = 10;
 
   private int silentTicks;
+  private int ticksSinceWrite;
   private @Nullable Future<?> ticker;
 
   @Override
@@ -43,6 +46,16 @@ final class SilenceWatch extends ChannelInboundHandlerAdapter {
   }
 
   @Override
+  public void write(ChannelHandlerContext context, Object message, ChannelPromise promise)
+      throws Exception {
+    // TLS writes an empty buffer at every flush.
+    if (((ByteBuf) message).isReadable()) {
+      ticksSinceWrite = 0;
+    }
+    super.write(context, message, promise);
+  }
+
+  @Override
   public void channelInactive(ChannelHandlerContext context) throws Exception {
     if (ticker != null) {
       ticker.cancel(false);
@@ -59,10 +72,11 @@ final class SilenceWatch extends ChannelInboundHandlerAdapter {
       return;
     }
     silentTicks++;
+    ticksSinceWrite++;
     if (silentTicks >= TICKS_TO_CLOSE) {
       context.fireExceptionCaught(new SocketTimeoutException("silent for 5 s"));
       context.close();
-    } else if (silentTicks == TICKS_TO_PROBE && greeted) {
+    } else if (greeted && (silentTicks == TICKS_TO_PROBE || ticksSinceWrite > TICKS_TO_PROBE)) {
       ChannelHandlerContext framing = context.pipeline().context(http2);
       http2.encoder().writeSettings(framing, new Http2Settings(), framing.newPromise());
       framing.flush();

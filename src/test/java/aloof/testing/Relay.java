@@ -6,13 +6,15 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 
-/** A TCP relay on loopback that counts bytes and can lose them in either direction. */
+/** A TCP relay on loopback that counts bytes and can slow or lose them in either direction. */
 public final class Relay implements AutoCloseable {
   /** One direction of all relayed connections. */
   public static final class Direction {
     public final AtomicLong bytes = new AtomicLong();
     public volatile boolean lost;
+    public volatile long bytesPerSecond = Long.MAX_VALUE;
   }
 
   public final Direction toTarget = new Direction();
@@ -43,12 +45,13 @@ public final class Relay implements AutoCloseable {
   }
 
   private static void copy(Socket from, Socket to, Direction direction) {
-    byte[] buffer = new byte[1 << 16];
+    byte[] buffer = new byte[1 << 13];
     try {
       for (int count; (count = from.getInputStream().read(buffer)) >= 0; ) {
         if (!direction.lost) {
           direction.bytes.addAndGet(count);
           to.getOutputStream().write(buffer, 0, count);
+          LockSupport.parkNanos(count * 1_000_000_000L / direction.bytesPerSecond);
         }
       }
       if (!direction.lost) {

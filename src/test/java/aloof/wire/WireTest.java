@@ -233,6 +233,14 @@ class WireTest {
   }
 
   @Test
+  void aLongMessageOnASlowLineIsNoSilence() throws Exception {
+    Relay relay = keep(new Relay(coordinatorPort()));
+    relay.toTarget.bytesPerSecond = 60_000;
+    String text = "x".repeat(450_000);
+    assertTrue(text.equals(call(network(consortium, Role.OPERATOR, ""), relay.address(), text)));
+  }
+
+  @Test
   void aLinkKeepsOrderAndCountsWhatARelayCounts() throws Exception {
     Relay relay = keep(new Relay(coordinatorPort()));
     Traffic dialed = new Traffic();
