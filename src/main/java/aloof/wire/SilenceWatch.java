@@ -1,11 +1,11 @@
 package aloof.wire;
 
-import io.grpc.netty.shaded.io.netty.channel.ChannelHandlerContext;
+import io.grpc.netty.shaded.io.netty.buffer.ByteBuf;
 import io.grpc.netty.shaded.io.netty.channel.ChannelDuplexHandler;
+import io.grpc.netty.shaded.io.netty.channel.ChannelHandlerContext;
+import io.grpc.netty.shaded.io.netty.channel.ChannelPromise;
 import io.grpc.netty.shaded.io.netty.handler.codec.http2.Http2ConnectionHandler;
 import io.grpc.netty.shaded.io.netty.handler.codec.http2.Http2Settings;
-import io.grpc.netty.shaded.io.netty.channel.ChannelPromise;
-import io.grpc.netty.shaded.io.netty.buffer.ByteBuf;
 import java.net.SocketTimeoutException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -16,9 +16,10 @@ import org.jspecify.annotations.Nullable;
  * client keepalive can't be set below ten seconds.
  *
  * <p>After a second of silence it sends an empty HTTP/2 SETTINGS frame, which the peer's socket
- * thread must acknowledge however busy its handlers are. (gRPC keeps PING frames for itself.) An end that only receives sends the frame too, because on a slow line the sender's own frame waits behind its data.
- * Silence is counted in ticks of this process, not by the clock, so a pause of our own never
- * condemns a peer. An idle connection is left alone and costs nothing.
+ * thread must acknowledge however busy its handlers are. (gRPC keeps PING frames for itself.) An
+ * end that only receives sends the frame too, because on a slow line the sender's own frame waits
+ * behind its data. Silence is counted in ticks of this process, not by the clock, so a pause of our
+ * own never condemns a peer. An idle connection is left alone and costs nothing.
  */
 final class SilenceWatch extends ChannelDuplexHandler {
   private static final long TICK_MILLIS = 500;
