@@ -1,0 +1,70 @@
+package aloof.history;
+
+import com.google.protobuf.Message;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * The fields that may leave a bank, each read against promise 5. A new field fails the check until
+ * someone has read it too and added it here.
+ */
+final class AllowedFields {
+  private static final List<String> BY_MESSAGE =
+      List.of(
+          // Envelopes, versions and counts.
+          "FromBank call accounts hello synced solved fault request",
+          "RunAccount run disclosed_records bytes_sent bytes_received",
+          "LinkHello version term schema ledger_id revision",
+          "SchemaMessage names scales text_ids",
+          "SyncReply revision positions",
+          "BankReply bank attempt serial candidates verdicts survey disclose measure certify",
+          "RungCount name settled open seconds",
+          // What a bank's staff may ask of the coordinators.
+          "DeskRequest start watch_run result cancel runs running cut watch_snapshot snapshots"
+              + " overview",
+          "StartRun key question deadline_millis",
+          "Question run snapshot top neighbors method cold batch",
+          "CutSnapshot key deadline_millis",
+          // Bounds, distances without ids, and digests.
+          "SurveyReply records bounds more rungs hopeless",
+          "Distances counts squares uppers",
+          "CertifyReply certificate rungs",
+          "Certificate bank run snapshot digest records",
+          // Candidates: the only ids and values.
+          "DiscloseReply candidates squares hopeless bounds",
+          "Candidates banks ids points",
+          "Points narrow wide");
+
+  private static final Set<String> ALLOWED = new TreeSet<>();
+
+  static {
+    for (String line : BY_MESSAGE) {
+      List<String> words = List.of(line.split(" "));
+      words.stream().skip(1).forEach(field -> ALLOWED.add(words.getFirst() + "." + field));
+    }
+  }
+
+  private AllowedFields() {}
+
+  /** The fields in a message, at any depth, that are not allowed or that the schema lacks. */
+  static Set<String> strangersIn(Message message) {
+    Set<String> strangers = new TreeSet<>();
+    String type = message.getDescriptorForType().getName();
+    message.getUnknownFields().asMap().keySet().forEach(tag -> strangers.add(type + "." + tag));
+    message
+        .getAllFields()
+        .forEach(
+            (field, value) -> {
+              if (!ALLOWED.contains(type + "." + field.getName())) {
+                strangers.add(type + "." + field.getName());
+              }
+              for (Object each : value instanceof List<?> list ? list : List.of(value)) {
+                if (each instanceof Message inner) {
+                  strangers.addAll(strangersIn(inner));
+                }
+              }
+            });
+    return strangers;
+  }
+}

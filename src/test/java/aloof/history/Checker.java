@@ -1,0 +1,71 @@
+package aloof.history;
+
+import aloof.gateway.TrafficRecord;
+import aloof.proto.Crossing;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Stream;
+
+/** Checks a recorded history against the promises. It reads files and calls no cluster. */
+final class Checker {
+  static final String HISTORY = "history.jsonl";
+  static final String CLUSTER = "cluster";
+
+  private Checker() {}
+
+  /**
+   * Checks a history, with the traffic records and disks of the cluster folder beside it, if any.
+   */
+  static Findings check(Path out) throws IOException {
+    History history = History.read(out.resolve(HISTORY));
+    List<Crossing> traffic = new ArrayList<>();
+    for (Path file : Disks.files(out.resolve(CLUSTER).resolve("traffic"))) {
+      traffic.addAll(TrafficRecord.read(file));
+    }
+    Findings findings = check(history, traffic);
+    checkDisks(history, out.resolve(CLUSTER).resolve("data"), findings);
+    return findings;
+  }
+
+  static Findings check(History history, List<Crossing> traffic) {
+    Findings findings = new Findings();
+    OrderRules.check(history, findings);
+    ListRules.check(history, findings);
+    RunRules.check(history, findings);
+    TrafficRules.check(history, traffic, findings);
+    ByteRules.check(history, findings);
+    history.all(Event.Note.class).forEach(note -> findings.count(note.kind(), 1));
+    for (Event.Fault fault : history.all(Event.Fault.class).toList()) {
+      findings.count("faults", 1);
+      findings.count("faults: " + fault.kind().toLowerCase(Locale.ROOT).replace('_', ' '), 1);
+    }
+    return findings;
+  }
+
+  /** No coordinator and no other bank may store a bank's values. */
+  private static void checkDisks(History history, Path data, Findings findings) throws IOException {
+    if (!Files.exists(data)) {
+      return;
+    }
+    Fingerprints values = new Fingerprints(history);
+    try (Stream<Path> machines = Files.list(data)) {
+      for (Path machine : machines.toList()) {
+        for (Path file : Disks.files(machine)) {
+          for (String owner : values.ownersIn(Files.readAllBytes(file))) {
+            findings.count("stored files with values", 1);
+            findings.require(
+                machine.getFileName().toString().startsWith(owner + "-"),
+                Findings.Rule.DISCLOSURE,
+                "%s holds values of %s",
+                file,
+                owner);
+          }
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,411 @@
+package aloof.history;
+
+import static aloof.history.Findings.Rule.ACKNOWLEDGED;
+import static aloof.history.Findings.Rule.BYTES;
+import static aloof.history.Findings.Rule.DISCLOSURE;
+import static aloof.history.Findings.Rule.NO_PARTIAL_LIST;
+import static aloof.history.Findings.Rule.ONCE;
+import static aloof.history.Findings.Rule.POOLED_LIST;
+import static aloof.history.Findings.Rule.PROGRESS;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import aloof.model.RecordId;
+import aloof.proto.BankReply;
+import aloof.proto.Crossing;
+import com.google.protobuf.UnknownFieldSet;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Doctored histories. Bank "a" holds id 1 at 0 and id 2 at 1, bank "b" holds id 1 at 3, and k is 1,
+ * so the honest list is b/1:2, a/1:1, a/2:1.
+ */
+class CheckerTest {
+  private static final String HONEST = "b/1:2 a/1:1 a/2:1";
+  private static final String WITH_A3 = "a/3:7 b/1:2 a/1:1 a/2:1";
+  private static final Event.Setup SETUP =
+      new Event.Setup(List.of("a", "b"), new double[] {1}, false, 0);
+
+  private final List<Event> events = new ArrayList<>(List.of(SETUP));
+  private final List<Crossing> traffic = new ArrayList<>();
+  private long clock;
+
+  @BeforeEach
+  void fillTheBanks() {
+    acknowledge(load("a", 1, 0), 1, 0);
+    acknowledge(load("a", 2, 1), 2, 0);
+    acknowledge(load("b", 1, 3), 1, 0);
+  }
+
+  @Test
+  void anHonestHistoryPassesAlsoFromItsFile(@TempDir Path out) throws IOException {
+    run(1, 2, HONEST);
+    acknowledge(load("a", 3, 10), 3, 0);
+    run(2, 3, WITH_A3);
+    rerun(1, HONEST);
+    try (Recorder recorder = new Recorder(out.resolve(Checker.HISTORY))) {
+      events.forEach(recorder::add);
+    }
+    Findings findings = Checker.check(out);
+    assertEquals(List.of(), findings.violations());
+    assertEquals(10, findings.count("list entries compared"));
+  }
+
+  @Test
+  void bruteForceGivesTheLinesKnownScores() {
+    List<BruteForce.Point> line =
+        IntStream.rangeClosed(0, 100)
+            .mapToObj(i -> new BruteForce.Point("b" + i % 3, "" + i, new double[] {i}))
+            .toList();
+    assertEquals(
+        outliers("b0/0:1275 b1/100:1275 b1/1:1226 b0/99:1226 b2/2:1179 b2/98:1179"),
+        BruteForce.rank(line, 50, SETUP).subList(0, 6));
+  }
+
+  @Test
+  void aScoreWrongInItsLastBitFails() {
+    run(1, 2, "b/1:" + Math.nextUp(2.0) + " a/1:1 a/2:1");
+    assertBreaks(POOLED_LIST);
+  }
+
+  @Test
+  void aTieInTheWrongOrderFails() {
+    run(1, 2, "b/1:2 a/2:1 a/1:1");
+    assertBreaks(POOLED_LIST);
+  }
+
+  @Test
+  void aListWithoutOneBankFails() {
+    run(1, 2, "a/1:1 a/2:1");
+    assertBreaks(POOLED_LIST);
+  }
+
+  @Test
+  void aLostRecordFailsWhicheverPositionTheSnapshotClaims() {
+    acknowledge(load("a", 3, 10), 3, 0);
+    run(1, 2, HONEST);
+    assertBreaks(ACKNOWLEDGED);
+    run(2, 3, HONEST);
+    assertBreaks(POOLED_LIST);
+  }
+
+  @Test
+  void aLoadDuringTheCutMayBeOnEitherSide() {
+    for (int position = 3; position <= 4; position++) {
+      Event.Ask ask = ask(0);
+      acknowledge(load("a", 3, 10), position, position - 3);
+      pin(ask, position, position == 3 ? 2 : 4);
+      show(ask, committed(ask, position, position == 3 ? HONEST : WITH_A3));
+    }
+    assertPasses();
+  }
+
+  @Test
+  void aSnapshotThatHoldsALaterLoadFails() {
+    run(1, 3, WITH_A3);
+    acknowledge(load("a", 3, 10), 3, 0);
+    assertBreaks(ACKNOWLEDGED);
+  }
+
+  @Test
+  void anUnacknowledgedLoadMayShowOnlyIfItsKeyIsFoundLater() {
+    Event.Write unknown = load("a", 3, 10);
+    run(1, 2, HONEST);
+    assertPasses();
+    run(2, 3, WITH_A3);
+    assertBreaks(POOLED_LIST);
+    acknowledge(unknown, 3, 0);
+    assertPasses();
+    run(3, 2, HONEST);
+    assertBreaks(ACKNOWLEDGED);
+  }
+
+  @Test
+  void halfALoadFails() {
+    var write =
+        new Event.Write(++clock, "w", "a", List.of("3", "4"), new double[][] {{10}, {10.5}}, null);
+    events.add(write);
+    acknowledge(write, 3, 0);
+    run(1, 3, WITH_A3);
+    assertBreaks(POOLED_LIST);
+  }
+
+  @Test
+  void aLoadAppliedTwiceFails() {
+    Event.Write write = load("a", 3, 10);
+    acknowledge(write, 3, 0);
+    acknowledge(write, 4, 1);
+    assertBreaks(ONCE);
+  }
+
+  @Test
+  void twoLoadsAtOnePositionFail() {
+    Event.Write one = load("a", 3, 10);
+    Event.Write other = load("a", 4, 20);
+    acknowledge(one, 3, 0);
+    acknowledge(other, 3, 0);
+    assertBreaks(ACKNOWLEDGED);
+  }
+
+  @Test
+  void aReceiptThatMissesAStoredRowFails() {
+    acknowledge(load("a", 2, 1), 3, 0);
+    assertBreaks(ACKNOWLEDGED);
+  }
+
+  @Test
+  void aDeletedRecordThatReturnsFails() {
+    var deletion = new Event.Write(++clock, "d", "a", List.of("1"), null, null);
+    events.add(deletion);
+    acknowledge(deletion, 3, 1);
+    run(1, 3, "b/1:2 a/2:2");
+    assertPasses();
+    run(2, 3, HONEST);
+    assertBreaks(POOLED_LIST);
+  }
+
+  @Test
+  void anUnacknowledgedExpiryMayTakeEffectButNotBeUndone() {
+    loadOldRowAndExpireIt();
+    run(1, 3, WITH_A3);
+    run(2, 4, HONEST);
+    assertPasses();
+    run(3, 4, WITH_A3);
+    assertBreaks(POOLED_LIST);
+  }
+
+  @Test
+  void anAcknowledgedExpiryMustTakeEffect() {
+    loadOldRowAndExpireIt();
+    events.add(new Event.Receipt(++clock, "e", 4, 0, 0));
+    run(1, 4, WITH_A3);
+    assertBreaks(POOLED_LIST);
+  }
+
+  @Test
+  void aRerunWithAnotherListFails() {
+    run(1, 2, HONEST);
+    acknowledge(load("a", 3, 10), 3, 0);
+    rerun(1, WITH_A3);
+    assertBreaks(POOLED_LIST);
+  }
+
+  @Test
+  void anIncompleteRunMustHaveNoListAndMustNotEndEarlyOrCommitLater() {
+    Event.Ask ask = ask(0);
+    pin(ask, 1, 2);
+    show(ask, incomplete(ask, null));
+    assertBreaks(PROGRESS);
+    events.removeLast();
+    clock += ask.deadlineMillis();
+    show(ask, incomplete(ask, outliers(HONEST)));
+    assertBreaks(NO_PARTIAL_LIST);
+    events.removeLast();
+    show(ask, incomplete(ask, null));
+    assertPasses();
+    show(ask, committed(ask, 1, HONEST));
+    assertBreaks(ONCE);
+  }
+
+  @Test
+  void aRefusedValidRequestFails() {
+    events.add(new Event.Failure(++clock, load("a", 3, 10).key(), true, "No."));
+    assertBreaks(PROGRESS);
+  }
+
+  @Test
+  void candidatesMustBeRecordsThatAreReportedAndLogged() {
+    String run = run(1, 2, HONEST);
+    disclose(run, 1, 3);
+    events.add(new Event.Logged(++clock, "b", run, List.of("1")));
+    assertPasses();
+    events.set(events.size() - 1, new Event.Logged(clock, "b", run, List.of("2")));
+    assertBreaks(DISCLOSURE);
+    events.removeLast();
+    acknowledge(load("b", 2, 4), 2, 0);
+    disclose(run, 2, 4);
+    assertBreaks(DISCLOSURE);
+    traffic.removeLast();
+    disclose(run, 1, 3.5);
+    assertBreaks(DISCLOSURE);
+  }
+
+  @Test
+  void aValueInAnyOtherFieldFails() {
+    acknowledge(load("b", 2, Math.PI), 2, 0);
+    reply("1", reply -> reply.getSurveyBuilder().addBounds(Math.E));
+    assertPasses();
+    reply("1", reply -> reply.getSurveyBuilder().addBounds(Math.PI));
+    assertBreaks(DISCLOSURE);
+  }
+
+  @Test
+  void aFieldThatIsNotAllowedFails() {
+    var field = UnknownFieldSet.Field.newBuilder().addVarint(1).build();
+    reply(
+        "1",
+        reply -> reply.setUnknownFields(UnknownFieldSet.newBuilder().addField(99, field).build()));
+    assertBreaks(DISCLOSURE);
+  }
+
+  @Test
+  void moreThanKDistancesFail() {
+    reply("1", reply -> reply.getMeasureBuilder().addCounts(2).addSquares(1).addSquares(4));
+    assertBreaks(DISCLOSURE);
+  }
+
+  @Test
+  void bytesThatTheRelaysDidNotSeeOrThatTheRunOmitsFail() {
+    String run = run(1, 2, HONEST);
+    events.add(new Event.Metered(++clock, run, bytes(0), bytes(10_100)));
+    assertPasses();
+    for (long carried : new long[] {9_999, 20_000}) {
+      events.set(events.size() - 1, new Event.Metered(clock, run, bytes(0), bytes(carried)));
+      assertBreaks(BYTES);
+    }
+  }
+
+  private void assertPasses() {
+    assertEquals(List.of(), Checker.check(new History(events), traffic).violations());
+  }
+
+  private void assertBreaks(Findings.Rule rule) {
+    Findings findings = Checker.check(new History(events), traffic);
+    assertTrue(findings.violations().stream().anyMatch(v -> v.rule() == rule), findings::toString);
+  }
+
+  private Event.Write load(String bank, int id, double value) {
+    var write =
+        new Event.Write(
+            ++clock, "w" + clock, bank, List.of("" + id), new double[][] {{value}}, null);
+    events.add(write);
+    return write;
+  }
+
+  private void acknowledge(Event.Write write, long position, long replaced) {
+    events.add(new Event.Receipt(++clock, write.key(), position, write.ids().size(), replaced));
+  }
+
+  private void loadOldRowAndExpireIt() {
+    var write = new Event.Write(++clock, "w", "a", List.of("3"), new double[][] {{10}}, 5L);
+    events.add(write);
+    acknowledge(write, 3, 0);
+    events.add(new Event.Expire(++clock, "e", "a", 6));
+  }
+
+  /** Returns the run's number, which is also its key. */
+  private String run(long snapshot, long positionOfA, String list) {
+    Event.Ask ask = ask(0);
+    pin(ask, snapshot, positionOfA);
+    show(ask, committed(ask, snapshot, list));
+    return ask.key();
+  }
+
+  private void rerun(long snapshot, String list) {
+    Event.Ask ask = ask(snapshot);
+    show(ask, committed(ask, snapshot, list));
+  }
+
+  private Event.Ask ask(long snapshot) {
+    var ask = new Event.Ask(++clock, "" + clock, snapshot, 10, 1, "ladder", false, 60_000);
+    events.add(ask);
+    return ask;
+  }
+
+  private void pin(Event.Ask ask, long snapshot, long positionOfA) {
+    events.add(new Event.Pinned(++clock, ask.key(), snapshot, Map.of("a", positionOfA, "b", 1L)));
+  }
+
+  private void show(Event.Ask ask, Run run) {
+    events.add(new Event.Shown(++clock, ask.key(), "ledger", run));
+  }
+
+  /** Its counts agree with its list, as those of a product that believes the list would. */
+  private static Run committed(Event.Ask ask, long snapshot, String list) {
+    List<Run.Outlier> outliers = outliers(list);
+    List<Run.Bank> banks = new ArrayList<>();
+    for (String bank : SETUP.banks()) {
+      long records = outliers.stream().filter(outlier -> outlier.bank().equals(bank)).count();
+      banks.add(new Run.Bank(bank, records, 10_000, 10_000, records));
+    }
+    int size = outliers.size();
+    return new Run(
+        ask.key(),
+        "committed",
+        snapshot,
+        size,
+        10,
+        1,
+        "ladder",
+        list,
+        50_000,
+        size,
+        banks,
+        outliers,
+        null,
+        null);
+  }
+
+  private static Run incomplete(Event.Ask ask, List<Run.Outlier> list) {
+    return new Run(
+        ask.key(),
+        "incomplete",
+        1,
+        0,
+        10,
+        1,
+        "ladder",
+        null,
+        0,
+        0,
+        List.of(),
+        list,
+        "Late.",
+        List.of("b"));
+  }
+
+  private static List<Run.Outlier> outliers(String list) {
+    List<Run.Outlier> outliers = new ArrayList<>();
+    for (String[] parts : Arrays.stream(list.split(" ")).map(e -> e.split("[/:]")).toList()) {
+      outliers.add(
+          new Run.Outlier(outliers.size() + 1, parts[0], parts[1], Double.parseDouble(parts[2])));
+    }
+    return outliers;
+  }
+
+  private static Event.Bytes bytes(long each) {
+    return new Event.Bytes(Map.of("a", each, "b", each), Map.of("a", each, "b", each), each);
+  }
+
+  private void disclose(String run, long id, double value) {
+    reply(
+        run,
+        reply ->
+            reply
+                .getDiscloseBuilder()
+                .getCandidatesBuilder()
+                .addIds(RecordId.of(id).bytes())
+                .getPointsBuilder()
+                .addWide(value));
+  }
+
+  /** Adds a request to bank "b", and its reply. */
+  private void reply(String run, Consumer<BankReply.Builder> contents) {
+    Crossing.Builder request = Crossing.newBuilder().setBank("b");
+    var solve = request.getReceivedBuilder().getSolveBuilder().setSerial(++clock);
+    solve.getQuestionBuilder().setRun(Long.parseLong(run)).setSnapshot(1).setNeighbors(1);
+    Crossing.Builder reply = Crossing.newBuilder().setBank("b");
+    contents.accept(reply.getSentBuilder().getSolvedBuilder().setSerial(clock));
+    traffic.addAll(List.of(request.build(), reply.build()));
+  }
+}

@@ -1,0 +1,117 @@
+package aloof.history;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+
+/** The faults. Each one begins, lasts a while and is undone before its method returns. */
+final class Faults {
+  /** Longer than the 60 s after which Ratis closes a paused server. */
+  static final long LONG_PAUSE_MILLIS = 65_000;
+
+  private final FaultyCluster cluster;
+  private final Switchboard network;
+  private final Path oldDisks;
+  private final Random random;
+
+  Faults(FaultyCluster cluster, Path oldDisks, Random random) {
+    this.cluster = cluster;
+    this.network = cluster.network;
+    this.oldDisks = oldDisks;
+    this.random = random;
+  }
+
+  /** Half are over before any peer times out, and half are not. */
+  long someMillis() {
+    return random.nextBoolean() ? random.nextInt(2000) : 2000 + random.nextInt(7000);
+  }
+
+  void kill(List<Machine> victims) {
+    cluster.kill(victims);
+    Waits.sleep(someMillis() / 2);
+    victims.forEach(cluster::start);
+  }
+
+  void pause(Machine machine, long millis) {
+    cluster.pause(machine);
+    Waits.sleep(millis);
+    cluster.resume(machine);
+  }
+
+  void separate(List<Machine> some, List<Machine> others) {
+    hold(network.separate(some, others), some);
+  }
+
+  void cutOneWay(List<Machine> some, List<Machine> others) {
+    hold(random.nextBoolean() ? network.cut(some, others) : network.cut(others, some), some);
+  }
+
+  /** What a cut has held back arrives late, or is lost with its connection. */
+  private void hold(Runnable mend, List<Machine> machines) {
+    Waits.sleep(someMillis());
+    if (random.nextInt(3) == 0) {
+      network.reset(machines);
+    }
+    mend.run();
+  }
+
+  void resetConnections(List<Machine> machines) {
+    for (int i = 0; i < 3; i++) {
+      network.reset(machines);
+      Waits.sleep(random.nextInt(700));
+    }
+  }
+
+  void wipe(Machine machine) throws IOException {
+    cluster.kill(List.of(machine));
+    Disks.wipe(machine.dataDir());
+    cluster.start(machine);
+  }
+
+  /** Goes back a few seconds, or to the copy that this machine's last such fault made. */
+  void restoreOldDisk(Machine machine) throws IOException {
+    Path copy = oldDisks.resolve(machine.name());
+    if (!Files.exists(copy) || random.nextBoolean()) {
+      cluster.pause(machine);
+      Waits.sleep(200);
+      Disks.copy(machine.dataDir(), copy);
+      cluster.resume(machine);
+      Waits.sleep(2000 + someMillis());
+    }
+    cluster.kill(List.of(machine));
+    Disks.copy(copy, machine.dataDir());
+    cluster.start(machine);
+  }
+
+  /** Damages a piece under the running process. */
+  Optional<Disks.Flip> flipInPiece(Machine machine) throws IOException {
+    cluster.pause(machine);
+    Waits.sleep(200);
+    try {
+      return flip(machine, true);
+    } finally {
+      cluster.resume(machine);
+    }
+  }
+
+  /** Damages any other file, such as the Raft log, which is read only at the start. */
+  Optional<Disks.Flip> flipElsewhere(Machine machine) throws IOException {
+    cluster.kill(List.of(machine));
+    try {
+      return flip(machine, false);
+    } finally {
+      cluster.start(machine);
+    }
+  }
+
+  private Optional<Disks.Flip> flip(Machine machine, boolean piece) throws IOException {
+    List<Path> files =
+        Disks.files(machine.dataDir()).stream().filter(f -> Disks.isPiece(f) == piece).toList();
+    return files.isEmpty()
+        ? Optional.empty()
+        : Optional.of(Disks.flip(files.get(random.nextInt(files.size())), random));
+  }
+}

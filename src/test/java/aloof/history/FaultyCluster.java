@@ -1,0 +1,171 @@
+package aloof.history;
+
+import aloof.bank.BankClient;
+import aloof.proto.BankHealth;
+import aloof.proto.ProcessConfig;
+import aloof.proto.ProcessEntry;
+import aloof.server.ClusterFolder;
+import aloof.server.Configs;
+import aloof.server.LocalCluster;
+import aloof.server.Plan;
+import aloof.testing.Aloof;
+import aloof.testing.Result;
+import aloof.testing.TestCluster;
+import aloof.wire.Method;
+import aloof.wire.Network;
+import aloof.wire.Role;
+import com.google.common.base.Preconditions;
+import com.google.protobuf.Empty;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+
+/** A cluster started by {@code aloof local up}, whose processes reach each other through relays. */
+final class FaultyCluster implements AutoCloseable {
+  private static final Empty NOTHING = Empty.getDefaultInstance();
+  private static final Method<Empty, Empty> READY =
+      new Method<>("server.ready", NOTHING, NOTHING, Set.of(Role.CLIENT, Role.OPERATOR));
+
+  final Switchboard network = new Switchboard();
+  final TestCluster processes;
+  final List<Machine> machines;
+
+  private FaultyCluster(Path dir, Plan plan) {
+    LocalCluster local = LocalCluster.create(dir, plan);
+    processes = new TestCluster(dir);
+    machines =
+        local.processes().stream()
+            .map(
+                entry ->
+                    new Machine(
+                        entry.getName(),
+                        entry.getBank().isEmpty() ? Machine.LEDGER : entry.getBank(),
+                        entry.getBank().isEmpty() || !entry.getApi().isEmpty(),
+                        processes.dataDir(entry.getName())))
+            .toList();
+  }
+
+  static FaultyCluster start(Path dir, Plan plan) throws IOException {
+    FaultyCluster cluster = new FaultyCluster(dir, plan);
+    try {
+      for (Machine machine : cluster.machines) {
+        cluster.route(machine);
+      }
+      succeed(Aloof.run("local", "up", dir));
+      return cluster;
+    } catch (IOException | RuntimeException e) {
+      cluster.close();
+      throw e;
+    }
+  }
+
+  private void route(Machine caller) throws IOException {
+    Path file = processes.local().layout().config(caller.name());
+    ProcessConfig.Builder config =
+        Configs.read(file, ProcessConfig.getDefaultInstance()).toBuilder();
+    for (Machine callee : machines) {
+      if (!callee.equals(caller) && (callee.site().equals(caller.site()) || callee.coordinator())) {
+        String address = address(callee);
+        config
+            .addRoutesBuilder()
+            .setAddress(address)
+            .setVia(network.connect(caller, callee, address));
+      }
+    }
+    Configs.write(file, config.build());
+  }
+
+  private String address(Machine machine) {
+    return folder().processes().stream()
+        .filter(entry -> entry.getName().equals(machine.name()))
+        .map(ProcessEntry::getAddress)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  ClusterFolder folder() {
+    return processes.folder();
+  }
+
+  List<Machine> site(String site) {
+    return machines.stream().filter(machine -> machine.site().equals(site)).toList();
+  }
+
+  List<Machine> others(Machine machine) {
+    return machines.stream().filter(other -> !other.equals(machine)).toList();
+  }
+
+  boolean running(Machine machine) {
+    return processes.local().running(machine.name()).isPresent();
+  }
+
+  void kill(List<Machine> victims) {
+    processes.local().kill(victims.stream().map(Machine::name).toList());
+  }
+
+  void pause(Machine machine) {
+    signal("STOP", machine);
+  }
+
+  void resume(Machine machine) {
+    signal("CONT", machine);
+  }
+
+  /** A process that has ended by itself is reported elsewhere. */
+  private void signal(String signal, Machine machine) {
+    processes
+        .local()
+        .running(machine.name())
+        .map(process -> new ProcessBuilder("bash", "-c", "kill -" + signal + " " + process.pid()))
+        .ifPresent(command -> succeed(Aloof.start(command).join()));
+  }
+
+  /** Uses no assertion, as the check also runs without JUnit. */
+  private static void succeed(Result result) {
+    Preconditions.checkState(result.exit() == 0, result);
+  }
+
+  /** Waits only for the launcher to become Java, as a fault could miss a process in between. */
+  void start(Machine machine) {
+    processes.local().start(machine.name());
+    Waits.until(
+        Duration.ofSeconds(10),
+        () ->
+            processes
+                .local()
+                .running(machine.name())
+                .flatMap(process -> process.info().command())
+                .filter(command -> command.endsWith("/java"))
+                .isPresent());
+  }
+
+  /**
+   * Whether a site says that all its machines are ready and hold all their copies. If they can't be
+   * asked, it throws {@link aloof.model.Unavailable}.
+   */
+  boolean whole(String site) {
+    boolean ledger = site.equals(Machine.LEDGER);
+    Network calls = ledger ? folder().operator() : folder().bank(site);
+    for (Machine machine : site(site)) {
+      folder()
+          .scheduler()
+          .join(calls.call(address(machine), READY, NOTHING, Duration.ofSeconds(2)));
+    }
+    if (ledger) {
+      return true;
+    }
+    BankHealth health =
+        new BankClient(folder().gateways(site), calls, folder().scheduler()).health();
+    return health.getPartitionsShort() == 0
+        && health.getMachinesList().stream()
+            .allMatch(machine -> machine.getUp() && machine.getReport().getMissing() == 0);
+  }
+
+  @Override
+  public void close() throws IOException {
+    processes.close();
+    network.close();
+  }
+}

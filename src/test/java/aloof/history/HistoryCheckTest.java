@@ -1,0 +1,48 @@
+package aloof.history;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import aloof.model.Schema;
+import aloof.server.Plan;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.OptionalLong;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The history check on real processes. A failure leaves its history and logs behind. */
+class HistoryCheckTest {
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  private Path out;
+
+  @Test
+  void promisesHoldUnderAFewFaults() throws Exception {
+    check(Plan.local(Schema.numbered(3, true), 2, 1, OptionalLong.empty(), true), 4, 0, 600);
+  }
+
+  @Test
+  @Tag("long")
+  void promisesHoldUnderEveryKindOfFault() throws Exception {
+    check(Plan.local(Schema.numbered(8, false), 3, 4, OptionalLong.empty(), true), 24, 1, 3000);
+  }
+
+  private void check(Plan plan, int faults, int longPauses, int records) throws Exception {
+    new LocalTrial(out, plan, faults, longPauses, records, 1).record();
+    Findings findings = Checker.check(out);
+    assertTrue(findings.violations().isEmpty(), () -> "See " + out + "\n" + findings);
+    assertEquals(faults, findings.count("faults"));
+    for (String seen :
+        List.of(
+            "loads applied",
+            "list entries compared",
+            "candidates compared",
+            "disclosure logs compared",
+            "runs metered",
+            "stored files with values")) {
+      assertTrue(findings.count(seen) > 0, () -> "No " + seen + "\n" + findings);
+    }
+  }
+}

@@ -1,0 +1,110 @@
+package aloof.history;
+
+import static aloof.history.Findings.Rule.ONCE;
+import static aloof.history.Findings.Rule.POOLED_LIST;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/** Compares every list that anyone was shown with brute force on the replayed banks. */
+final class ListRules {
+  private final Findings findings;
+  private final Event.Setup setup;
+  private final Map<String, BankModel> banks = new TreeMap<>();
+  private final Map<List<Run.Outlier>, String> digests = new HashMap<>();
+  private final Map<String, List<Run.Outlier>> lists = new HashMap<>();
+
+  private ListRules(History history, Findings findings) {
+    this.findings = findings;
+    setup = history.setup();
+    setup.banks().forEach(bank -> banks.put(bank, new BankModel(history, bank, findings)));
+  }
+
+  static void check(History history, Findings findings) {
+    ListRules rules = new ListRules(history, findings);
+    Map<Long, Event.Pinned> pinned = history.firstBy(Event.Pinned.class, Event.Pinned::snapshot);
+    history
+        .committed()
+        .forEach(
+            (snapshot, runs) -> {
+              boolean whole =
+                  pinned.containsKey(snapshot)
+                      && pinned.get(snapshot).positions().keySet().equals(rules.banks.keySet());
+              findings.require(
+                  whole, POOLED_LIST, "snapshot %d has a list but not every bank's pin", snapshot);
+              if (whole) {
+                rules.checkSnapshot(pinned.get(snapshot), runs);
+              }
+            });
+    rules.banks.values().forEach(bank -> bank.advanceTo(Long.MAX_VALUE));
+  }
+
+  private void checkSnapshot(Event.Pinned snapshot, List<Run> runs) {
+    List<BruteForce.Point> pool = new ArrayList<>();
+    Map<String, Long> sizes = new TreeMap<>();
+    banks.forEach(
+        (name, bank) -> {
+          var points = bank.at(snapshot, sizes(runs.getFirst()).getOrDefault(name, -1L));
+          sizes.put(name, (long) points.size());
+          pool.addAll(points);
+        });
+    Map<Integer, List<Run.Outlier>> rankings = new HashMap<>();
+    for (Run run : runs) {
+      findings.require(
+          run.records() == pool.size()
+              && sizes(run).equals(sizes)
+              && run.banks().size() == sizes.size(),
+          POOLED_LIST,
+          "run %s counts %d records, %s, but snapshot %d holds %s",
+          run.run(),
+          run.records(),
+          sizes(run),
+          run.snapshot(),
+          sizes);
+      List<Run.Outlier> ranking =
+          rankings.computeIfAbsent(run.neighbors(), k -> BruteForce.rank(pool, k, setup));
+      checkList(run, ranking.subList(0, Math.min(run.top(), ranking.size())));
+    }
+  }
+
+  private void checkList(Run run, List<Run.Outlier> pooled) {
+    List<Run.Outlier> list = Objects.requireNonNullElse(run.outliers(), List.of());
+    int same =
+        (int)
+            IntStream.range(0, Math.min(list.size(), pooled.size()))
+                .takeWhile(i -> list.get(i).equals(pooled.get(i)))
+                .count();
+    findings.require(
+        list.equals(pooled),
+        POOLED_LIST,
+        "run %s (%s, snapshot %d, top %d, k %d) has %s where pooling gives %s",
+        run.run(),
+        run.method(),
+        run.snapshot(),
+        run.top(),
+        run.neighbors(),
+        same < list.size() ? list.get(same) : "nothing",
+        same < pooled.size() ? pooled.get(same) : "nothing");
+    digests.putIfAbsent(list, run.digest());
+    lists.putIfAbsent(run.digest(), list);
+    findings.require(
+        run.digest() != null
+            && run.digest().equals(digests.get(list))
+            && list.equals(lists.get(run.digest())),
+        ONCE,
+        "run %s: lists and digests are not one to one",
+        run.run());
+    findings.count("list entries compared", list.size());
+  }
+
+  private static Map<String, Long> sizes(Run run) {
+    Map<String, Long> sizes = new TreeMap<>();
+    run.banks().forEach(bank -> sizes.put(bank.bank(), bank.records()));
+    return sizes;
+  }
+}

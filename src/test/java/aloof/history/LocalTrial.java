@@ -1,0 +1,45 @@
+package aloof.history;
+
+import aloof.server.Plan;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Supplier;
+
+/** Records a history on a new local cluster, with faults in rounds and a recovery after each. */
+record LocalTrial(Path out, Plan plan, int faults, int longPauses, int records, long seed) {
+  private static final int FAULTS_A_ROUND = 30;
+
+  void record() throws Exception {
+    try (FaultyCluster cluster = FaultyCluster.start(out.resolve(Checker.CLUSTER), plan);
+        Recorder history = new Recorder(out.resolve(Checker.HISTORY))) {
+      Session session = new Session(cluster.folder(), history);
+      Nemesis nemesis = new Nemesis(cluster, session, seed, out.resolve("old-disks"));
+      Runner runner = new Runner(session);
+      try (Workload workload = new Workload(session, records, seed, out)) {
+        workload.start();
+        boolean recovered = true;
+        for (int round = 0; recovered && round * FAULTS_A_ROUND < faults; round++) {
+          int count = Math.min(FAULTS_A_ROUND, faults - round * FAULTS_A_ROUND);
+          nemesis.strike(count, round < longPauses);
+          recovered = nemesis.awaitRecovery();
+          runner.mustCommit(0, true, "ladder");
+          System.err.printf("%d of %d faults done%n", round * FAULTS_A_ROUND + count, faults);
+        }
+        workload.stop();
+        for (String method : List.of("ladder", "classic")) {
+          meter(cluster, history, () -> runner.mustCommit(0, false, method));
+        }
+        workload.finish();
+      }
+    }
+  }
+
+  /** Counts the bytes of a run that has the network to itself. */
+  private static void meter(FaultyCluster cluster, Recorder history, Supplier<Event.Ask> run) {
+    // The last run's list must have reached the banks.
+    Waits.sleep(2000);
+    Event.Bytes before = cluster.network.bytes();
+    String key = run.get().key();
+    history.add(new Event.Metered(history.now(), key, before, cluster.network.bytes()));
+  }
+}

@@ -1,0 +1,143 @@
+package aloof.history;
+
+import static aloof.history.Findings.Rule.NO_PARTIAL_LIST;
+import static aloof.history.Findings.Rule.ONCE;
+import static aloof.history.Findings.Rule.POOLED_LIST;
+import static aloof.history.Findings.Rule.PROGRESS;
+
+import java.util.HashMap;
+import java.util.Map;
+
+/** Checks how runs and other requests end, whatever their lists hold. */
+final class RunRules {
+  /** The coordinators time a deadline on their own clocks, which differ a little. */
+  private static final long CLOCK_SLACK_MILLIS = 1000;
+
+  private final Findings findings;
+  private final Event.Setup setup;
+  private final Map<String, Event.Ask> asks;
+  private final Map<String, Event.Cancel> cancels;
+  private final Map<Long, Event.Retire> retirements;
+  private final Map<String, Run> outcomes = new HashMap<>();
+  private final Map<String, String> runOfKey = new HashMap<>();
+  private final Map<String, String> keyOfRun = new HashMap<>();
+
+  private RunRules(History history, Findings findings) {
+    this.findings = findings;
+    setup = history.setup();
+    asks = history.firstBy(Event.Ask.class, Event.Ask::key);
+    cancels = history.firstBy(Event.Cancel.class, Event.Cancel::key);
+    retirements = history.firstBy(Event.Retire.class, Event.Retire::snapshot);
+  }
+
+  static void check(History history, Findings findings) {
+    RunRules rules = new RunRules(history, findings);
+    history.shown().forEach(rules::checkShown);
+    history.all(Event.Failure.class).forEach(rules::checkFailure);
+    history.all(Event.Stuck.class).forEach(stuck -> findings.require(false, PROGRESS, "%s", stuck));
+    rules.outcomes.values().forEach(run -> findings.count("runs " + run.status(), 1));
+  }
+
+  private void checkShown(Event.Shown shown) {
+    Run run = shown.run();
+    findings.count("runs shown by " + shown.source(), 1);
+    findings.require(
+        run.committed() == (run.outliers() != null),
+        NO_PARTIAL_LIST,
+        "%s shows run %s as %s, %s a list",
+        shown.source(),
+        run.run(),
+        run.status(),
+        run.outliers() == null ? "without" : "with");
+    if (shown.key() == null) {
+      findings.require(
+          run.committed(),
+          NO_PARTIAL_LIST,
+          "%s gives run %s, which is %s, as the newest result",
+          shown.source(),
+          run.run(),
+          run.status());
+    } else if (asks.get(shown.key()) instanceof Event.Ask ask) {
+      checkQuestion(ask, run);
+      checkEnd(ask, run, shown.at());
+    }
+    if (run.ended()) {
+      Run first = outcomes.computeIfAbsent(run.run(), _ -> run);
+      findings.require(
+          first.equals(run),
+          ONCE,
+          "run %s changed after it ended: %s, now %s at %s",
+          run.run(),
+          first.status(),
+          run.status(),
+          shown.source());
+    }
+  }
+
+  private void checkQuestion(Event.Ask ask, Run run) {
+    runOfKey.putIfAbsent(ask.key(), run.run());
+    keyOfRun.putIfAbsent(run.run(), ask.key());
+    findings.require(
+        runOfKey.get(ask.key()).equals(run.run()) && keyOfRun.get(run.run()).equals(ask.key()),
+        ONCE,
+        "request %s and run %s are not one to one",
+        ask.key(),
+        run.run());
+    findings.require(
+        (ask.snapshot() == 0 || ask.snapshot() == run.snapshot())
+            && ask.top() == run.top()
+            && ask.neighbors() == run.neighbors()
+            && ask.method().equals(run.method()),
+        POOLED_LIST,
+        "run %s answers another question than %s",
+        run.run(),
+        ask);
+  }
+
+  private void checkEnd(Event.Ask ask, Run run, long at) {
+    boolean allowed =
+        switch (run.status()) {
+          case "committed", "running" -> true;
+          case "incomplete" -> at >= ask.at() + ask.deadlineMillis() - CLOCK_SLACK_MILLIS;
+          case "cancelled" -> cancels.containsKey(ask.key());
+          default -> retired(run.snapshot(), at);
+        };
+    findings.require(
+        allowed,
+        PROGRESS,
+        "run %s ended as %s after %d ms (%s): %s",
+        run.run(),
+        run.status(),
+        at - ask.at(),
+        run.reason(),
+        ask);
+    if (run.status().equals("incomplete")) {
+      findings.require(
+          run.reason() != null
+              && !run.reason().isBlank()
+              && run.waitingFor() != null
+              && setup.banks().containsAll(run.waitingFor()),
+          NO_PARTIAL_LIST,
+          "incomplete run %s gives the reason '%s' and waits for %s",
+          run.run(),
+          run.reason(),
+          run.waitingFor());
+    }
+  }
+
+  /** The clients send only valid requests, but for runs on a snapshot that is being retired. */
+  private void checkFailure(Event.Failure failure) {
+    findings.count(failure.refused() ? "requests refused" : "attempts with unknown outcome", 1);
+    findings.require(
+        !failure.refused()
+            || (asks.get(failure.key()) instanceof Event.Ask ask
+                && retired(ask.snapshot(), failure.at())),
+        PROGRESS,
+        "a valid request was refused: %s",
+        failure);
+  }
+
+  private boolean retired(long snapshot, long by) {
+    return retirements.get(snapshot) instanceof Event.Retire retire && retire.at() <= by;
+  }
+}

@@ -1,0 +1,179 @@
+package aloof.history;
+
+import static aloof.history.Findings.Rule.DISCLOSURE;
+
+import aloof.proto.BankReply;
+import aloof.proto.BankRequest;
+import aloof.proto.Candidates;
+import aloof.proto.Crossing;
+import aloof.proto.FromBank;
+import aloof.proto.Points;
+import aloof.proto.Question;
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Sets;
+import com.google.common.primitives.Doubles;
+import com.google.protobuf.ByteString;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** Checks the decoded messages that left the banks, and the banks' accounts of them. */
+final class TrafficRules {
+  /** One bank's part in one run. */
+  private record Part(String bank, String run) {}
+
+  private record Call(String bank, long attempt, long serial) {}
+
+  private record Stored(String bank, String id, List<Double> scaled) {}
+
+  private final History history;
+  private final Findings findings;
+  private final Fingerprints values;
+  private final Set<Stored> everLoaded = new HashSet<>();
+  private final Map<Call, Question> questions = new HashMap<>();
+  private final SetMultimap<Part, String> left = HashMultimap.create();
+
+  private TrafficRules(History history, Findings findings) {
+    this.history = history;
+    this.findings = findings;
+    values = new Fingerprints(history);
+    for (Event.Write write :
+        history.all(Event.Write.class).filter(w -> w.rows() != null).toList()) {
+      for (int i = 0; i < write.ids().size(); i++) {
+        List<Double> scaled = Doubles.asList(BruteForce.scale(write.rows()[i], history.setup()));
+        everLoaded.add(new Stored(write.bank(), write.ids().get(i), scaled));
+      }
+    }
+  }
+
+  /** Each gateway's messages must be in their order. With none, only the accounts are compared. */
+  static void check(History history, List<Crossing> traffic, Findings findings) {
+    TrafficRules rules = new TrafficRules(history, findings);
+    for (Crossing crossing : traffic) {
+      if (crossing.hasSent()) {
+        rules.checkSent(crossing.getBank(), crossing.getSent());
+      } else if (crossing.getReceived().hasSolve()) {
+        BankRequest request = crossing.getReceived().getSolve();
+        rules.questions.put(
+            new Call(crossing.getBank(), request.getNews().getAttempt(), request.getSerial()),
+            request.getQuestion());
+      }
+    }
+    rules.checkAccounts(!traffic.isEmpty());
+  }
+
+  private void checkSent(String bank, FromBank message) {
+    findings.count("messages from banks decoded", 1);
+    Set<String> strangers = AllowedFields.strangersIn(message);
+    findings.require(strangers.isEmpty(), DISCLOSURE, "%s sent the fields %s", bank, strangers);
+    FromBank.Builder rest = message.toBuilder();
+    if (message.getSolved().hasDisclose()) {
+      rest.getSolvedBuilder().getDiscloseBuilder().clearCandidates();
+    }
+    findings.require(
+        values.ownersIn(rest.build().toByteArray()).isEmpty(),
+        DISCLOSURE,
+        "%s sent feature values that are no candidate's, in call %d",
+        bank,
+        message.getCall());
+    if (message.hasSolved()) {
+      checkReply(bank, message.getSolved());
+    }
+  }
+
+  private void checkReply(String bank, BankReply reply) {
+    Question question = questions.get(new Call(bank, reply.getAttempt(), reply.getSerial()));
+    findings.require(question != null, DISCLOSURE, "%s answered what no run had asked", bank);
+    if (question == null || question.getSnapshot() <= history.setup().earlierSnapshots()) {
+      return;
+    }
+    findings.require(
+        reply.getMeasure().getCountsList().stream().allMatch(n -> n <= question.getNeighbors()),
+        DISCLOSURE,
+        "%s sent more than k distances for a candidate in run %d",
+        bank,
+        question.getRun());
+    Candidates candidates = reply.getDisclose().getCandidates();
+    List<Double> points = doubles(candidates.getPoints());
+    int features = history.setup().scales().length;
+    boolean whole = points.size() == features * candidates.getIdsCount();
+    findings.require(
+        whole, DISCLOSURE, "%s sent values without ids in run %d", bank, question.getRun());
+    for (int i = 0; whole && i < candidates.getIdsCount(); i++) {
+      String id = id(candidates.getIds(i));
+      left.put(new Part(bank, Long.toString(question.getRun())), id);
+      findings.require(
+          everLoaded.contains(
+              new Stored(bank, id, points.subList(i * features, (i + 1) * features))),
+          DISCLOSURE,
+          "the candidate %s of %s in run %d is no record of that bank",
+          id,
+          bank,
+          question.getRun());
+    }
+    findings.count("candidates compared", candidates.getIdsCount());
+  }
+
+  /**
+   * A bank logs a record before it leaves, so a fault in between can make its count too high, but
+   * never too low. In a run that met no fault the counts are equal.
+   */
+  private void checkAccounts(boolean recorded) {
+    Map<String, Event.Metered> calm = history.firstBy(Event.Metered.class, Event.Metered::key);
+    Map<Part, Long> reported = new HashMap<>();
+    for (Event.Shown shown : history.shown().filter(s -> s.run().committed()).toList()) {
+      Run run = shown.run();
+      findings.require(
+          run.disclosedRecords()
+              == run.banks().stream().mapToLong(Run.Bank::disclosedRecords).sum(),
+          DISCLOSURE,
+          "the disclosed records of run %s are not the sum of its banks'",
+          run.run());
+      for (Run.Bank bank : run.banks()) {
+        Part part = new Part(bank.bank(), run.run());
+        reported.put(part, bank.disclosedRecords());
+        int seen = left.get(part).size();
+        findings.require(
+            recorded && calm.containsKey(shown.key())
+                ? seen == bank.disclosedRecords()
+                : seen <= bank.disclosedRecords(),
+            DISCLOSURE,
+            "%s reports %d disclosed records, and %d left",
+            part,
+            bank.disclosedRecords(),
+            seen);
+      }
+    }
+    for (Event.Logged logged : history.all(Event.Logged.class).toList()) {
+      Part part = new Part(logged.bank(), logged.run());
+      Set<String> ids = Set.copyOf(logged.ids());
+      findings.require(
+          ids.containsAll(left.get(part))
+              && ids.size() == reported.getOrDefault(part, (long) ids.size()),
+          DISCLOSURE,
+          "%s logged %d records and reports %d; left without being logged: %s",
+          part,
+          ids.size(),
+          reported.get(part),
+          Sets.difference(left.get(part), ids));
+      findings.count("disclosure logs compared", 1);
+    }
+  }
+
+  private static List<Double> doubles(Points points) {
+    return Stream.concat(
+            points.getNarrowList().stream().map(Float::doubleValue), points.getWideList().stream())
+        .toList();
+  }
+
+  /** On the wire an integer id is big-endian with its sign bit flipped. */
+  private String id(ByteString bytes) {
+    return history.setup().textIds()
+        ? bytes.toStringUtf8()
+        : Long.toString(bytes.asReadOnlyByteBuffer().getLong() ^ Long.MIN_VALUE);
+  }
+}

@@ -1,0 +1,146 @@
+package aloof.history;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import aloof.bank.BankClient;
+import aloof.bank.Load;
+import aloof.proto.LoadReceipt;
+import aloof.store.Batch;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Random;
+
+/** Makes up, sends and records the writes to one bank. Thread-safe. */
+final class Writes {
+  private static final long ROW_LIFE_MILLIS = 10_000;
+
+  final String bank;
+  private final Session session;
+  private final RowMaker maker;
+  private final Map<String, Event.Write> unacknowledged = new LinkedHashMap<>();
+
+  Writes(Session session, String bank, RowMaker maker) {
+    this.session = session;
+    this.bank = bank;
+    this.maker = maker;
+  }
+
+  /** Begins a load of every id. */
+  Event.Write beginFull(Random random) {
+    List<String> ids = maker.allIds();
+    return begin(ids, maker.rows(ids.size(), random), false);
+  }
+
+  /** Begins a load or a deletion. One with an event time must be sent until it is acknowledged. */
+  Event.Write beginAny(Random random, boolean timed) {
+    int dice = random.nextInt(100);
+    if (dice == 0) {
+      return beginFull(random);
+    }
+    if (dice == 1 && !bank.equals(session.setup.banks().getFirst())) {
+      return begin(maker.allIds(), null, false);
+    }
+    List<String> ids = maker.someIds(random);
+    // Only the first bank is sure to keep enough records for a run, so its rows never expire.
+    boolean expires = timed && !bank.equals(session.setup.banks().getFirst());
+    return dice < 25
+        ? begin(ids, null, false)
+        : begin(ids, maker.rows(ids.size(), random), expires);
+  }
+
+  private synchronized Event.Write begin(List<String> ids, double[][] rows, boolean timed) {
+    long now = session.history.now();
+    var write = new Event.Write(now, session.newKey("w"), bank, ids, rows, timed ? now : null);
+    session.history.add(write);
+    unacknowledged.put(write.key(), write);
+    return write;
+  }
+
+  /** Sends a write, or sends it again, and returns whether it was acknowledged. */
+  boolean send(Event.Write write, BankClient client) {
+    return session
+        .attempt(
+            write.key(),
+            () -> {
+              try (Load load = open(write, client)) {
+                if (load.resumed()) {
+                  session.history.note("loads resumed", write.key());
+                }
+                load.add(batch(write));
+                acknowledged(write.key(), load.commit());
+                return true;
+              }
+            })
+        .isPresent();
+  }
+
+  synchronized void acknowledged(String key, long position, long rows, long replaced) {
+    session.history.add(new Event.Receipt(session.history.now(), key, position, rows, replaced));
+    unacknowledged.remove(key);
+  }
+
+  private void acknowledged(String key, LoadReceipt receipt) {
+    acknowledged(key, receipt.getPosition(), receipt.getRows(), receipt.getReplaced());
+  }
+
+  /** Expires old rows, but none as new as those of a load that may still take effect. */
+  void expire() {
+    Event.Expire expiry;
+    synchronized (this) {
+      long now = session.history.now();
+      List<Long> times = new ArrayList<>(List.of(now - ROW_LIFE_MILLIS));
+      unacknowledged.values().stream()
+          .map(Event.Write::time)
+          .filter(Objects::nonNull)
+          .forEach(times::add);
+      expiry = new Event.Expire(now, session.newKey("e"), bank, Collections.min(times));
+    }
+    session.history.add(expiry);
+    session
+        .attempt(
+            expiry.key(), () -> session.bank(bank).expire(Instant.ofEpochMilli(expiry.before())))
+        .ifPresent(position -> acknowledged(expiry.key(), position, 0, 0));
+  }
+
+  /** Once all is quiet, asks the bank what became of the writes that were never acknowledged. */
+  synchronized void resolve() {
+    for (Event.Write write : List.copyOf(unacknowledged.values())) {
+      session.insist(
+          "looking up " + write.key(),
+          () -> {
+            try (Load load = open(write, session.bank(bank))) {
+              load.committed().ifPresent(receipt -> acknowledged(write.key(), receipt));
+              session.history.note(
+                  "unacknowledged writes that "
+                      + (load.committed().isEmpty() ? "vanished" : "held"),
+                  write.key());
+              load.abort();
+            }
+          });
+    }
+  }
+
+  private static Load open(Event.Write write, BankClient client) {
+    return write.rows() == null ? client.delete(write.key()) : client.load(write.key());
+  }
+
+  private Batch batch(Event.Write write) {
+    List<String> ids = write.ids();
+    boolean text = session.setup.textIds();
+    return new Batch(
+        ids.size(),
+        text ? null : ids.stream().mapToLong(Long::parseLong).toArray(),
+        text ? ids.stream().map(id -> id.getBytes(UTF_8)).toArray(byte[][]::new) : null,
+        null,
+        write.rows() == null
+            ? null
+            : Arrays.stream(write.rows()).flatMapToDouble(Arrays::stream).toArray(),
+        write.time() == null ? null : ids.stream().mapToLong(_ -> write.time()).toArray());
+  }
+}
