@@ -93,7 +93,7 @@ final class BankModel {
         write.ids().stream().filter(id -> changed.getOrDefault(id, 0L) < write.at()).toList();
     long fewest = present(settled, highest(expiry -> expiry.at() <= receipt.at()));
     long expired =
-        highest(e -> receipts.get(e.key()) instanceof Event.Receipt r && r.at() < write.at());
+        highest(e -> receipts.containsKey(e.key()) && receipts.get(e.key()).at() < write.at());
     long most = present(settled, expired) + write.ids().size() - settled.size();
     // The first load replaces whatever an earlier check left behind.
     findings.require(
@@ -115,7 +115,7 @@ final class BankModel {
   }
 
   private boolean acknowledgedBy(Event.Expire expiry, long position) {
-    return receipts.get(expiry.key()) instanceof Event.Receipt r && r.position() <= position;
+    return receipts.containsKey(expiry.key()) && receipts.get(expiry.key()).position() <= position;
   }
 
   private long highest(Predicate<Event.Expire> which) {

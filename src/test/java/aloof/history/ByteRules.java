@@ -30,7 +30,8 @@ final class ByteRules {
           run.run(),
           run.crossSiteBytes(),
           run.banks());
-      if (metered.remove(shown.key()) instanceof Event.Metered meter) {
+      Event.Metered meter = metered.remove(shown.key());
+      if (meter != null) {
         compare(run, ofBanks, meter.before(), meter.after(), findings);
       }
     }

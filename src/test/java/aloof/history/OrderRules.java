@@ -88,12 +88,14 @@ final class OrderRules {
     for (Event event : history.events()) {
       if (event instanceof Event.Write write
           && write.bank().equals(bank)
-          && receipts.get(write.key()) instanceof Event.Receipt receipt) {
+          && receipts.containsKey(write.key())) {
+        Event.Receipt receipt = receipts.get(write.key());
         steps.add(
             new Step("write " + write.key(), write.at(), receipt.at(), receipt.position(), true));
       } else if (event instanceof Event.Expire expire
           && expire.bank().equals(bank)
-          && receipts.get(expire.key()) instanceof Event.Receipt receipt) {
+          && receipts.containsKey(expire.key())) {
+        Event.Receipt receipt = receipts.get(expire.key());
         steps.add(
             new Step(
                 "expiry " + expire.key(), expire.at(), receipt.at(), receipt.position(), false));

@@ -57,7 +57,8 @@ final class RunRules {
           shown.source(),
           run.run(),
           run.status());
-    } else if (asks.get(shown.key()) instanceof Event.Ask ask) {
+    } else if (asks.containsKey(shown.key())) {
+      Event.Ask ask = asks.get(shown.key());
       checkQuestion(ask, run);
       checkEnd(ask, run, shown.at());
     }
@@ -130,14 +131,14 @@ final class RunRules {
     findings.count(failure.refused() ? "requests refused" : "attempts with unknown outcome", 1);
     findings.require(
         !failure.refused()
-            || (asks.get(failure.key()) instanceof Event.Ask ask
-                && retired(ask.snapshot(), failure.at())),
+            || (asks.containsKey(failure.key())
+                && retired(asks.get(failure.key()).snapshot(), failure.at())),
         PROGRESS,
         "a valid request was refused: %s",
         failure);
   }
 
   private boolean retired(long snapshot, long by) {
-    return retirements.get(snapshot) instanceof Event.Retire retire && retire.at() <= by;
+    return retirements.containsKey(snapshot) && retirements.get(snapshot).at() <= by;
   }
 }
