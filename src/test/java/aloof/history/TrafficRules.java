@@ -138,7 +138,7 @@ final class TrafficRules {
         reported.put(part, bank.disclosedRecords());
         int seen = left.get(part).size();
         findings.require(
-            recorded && calm.containsKey(shown.key())
+            (recorded && calm.containsKey(shown.key()))
                 ? seen == bank.disclosedRecords()
                 : seen <= bank.disclosedRecords(),
             DISCLOSURE,
