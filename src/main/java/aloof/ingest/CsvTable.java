@@ -172,7 +172,7 @@ final class CsvTable implements Table {
     }
 
     private static boolean isSpace(char c) {
-      return c <= ' ' || c == '\u00a0' || c == '\ufeff';
+      return c == ' ' || c == '\t' || c == '\u00a0' || c == '\ufeff';
     }
 
     @Override

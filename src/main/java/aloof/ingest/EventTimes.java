@@ -19,14 +19,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Converts cells to epoch milliseconds. It never guesses: a wrong time expires a live record. */
 final class EventTimes {
-  private static final DateTimeFormatter ISO =
+  /** ISO 8601, and the other dates that can be read only one way, unlike 01/02/2024. */
+  private static final DateTimeFormatter USUAL =
       new DateTimeFormatterBuilder()
           .parseCaseInsensitive()
-          .append(DateTimeFormatter.ISO_LOCAL_DATE)
+          .appendPattern("[uuuu-MM-dd][uuuu/M/d][d.M.uuuu][d MMM uuuu][d-MMM-uuuu][MMM d, uuuu]")
           .appendPattern("[['T'][ ]")
           .append(DateTimeFormatter.ISO_LOCAL_TIME)
           .appendPattern("[ ][XXX][X]['UTC']]")
-          .toFormatter(Locale.ROOT)
+          .toFormatter(Locale.ENGLISH)
           .withResolverStyle(ResolverStyle.STRICT);
   private static final long EARLIEST = Instant.parse("0001-01-01T00:00:00Z").toEpochMilli();
   private static final long LATEST = Instant.parse("+10000-01-01T00:00:00Z").toEpochMilli();
@@ -38,7 +39,7 @@ final class EventTimes {
   EventTimes(@Nullable String pattern, ZoneId zone) {
     this.zone = zone;
     millisPerUnit = "epoch-seconds".equals(pattern) ? 1000 : "epoch-millis".equals(pattern) ? 1 : 0;
-    format = pattern == null || millisPerUnit > 0 ? ISO : formatter(pattern);
+    format = pattern == null || millisPerUnit > 0 ? USUAL : formatter(pattern);
   }
 
   private static DateTimeFormatter formatter(String pattern) {

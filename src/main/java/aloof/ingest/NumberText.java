@@ -1,5 +1,6 @@
 package aloof.ingest;
 
+import com.google.common.base.CharMatcher;
 import java.util.Arrays;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -18,7 +19,7 @@ enum NumberText {
   private static final int MAX_CHARS = 1200;
   private static final Pattern WITH_POINT = spelling('.', ',');
   private static final Pattern WITH_COMMA = spelling(',', '.');
-  private static final Pattern NEGATIVE = Pattern.compile("\\((.+)\\)|(.+)-|\u2212(.+)");
+  private static final Pattern NEGATIVE = Pattern.compile("^(?:\\((.+)\\)|(.+)-|\u2212(.+))$");
   private static final Pattern NOT_FINITE = Pattern.compile("(?i)[+-]?(nan|inf|infinity)");
 
   /** Thousands marks count only in their proper places, Indian lakhs included. */
@@ -33,9 +34,9 @@ enum NumberText {
 
   /** The mark that this text proves, or null if it fits both or neither. */
   static @Nullable NumberText provenBy(String text) {
-    String signed = signFirst(text);
-    boolean point = read(WITH_POINT, signed) != null;
-    boolean comma = read(WITH_COMMA, signed) != null;
+    String usual = respell(text);
+    boolean point = read(WITH_POINT, usual) != null;
+    boolean comma = read(WITH_COMMA, usual) != null;
     return point == comma ? null : point ? POINT : COMMA;
   }
 
@@ -46,13 +47,12 @@ enum NumberText {
 
   /** The number as Java spells it. */
   String plain(String text) {
-    String signed = signFirst(text);
-    String point = read(WITH_POINT, signed);
-    String comma = read(WITH_COMMA, signed);
+    String usual = respell(text);
+    String point = read(WITH_POINT, usual);
+    String comma = read(WITH_COMMA, usual);
     if (point == null) {
       if (comma == null) {
-        throw new BadCell(
-            NOT_FINITE.matcher(text).matches() ? "is not a finite number" : "is not a number");
+        throw new BadCell(whyNot(text));
       }
       if (this == POINT) {
         throw new BadCell("has a decimal comma, but the file has decimal points (see --decimal)");
@@ -65,7 +65,7 @@ enum NumberText {
       }
       return comma;
     }
-    boolean settled = this == POINT || (this == POINT_LIKELY && text.indexOf(',') < 0);
+    boolean settled = this == POINT || (this == POINT_LIKELY && usual.indexOf(',') < 0);
     if (!settled && comma != null && !comma.equals(point)) {
       throw new BadCell(
           "is ambiguous, since its mark could be a decimal or a thousands mark;"
@@ -108,10 +108,26 @@ enum NumberText {
     return at;
   }
 
-  /** Respells the negatives of accounting, (5) and 5-, and the typographic minus. */
-  private static String signFirst(String text) {
-    Matcher negative = NEGATIVE.matcher(text);
-    return negative.matches() ? negative.replaceFirst("-$1$2$3") : text;
+  private static String whyNot(String text) {
+    if (NOT_FINITE.matcher(text).matches()) {
+      return "is not a finite number";
+    }
+    return CharMatcher.inRange('0', '9').matchesAnyOf(text)
+        ? "is not a number: it has a unit, a currency sign or a stray character"
+        : "is not a number";
+  }
+
+  /** Respells full-width digits, the typographic minus, and accounting's negatives (5) and 5-. */
+  private static String respell(String text) {
+    // Not NFKC, which would also turn ten squared into 102.
+    char[] chars = text.toCharArray();
+    for (int i = 0; i < chars.length; i++) {
+      if (chars[i] >= '\uff01' && chars[i] <= '\uff5e') {
+        chars[i] = (char) (chars[i] - '\uff01' + '!');
+      }
+    }
+    Matcher negative = NEGATIVE.matcher(new String(chars));
+    return negative.replaceFirst("-$1$2$3");
   }
 
   private static @Nullable String read(Pattern spelling, String text) {

@@ -1,5 +1,7 @@
 package aloof.ingest;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import aloof.model.Refusal;
 import aloof.model.Schema;
 import aloof.store.Batch;
@@ -9,11 +11,14 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** One pass over a load's tables: it passes on the good rows, in order, and deals with the bad. */
 final class Scan implements AutoCloseable {
+  private static final Pattern TOTALS = Pattern.compile("(?i)((grand )?totals?|sum):?");
+
   private final Schema schema;
   private final ReadOptions options;
   private final Listener listener;
@@ -22,10 +27,12 @@ final class Scan implements AutoCloseable {
   private final EventTimes times;
   private final @Nullable RejectsFile rejects;
   private final Set<String> noted = new HashSet<>();
+  private final List<String> doubts = new ArrayList<>();
   private final Profile profile;
   private long accepted;
   private long rejected;
   private long untimed;
+  private String lastTextId = "";
 
   /** Without a {@code rejectsFile}, the first bad row is a {@link Refusal}. */
   Scan(
@@ -74,6 +81,11 @@ final class Scan implements AutoCloseable {
     var plan = new Decoder.Plan(layout, table.columns(), schema.textIds(), scales, times);
     Parallel.map(table.read(layout.wanted()), block -> Decoder.decode(plan, block))
         .forEachOrdered(decoded -> take(table.name(), decoded, sink));
+    // With text ids, a spreadsheet's line of sums passes for a record, and would lead the list.
+    if (TOTALS.matcher(lastTextId).matches()) {
+      doubts.add("The last row of " + table.name() + " looks like a line of totals.");
+    }
+    lastTextId = "";
   }
 
   private void take(String source, Decoder.Decoded decoded, Consumer<Batch> sink) {
@@ -89,6 +101,8 @@ final class Scan implements AutoCloseable {
     Batch batch = decoded.batch();
     if (batch.rows() > 0) {
       sink.accept(batch);
+      byte[][] ids = batch.textIds();
+      lastTextId = ids == null ? "" : new String(ids[batch.rows() - 1], UTF_8);
     }
     long[] stamps = batch.times();
     untimed += stamps == null ? 0 : LongStream.of(stamps).filter(t -> t == Batch.NO_TIME).count();
@@ -117,7 +131,8 @@ final class Scan implements AutoCloseable {
   }
 
   List<String> warnings(Profile earlier) {
-    List<String> warnings = new ArrayList<>(profile.warnings(schema, earlier));
+    List<String> warnings = new ArrayList<>(doubts);
+    warnings.addAll(profile.warnings(schema, earlier));
     if (untimed > 0) {
       warnings.add(untimed + " of the rows have no event time and will never expire.");
     }

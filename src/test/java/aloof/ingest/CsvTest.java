@@ -65,6 +65,7 @@ class CsvTest {
         "\"id\", \"a\", \"b\"\n1, \"1234.5\" , -0.1\n 2 , 1.234, 7\n",
         ",id,a,b\n0,1.0,1.2345E3,-1e-1\n1,2.0,1.234,7.0\n",
         "id,a,b\n1,1234.5,-.1,\n2,1.234,7,\n",
+        "id,a,b\n1,１２３４.５,－０.１\n2,1.234,7\n",
         "id,a,b,,\n1,1234.5,-0.1\n2,1.234,7\n",
         "id,a,b\n1,1234.5,-0.1\n\ufeffid,a,b\n2,1.234,7\n",
       })
@@ -85,6 +86,9 @@ class CsvTest {
         arguments("id,a,b,note\n1,2,3,\n2,2,5,3,\n", "row 2 (line 3)"),
         arguments("id,a,b\n1,2f,3\n", "not a number"),
         arguments("id,a,b\n1,0x1p3,3\n", "not a number"),
+        arguments("id,a,b\n1,10²,3\n", "not a number"),
+        arguments("id,a,b\n1,1-2,3\n", "not a number"),
+        arguments("id,a,b\n1,12 kg,3\n", "unit"),
         arguments("id,a,b\n1,1e,3\n", "not a number"),
         arguments("id,a,b\n1,-,3\n", "not a number"),
         arguments("id,a,b\n1,\"12,34.5\",3\n", "not a number"),
@@ -163,6 +167,12 @@ class CsvTest {
   }
 
   @Test
+  void aLineOfTotalsDrawsAWarning() throws IOException {
+    List<String> warnings = Scanned.of(TEXT, file("id,a,b\nx,1,2\nTotal,1,2\n")).warnings;
+    assertTrue(warnings.getFirst().contains("line of totals"));
+  }
+
+  @Test
   void theLimitAppliesAfterScaling() throws IOException {
     var scaled =
         new Schema(List.of(new Schema.Feature("a", 1e10), new Schema.Feature("b", 1e-10)), false);
@@ -209,6 +219,7 @@ class CsvTest {
             "2024-01-31 18:00:00 -0500",
             "2024-01-31 23:00:00 UTC",
             ""));
+    assertEquals(List.of(t, t, t, t), times(null, "2024/02/01", "01.02.2024 00:00", "1 Feb 2024", "01-FEB-2024"));
     assertEquals(List.of(t), times("dd.MM.yyyy HH:mm", "01.02.2024 00:00"));
     assertEquals(List.of(t), times("epoch-seconds", "" + t / 1000));
     assertThrows(Refusal.class, () -> times("epoch-seconds", "" + t));

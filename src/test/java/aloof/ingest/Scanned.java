@@ -18,6 +18,7 @@ final class Scanned implements Consumer<Batch> {
 
   final List<String> rows = new ArrayList<>();
   final List<Long> times = new ArrayList<>();
+  final List<String> warnings = new ArrayList<>();
   final List<String> notes = new ArrayList<>();
 
   static Schema schema(boolean textIds, String... names) {
@@ -32,6 +33,7 @@ final class Scanned implements Consumer<Batch> {
     var scanned = new Scanned();
     try (var scan = new Scan(schema, false, options, rejects, scanned.notes::add)) {
       scan.read(InputFiles.of(List.of(file), scanned.notes::add), scanned);
+      scanned.warnings.addAll(scan.warnings(new Profile(schema.size())));
     }
     return scanned;
   }

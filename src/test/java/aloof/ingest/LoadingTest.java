@@ -1,0 +1,198 @@
+package aloof.ingest;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import aloof.bank.BankClient;
+import aloof.model.Refusal;
+import aloof.server.Launcher;
+import aloof.testing.Aloof;
+import aloof.testing.Result;
+import aloof.testing.TestCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** Loads into a bank of real processes. Each test has ids of its own. */
+class LoadingTest {
+  private static final String BANK = "bank-01";
+  private static TestCluster cluster;
+  private static BankClient client;
+
+  @TempDir Path dir;
+
+  @BeforeAll
+  static void start(@TempDir Path parent) throws IOException {
+    Path schema = Files.writeString(parent.resolve("schema.json"), SchemaFile.format(Scanned.AB));
+    cluster = TestCluster.start(parent, 1, 3, "--schema", schema);
+    var folder = cluster.folder();
+    client = new BankClient(folder.gateways(BANK), folder.bank(BANK), folder.scheduler());
+  }
+
+  @AfterAll
+  static void stop() {
+    cluster.close();
+  }
+
+  private Path csv(String name, int firstId, int rows, int unit, String tail) throws IOException {
+    String text =
+        IntStream.range(firstId, firstId + rows)
+            .mapToObj(id -> id + "," + unit * (1 + id % 5) + "," + (1 + id % 7) + "\n")
+            .collect(Collectors.joining("", "id,a,b\n", tail));
+    return Files.writeString(dir.resolve(name), text);
+  }
+
+  private static Map<String, Object> load(Keys keys, Path file, LoadOptions options) {
+    return new Loader(client, keys, Listener.SILENT).files(new InputFiles(List.of(file)), options).json();
+  }
+
+  private static Object added(Path file) {
+    return load(Keys.random(), file, LoadOptions.INGEST).get("new");
+  }
+
+  private static Result ingest(Object... arguments) {
+    return cluster.run(Stream.concat(Stream.of("ingest", "--bank", BANK), Stream.of(arguments)).toArray());
+  }
+
+  private static void assertRefused(String cause, Result result) {
+    assertEquals(2, result.exit(), result.err());
+    assertEquals("", result.out());
+    assertTrue(result.err().contains(cause) && result.err().lines().count() == 1, result.err());
+  }
+
+  @Test
+  void loadDeleteLoadLeavesTheRecordsThere() throws IOException {
+    Path file = csv("a.csv", 0, 100, 1, "");
+    assertTrue(ingest(file).ok().out().startsWith("Loaded 100 rows (100 new, 0 replaced) at position"));
+    Path some = Files.writeString(dir.resolve("ids.csv"), "id\n1\n2\n2\n999\n");
+    JsonNode deletion = cluster.run("delete", "--bank", BANK, some, "--json").ok().json();
+    assertEquals(2, deletion.get("deleted").asInt());
+    JsonNode again = ingest(file, "--json").ok().json();
+    assertEquals(List.of(2, 98), List.of(again.get("new").asInt(), again.get("replaced").asInt()));
+  }
+
+  @Test
+  void aRefusedLoadOrADryRunStoresNothing() throws IOException {
+    Path good = csv("good.csv", 1000, 100, 1, "");
+    assertRefused("bad.csv, row 6 (line 7), column 'b'", ingest(good, csv("bad.csv", 1100, 5, 1, "1105,1,NaN\n")));
+    assertRefused("no such file", ingest(good, dir.resolve("absent.csv")));
+    assertRefused("bank-09", cluster.run("ingest", "--bank", "bank-09", good));
+    Path twice = csv("twice.csv", 1099, 1, 1, "");
+    assertRefused("1099", ingest(good, twice));
+    assertRefused("1099", ingest(good, twice, "--dry-run"));
+    assertEquals(100, ingest(good, "--dry-run", "--json").ok().json().get("rows").asInt());
+    assertEquals(100L, added(good));
+  }
+
+  @Test
+  void acceptedPlusRejectedEqualsRead() throws IOException {
+    Path file = csv("a.csv", 2000, 50, 1, "2050,,1\n2051,1\n");
+    Path rejects = dir.resolve("rejects.csv");
+    JsonNode receipt = ingest(file, "--rejects", rejects, "--json").ok().json();
+    assertEquals(List.of(52, 50, 2), Stream.of("read", "new", "rejected").map(f -> receipt.get(f).asInt()).toList());
+    assertEquals(3, Files.readAllLines(rejects).size());
+    assertRefused("one of the files", ingest(rejects, "--rejects", rejects));
+  }
+
+  @Test
+  void centsInsteadOfEurosDrawAWarningOrARefusal() throws IOException {
+    added(csv("euros.csv", 10_000, 5000, 1, ""));
+    Path cents = csv("cents.csv", 3000, 50, 100, "");
+    var strict = new LoadOptions(ReadOptions.DEFAULT, false, false, true, null);
+    assertThrows(Refusal.class, () -> load(Keys.random(), cents, strict));
+    Result result = ingest(cents).ok();
+    assertTrue(result.err().contains("'a' is far from the bank's earlier data"), result.err());
+    assertTrue(result.out().contains("50 new"));
+  }
+
+  @Test
+  void aGivenKeyMakesARepeatANoOp() throws IOException {
+    Path file = csv("a.csv", 4000, 10, 1, "");
+    Path bad = csv("bad.csv", 4000, 10, 1, "x");
+    assertThrows(Refusal.class, () -> load(Keys.given("monday"), bad, LoadOptions.INGEST));
+    var first = load(Keys.given("monday"), file, LoadOptions.INGEST);
+    assertEquals(first, load(Keys.given("monday"), file, LoadOptions.INGEST));
+    Path other = csv("b.csv", 4000, 11, 1, "");
+    assertThrows(Refusal.class, () -> load(Keys.given("monday"), other, LoadOptions.INGEST));
+  }
+
+  @Test
+  void aLoadThatDiedResumesUnderItsKey() throws IOException {
+    var input = new InputFiles(List.of(csv("a.csv", 5000, 10, 1, "")));
+    Keys keys = Keys.keptIn(dir.resolve("keys"), BANK, Listener.SILENT);
+    var dying =
+        new Listener() {
+          @Override
+          public void note(String sentence) {}
+
+          @Override
+          public void progress(long step) {
+            throw new IllegalStateException("dies");
+          }
+        };
+    assertThrows(IllegalStateException.class, () -> new Loader(client, keys, dying).files(input, LoadOptions.INGEST));
+    List<String> notes = new ArrayList<>();
+    assertEquals(10, new Loader(client, keys, notes::add).files(input, LoadOptions.INGEST).stored().getAdded());
+    assertTrue(notes.getFirst().contains("resuming"));
+    assertEquals(0, dir.resolve("keys").toFile().list().length);
+  }
+
+  @Test
+  void aKeyLeftByACommittedLoadDoesNotSwallowALaterOne() throws IOException {
+    Path file = csv("a.csv", 6000, 10, 1, "");
+    Keys kept = Keys.keptIn(dir.resolve("keys"), BANK, Listener.SILENT);
+    Keys diesBeforeForgetting =
+        fingerprint -> {
+          try (Keys.Key key = kept.take(fingerprint)) {
+            return Keys.given(key.value()).take(fingerprint);
+          }
+        };
+    load(diesBeforeForgetting, file, LoadOptions.INGEST);
+    assertEquals(1, dir.resolve("keys").toFile().list().length);
+    load(Keys.random(), file, LoadOptions.DELETE);
+    load(kept, file, LoadOptions.INGEST);
+    assertEquals(0L, added(file));
+  }
+
+  @Test
+  void theWatermarkMovesOnlyWithACommittedLoad() throws Exception {
+    var database = new Postgres(dir);
+    try {
+      database.execute("CREATE TABLE t AS SELECT g AS id, 1 AS a, 2 AS b, 1 AS seq FROM generate_series(7000, 7009) g");
+      assertEquals(10, feed(database).ok().json().get("new").asInt());
+      database.execute("INSERT INTO t VALUES (7010, 1, 2, 1), (7011, NULL, 2, 2), (7012, 1, 2, 3)");
+      assertEquals(2, feed(database).exit());
+      database.execute("UPDATE t SET a = 1 WHERE id = 7011");
+      assertEquals(3, feed(database, "--dry-run").ok().json().get("rows").asInt());
+      assertEquals(3, feed(database).ok().json().get("new").asInt());
+      assertEquals(0, feed(database).ok().json().get("rows").asInt());
+    } finally {
+      database.stop();
+    }
+    Result down = feed(database);
+    assertEquals(1, down.exit());
+    assertFalse(down.err().contains(Postgres.PASSWORD));
+  }
+
+  private static Result feed(Postgres database, String... more) {
+    List<String> line = new ArrayList<>(List.of("ingest", "--cluster", cluster.dir().toString(), "--bank", BANK, "--json"));
+    line.addAll(List.of("--jdbc", database.url, "--jdbc-user", Postgres.USER, "--table", "t", "--watermark", "SEQ"));
+    line.addAll(List.of(more));
+    ProcessBuilder command = Launcher.command(line);
+    command.environment().put("ALOOF_JDBC_PASSWORD", Postgres.PASSWORD);
+    return Aloof.start(command).join();
+  }
+}
