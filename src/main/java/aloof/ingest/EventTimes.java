@@ -29,6 +29,7 @@ final class EventTimes {
           .appendPattern("[ ][XXX][X]['UTC']]")
           .toFormatter(Locale.ENGLISH)
           .withResolverStyle(ResolverStyle.STRICT);
+
   private static final long EARLIEST = Instant.parse("0001-01-01T00:00:00Z").toEpochMilli();
   private static final long LATEST = Instant.parse("+10000-01-01T00:00:00Z").toEpochMilli();
 

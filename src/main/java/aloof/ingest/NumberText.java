@@ -113,7 +113,7 @@ enum NumberText {
       return "is not a finite number";
     }
     return CharMatcher.inRange('0', '9').matchesAnyOf(text)
-        ? "is not a number: it has a unit, a currency sign or a stray character"
+        ? "is not a number: it has a unit or a stray character"
         : "is not a number";
   }
 

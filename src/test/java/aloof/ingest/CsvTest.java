@@ -191,7 +191,8 @@ class CsvTest {
     assertEquals(
         List.of(
             "reject_source,reject_row,reject_column,reject_reason,reject_text,id,a,b",
-            file + ",row 2 (line 3),a,the value is not a number,,2,'=1+1,-1.234",
+            file
+                + ",row 2 (line 3),a,the value is not a number: it has a unit or a stray character,,2,'=1+1,-1.234",
             file + ",row 3 (line 4),b,the row has 2 fields where the header has 4,3;4,,,"),
         lines);
     Path mended = file(lines.get(0) + "\n" + lines.get(1).replace("'=1+1", "2"));
@@ -219,7 +220,9 @@ class CsvTest {
             "2024-01-31 18:00:00 -0500",
             "2024-01-31 23:00:00 UTC",
             ""));
-    assertEquals(List.of(t, t, t, t), times(null, "2024/02/01", "01.02.2024 00:00", "1 Feb 2024", "01-FEB-2024"));
+    assertEquals(
+        List.of(t, t, t, t),
+        times(null, "2024/02/01", "01.02.2024 00:00", "1 Feb 2024", "01-FEB-2024"));
     assertEquals(List.of(t), times("dd.MM.yyyy HH:mm", "01.02.2024 00:00"));
     assertEquals(List.of(t), times("epoch-seconds", "" + t / 1000));
     assertThrows(Refusal.class, () -> times("epoch-seconds", "" + t));

@@ -38,7 +38,14 @@ class LargeLoadTest {
     try (TestCluster cluster = TestCluster.start(dir, 1, 3)) {
       ProcessBuilder ingest =
           Launcher.command(
-              List.of("ingest", "--json", "--cluster", cluster.dir().toString(), "--bank", "bank-01", dir.resolve("bank-01.parquet").toString()));
+              List.of(
+                  "ingest",
+                  "--json",
+                  "--cluster",
+                  cluster.dir().toString(),
+                  "--bank",
+                  "bank-01",
+                  dir.resolve("bank-01.parquet").toString()));
       ingest.environment().put("ALOOF_JAVA_OPTS", "-Xmx640m");
       Process first = ingest.start();
       try {
@@ -59,13 +66,18 @@ class LargeLoadTest {
     try (TestCluster cluster = TestCluster.start(dir, 1, 1)) {
       for (String night : List.of("", " --next-night")) {
         for (String slice : List.of("1/2", "2/2")) {
-          String command = "ingest --bank bank-01 --generate planted --records 20011 --banks 1 --slice " + slice + night;
+          String command =
+              "ingest --bank bank-01 --generate planted --records 20011 --banks 1 --slice "
+                  + slice
+                  + night;
           cluster.run((Object[]) command.split(" ")).ok();
         }
       }
       var direct = cluster.run("run", "--top", 100, "--json").ok().json();
       Path out = dir.resolve("files");
-      Aloof.run("generate", "planted", "--records", 20011, "--banks", 1, "--next-night", "--out", out).ok();
+      Aloof.run(
+              "generate", "planted", "--records", 20011, "--banks", 1, "--next-night", "--out", out)
+          .ok();
       var receipt = cluster.run("ingest", "--bank", "bank-01", out, "--json").ok().json();
       assertEquals(20011, receipt.get("replaced").asInt());
       var fromFiles = cluster.run("run", "--top", 100, "--json").ok().json();

@@ -70,14 +70,17 @@ class LoadBenchmark {
       cluster.run("ingest", "--bank", BANK, file).ok();
       double seconds = (System.nanoTime() - start) / 1e9;
       System.out.printf(
-          "%s: %,d records in %.1f s, %,.0f a second%n", file.getFileName(), records, seconds, records / seconds);
+          "%s: %,d records in %.1f s, %,.0f a second%n",
+          file.getFileName(), records, seconds, records / seconds);
     }
   }
 
   private Path writeCsv(Slice slice) throws IOException {
-    String header = IntStream.range(0, FEATURES).mapToObj(f -> ",f" + f).collect(Collectors.joining());
+    String header =
+        IntStream.range(0, FEATURES).mapToObj(f -> ",f" + f).collect(Collectors.joining());
     Stream<String> parts =
-        Stream.concat(Stream.of("id" + header), Parallel.map(slice.holdings(false), LoadBenchmark::lines));
+        Stream.concat(
+            Stream.of("id" + header), Parallel.map(slice.holdings(false), LoadBenchmark::lines));
     try (var out = Files.newBufferedWriter(dir.resolve(BANK + ".csv"))) {
       for (var part = parts.iterator(); part.hasNext(); ) {
         out.write(part.next());

@@ -56,7 +56,9 @@ class LoadingTest {
   }
 
   private static Map<String, Object> load(Keys keys, Path file, LoadOptions options) {
-    return new Loader(client, keys, Listener.SILENT).files(new InputFiles(List.of(file)), options).json();
+    return new Loader(client, keys, Listener.SILENT)
+        .files(new InputFiles(List.of(file)), options)
+        .json();
   }
 
   private static Object added(Path file) {
@@ -64,7 +66,8 @@ class LoadingTest {
   }
 
   private static Result ingest(Object... arguments) {
-    return cluster.run(Stream.concat(Stream.of("ingest", "--bank", BANK), Stream.of(arguments)).toArray());
+    return cluster.run(
+        Stream.concat(Stream.of("ingest", "--bank", BANK), Stream.of(arguments)).toArray());
   }
 
   private static void assertRefused(String cause, Result result) {
@@ -76,7 +79,8 @@ class LoadingTest {
   @Test
   void loadDeleteLoadLeavesTheRecordsThere() throws IOException {
     Path file = csv("a.csv", 0, 100, 1, "");
-    assertTrue(ingest(file).ok().out().startsWith("Loaded 100 rows (100 new, 0 replaced) at position"));
+    assertTrue(
+        ingest(file).ok().out().startsWith("Loaded 100 rows (100 new, 0 replaced) at position"));
     Path some = Files.writeString(dir.resolve("ids.csv"), "id\n1\n2\n2\n999\n");
     JsonNode deletion = cluster.run("delete", "--bank", BANK, some, "--json").ok().json();
     assertEquals(2, deletion.get("deleted").asInt());
@@ -87,7 +91,9 @@ class LoadingTest {
   @Test
   void aRefusedLoadOrADryRunStoresNothing() throws IOException {
     Path good = csv("good.csv", 1000, 100, 1, "");
-    assertRefused("bad.csv, row 6 (line 7), column 'b'", ingest(good, csv("bad.csv", 1100, 5, 1, "1105,1,NaN\n")));
+    assertRefused(
+        "bad.csv, row 6 (line 7), column 'b'",
+        ingest(good, csv("bad.csv", 1100, 5, 1, "1105,1,NaN\n")));
     assertRefused("no such file", ingest(good, dir.resolve("absent.csv")));
     assertRefused("bank-09", cluster.run("ingest", "--bank", "bank-09", good));
     Path twice = csv("twice.csv", 1099, 1, 1, "");
@@ -102,7 +108,9 @@ class LoadingTest {
     Path file = csv("a.csv", 2000, 50, 1, "2050,,1\n2051,1\n");
     Path rejects = dir.resolve("rejects.csv");
     JsonNode receipt = ingest(file, "--rejects", rejects, "--json").ok().json();
-    assertEquals(List.of(52, 50, 2), Stream.of("read", "new", "rejected").map(f -> receipt.get(f).asInt()).toList());
+    assertEquals(
+        List.of(52, 50, 2),
+        Stream.of("read", "new", "rejected").map(f -> receipt.get(f).asInt()).toList());
     assertEquals(3, Files.readAllLines(rejects).size());
     assertRefused("one of the files", ingest(rejects, "--rejects", rejects));
   }
@@ -143,9 +151,13 @@ class LoadingTest {
             throw new IllegalStateException("dies");
           }
         };
-    assertThrows(IllegalStateException.class, () -> new Loader(client, keys, dying).files(input, LoadOptions.INGEST));
+    assertThrows(
+        IllegalStateException.class,
+        () -> new Loader(client, keys, dying).files(input, LoadOptions.INGEST));
     List<String> notes = new ArrayList<>();
-    assertEquals(10, new Loader(client, keys, notes::add).files(input, LoadOptions.INGEST).stored().getAdded());
+    assertEquals(
+        10,
+        new Loader(client, keys, notes::add).files(input, LoadOptions.INGEST).stored().getAdded());
     assertTrue(notes.getFirst().contains("resuming"));
     assertEquals(0, dir.resolve("keys").toFile().list().length);
   }
@@ -171,7 +183,8 @@ class LoadingTest {
   void theWatermarkMovesOnlyWithACommittedLoad() throws Exception {
     var database = new Postgres(dir);
     try {
-      database.execute("CREATE TABLE t AS SELECT g AS id, 1 AS a, 2 AS b, 1 AS seq FROM generate_series(7000, 7009) g");
+      database.execute(
+          "CREATE TABLE t AS SELECT g AS id, 1 AS a, 2 AS b, 1 AS seq FROM generate_series(7000, 7009) g");
       assertEquals(10, feed(database).ok().json().get("new").asInt());
       database.execute("INSERT INTO t VALUES (7010, 1, 2, 1), (7011, NULL, 2, 2), (7012, 1, 2, 3)");
       assertEquals(2, feed(database).exit());
@@ -188,8 +201,19 @@ class LoadingTest {
   }
 
   private static Result feed(Postgres database, String... more) {
-    List<String> line = new ArrayList<>(List.of("ingest", "--cluster", cluster.dir().toString(), "--bank", BANK, "--json"));
-    line.addAll(List.of("--jdbc", database.url, "--jdbc-user", Postgres.USER, "--table", "t", "--watermark", "SEQ"));
+    List<String> line =
+        new ArrayList<>(
+            List.of("ingest", "--cluster", cluster.dir().toString(), "--bank", BANK, "--json"));
+    line.addAll(
+        List.of(
+            "--jdbc",
+            database.url,
+            "--jdbc-user",
+            Postgres.USER,
+            "--table",
+            "t",
+            "--watermark",
+            "SEQ"));
     line.addAll(List.of(more));
     ProcessBuilder command = Launcher.command(line);
     command.environment().put("ALOOF_JDBC_PASSWORD", Postgres.PASSWORD);
