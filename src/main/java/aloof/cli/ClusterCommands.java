@@ -13,6 +13,7 @@ final class ClusterCommands {
           SetupCommand.class,
           ServeCommand.Node.class,
           ServeCommand.Coordinator.class,
+          StatusCommand.class,
           WaitCommand.class);
 
   private ClusterCommands() {}

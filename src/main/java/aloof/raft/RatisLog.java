@@ -245,6 +245,11 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
         .toList();
   }
 
+  @Override
+  public boolean voting() {
+    return health().voting();
+  }
+
   /** How this member is, without asking any other. */
   public MemberHealth health() {
     return health(

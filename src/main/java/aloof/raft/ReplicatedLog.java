@@ -35,6 +35,11 @@ public interface ReplicatedLog {
     return 0;
   }
 
+  /** Whether this member counts for a quorum. After a start, it doesn't until it has caught up. */
+  default boolean voting() {
+    return true;
+  }
+
   /** Asks every member how it is. One that doesn't answer in time is reported as down. */
   default List<MemberHealth> members(Duration timeout) {
     return List.of();

@@ -15,6 +15,7 @@ import aloof.wire.GrpcNetwork;
 import aloof.wire.Role;
 import aloof.wire.Traffic;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,7 @@ final class Chassis {
   final Caller self;
   final Schema schema;
   final Path data;
+  final Instant certificateExpiry;
   final Traffic traffic = new Traffic();
   final ThreadScheduler scheduler = new ThreadScheduler();
   final GrpcNetwork network;
@@ -43,6 +45,7 @@ final class Chassis {
         Credentials.load(
             path(config.getCertificate()), path(config.getKey()), path(config.getAuthorities()));
     self = credentials.self();
+    certificateExpiry = credentials.certificate().getNotAfter().toInstant();
     if (!roles.contains(self.role())) {
       throw new Refusal(
           "%s is the config of a %s, not a %s.".formatted(configFile, self.role(), roles.get(0)));

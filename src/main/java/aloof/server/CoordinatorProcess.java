@@ -26,8 +26,14 @@ public final class CoordinatorProcess {
             chassis.endpoint,
             chassis.scheduler);
     chassis.endpoint.accept(Dialer.LINK, coordinator::accept);
-    Readiness.serve(
-        chassis.endpoint, () -> Readiness.lackingOf(log).or(() -> lacking(log, coordinator)));
+    StatusDesk.serveCoordinator(chassis.endpoint, log);
+    Monitor.start(
+        chassis,
+        () -> Readiness.lackingOf(log).or(() -> lacking(log, coordinator)),
+        metrics -> {
+          metrics.raft(log);
+          metrics.coordinator(coordinator, chassis.config.getBanksList());
+        });
     chassis.endpoint.start();
     log.start();
     coordinator.start();

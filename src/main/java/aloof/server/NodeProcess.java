@@ -45,7 +45,7 @@ public final class NodeProcess {
 
   private void startPlain() {
     BankNode node = newNode(null);
-    Readiness.serve(chassis.endpoint, () -> lacking(node));
+    Monitor.start(chassis, () -> lacking(node), metrics -> metrics.node(node.report()));
     chassis.endpoint.start();
     node.start();
   }
@@ -57,13 +57,19 @@ public final class NodeProcess {
     BankNode node = newNode(log);
     Gateway gateway = newGateway(log, node);
     WebState state = new WebState(log, chassis.scheduler, config.getHttps().getFirstTokenSha256());
-    Readiness.serve(
-        chassis.endpoint,
+    StatusDesk.serveGateway(chassis.endpoint, log, node.bank(), gateway);
+    Monitor.start(
+        chassis,
         () ->
             Readiness.lackingOf(log)
                 .or(() -> lacking(node))
                 .or(() -> lacking(gateway, node))
-                .or(() -> webLacks));
+                .or(() -> webLacks),
+        metrics -> {
+          metrics.node(node.report());
+          metrics.raft(log);
+          metrics.gateway(gateway, node.bank().health());
+        });
     chassis.endpoint.start();
     log.start();
     node.start();

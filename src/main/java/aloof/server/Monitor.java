@@ -1,0 +1,89 @@
+package aloof.server;
+
+import aloof.model.Refusal;
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
+import java.util.Optional;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * A process's plain HTTP port for health checks and Prometheus. It asks for no login, so it tells
+ * only counts, and listens on loopback unless the config says otherwise.
+ */
+final class Monitor {
+  private final Chassis chassis;
+  private final Supplier<Optional<String>> lacking;
+  private final Consumer<Metrics> parts;
+
+  private Monitor(Chassis chassis, Supplier<Optional<String>> lacking, Consumer<Metrics> parts) {
+    this.chassis = chassis;
+    this.lacking = lacking;
+    this.parts = parts;
+  }
+
+  /**
+   * Answers readiness questions, also on the process's own port.
+   *
+   * @param lacking why the process is not ready, if it isn't
+   * @param parts adds the metrics of this kind of process
+   */
+  static void start(Chassis chassis, Supplier<Optional<String>> lacking, Consumer<Metrics> parts) {
+    Readiness.serve(chassis.endpoint, lacking);
+    int port = chassis.config.getMetricsPort();
+    chassis.require(port >= 0 && port < 65536, "a metrics_port up to 65535, or 0 for none");
+    if (port == 0) {
+      return;
+    }
+    String configured = chassis.config.getMetricsHost();
+    String host = configured.isEmpty() ? "127.0.0.1" : configured;
+    System.setProperty("sun.net.httpserver.maxReqTime", "10");
+    System.setProperty("jdk.httpserver.maxConnections", "32");
+    try {
+      HttpServer server =
+          HttpServer.create(
+              new InetSocketAddress(host, port),
+              0,
+              "/",
+              new Monitor(chassis, lacking, parts)::answer);
+      server.setExecutor(Executors.newCachedThreadPool());
+      server.start();
+    } catch (IOException e) {
+      throw new Refusal("Can't serve metrics on %s:%d: %s.".formatted(host, port, e.getMessage()));
+    }
+  }
+
+  private void answer(HttpExchange exchange) throws IOException {
+    try (exchange) {
+      switch (exchange.getRequestURI().getPath()) {
+        case "/healthz" -> send(exchange, 200, "alive\n");
+        case "/readyz" -> {
+          Optional<String> reason = lacking.get();
+          send(exchange, reason.isEmpty() ? 200 : 503, reason.orElse("ready") + "\n");
+        }
+        case "/metrics" -> {
+          Metrics metrics = new Metrics();
+          metrics.process(chassis, lacking.get().isEmpty());
+          parts.accept(metrics);
+          send(exchange, 200, metrics.text());
+        }
+        default -> send(exchange, 404, "Try /metrics, /healthz or /readyz.\n");
+      }
+    }
+  }
+
+  private static void send(HttpExchange exchange, int status, String text) throws IOException {
+    exchange.getResponseHeaders().set("Content-Type", "text/plain; version=0.0.4; charset=utf-8");
+    if (exchange.getRequestMethod().equals("HEAD")) {
+      exchange.sendResponseHeaders(status, -1);
+      return;
+    }
+    byte[] body = text.getBytes(StandardCharsets.UTF_8);
+    exchange.sendResponseHeaders(status, body.length);
+    exchange.getResponseBody().write(body);
+  }
+}
