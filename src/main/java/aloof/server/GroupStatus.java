@@ -73,7 +73,7 @@ public record GroupStatus(List<Seat> members) {
       return bank().orElseThrow().getSummary();
     }
     return spare() > 0
-        ? "A lost machine is survivable."
+        ? "All vote, and a lost machine is survivable."
         : "Another lost machine is not survivable: " + votes + ".";
   }
 
