@@ -14,6 +14,7 @@ import aloof.proto.LoadReceipts;
 import aloof.proto.LoadsQuery;
 import aloof.proto.NodeHeartbeat;
 import aloof.proto.NodeHeartbeatReply;
+import aloof.proto.NodeReport;
 import aloof.proto.PieceFiles;
 import aloof.proto.PieceRefs;
 import aloof.proto.PutPiecesReply;
@@ -62,7 +63,7 @@ final class BankCalls {
       method(
           "Check", LoadCheckRequest.getDefaultInstance(), LoadCheckReply.getDefaultInstance(), ALL);
   static final Method<BankVoid, BankVoid> COMPACT = method("Compact", VOID, VOID, ALL);
-  static final Method<BankVoid, BankVoid> SCRUB = method("Scrub", VOID, VOID, ALL);
+  static final Method<BankVoid, NodeReport> SCRUB = method("Scrub", VOID, NodeReport.getDefaultInstance(), ALL);
   static final Method<ShardRequest, ShardReply> SOLVE =
       method(
           "Solve",

@@ -12,7 +12,10 @@ import aloof.proto.CatalogUpdate;
 import aloof.proto.LoadNote;
 import aloof.proto.LoadReceipt;
 import aloof.proto.LoadsQuery;
+import aloof.proto.NodeReport;
 import aloof.proto.RowExpiry;
+import aloof.model.Unavailable;
+import com.google.protobuf.Message;
 import aloof.task.Scheduler;
 import aloof.wire.Method;
 import aloof.wire.Network;
@@ -77,6 +80,11 @@ public final class BankClient {
     command(CatalogCommand.newBuilder().setKeepMillis(age.toMillis()));
   }
 
+  /** The age set by {@link #keepFor}. */
+  public Duration keptFor() {
+    return Duration.ofMillis(state().getHead().getKeepMillis());
+  }
+
   /** Does now what happens by itself in time: merges small pieces and erases unseen rows. */
   public void compact() {
     onRunningMachines(BankCalls.COMPACT);
@@ -84,9 +92,9 @@ public final class BankClient {
     onRunningMachines(BankCalls.COMPACT);
   }
 
-  /** Has every running machine verify all its copies now, and replace the damaged ones. */
-  public void scrub() {
-    onRunningMachines(BankCalls.SCRUB);
+  /** Has every running machine verify all its copies now, and says how many it replaced. */
+  public long scrub() {
+    return onRunningMachines(BankCalls.SCRUB).stream().mapToLong(NodeReport::getRepaired).sum();
   }
 
   /** Moves a machine's partitions to the others. {@link #health} shows when they have them. */
@@ -103,15 +111,29 @@ public final class BankClient {
     return peers.askCatalog(BankCalls.HEALTH, BankCalls.VOID);
   }
 
+  /** Waits until every partition is complete on all its holders. */
+  public BankHealth awaitCopies(Duration limit) {
+    long start = scheduler.nanos();
+    BankHealth health = health();
+    for (; health.getPartitionsShort() > 0; health = health()) {
+      if (scheduler.nanos() - start > limit.toNanos()) {
+        throw new Unavailable(
+            health.getPartitionsShort() + " partitions still lack a copy. The copying goes on.");
+      }
+      scheduler.sleep(Duration.ofMillis(500));
+    }
+    return health;
+  }
+
   /** Newest first. */
   public List<LoadReceipt> loads(int limit) {
     var query = LoadsQuery.newBuilder().setLimit(limit).build();
     return peers.askCatalog(BankCalls.LOADS, query).getReceiptsList();
   }
 
-  private void onRunningMachines(Method<BankVoid, BankVoid> method) {
+  private <R extends Message> List<R> onRunningMachines(Method<BankVoid, R> method) {
     CatalogUpdate state = state();
-    state.getHead().getLayout().getMachinesList().stream()
+    return state.getHead().getLayout().getMachinesList().stream()
         .filter(machine -> !state.getDownList().contains(machine.getName()))
         .map(BankMachine::getAddress)
         .map(
@@ -119,11 +141,11 @@ public final class BankClient {
                 scheduler.fork(
                     "upkeep", () -> peers.call(address, method, BankCalls.VOID, UPKEEP_TIMEOUT)))
         .toList()
-        .forEach(scheduler::join);
+        .stream().map(scheduler::join).toList();
   }
 
   private CatalogUpdate state() {
-    return peers.askCatalog(BankCalls.QUERY, CatalogQuery.getDefaultInstance());
+    return peers.askCatalog(BankCalls.QUERY, CatalogQuery.newBuilder().setLatest(true).build());
   }
 
   private CatalogResult command(CatalogCommand.Builder command) {

@@ -78,11 +78,7 @@ public final class BankNode {
           return nothing;
         });
     endpoint.serve(
-        BankCalls.SCRUB,
-        (_, nothing) -> {
-          repairer.scrubNow();
-          return nothing;
-        });
+        BankCalls.SCRUB, (_, _) -> repairer.scrubNow());
 
     chores.add(new Chore("heartbeat", FIRST_HEARTBEATS, this::sendHeartbeats));
     chores.add(new Chore("repair", SECOND, () -> repairer.restore(pace::spend)));

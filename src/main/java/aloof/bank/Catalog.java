@@ -74,7 +74,8 @@ final class Catalog implements StateMachine {
     switch (command.getKindCase()) {
       case FOUND -> found(command.getFound(), next);
       case BEGIN -> begin(command.getBegin(), now, next, result);
-      case COMMIT -> result.setReceipt(commit(command.getCommit(), now, next));
+      case BEGIN_COMPACTION -> result.setTicket(beginCompaction(command.getBeginCompaction(), now, next));
+ case COMMIT -> result.setReceipt(commit(command.getCommit(), now, next));
       case ABORT_TICKET -> close(command.getAbortTicket(), next);
       case SWAP -> swap(command.getSwap(), next);
       case PIN_SNAPSHOT -> result.setPosition(pin(command.getPinSnapshot(), now, next));
@@ -101,19 +102,28 @@ final class Catalog implements StateMachine {
   }
 
   private void begin(String key, long now, CatalogHead.Builder next, CatalogResult.Builder result) {
-    LoadReceipt receipt = receipts.get(key);
-    if (receipt != null) {
+    if (key.isEmpty() || key.length() > 200) {
+      throw new Refusal("A load's key has 1 to 200 characters.");
+    }
+    LoadReceipt receipt = receipts.get(key); if (receipt != null) {
       result.setReceipt(receipt);
       return;
     }
-    Optional<WriteTicket> open = ticket(ticket -> !key.isEmpty() && ticket.getKey().equals(key));
+    Optional<WriteTicket> open = ticket(ticket -> ticket.getKey().equals(key));
     long number = open.map(WriteTicket::getNumber).orElse(head.getLastTicket() + 1);
-    long expires = now + (key.isEmpty() ? COMPACTION_LIFE : LOAD_LIFE).toMillis();
+    long expires = now + LOAD_LIFE.toMillis();
     close(number, next);
     next.setLastTicket(Math.max(number, head.getLastTicket()))
         .addOpenTickets(
             WriteTicket.newBuilder().setNumber(number).setKey(key).setExpiresMillis(expires));
     result.setTicket(number).setResumed(open.isPresent());
+  }
+
+  private long beginCompaction(int partition, long now, CatalogHead.Builder next) {
+    next.setLastTicket(head.getLastTicket() + 1)
+        .addOpenTickets(WriteTicket.newBuilder().setNumber(next.getLastTicket()).setPartition(partition)
+          .setExpiresMillis(now + COMPACTION_LIFE.toMillis()));
+    return next.getLastTicket();
   }
 
   private LoadReceipt commit(CatalogCommand.Commit commit, long now, CatalogHead.Builder next) {
@@ -166,7 +176,9 @@ final class Catalog implements StateMachine {
             .clearPieces()
             .addAllPieces(keep(partition.getPiecesList(), p -> !inputs.contains(PieceName.of(p))));
     list(kept, swap.getWritten().getPiecesList(), swap.getPosition(), swap.getWritten());
-    close(swap.getWritten().getTicket(), next);
+    // The partition's other compactions, such as a dead machine's, can no longer succeed.
+    next.clearOpenTickets().addAllOpenTickets(keep(head.getOpenTicketsList(),
+       open -> !open.getKey().isEmpty() || open.getPartition() != swap.getPartition()));
   }
 
   private void list(

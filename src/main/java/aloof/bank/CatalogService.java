@@ -57,9 +57,8 @@ final class CatalogService {
     boolean allowed =
         switch (command.getKindCase()) {
           case ABORT_TICKET -> true;
-          case BEGIN -> caller.role() != (command.getBegin().isEmpty() ? Role.CLIENT : Role.NODE);
-          case SWAP -> caller.role() != Role.CLIENT;
-          case COMMIT, EXPIRE, KEEP_MILLIS, RETIRE_MACHINE, READMIT_MACHINE ->
+          case BEGIN_COMPACTION, SWAP -> caller.role() != Role.CLIENT;
+          case BEGIN, COMMIT, EXPIRE, KEEP_MILLIS, RETIRE_MACHINE, READMIT_MACHINE ->
               caller.role() != Role.NODE;
           case FOUND, PIN_SNAPSHOT, RETIRE_SNAPSHOT, PRESENT, AWAY, KIND_NOT_SET -> false;
         };
@@ -68,7 +67,7 @@ final class CatalogService {
     }
     CatalogResult result = bank.submit(command.toBuilder());
     var reply = CatalogReply.newBuilder().setResult(result);
-    if (command.hasBegin()) {
+    if (command.hasBegin() || command.hasBeginCompaction()) {
       reply.setUpdate(query(CatalogQuery.getDefaultInstance()));
     }
     return reply.build();

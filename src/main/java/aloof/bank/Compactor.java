@@ -128,7 +128,7 @@ final class Compactor {
   }
 
   private void rewrite(View view, int partition, List<Input> job) {
-    CatalogReply begun = command(CatalogCommand.newBuilder().setBegin(""));
+    CatalogReply begun = command(CatalogCommand.newBuilder().setBeginCompaction(partition));
     long ticket = begun.getResult().getTicket();
     var uploader = new Uploader(ticket, false, begun.getUpdate(), peers, scheduler);
     try {

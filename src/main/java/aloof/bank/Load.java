@@ -56,9 +56,7 @@ public final class Load implements AutoCloseable {
   private boolean ended;
 
   Load(String key, boolean deletion, Peers peers, Scheduler scheduler) {
-    if (key.isEmpty() || key.length() > 200) {
-      throw new Refusal("A load's key has 1 to 200 characters.");
-    }
+    
     this.key = key;
     this.deletion = deletion;
     this.peers = peers;

@@ -79,10 +79,13 @@ final class Repairer {
     scheduler.sleep(Duration.ofNanos(10 * (scheduler.nanos() - start)));
   }
 
-  void scrubNow() {
+  /** The report counts only the repairs made during this call. */
+  NodeReport scrubNow() {
+    long before = store.repairedCount();
     store.names().forEach(store::readVerified);
     follower.latest(List.of());
     restore(_ -> {});
+    return report().toBuilder().setRepaired(store.repairedCount() - before).build();
   }
 
   /** Never blocks on another machine. */

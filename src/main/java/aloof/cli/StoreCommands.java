@@ -1,9 +1,159 @@
 package aloof.cli;
 
+import aloof.bank.BankClient;
+import aloof.gateway.RunJson;
+import aloof.model.Refusal;
+import aloof.proto.BankHealth;
+import aloof.proto.LoadReceipt;
+import com.google.common.collect.ImmutableMap;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.OffsetDateTime;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeParseException;
 import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 
+/** Looking after one bank's stored records. */
 final class StoreCommands {
-  static final List<Class<?>> ALL = List.of();
+  static final List<Class<?>> ALL =
+      List.of(Loads.class, Expire.class, Compact.class, Scrub.class, MachinesCommand.class);
 
   private StoreCommands() {}
+
+  @Command(name = "loads", description = "Lists a bank's newest acknowledged loads.")
+  static final class Loads extends BankCommand {
+    @Option(names = "--limit", paramLabel = "N", description = "Default: 20.")
+    int limit = 20;
+
+    @Option(names = "--json", description = "Print the receipts as JSON.")
+    boolean json;
+
+    @Override
+    void call(BankClient client) {
+      List<LoadReceipt> receipts = client.loads(limit);
+      if (json) {
+        System.out.println(
+            RunJson.text(Map.of("loads", receipts.stream().map(Loads::json).toList())));
+        return;
+      }
+      System.out.println("position  time                          rows          new     replaced      deleted  key");
+      for (LoadReceipt receipt : receipts) {
+        System.out.println(
+            RunPrinter.format(
+                "%8d  %-21s %,12d %,12d %,12d %,12d  %s",
+                receipt.getPosition(),
+                RunPrinter.time(receipt.getTimeMillis()),
+                receipt.getRows(),
+                receipt.getAdded(),
+                receipt.getDeletion() ? 0 : receipt.getReplaced(),
+                receipt.getDeletion() ? receipt.getReplaced() : 0,
+                RunPrinter.printable(receipt.getKey())));
+      }
+    }
+
+    private static Map<String, Object> json(LoadReceipt receipt) {
+      return ImmutableMap.of(
+          "key", receipt.getKey(),
+          "position", receipt.getPosition(),
+          "time", Instant.ofEpochMilli(receipt.getTimeMillis()).toString(),
+          "rows", receipt.getRows(),
+          "new", receipt.getAdded(),
+          "replaced", receipt.getDeletion() ? 0 : receipt.getReplaced(),
+          "deleted", receipt.getDeletion() ? receipt.getReplaced() : 0,
+          "digest", receipt.getDigest());
+    }
+  }
+
+  @Command(
+      name = "expire",
+      description = {
+        "Removes records by their event time from later snapshots. Records without one stay.",
+        "With no option, shows the standing rule."
+      })
+  static final class Expire extends BankCommand {
+    @Option(
+        names = "--before",
+        paramLabel = "TIME",
+        description = "Once, now: a date in UTC, or a time such as 2027-01-05T06:00:00+01:00.")
+    @Nullable String before;
+
+    @Option(
+        names = "--keep",
+        paramLabel = "AGE",
+        converter = Span.class,
+        description = "As a standing rule: each snapshot first expires what is older, such as 90d.")
+    @Nullable Duration keep;
+
+    @Option(names = "--off", description = "End the standing rule.")
+    boolean off;
+
+    @Override
+    void check() {
+      if ((before != null ? 1 : 0) + (keep != null ? 1 : 0) + (off ? 1 : 0) > 1) {
+        throw new Refusal("Give only one of --before, --keep and --off.");
+      }
+      if (before != null && parse(before).isAfter(Instant.now())) {
+        throw new Refusal("The time " + before + " is in the future.");
+      }
+    }
+
+    @Override
+    void call(BankClient client) {
+      if (before != null) {
+        Instant time = parse(before);
+        System.out.println(
+            "Records from before " + time + " are gone as of position " + client.expire(time) + ".");
+        return;
+      }
+      if (keep != null || off) {
+        client.keepFor(keep == null ? Duration.ZERO : keep);
+      }
+      Duration age = client.keptFor();
+      System.out.println(
+          age.isZero()
+              ? "Records don't expire by themselves."
+              : "Each snapshot first expires records older than " + Span.format(age.toMillis()) + ".");
+    }
+
+    private static Instant parse(String time) {
+      try {
+        return time.contains("T")
+            ? OffsetDateTime.parse(time).toInstant()
+            : LocalDate.parse(time).atStartOfDay(ZoneOffset.UTC).toInstant();
+      } catch (DateTimeParseException e) {
+        throw new Refusal(
+            "'" + time + "' is not a date such as 2027-01-05 or a time such as 2027-01-05T06:00:00Z.");
+      }
+    }
+  }
+
+  @Command(
+      name = "compact",
+      description = "Merges small pieces and erases rows that no snapshot holds, without waiting.")
+  static final class Compact extends BankCommand {
+    @Override
+    void call(BankClient client) {
+      client.compact();
+      BankHealth health = client.health();
+      System.out.println(
+          RunPrinter.format(
+              "%s has %,d pieces of %,d bytes.", bank, health.getPieces(), health.getBytes()));
+      MachinesCommand.warnOfDown(health);
+    }
+  }
+
+  @Command(name = "scrub", description = "Verifies every stored copy now, and replaces damaged ones.")
+  static final class Scrub extends BankCommand {
+    @Override
+    void call(BankClient client) {
+      long repaired = client.scrub();
+      System.out.println("The running machines' copies are sound. Repaired: " + repaired + ".");
+      MachinesCommand.warnOfDown(client.health());
+    }
+  }
 }

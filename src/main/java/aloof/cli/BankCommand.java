@@ -1,0 +1,29 @@
+package aloof.cli;
+
+import aloof.bank.BankClient;
+import aloof.server.ClusterFolder;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** A command that talks to one bank's storage with that bank's key. */
+abstract class BankCommand implements Callable<Integer> {
+  @Mixin ClusterOption cluster = new ClusterOption();
+
+  @Option(names = "--bank", required = true, paramLabel = "NAME", description = "The bank.")
+  String bank = "";
+
+  abstract void call(BankClient client);
+
+  /** Refuses bad options before any connection is made. */
+  void check() {}
+
+  @Override
+  public Integer call() {
+    check();
+    try (ClusterFolder folder = cluster.open()) {
+      call(new BankClient(folder.gateways(bank), folder.bank(bank), folder.scheduler()));
+    }
+    return 0;
+  }
+}
