@@ -84,35 +84,47 @@ final class Layouts {
     Arrays.fill(homes, -1);
     for (int start = 0; start < homes.length; start += partitions) {
       int[] load = new int[layout.getMachinesCount()];
-      // First up to an even share, then the remainder, one more each.
-      int spare = partitions % serving.size();
-      for (int extra = 0; extra < 2; extra++) {
-        for (int i = start; i < Math.min(start + partitions, old.length); i++) {
-          if (homes[i] < 0
-              && serving.contains(old[i])
-              && load[old[i]] < partitions / serving.size() + extra
-              && !hasCopy(homes, partitions, i, old[i])
-              && (extra == 0 || spare-- > 0)) {
-            homes[i] = old[i];
-            load[old[i]]++;
-          }
+      for (int slot = start; slot < Math.min(start + partitions, old.length); slot++) {
+        if (serving.contains(old[slot]) && !hasCopy(homes, partitions, slot, old[slot])) {
+          homes[slot] = old[slot];
+          load[old[slot]]++;
         }
       }
-      for (int i = start; i < start + partitions; i++) {
-        int slot = i;
-        if (homes[slot] < 0) {
-          homes[slot] =
-              serving.stream()
-                  .filter(machine -> !hasCopy(homes, partitions, slot, machine))
-                  .min(
-                      Comparator.<Integer>comparingInt(machine -> load[machine])
-                          .thenComparing(machine -> !hasCopy(old, partitions, slot, machine)))
-                  .orElseThrow();
-          load[homes[slot]]++;
+      // Each turn fills an empty slot or narrows a gap, until neither is possible.
+      for (boolean moved = true; moved; ) {
+        moved = false;
+        for (int slot : neediestFirst(homes, start, partitions, load)) {
+          int from = homes[slot];
+          int to = taker(homes, old, partitions, slot, serving, load);
+          if (to >= 0 && (from < 0 || load[from] > load[to] + 1)) {
+            homes[slot] = to;
+            load[to]++;
+            if (from >= 0) {
+              load[from]--;
+            }
+            moved = true;
+            break;
+          }
         }
       }
     }
     return layout.clearHomes().addAllHomes(Arrays.stream(homes).boxed().toList()).build();
+  }
+
+  /** One choice's slots: the empty ones, then those of the most loaded machines. */
+  private static List<Integer> neediestFirst(int[] homes, int start, int partitions, int[] load) {
+    return IntStream.range(start, start + partitions).boxed()
+        .sorted(Comparator.comparingInt(slot -> homes[slot] < 0 ? Integer.MIN_VALUE : -load[homes[slot]]))
+        .toList();
+  }
+
+  /** The least loaded machine that could take the slot, or -1. Having the data breaks a tie. */
+  private static int taker(int[] homes, int[] old, int partitions, int slot, List<Integer> serving, int[] load) {
+    return serving.stream()
+        .filter(machine -> !hasCopy(homes, partitions, slot, machine))
+        .min(Comparator.<Integer>comparingInt(machine -> load[machine])
+                .thenComparing(machine -> !hasCopy(old, partitions, slot, machine)))
+        .orElse(-1);
   }
 
   /** Whether the machine has any of the places of the partition that this slot belongs to. */

@@ -61,6 +61,10 @@ final class LoadChecker {
 
   private LoadCheckReply check(
       View view, SortedMap<Integer, List<PieceRef>> fresh, LoadCheckRequest request) {
+    if (request.getPiecesList().stream().allMatch(piece -> view.ended(piece.getTicket()))) {
+      // The pieces may be gone. The commit will tell whether the load was aborted or is done.
+      return LoadCheckReply.getDefaultInstance();
+    }
     List<Pieces> partitions = new ArrayList<>();
     long toFetch = 0;
     for (var partition : fresh.entrySet()) {

@@ -54,11 +54,7 @@ final class Sweeper {
               view.partition(partition).getPiecesList().stream()
                   .map(PieceName::of)
                   .collect(Collectors.toSet());
-          for (PieceName name : names) {
-            if (!listed.contains(name) && view.ended(name.ticket())) {
-              delete(name, () -> true);
-            }
-          }
+          delete(names.stream().filter(name -> !listed.contains(name) && view.ended(name.ticket())).toList(), () -> true);
         });
   }
 
@@ -83,10 +79,7 @@ final class Sweeper {
               .toList();
       for (List<PieceRef> batch : Copies.batches(spares)) {
         List<PieceRef> safe = heldByAll(placement, batch);
-        for (PieceRef piece : safe) {
-          delete(
-              PieceName.of(piece), () -> follower.view().placement().epoch() == placement.epoch());
-        }
+        delete(safe.stream().map(PieceName::of).toList(), () -> follower.view().placement().epoch() == placement.epoch());
         if (safe.size() < batch.size()) {
           break; // The holders are still fetching.
         }
@@ -118,12 +111,19 @@ final class Sweeper {
         .collect(Collectors.groupingBy(PieceName::partition, TreeMap::new, Collectors.toList()));
   }
 
-  private void delete(PieceName name, BooleanSupplier condition) {
-    holdings.forget(name.partition());
+  /** The pieces are of one partition. */
+  private void delete(List<PieceName> names, BooleanSupplier condition) {
+    if (names.isEmpty()) {
+      return;
+    }
+    holdings.forget(names.getFirst().partition());
     try {
-      store.deleteIf(name, condition);
+      for (PieceName name : names) {
+        store.deleteIf(name, condition);
+      }
+      store.syncDeletions();
     } catch (IOException e) {
-      throw new Unavailable("The piece " + name + " can't be deleted: " + e.getMessage(), e);
+      throw new Unavailable("A piece can't be deleted: " + e.getMessage(), e);
     }
   }
 }

@@ -188,6 +188,11 @@ public final class PieceStore {
     }
   }
 
+  /** Keeps a power loss from bringing deleted files back. */
+  public void syncDeletions() throws IOException {
+    disk.syncFolder();
+  }
+
   private synchronized Damage report(PieceName name, Damage damage) {
     if (holds(name)) {
       damaged.add(name);
