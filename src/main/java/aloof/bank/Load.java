@@ -73,7 +73,7 @@ public final class Load implements AutoCloseable {
             head.getLayout().getPartitions(),
             deletion,
             draft -> send(List.of(draft)));
-    this.maxSending = Math.clamp(scheduler.cores(), 4, 10);
+    this.maxSending = Math.clamp(scheduler.cores(), 4, 16);
   }
 
   /**

@@ -126,13 +126,16 @@ public final class Piece implements Rows {
   /** Verified values from within one chunk. They last until this thread's next read. */
   private MemorySegment values(int from, int rows) {
     int rowBytes = shape.rowBytes();
+    boolean wholeChunk = from % CHUNK == 0 && rows == Math.min(CHUNK, count() - from);
+    // Asked for first, so that its cache miss overlaps that of the values.
+    int firstCheck = wholeChunk ? 0 : intAt(rowChecksAt + 4L * from);
     byte[] copy = copy(valuesAt + (long) from * rowBytes, rows * rowBytes);
-    if (from % CHUNK == 0 && rows == Math.min(CHUNK, count() - from)) {
+    if (wholeChunk) {
       check(copy, rows * rowBytes, PieceShape.CHUNK_CHECKSUMS + 4 * (from / CHUNK));
     } else {
       for (int i = 0; i < rows; i++) {
         int checksum = PieceShape.crc(copy, i * rowBytes, rowBytes) ^ (from + i);
-        if (checksum != intAt(rowChecksAt + 4L * (from + i))) {
+        if (checksum != (i == 0 ? firstCheck : intAt(rowChecksAt + 4L * (from + i)))) {
           throw damage("a row fails its checksum");
         }
       }
@@ -169,10 +172,7 @@ public final class Piece implements Rows {
     if (key < minKey || key > maxKey) {
       return -1;
     }
-    int row = 0;
-    for (int left = count(); left > 1; left -= left / 2) {
-      row += longAt(keysAt + 8L * (row + left / 2 - 1)) < key ? left / 2 : 0;
-    }
+    int row = firstAtLeast(key);
     if ((row > 0 && key(row - 1) >= key) || key(row) < key) {
       throw damage("its keys are out of order");
     }
@@ -184,9 +184,42 @@ public final class Piece implements Rows {
     return -1;
   }
 
+  /**
+   * Keys are mostly spread evenly, so two guesses land near the place, with far fewer cache misses
+   * than halving. From there the search widens and then halves, which is right for any keys.
+   */
+  private int firstAtLeast(long key) {
+    int last = count() - 1;
+    double rowsPerKey = last / Math.max(1, (double) maxKey - minKey);
+    int low = Math.clamp((long) (((double) key - minKey) * rowsPerKey), 0, last);
+    low = Math.clamp(low + (long) (((double) key - rawKey(low)) * rowsPerKey), 0, last);
+    int high = low;
+    for (int step = 4; low > 0 && rawKey(low) >= key; step *= 2) {
+      high = low;
+      low = Math.max(0, low - step);
+    }
+    for (int step = 4; high < last && rawKey(high) < key; step *= 2) {
+      low = high;
+      high = Math.min(last, high + step);
+    }
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (rawKey(middle) < key) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  private long rawKey(int row) {
+    return longAt(keysAt + 8L * row);
+  }
+
   private long key(int row) {
-    long key = longAt(keysAt + 8L * row);
-    if (Keys.check(key, row) != intAt(shape.keyChecks() + 4L * row)) {
+    long key = rawKey(row);
+ if (Keys.check(key, row) != intAt(shape.keyChecks() + 4L * row)) {
       throw damage("a key fails its check");
     }
     return key;
