@@ -14,6 +14,7 @@ import aloof.proto.LoadReceipt;
 import aloof.proto.LoadsQuery;
 import aloof.proto.NodeReport;
 import aloof.proto.RowExpiry;
+import aloof.proto.WriteTicket;
 import aloof.model.Unavailable;
 import com.google.protobuf.Message;
 import aloof.task.Scheduler;
@@ -55,6 +56,11 @@ public final class BankClient {
   /** Begins or resumes a load of ids to remove. Repeated and unknown ids are no error. */
   public Load delete(String key) {
     return new Load(key, true, peers, scheduler);
+  }
+
+  /** The keys of the loads that are under way or can still be resumed. */
+  public List<String> openLoads() {
+    return state().getHead().getOpenTicketsList().stream().map(WriteTicket::getKey).filter(key -> !key.isEmpty()).toList();
   }
 
   /** What the last committed load with such a {@link Load#note} left. */

@@ -135,8 +135,7 @@ final class Catalog implements StateMachine {
     CatalogCommand.Written written = commit.getWritten();
     requireOpen(written, key);
     long position = head.getPosition() + 1;
-    written.getPiecesList().stream()
-        .collect(Collectors.groupingBy(PieceRef::getPartition, TreeMap::new, Collectors.toList()))
+    Copies.byPartition(written.getPiecesList())
         .forEach((p, pieces) -> list(partitions.get(p).toBuilder(), pieces, position, written));
     close(written.getTicket(), next.setPosition(position));
     commit.getNotesList().forEach(note -> notes.put(note.getName(), note));

@@ -13,6 +13,9 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /** Gets a node the pieces it needs, from its own disk or else from the bank's other machines. */
 final class Copies {
@@ -35,11 +38,13 @@ final class Copies {
     return pieces.stream().filter(piece -> !store.holds(PieceName.of(piece))).toList();
   }
 
-  /** Opens pieces of one partition, after fetching those that are missing or damaged. */
+  /** Fetches those of one partition's pieces that are missing or known to be damaged. */
+  void ensure(View view, List<PieceRef> pieces) {
+    batches(missing(pieces)).forEach(batch -> fetch(view, batch));
+  }
+
   List<Piece> open(View view, List<PieceRef> pieces) {
-    for (List<PieceRef> batch : batches(missing(pieces))) {
-      fetch(view, batch);
-    }
+    ensure(view, pieces);
     return pieces.stream().map(piece -> store.open(PieceName.of(piece))).toList();
   }
 
@@ -80,6 +85,10 @@ final class Copies {
 
   static PieceRefs refs(List<PieceRef> pieces) {
     return PieceRefs.newBuilder().addAllPieces(pieces).build();
+  }
+
+  static Map<Integer, List<PieceRef>> byPartition(List<PieceRef> pieces) {
+    return pieces.stream().collect(Collectors.groupingBy(PieceRef::getPartition, TreeMap::new, Collectors.toList()));
   }
 
   static long bytes(List<PieceRef> pieces) {

@@ -37,8 +37,7 @@ import java.util.function.Supplier;
  */
 public final class Load implements AutoCloseable {
   private static final int MAX_NOTE_BYTES = 64 << 10;
-  private static final Duration CHECK_TIMEOUT = Duration.ofMinutes(30);
-  private static final Duration RETRY_PAUSE = Duration.ofMillis(300);
+  
   private static final Duration RENEW_AFTER = Duration.ofHours(1);
 
   private final String key;
@@ -157,7 +156,7 @@ public final class Load implements AutoCloseable {
     }
     // A deletion may name the same ids twice, and so make the same piece twice.
     List<PieceRef> distinct = deletion ? pieces.stream().distinct().toList() : pieces;
-    long replaced = check(distinct);
+    long replaced = new LoadReview(distinct, uploader, peers, scheduler).run();
     var commit =
         CatalogCommand.Commit.newBuilder()
             .setWritten(uploader.written(distinct))
@@ -219,67 +218,6 @@ public final class Load implements AutoCloseable {
         }
       }
     }
-  }
-
-  /** Has one holder of each partition look for repeated ids, and count the replaced rows. */
-  private long check(List<PieceRef> all) {
-    long start = scheduler.nanos();
-    long replaced = 0;
-    List<PieceRef> left = all;
-    for (int round = 0; !left.isEmpty(); round++) {
-      Map<String, LoadCheckRequest.Builder> plan = planCheck(left, round);
-      Map<LoadCheckRequest, CompletableFuture<Long>> asked = new LinkedHashMap<>();
-      plan.forEach(
-          (address, builder) -> {
-            LoadCheckRequest request = builder.build();
-            asked.put(
-                request,
-                scheduler.fork(
-                    "check",
-                    () ->
-                        peers
-                            .call(address, BankCalls.CHECK, request, CHECK_TIMEOUT)
-                            .getReplaced()));
-          });
-      left = new ArrayList<>();
-      for (var answer : asked.entrySet()) {
-        try {
-          replaced += scheduler.join(answer.getValue());
-        } catch (Unavailable e) {
-          if (round >= 2 * Placement.COPIES
-              && scheduler.nanos() - start > Peers.PATIENCE.toNanos()) {
-            throw new Unavailable("The load is not stored: " + e.getMessage(), e);
-          }
-          left.addAll(answer.getKey().getPiecesList());
-        }
-      }
-      if (!left.isEmpty() && round >= Placement.COPIES) {
-        scheduler.sleep(RETRY_PAUSE);
-      }
-    }
-    return replaced;
-  }
-
-  /** Asks the best holder first. Once each has failed, they all get turns, and time to fetch. */
-  private Map<String, LoadCheckRequest.Builder> planCheck(List<PieceRef> left, int round) {
-    Uploader.Target target = uploader.target();
-    boolean patient = round >= Placement.COPIES;
-    Map<Integer, BankMachine> checkers = new TreeMap<>();
-    Map<String, LoadCheckRequest.Builder> plan = new TreeMap<>();
-    for (PieceRef piece : left) {
-      BankMachine checker =
-          checkers.computeIfAbsent(
-              piece.getPartition(),
-              partition -> {
-                var holders = peers.bestFirst(target.placement().holders(partition), target.down());
-                return holders.get(patient ? round % holders.size() : 0);
-              });
-      plan.computeIfAbsent(checker.getAddress(), _ -> LoadCheckRequest.newBuilder())
-          .setMinPosition(Math.max(target.position(), begun.getPosition()))
-          .setPatient(patient)
-          .addPieces(piece);
-    }
-    return plan;
   }
 
   private CatalogReply command(CatalogCommand.Builder command) {

@@ -15,6 +15,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -47,38 +48,43 @@ final class LoadChecker {
   }
 
   LoadCheckReply check(LoadCheckRequest request) {
-    SortedMap<Integer, List<PieceRef>> fresh =
-        request.getPiecesList().stream()
-            .collect(
-                Collectors.groupingBy(PieceRef::getPartition, TreeMap::new, Collectors.toList()));
+    Set<Integer> compared = Copies.byPartition(request.getCompareList()).keySet();
     try {
-      return check(follower.reaching(request.getMinPosition(), fresh.keySet()), fresh, request);
+      return check(follower.reaching(request.getMinPosition(), compared), request);
     } catch (Unavailable e) {
       // A copy has just turned out damaged, or a compaction has replaced a piece.
-      return check(follower.latest(fresh.keySet()), fresh, request);
+      return check(follower.latest(compared), request);
     }
   }
 
-  private LoadCheckReply check(
-      View view, SortedMap<Integer, List<PieceRef>> fresh, LoadCheckRequest request) {
-    if (request.getPiecesList().stream().allMatch(piece -> view.ended(piece.getTicket()))) {
+  private LoadCheckReply check(View view, LoadCheckRequest request) {
+    if (view.ended(request.getTicket())) {
       // The pieces may be gone. The commit will tell whether the load was aborted or is done.
       return LoadCheckReply.getDefaultInstance();
     }
-    List<Pieces> partitions = new ArrayList<>();
-    long toFetch = 0;
+    long toFetch = Copies.bytes(copies.missing(request.getKeepList()));
+    Map<Integer, List<PieceRef>> fresh = Copies.byPartition(request.getCompareList());
     for (var partition : fresh.entrySet()) {
-      List<PieceRef> refs = new ArrayList<>(partition.getValue());
-      refs.addAll(view.pieces(partition.getKey(), view.head().getPosition()));
-      toFetch += Copies.bytes(copies.missing(refs));
-      if (toFetch > MAX_QUICK_FETCH_BYTES && !request.getPatient()) {
-        throw new Unavailable("This machine is still catching up.");
-      }
-      partitions.add(new Pieces(view, refs, copies.open(view, refs), partition.getValue().size()));
+      toFetch += Copies.bytes(copies.missing(withStored(view, partition.getValue())));
+    }
+    if (toFetch > MAX_QUICK_FETCH_BYTES && !request.getPatient()) {
+      throw new Unavailable("The machines are still catching up.");
+    }
+    Copies.byPartition(request.getKeepList()).values().forEach(refs -> copies.ensure(view, refs));
+    List<Pieces> partitions = new ArrayList<>();
+    for (List<PieceRef> own : fresh.values()) {
+      List<PieceRef> refs = withStored(view, own);
+      partitions.add(new Pieces(view, refs, copies.open(view, refs), own.size()));
     }
     AtomicLong replaced = new AtomicLong();
     scheduler.parallel(partitions.size(), i -> replaced.addAndGet(replaced(partitions.get(i))));
     return LoadCheckReply.newBuilder().setReplaced(replaced.get()).build();
+  }
+
+  private static List<PieceRef> withStored(View view, List<PieceRef> fresh) {
+    List<PieceRef> refs = new ArrayList<>(fresh);
+    refs.addAll(view.pieces(fresh.getFirst().getPartition(), view.head().getPosition()));
+    return refs;
   }
 
   private long replaced(Pieces pieces) {

@@ -58,7 +58,7 @@ final class Pace {
     return paidUntil;
   }
 
-  private synchronized boolean inRun() {
+  synchronized boolean inRun() {
     return solving > 0 || scheduler.nanos() - solvedAt < RUN_OVER_AFTER.toNanos();
   }
 }

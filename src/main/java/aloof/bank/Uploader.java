@@ -42,7 +42,12 @@ final class Uploader {
   }
 
   /** What the catalog last said. */
-  record Target(Placement placement, List<String> down, long position, long askedNanos) {}
+  record Target(Placement placement, List<String> down, long position, long askedNanos) {
+    /** Two, except in a bank of one machine. */
+    int leastCopies() {
+      return Math.min(2, placement.copies());
+    }
+  }
 
   /** A piece and the machines that have confirmed it. */
   private record Upload(PieceFile file, Set<String> storedOn) {
@@ -106,7 +111,7 @@ final class Uploader {
     long start = scheduler.nanos();
     while (true) {
       Target now = target();
-      int least = Math.min(2, now.placement().copies());
+      int least = now.leastCopies();
       Set<String> failed = new HashSet<>();
       while (sendRound(uploads, now, least, failed)) {
         // Each round either stores copies or rules out a machine.

@@ -33,12 +33,22 @@ final class StoreCommands {
     @Option(names = "--json", description = "Print the receipts as JSON.")
     boolean json;
 
+    @Option(names = "--abort", paramLabel = "KEY", description = "Give up an unfinished load and free its space.")
+    @Nullable String abort;
+
     @Override
     void call(BankClient client) {
+      if (abort != null) {
+        if (!client.openLoads().contains(abort)) {
+          throw new Refusal("No unfinished load has that key.");
+        }
+        client.load(abort).abort();
+      }
+      List<String> open = client.openLoads();
       List<LoadReceipt> receipts = client.loads(limit);
       if (json) {
         System.out.println(
-            RunJson.text(Map.of("loads", receipts.stream().map(Loads::json).toList())));
+            RunJson.text(ImmutableMap.of("loads", receipts.stream().map(Loads::json).toList(), "unfinished", open)));
         return;
       }
       System.out.println("position  time                          rows          new     replaced      deleted  key");
@@ -52,8 +62,8 @@ final class StoreCommands {
                 receipt.getAdded(),
                 receipt.getDeletion() ? 0 : receipt.getReplaced(),
                 receipt.getDeletion() ? receipt.getReplaced() : 0,
-                RunPrinter.printable(receipt.getKey())));
-      }
+                RunPrinter.printable(receipt.getKey()))); }
+ open.forEach(key -> System.out.println("Unfinished: " + RunPrinter.printable(key)));
     }
 
     private static Map<String, Object> json(LoadReceipt receipt) {
@@ -134,7 +144,7 @@ final class StoreCommands {
 
   @Command(
       name = "compact",
-      description = "Merges small pieces and erases rows that no snapshot holds, without waiting.")
+      description = "Merges small pieces and erases rows that no snapshot holds, now.")
   static final class Compact extends BankCommand {
     @Override
     void call(BankClient client) {

@@ -12,6 +12,8 @@ import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
+import aloof.store.Batch;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -51,6 +53,22 @@ class StorageFaultTest {
     bank.network.heal();
     bank.load(bank.client(loader), "k", bank.rows(0, 9, 1));
     bank.assertHolds(bank.rows(0, 9, 1));
+  }
+
+  @Test
+  void disksLostOneAfterAnotherDuringALoadDoNotLeaveItWithOneCopy() {
+    SimBank bank = new SimBank(11, 3, SCHEMA);
+    Load load = bank.client.load("slow");
+    load.add(Batch.of(LongStream.range(0, 800_000).toArray(), new float[1_600_000]));
+    bank.sim.runFor(Duration.ofSeconds(5));
+    assertFalse(bank.copies().isEmpty());
+    for (String node : List.of(bank.name(0), bank.name(1))) {
+      bank.replaceDisk(node, Map.of());
+      bank.start(node);
+      bank.awaitHealthy();
+    }
+    load.commit();
+    bank.copies().forEach((file, count) -> assertTrue(count >= 2 || file.endsWith(".tmp"), file));
   }
 
   @Test
