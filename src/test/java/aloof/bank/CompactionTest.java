@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 class CompactionTest {
@@ -143,7 +144,8 @@ class CompactionTest {
 
   /** A run's time follows the pieces and rows that it reads, so those are what must level off. */
   @Test
-  void diskUseAndPieceCountLevelOffOverTenThousandSmallLoads() {
+ @Tag("long")
+ void diskUseAndPieceCountLevelOffOverTenThousandSmallLoads() {
     SimBank bank = new SimBank(3, 3, Schema.numbered(4, false));
     List<Long> bytes = new ArrayList<>();
     List<Long> pieces = new ArrayList<>();
