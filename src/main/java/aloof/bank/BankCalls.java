@@ -63,7 +63,8 @@ final class BankCalls {
       method(
           "Check", LoadCheckRequest.getDefaultInstance(), LoadCheckReply.getDefaultInstance(), ALL);
   static final Method<BankVoid, BankVoid> COMPACT = method("Compact", VOID, VOID, ALL);
-  static final Method<BankVoid, NodeReport> SCRUB = method("Scrub", VOID, NodeReport.getDefaultInstance(), ALL);
+  static final Method<BankVoid, NodeReport> SCRUB =
+      method("Scrub", VOID, NodeReport.getDefaultInstance(), ALL);
   static final Method<ShardRequest, ShardReply> SOLVE =
       method(
           "Solve",

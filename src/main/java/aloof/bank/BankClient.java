@@ -2,6 +2,7 @@ package aloof.bank;
 
 import aloof.model.Refusal;
 import aloof.model.Schema;
+import aloof.model.Unavailable;
 import aloof.proto.BankHealth;
 import aloof.proto.BankMachine;
 import aloof.proto.BankVoid;
@@ -15,12 +16,11 @@ import aloof.proto.LoadsQuery;
 import aloof.proto.NodeReport;
 import aloof.proto.RowExpiry;
 import aloof.proto.WriteTicket;
-import aloof.model.Unavailable;
-import com.google.protobuf.Message;
 import aloof.task.Scheduler;
 import aloof.wire.Method;
 import aloof.wire.Network;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Message;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -60,7 +60,10 @@ public final class BankClient {
 
   /** The keys of the loads that are under way or can still be resumed. */
   public List<String> openLoads() {
-    return state().getHead().getOpenTicketsList().stream().map(WriteTicket::getKey).filter(key -> !key.isEmpty()).toList();
+    return state().getHead().getOpenTicketsList().stream()
+        .map(WriteTicket::getKey)
+        .filter(key -> !key.isEmpty())
+        .toList();
   }
 
   /** What the last committed load with such a {@link Load#note} left. */
@@ -147,7 +150,9 @@ public final class BankClient {
                 scheduler.fork(
                     "upkeep", () -> peers.call(address, method, BankCalls.VOID, UPKEEP_TIMEOUT)))
         .toList()
-        .stream().map(scheduler::join).toList();
+        .stream()
+        .map(scheduler::join)
+        .toList();
   }
 
   private CatalogUpdate state() {

@@ -77,8 +77,7 @@ public final class BankNode {
           sweeper.dropUnlisted();
           return nothing;
         });
-    endpoint.serve(
-        BankCalls.SCRUB, (_, _) -> repairer.scrubNow());
+    endpoint.serve(BankCalls.SCRUB, (_, _) -> repairer.scrubNow());
 
     chores.add(new Chore("heartbeat", FIRST_HEARTBEATS, this::sendHeartbeats));
     chores.add(new Chore("repair", SECOND, () -> repairer.restore(pace::spend)));

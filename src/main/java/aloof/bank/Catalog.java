@@ -74,8 +74,9 @@ final class Catalog implements StateMachine {
     switch (command.getKindCase()) {
       case FOUND -> found(command.getFound(), next);
       case BEGIN -> begin(command.getBegin(), now, next, result);
-      case BEGIN_COMPACTION -> result.setTicket(beginCompaction(command.getBeginCompaction(), now, next));
- case COMMIT -> result.setReceipt(commit(command.getCommit(), now, next));
+      case BEGIN_COMPACTION ->
+          result.setTicket(beginCompaction(command.getBeginCompaction(), now, next));
+      case COMMIT -> result.setReceipt(commit(command.getCommit(), now, next));
       case ABORT_TICKET -> close(command.getAbortTicket(), next);
       case SWAP -> swap(command.getSwap(), next);
       case PIN_SNAPSHOT -> result.setPosition(pin(command.getPinSnapshot(), now, next));
@@ -105,7 +106,8 @@ final class Catalog implements StateMachine {
     if (key.isEmpty() || key.length() > 200) {
       throw new Refusal("A load's key has 1 to 200 characters.");
     }
-    LoadReceipt receipt = receipts.get(key); if (receipt != null) {
+    LoadReceipt receipt = receipts.get(key);
+    if (receipt != null) {
       result.setReceipt(receipt);
       return;
     }
@@ -121,8 +123,11 @@ final class Catalog implements StateMachine {
 
   private long beginCompaction(int partition, long now, CatalogHead.Builder next) {
     next.setLastTicket(head.getLastTicket() + 1)
-        .addOpenTickets(WriteTicket.newBuilder().setNumber(next.getLastTicket()).setPartition(partition)
-          .setExpiresMillis(now + COMPACTION_LIFE.toMillis()));
+        .addOpenTickets(
+            WriteTicket.newBuilder()
+                .setNumber(next.getLastTicket())
+                .setPartition(partition)
+                .setExpiresMillis(now + COMPACTION_LIFE.toMillis()));
     return next.getLastTicket();
   }
 
@@ -176,8 +181,11 @@ final class Catalog implements StateMachine {
             .addAllPieces(keep(partition.getPiecesList(), p -> !inputs.contains(PieceName.of(p))));
     list(kept, swap.getWritten().getPiecesList(), swap.getPosition(), swap.getWritten());
     // The partition's other compactions, such as a dead machine's, can no longer succeed.
-    next.clearOpenTickets().addAllOpenTickets(keep(head.getOpenTicketsList(),
-       open -> !open.getKey().isEmpty() || open.getPartition() != swap.getPartition()));
+    next.clearOpenTickets()
+        .addAllOpenTickets(
+            keep(
+                head.getOpenTicketsList(),
+                open -> !open.getKey().isEmpty() || open.getPartition() != swap.getPartition()));
   }
 
   private void list(

@@ -33,7 +33,9 @@ final class Compactor {
   /** A plan reads only ids, and costs about as much as copying this many bytes a row. */
   private static final int PLAN_BYTES_PER_ROW = 8;
 
-  /** A swap changes the pieces under a run's index, so it waits this long for a gap between runs. */
+  /**
+   * A swap changes the pieces under a run's index, so it waits this long for a gap between runs.
+   */
   private static final Duration WAIT_FOR_RUNS = Duration.ofMinutes(5);
 
   /** With this many pieces in a partition it doesn't wait. */
@@ -51,7 +53,7 @@ final class Compactor {
   private final Scheduler scheduler;
   private final Map<Integer, Basis> settled = new HashMap<>();
   private final Map<Integer, Long> wasteSince = new HashMap<>();
- private long idleAt;
+  private long idleAt;
 
   Compactor(
       String self,
@@ -68,7 +70,7 @@ final class Compactor {
     this.peers = peers;
     this.pace = pace;
     this.scheduler = scheduler;
- this.idleAt = scheduler.nanos();
+    this.idleAt = scheduler.nanos();
   }
 
   /** Does at most one job in each partition that has changed. For one thread. */
@@ -87,8 +89,11 @@ final class Compactor {
       long now = scheduler.nanos();
       boolean thorough = now - wasteSince.getOrDefault(partition, now) > ERASURE_DELAY.toNanos();
       List<PieceRef> refs = view.partition(partition).getPiecesList();
-      boolean yields = pace.inRun() && now - idleAt < WAIT_FOR_RUNS.toNanos() && refs.size() < CROWDED;
-      if (yields || (basis.equals(settled.get(partition)) && !thorough) || !copies.missing(refs).isEmpty()) {
+      boolean yields =
+          pace.inRun() && now - idleAt < WAIT_FOR_RUNS.toNanos() && refs.size() < CROWDED;
+      if (yields
+          || (basis.equals(settled.get(partition)) && !thorough)
+          || !copies.missing(refs).isEmpty()) {
         continue;
       }
       pace.spend(PLAN_BYTES_PER_ROW * refs.stream().mapToLong(PieceRef::getRows).sum());

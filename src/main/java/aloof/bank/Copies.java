@@ -88,7 +88,8 @@ final class Copies {
   }
 
   static Map<Integer, List<PieceRef>> byPartition(List<PieceRef> pieces) {
-    return pieces.stream().collect(Collectors.groupingBy(PieceRef::getPartition, TreeMap::new, Collectors.toList()));
+    return pieces.stream()
+        .collect(Collectors.groupingBy(PieceRef::getPartition, TreeMap::new, Collectors.toList()));
   }
 
   static long bytes(List<PieceRef> pieces) {

@@ -62,7 +62,9 @@ final class Follower {
   /** A view of these partitions that has reached the position. */
   View reaching(long position, Collection<Integer> partitions) {
     View known = view;
-    return known.head().getRevision() > 0 && known.head().getPosition() >= position && covers(known, partitions)
+    return known.head().getRevision() > 0
+            && known.head().getPosition() >= position
+            && covers(known, partitions)
         ? known
         : refresh(CatalogQuery.newBuilder().setMinPosition(position), partitions);
   }

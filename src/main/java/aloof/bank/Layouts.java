@@ -113,16 +113,21 @@ final class Layouts {
 
   /** One choice's slots: the empty ones, then those of the most loaded machines. */
   private static List<Integer> neediestFirst(int[] homes, int start, int partitions, int[] load) {
-    return IntStream.range(start, start + partitions).boxed()
-        .sorted(Comparator.comparingInt(slot -> homes[slot] < 0 ? Integer.MIN_VALUE : -load[homes[slot]]))
+    return IntStream.range(start, start + partitions)
+        .boxed()
+        .sorted(
+            Comparator.comparingInt(
+                slot -> homes[slot] < 0 ? Integer.MIN_VALUE : -load[homes[slot]]))
         .toList();
   }
 
   /** The least loaded machine that could take the slot, or -1. Having the data breaks a tie. */
-  private static int taker(int[] homes, int[] old, int partitions, int slot, List<Integer> serving, int[] load) {
+  private static int taker(
+      int[] homes, int[] old, int partitions, int slot, List<Integer> serving, int[] load) {
     return serving.stream()
         .filter(machine -> !hasCopy(homes, partitions, slot, machine))
-        .min(Comparator.<Integer>comparingInt(machine -> load[machine])
+        .min(
+            Comparator.<Integer>comparingInt(machine -> load[machine])
                 .thenComparing(machine -> !hasCopy(old, partitions, slot, machine)))
         .orElse(-1);
   }

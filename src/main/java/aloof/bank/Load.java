@@ -3,11 +3,9 @@ package aloof.bank;
 import aloof.model.Refusal;
 import aloof.model.Schema;
 import aloof.model.Unavailable;
-import aloof.proto.BankMachine;
 import aloof.proto.CatalogCommand;
 import aloof.proto.CatalogReply;
 import aloof.proto.CatalogResult;
-import aloof.proto.LoadCheckRequest;
 import aloof.proto.LoadNote;
 import aloof.proto.LoadReceipt;
 import aloof.proto.PieceFile;
@@ -23,7 +21,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -37,7 +34,7 @@ import java.util.function.Supplier;
  */
 public final class Load implements AutoCloseable {
   private static final int MAX_NOTE_BYTES = 64 << 10;
-  
+
   private static final Duration RENEW_AFTER = Duration.ofHours(1);
 
   private final String key;
@@ -55,7 +52,7 @@ public final class Load implements AutoCloseable {
   private boolean ended;
 
   Load(String key, boolean deletion, Peers peers, Scheduler scheduler) {
-    
+
     this.key = key;
     this.deletion = deletion;
     this.peers = peers;

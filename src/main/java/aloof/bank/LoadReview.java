@@ -16,9 +16,10 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * A loader's last step before the commit. For each partition, one machine looks for repeated ids and
- * counts the replaced rows. It and one more also confirm that they hold the load's pieces, fetching
- * any they lack: nothing repairs uncommitted pieces, and disks may have been lost since the upload.
+ * A loader's last step before the commit. For each partition, one machine looks for repeated ids
+ * and counts the replaced rows. It and one more also confirm that they hold the load's pieces,
+ * fetching any they lack: nothing repairs uncommitted pieces, and disks may have been lost since
+ * the upload.
  */
 final class LoadReview {
   private static final Duration TIMEOUT = Duration.ofMinutes(30);

@@ -54,7 +54,11 @@ final class Sweeper {
               view.partition(partition).getPiecesList().stream()
                   .map(PieceName::of)
                   .collect(Collectors.toSet());
-          delete(names.stream().filter(name -> !listed.contains(name) && view.ended(name.ticket())).toList(), () -> true);
+          delete(
+              names.stream()
+                  .filter(name -> !listed.contains(name) && view.ended(name.ticket()))
+                  .toList(),
+              () -> true);
         });
   }
 
@@ -79,7 +83,9 @@ final class Sweeper {
               .toList();
       for (List<PieceRef> batch : Copies.batches(spares)) {
         List<PieceRef> safe = heldByAll(placement, batch);
-        delete(safe.stream().map(PieceName::of).toList(), () -> follower.view().placement().epoch() == placement.epoch());
+        delete(
+            safe.stream().map(PieceName::of).toList(),
+            () -> follower.view().placement().epoch() == placement.epoch());
         if (safe.size() < batch.size()) {
           break; // The holders are still fetching.
         }

@@ -55,7 +55,8 @@ final class MachinesCommand extends BankCommand {
           client.awaitCopies(deadline).getMachinesList().stream()
               .anyMatch(machine -> machine.getName().equals(retire) && machine.getMember());
       System.err.println(
-          retire + (member ? " must stay on: it still holds the catalog." : " can be switched off."));
+          retire
+              + (member ? " must stay on: it still holds the catalog." : " can be switched off."));
     }
     BankHealth health = client.health();
     if (json) {
@@ -64,7 +65,8 @@ final class MachinesCommand extends BankCommand {
     }
     String row = "%-20s %-22s %-22s %8s %16s %16s %8s";
     System.out.println(
-        RunPrinter.format(row, "machine", "address", "state", "pieces", "bytes", "free", "missing"));
+        RunPrinter.format(
+            row, "machine", "address", "state", "pieces", "bytes", "free", "missing"));
     for (MachineHealth machine : health.getMachinesList()) {
       NodeReport report = machine.getReport();
       System.out.println(

@@ -33,7 +33,10 @@ final class StoreCommands {
     @Option(names = "--json", description = "Print the receipts as JSON.")
     boolean json;
 
-    @Option(names = "--abort", paramLabel = "KEY", description = "Give up an unfinished load and free its space.")
+    @Option(
+        names = "--abort",
+        paramLabel = "KEY",
+        description = "Give up an unfinished load and free its space.")
     @Nullable String abort;
 
     @Override
@@ -48,10 +51,13 @@ final class StoreCommands {
       List<LoadReceipt> receipts = client.loads(limit);
       if (json) {
         System.out.println(
-            RunJson.text(ImmutableMap.of("loads", receipts.stream().map(Loads::json).toList(), "unfinished", open)));
+            RunJson.text(
+                ImmutableMap.of(
+                    "loads", receipts.stream().map(Loads::json).toList(), "unfinished", open)));
         return;
       }
-      System.out.println("position  time                          rows          new     replaced      deleted  key");
+      System.out.println(
+          "position  time                          rows          new     replaced      deleted  key");
       for (LoadReceipt receipt : receipts) {
         System.out.println(
             RunPrinter.format(
@@ -62,8 +68,9 @@ final class StoreCommands {
                 receipt.getAdded(),
                 receipt.getDeletion() ? 0 : receipt.getReplaced(),
                 receipt.getDeletion() ? receipt.getReplaced() : 0,
-                RunPrinter.printable(receipt.getKey()))); }
- open.forEach(key -> System.out.println("Unfinished: " + RunPrinter.printable(key)));
+                RunPrinter.printable(receipt.getKey())));
+      }
+      open.forEach(key -> System.out.println("Unfinished: " + RunPrinter.printable(key)));
     }
 
     private static Map<String, Object> json(LoadReceipt receipt) {
@@ -117,7 +124,11 @@ final class StoreCommands {
       if (before != null) {
         Instant time = parse(before);
         System.out.println(
-            "Records from before " + time + " are gone as of position " + client.expire(time) + ".");
+            "Records from before "
+                + time
+                + " are gone as of position "
+                + client.expire(time)
+                + ".");
         return;
       }
       if (keep != null || off) {
@@ -127,7 +138,9 @@ final class StoreCommands {
       System.out.println(
           age.isZero()
               ? "Records don't expire by themselves."
-              : "Each snapshot first expires records older than " + Span.format(age.toMillis()) + ".");
+              : "Each snapshot first expires records older than "
+                  + Span.format(age.toMillis())
+                  + ".");
     }
 
     private static Instant parse(String time) {
@@ -137,7 +150,9 @@ final class StoreCommands {
             : LocalDate.parse(time).atStartOfDay(ZoneOffset.UTC).toInstant();
       } catch (DateTimeParseException e) {
         throw new Refusal(
-            "'" + time + "' is not a date such as 2027-01-05 or a time such as 2027-01-05T06:00:00Z.");
+            "'"
+                + time
+                + "' is not a date such as 2027-01-05 or a time such as 2027-01-05T06:00:00Z.");
       }
     }
   }
@@ -157,7 +172,9 @@ final class StoreCommands {
     }
   }
 
-  @Command(name = "scrub", description = "Verifies every stored copy now, and replaces damaged ones.")
+  @Command(
+      name = "scrub",
+      description = "Verifies every stored copy now, and replaces damaged ones.")
   static final class Scrub extends BankCommand {
     @Override
     void call(BankClient client) {

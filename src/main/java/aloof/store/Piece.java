@@ -219,7 +219,7 @@ public final class Piece implements Rows {
 
   private long key(int row) {
     long key = rawKey(row);
- if (Keys.check(key, row) != intAt(shape.keyChecks() + 4L * row)) {
+    if (Keys.check(key, row) != intAt(shape.keyChecks() + 4L * row)) {
       throw damage("a key fails its check");
     }
     return key;

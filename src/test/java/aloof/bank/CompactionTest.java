@@ -144,8 +144,8 @@ class CompactionTest {
 
   /** A run's time follows the pieces and rows that it reads, so those are what must level off. */
   @Test
- @Tag("long")
- void diskUseAndPieceCountLevelOffOverTenThousandSmallLoads() {
+  @Tag("long")
+  void diskUseAndPieceCountLevelOffOverTenThousandSmallLoads() {
     SimBank bank = new SimBank(3, 3, Schema.numbered(4, false));
     List<Long> bytes = new ArrayList<>();
     List<Long> pieces = new ArrayList<>();

@@ -19,7 +19,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 class KillEveryStepTest {
   private static final Schema SCHEMA = Schema.numbered(2, false);
   private static final List<String> STEPS =
-      List.of("aloof.Bank/Command", "aloof.Bank/Put", "write", "sync", "rename", "syncFolder", "handle");
+      List.of(
+          "aloof.Bank/Command",
+          "aloof.Bank/Put",
+          "write",
+          "sync",
+          "rename",
+          "syncFolder",
+          "handle");
 
   private static void strike(SimBank bank, int step, boolean everyone, SimProcess loader) {
     bank.steps.strikeAfter(

@@ -47,7 +47,10 @@ class LayoutsTest {
         assertEquals(4 * Math.min(3, size), placement.partitionsOf(machine.getName()).size());
         assertEquals(
             Math.min(4, size - 1),
-            first.stream().flatMap(p -> placement.holders(p).stream().skip(1).limit(1)).distinct().count());
+            first.stream()
+                .flatMap(p -> placement.holders(p).stream().skip(1).limit(1))
+                .distinct()
+                .count());
       }
     }
   }

@@ -186,7 +186,9 @@ class LoadTest {
     var before = bank.node(bank.name(0)).holdings().read(position, List.of(0));
     bank.load(bank.rows(0, 50, 2));
     assertEquals(position, bank.bank().pin(5));
-    assertSame(before.getFirst(), bank.node(bank.name(0)).holdings().read(position, List.of(0)).getFirst());
+    assertSame(
+        before.getFirst(),
+        bank.node(bank.name(0)).holdings().read(position, List.of(0)).getFirst());
     assertThrows(Refusal.class, () -> bank.bank().pin(4));
     bank.bank().retire(5);
     bank.bank().retire(6);

@@ -86,7 +86,8 @@ final class SimBank {
     }
     SimProcess process = sim.process(node);
     boolean member = config.members().contains(node);
-    var port = network.attach(process, node, new Caller(member ? Role.GATEWAY : Role.NODE, name, node));
+    var port =
+        network.attach(process, node, new Caller(member ? Role.GATEWAY : Role.NODE, name, node));
     SimRaft.Log log = member ? group.join(process) : null;
     Disk disk = disks.computeIfAbsent(node, _ -> new SimDisk(sim)).mount(process);
     BankNode made =
@@ -226,7 +227,8 @@ final class SimBank {
       for (int row = 0; row < live.rows().count(); row++) {
         if (!live.dead().get(row)) {
           live.rows().read(row, 1, values);
-          assertNull(found.put(live.rows().id(row), Row.of(values).values()), "an id is live twice");
+          assertNull(
+              found.put(live.rows().id(row), Row.of(values).values()), "an id is live twice");
         }
       }
     }
@@ -250,7 +252,9 @@ final class SimBank {
   /** How many disks hold each file. */
   Map<String, Integer> copies() {
     Map<String, Integer> copies = new TreeMap<>();
-    disks.values().forEach(disk -> disk.names().forEach(file -> copies.merge(file, 1, Integer::sum)));
+    disks
+        .values()
+        .forEach(disk -> disk.names().forEach(file -> copies.merge(file, 1, Integer::sum)));
     return copies;
   }
 

@@ -45,7 +45,8 @@ public final class StoreBenchmark {
       default -> {
         try (ClusterFolder folder = ClusterFolder.open(Path.of(args[1]))) {
           var client =
-              new BankClient(folder.gateways("bank-01"), folder.bank("bank-01"), folder.scheduler());
+              new BankClient(
+                  folder.gateways("bank-01"), folder.bank("bank-01"), folder.scheduler());
           if (args[0].equals("load")) {
             load(client, Integer.parseInt(args[2]));
           } else {
@@ -74,7 +75,8 @@ public final class StoreBenchmark {
     double adding = secondsSince(start);
     print("rows a second", load.commit().getRows() / secondsSince(start));
     print("seconds in the commit", secondsSince(start) - adding);
-    var os = (com.sun.management.OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
+    var os =
+        (com.sun.management.OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
     print("loader's CPU, ns a row", (double) os.getProcessCpuTime() / rows);
   }
 

@@ -51,7 +51,8 @@ class StoreCommandsTest {
       long[] times = new long[500];
       Arrays.fill(times, Instant.parse("2020-06-01T00:00:00Z").toEpochMilli());
       Load load = client.load("june");
-      load.add(new Batch(500, LongStream.range(0, 500).toArray(), null, new float[1000], null, times));
+      load.add(
+          new Batch(500, LongStream.range(0, 500).toArray(), null, new float[1000], null, times));
       load.commit();
       client.load("left open").close();
 

@@ -55,7 +55,8 @@ class ThirtyNightsTest {
     try (TestCluster started = TestCluster.start(dir, 2, 4, "--features", FEATURES)) {
       cluster = started;
       var folder = cluster.folder();
-      consortium = new ConsortiumClient(folder.operator(), folder.coordinators(), folder.scheduler());
+      consortium =
+          new ConsortiumClient(folder.operator(), folder.coordinators(), folder.scheduler());
       List<Long> bytes = new ArrayList<>();
       for (int night = 1; night <= 30; night++) {
         // Half the failures come before the night's loads, and half between them and the run.
@@ -125,7 +126,8 @@ class ThirtyNightsTest {
     Load load = client.load("night " + night);
     changes.forEach(
         (id, row) ->
-            load.add(new Batch(1, new long[] {id}, null, null, row.values(), new long[] {row.time()})));
+            load.add(
+                new Batch(1, new long[] {id}, null, null, row.values(), new long[] {row.time()})));
     assertEquals(200, load.commit().getAdded());
     rows.putAll(changes);
 

@@ -2,7 +2,6 @@ package aloof.store;
 
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -170,8 +169,9 @@ class PieceTest {
   void theFormatIsStable() {
     Schema schema = Schema.numbered(2, true);
     PieceFile file = Pieces.encode(schema, rows(schema, 3, false));
-    assertEquals("968e12cd5573e8a6b4a964d8755343c2", HexFormat.of().formatHex(file.getRef().getDigest().toByteArray()));
+    assertEquals(
+        "968e12cd5573e8a6b4a964d8755343c2",
+        HexFormat.of().formatHex(file.getRef().getDigest().toByteArray()));
     assertEquals(226, Keys.partition(123456789, 240));
-    
   }
 }
