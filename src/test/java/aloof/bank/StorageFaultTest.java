@@ -153,7 +153,7 @@ class StorageFaultTest {
       bank.startAll();
       bank.awaitHealthy();
       bank.assertHolds(bank.rows(0, 102, 0));
-      assertFalse(disk.damaged());
+      assertFalse(disk.names().stream().anyMatch(disk::damaged));
     }
   }
 
@@ -169,7 +169,7 @@ class StorageFaultTest {
     assertEquals(12, bank.node(bank.name(1)).report().getRepaired());
     disk.flipBit(disk.names().getLast());
     assertEquals(1, bank.client.scrub());
-    assertFalse(disk.damaged());
+    assertFalse(disk.names().stream().anyMatch(disk::damaged));
   }
 
   @Test
