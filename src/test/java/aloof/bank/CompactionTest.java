@@ -15,7 +15,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.SortedMap;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Tag;
@@ -42,7 +42,7 @@ class CompactionTest {
     for (int seed = 0; seed < 30; seed++) {
       SimBank bank = new SimBank(seed, seed % 3 == 0 ? 4 : 1, Schema.numbered(2, seed % 2 == 0));
       RandomGenerator random = bank.sim.random();
-      SortedMap<RecordId, Row> live = new TreeMap<>();
+      NavigableMap<RecordId, Row> live = new TreeMap<>();
       Map<Long, Map<RecordId, Row>> snapshots = new TreeMap<>();
       for (long step = 1; step <= 120; step++) {
         Map<RecordId, Row> rows = new TreeMap<>();
