@@ -25,7 +25,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.SortedMap;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 
@@ -43,7 +43,7 @@ final class SimBank {
   final Schema schema;
   final String name;
   final Steps steps = new Steps();
-  final SortedMap<String, SimDisk> disks = new TreeMap<>();
+  final NavigableMap<String, SimDisk> disks = new TreeMap<>();
   final BankClient client;
   private final BankConfig config;
   private final SimRaft group;
@@ -61,7 +61,7 @@ final class SimBank {
     this.name = name;
     this.network = new SimNetwork(sim);
     this.schema = schema;
-    SortedMap<String, String> addresses = new TreeMap<>();
+    NavigableMap<String, String> addresses = new TreeMap<>();
     IntStream.range(0, size).forEach(i -> addresses.put(name(i), name(i)));
     config = new BankConfig(name, schema, addresses, addresses.keySet().stream().limit(3).toList());
     group = new SimRaft(sim, network, config.members());
@@ -166,8 +166,8 @@ final class SimBank {
   }
 
   /** Rows with these ids, whose first value is the id and whose others are the given one. */
-  SortedMap<RecordId, Row> rows(int from, int to, double value) {
-    SortedMap<RecordId, Row> rows = new TreeMap<>();
+  NavigableMap<RecordId, Row> rows(int from, int to, double value) {
+    NavigableMap<RecordId, Row> rows = new TreeMap<>();
     for (int id = from; id < to; id++) {
       double[] values = new double[schema.size()];
       Arrays.fill(values, value);
@@ -219,9 +219,9 @@ final class SimBank {
   }
 
   /** Everything that one node answers for the whole bank at a position. */
-  SortedMap<RecordId, List<Double>> read(String node, long position) {
+  NavigableMap<RecordId, List<Double>> read(String node, long position) {
     List<Integer> partitions = IntStream.range(0, 4 * config.nodes().size()).boxed().toList();
-    SortedMap<RecordId, List<Double>> found = new TreeMap<>();
+    NavigableMap<RecordId, List<Double>> found = new TreeMap<>();
     double[] values = new double[schema.size()];
     for (LiveRows live : node(node).holdings().read(position, partitions)) {
       for (int row = 0; row < live.rows().count(); row++) {
@@ -236,7 +236,7 @@ final class SimBank {
   }
 
   void assertReads(Map<RecordId, Row> expected, String node, long position) {
-    SortedMap<RecordId, List<Double>> values = new TreeMap<>();
+    NavigableMap<RecordId, List<Double>> values = new TreeMap<>();
     expected.forEach((id, row) -> values.put(id, row.values()));
     assertEquals(values, read(node, position), node + " at position " + position);
   }
