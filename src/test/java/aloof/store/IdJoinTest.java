@@ -22,7 +22,7 @@ class IdJoinTest {
       List<Piece> pieces = new ArrayList<>();
       for (int count = 1 + random.nextInt(9); pieces.size() < count; ) {
         Map<RecordId, double[]> rows = new HashMap<>();
-        int start = random.nextInt(3000) - 1500;
+        long start = random.nextLong(-1500, 1500);
         int width = 1 << random.nextInt(13);
         for (int left = 1 + random.nextInt(800); left > 0; left--) {
           long id = start + random.nextInt(width);
