@@ -24,8 +24,12 @@ final class ExactNearest extends Nearest {
   }
 
   @Override
-  void offer(Block block, int row, double lower, double upper) {
-    super.offer(block, row, lower, upper);
+  void offer(Block block, int row, float square, float doubt, float error) {
+    double lower = Math.sqrt(Math.max(0, (double) square - doubt)) - error * (1 + 0x1p-21);
+    if (lower > radius) {
+      return;
+    }
+    super.offer(block, row, square, doubt, error);
     suspects.add(new Suspect(lower, block.ref(index.layout, row), block.copies(row)));
     // Float32 can't rank the neighbors of a very distant query, so their number must be bounded.
     if (suspects.size() >= 8 * k + 256) {

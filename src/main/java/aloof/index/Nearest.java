@@ -1,9 +1,14 @@
 package aloof.index;
 
+import static aloof.kernel.Layout.WIDTH;
+
+import aloof.kernel.Kernel;
 import java.util.Arrays;
 
 /**
- * What one query has found so far: the k smallest upper bounds on distances, in the frame's units.
+ * What one query has found so far: upper bounds on the distances of different records, in the
+ * frame's units. They pile up unordered and are thinned by counting, which costs a tenth of a
+ * heap's branches.
  */
 class Nearest {
   final int k;
@@ -11,46 +16,88 @@ class Nearest {
   /** No record beyond this can matter. */
   double radius;
 
-  private final float[] uppers;
+  private float[] uppers = {};
   private int size;
 
   Nearest(int k, double radius) {
     this.k = k;
     this.radius = radius;
-    uppers = new float[k];
   }
 
-  /** Takes a row whose distance lies between the two bounds, the lower one within the radius. */
-  void offer(Block block, int row, double lower, double upper) {
-    float value = Margins.up(upper);
-    for (int copies = Math.min(k, block.copies(row)); copies > 0 && value < radius; copies--) {
-      if (size < k) {
-        Heaps.add(uppers, 0, size++, value);
-      } else {
-        Heaps.replaceTop(uppers, 0, k, value);
+  /**
+   * Takes a row whose distance is at most {@code upper}, and whose computed square may be within
+   * the radius.
+   */
+  void offer(Block block, int row, float square, float doubt, float error) {
+    // The factor covers these three roundings and the one in `error`.
+    float upper = ((float) Math.sqrt(Math.abs(square + doubt)) + error) * (1 + 0x1p-21f);
+    for (int copies = Math.min(k, block.copies(row)); copies > 0 && upper < radius; copies--) {
+      if (size == uppers.length) {
+        makeRoom();
       }
-      if (size == k) {
-        radius = uppers[0];
-      }
+      uppers[size++] = upper;
     }
   }
 
-  /** The sum of the bounds but the smallest, which may be the query's own record. */
+  private void makeRoom() {
+    int capacity = Math.ceilDiv(2 * k + 16, WIDTH) * WIDTH;
+    if (uppers.length < capacity) {
+      // Most queries come with a tight radius and find next to nothing.
+      uppers = Arrays.copyOf(uppers, size == 0 ? 8 : capacity);
+      return;
+    }
+    thin();
+    if (size > k + k / 2) {
+      sort();
+    }
+  }
+
+  /** Keeps the k smallest and few more, ties aside. */
+  private void thin() {
+    if (uppers.length % WIDTH != 0 || size <= k) {
+      return;
+    }
+    Arrays.fill(uppers, size, uppers.length, Float.POSITIVE_INFINITY);
+    float limit = Threshold.find(uppers, 0, uppers.length, k, uppers[size - 1]);
+    int kept = 0;
+    for (int at = 0; at < uppers.length; at += WIDTH) {
+      for (int bits = Kernel.ACTIVE.under(uppers, at, limit); bits != 0; bits &= bits - 1) {
+        uppers[kept++] = uppers[at + Integer.numberOfTrailingZeros(bits)];
+      }
+    }
+    size = kept;
+    radius = Math.min(radius, limit);
+  }
+
+  /** Keeps exactly the k smallest, in order. */
+  void sort() {
+    thin();
+    Arrays.sort(uppers, 0, size);
+    size = Math.min(size, k);
+    if (size == k) {
+      radius = Math.min(radius, uppers[k - 1]);
+    }
+  }
+
+  /** A bound on the sum of the k - 1 smallest but one, which may be the query's own record. */
   double sumOfOthers() {
+    thin();
     double sum = 0;
     float least = Float.POSITIVE_INFINITY;
     for (int i = 0; i < size; i++) {
       sum += uppers[i];
-      least = Math.min(least, uppers[i]);
+      least = uppers[i] < least ? uppers[i] : least;
     }
-    return size < k ? Double.POSITIVE_INFINITY : sum - least;
+    return size < k ? Double.POSITIVE_INFINITY : (sum - least) / (size - 1) * (k - 1);
   }
 
   /** The bounds as rising squares in the records' own units. */
   double[] squares(double unit) {
+    sort();
     double[] squares = new double[size];
-    Arrays.setAll(squares, i -> uppers[i] / unit * (uppers[i] / unit));
-    Arrays.sort(squares);
+    for (int i = 0; i < size; i++) {
+      squares[i] = uppers[i] / unit * (uppers[i] / unit);
+    }
     return squares;
   }
 }

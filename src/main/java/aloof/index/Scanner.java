@@ -38,6 +38,9 @@ final class Scanner {
   private final double[] offsets;
   private int visiting;
 
+  /** Keeps the compiler from removing {@link #touch}. */
+  int touched;
+
   Scanner(Index index, Queries queries, Nearest[] nearest) {
     this.index = index;
     this.queries = queries;
@@ -85,17 +88,54 @@ final class Scanner {
       if (watcher == null) {
         dismiss(blocks[b].reach());
       }
-      if (watcher == null && visiting <= 2) {
-        count = 1;
-        for (int v = 0; v < visiting; v++) {
-          scanAlone(cell, blocks[b], v);
-        }
-      } else {
-        count = Math.min(Math.clamp(b, 1, TILE_BLOCKS), blocks.length - b);
-        scanTile(cell, b, count, watcher);
-      }
+      count = Math.min(Math.clamp(b, 1, TILE_BLOCKS), blocks.length - b);
+      step(cell, b, count, watcher);
     }
     visiting = 0;
+  }
+
+  /**
+   * Scans a whole cell from the inside out. The inner rows tend to be the nearest, so a loose
+   * radius shrinks at once and few rows are offered.
+   */
+  void scanOutward(int cell) {
+    Block[] blocks = index.cells[cell];
+    if (blocks.length > 0) {
+      dismiss(blocks[0].reach());
+    }
+    for (int end = blocks.length, count; end > 0 && visiting > 0; end -= count) {
+      count = Math.min(Math.clamp(blocks.length - end, 1, TILE_BLOCKS), end);
+      step(cell, end - count, count, null);
+    }
+    visiting = 0;
+  }
+
+  private void step(int cell, int first, int count, @Nullable Watcher watcher) {
+    touch(index.cells[cell], first, count);
+    if (watcher != null || visiting > 2) {
+      scanTile(cell, first, count, watcher);
+      return;
+    }
+    for (int b = first; b < first + count; b++) {
+      for (int v = 0; v < visiting; v++) {
+        scanAlone(cell, index.cells[cell][b], v);
+      }
+    }
+  }
+
+  /**
+   * Reads a word of each cache line. Java has no prefetch, and this tight loop has many misses in
+   * flight at once, where the kernel's long loops have few.
+   */
+  private void touch(Block[] blocks, int first, int count) {
+    int sum = 0;
+    for (int b = first; b < first + count; b++) {
+      int[] data = blocks[b].data();
+      for (int at = 0; at < data.length; at += 16) {
+        sum += data[at];
+      }
+    }
+    touched += sum;
   }
 
   private void dismiss(double reach) {
@@ -156,23 +196,20 @@ final class Scanner {
 
   private void collect(int cell, Block block, int v, int at, float limit) {
     Nearest best = nearest[visitors[v]];
+    double slack = queries.errors[visitors[v]] + index.shape.error(cell, 0);
+    float twoGammas = (float) (2 * margins.gamma());
     for (int rows = Kernel.ACTIVE.under(out, at, limit) & block.live();
         rows != 0;
         rows &= rows - 1) {
       int row = Integer.numberOfTrailingZeros(rows);
-      double square = out[at + row];
-      double error =
-          queries.errors[visitors[v]] + index.shape.error(cell, layout.scale(block.data(), row));
+      float error = (float) (slack + margins.perScale() * layout.scale(block.data(), row));
       // (a + b)² ≤ 2 (a² + b²) spares a root.
-      double doubt = 2 * margins.gamma() * ((double) norms[v] + layout.norm(block.data(), row));
-      double far = best.radius + error;
-      if (square - doubt <= far * far) {
-        best.offer(
-            block,
-            row,
-            Math.sqrt(Math.max(0, square - doubt)) - error,
-            Math.sqrt(Math.max(0, square + doubt)) + error);
-      }
+      best.offer(
+          block,
+          row,
+          out[at + row],
+          twoGammas * (norms[v] + layout.norm(block.data(), row)),
+          error);
     }
   }
 }

@@ -141,7 +141,7 @@ public final class Search {
         for (int at = heads[cell]; at != 0; at = links[at + 1]) {
           scanner.admit(cell, links[at]);
         }
-        scanner.scan(cell, null);
+        scanner.scanOutward(cell);
       }
     }
   }
@@ -213,6 +213,7 @@ public final class Search {
   private static List<Neighbor> merge(ExactNearest[][] workers, int q, int k) {
     double radius = Double.POSITIVE_INFINITY;
     for (ExactNearest[] worker : workers) {
+      worker[q].sort();
       radius = Math.min(radius, worker[q].radius);
     }
     List<Neighbor> all = new ArrayList<>();

@@ -275,42 +275,20 @@ final class VectorKernel implements Kernel {
       d0 = x0.fma(q, d0);
       d1 = x1.fma(q, d1);
     }
-    FloatVector n = all(norms[first]);
-    a0 = a0.add(n);
-    a1 = a1.add(n);
-    n = all(norms[first + 1]);
-    b0 = b0.add(n);
-    b1 = b1.add(n);
-    n = all(norms[first + 2]);
-    c0 = c0.add(n);
-    c1 = c1.add(n);
-    n = all(norms[first + 3]);
-    d0 = d0.add(n);
-    d1 = d1.add(n);
-    a0.intoArray(out, outAt);
-    a1.intoArray(out, outAt + LANES);
-    b0.intoArray(out, outAt + outStep);
-    b1.intoArray(out, outAt + outStep + LANES);
-    c0.intoArray(out, outAt + 2 * outStep);
-    c1.intoArray(out, outAt + 2 * outStep + LANES);
-    d0.intoArray(out, outAt + 3 * outStep);
-    d1.intoArray(out, outAt + 3 * outStep + LANES);
-    return anyUnder(out, outAt, outStep, limits);
+    FloatVector n0 = all(norms[first]),
+        n1 = all(norms[first + 1]),
+        n2 = all(norms[first + 2]),
+        n3 = all(norms[first + 3]);
+    return report(a0.add(n0), a1.add(n0), limits[0], out, outAt)
+        | report(b0.add(n1), b1.add(n1), limits[1], out, outAt + outStep) << 1
+        | report(c0.add(n2), c1.add(n2), limits[2], out, outAt + 2 * outStep) << 2
+        | report(d0.add(n3), d1.add(n3), limits[3], out, outAt + 3 * outStep) << 3;
   }
 
-  private static int anyUnder(float[] out, int at, int step, float[] limits) {
-    int hits = 0;
-    for (int j = 0; j < GROUP; j++) {
-      FloatVector limit = all(limits[j]);
-      hits |=
-          load(out, at + j * step)
-                  .lt(limit)
-                  .or(load(out, at + j * step + LANES).lt(limit))
-                  .anyTrue()
-              ? 1 << j
-              : 0;
-    }
-    return hits;
+  private static int report(FloatVector low, FloatVector high, float limit, float[] out, int at) {
+    low.intoArray(out, at);
+    high.intoArray(out, at + LANES);
+    return low.lt(limit).or(high.lt(limit)).anyTrue() ? 1 : 0;
   }
 
   @Override

@@ -53,11 +53,11 @@ final class BankRun {
     this.question = question;
     this.view = view;
     this.log = log;
+    forecast = new Forecast(view, log);
     nominator =
         question.getMethod() == Question.Method.CLASSIC
             ? new ClassicNominator(view)
-            : new LadderNominator(view);
-    forecast = new Forecast(view);
+            : new LadderNominator(view, forecast);
     turns = new Turns(view.scheduler());
   }
 
@@ -125,9 +125,7 @@ final class BankRun {
     nominees.best().forEach(nominee -> reply.addBounds(nominee.record().bound()));
     // The classic method settles most records late and all at once, so its early pace says nothing.
     if (nominees.more() && nominator instanceof LadderNominator) {
-      forecast
-          .check(view.judged().own.size(), log.cap(reply.getRecords()))
-          .ifPresent(reply::setHopeless);
+      forecast.check().ifPresent(reply::setHopeless);
     }
     return reply.build();
   }

@@ -22,23 +22,43 @@ final class Forecast {
   private static final int SAMPLE = 3000;
 
   private final BankView view;
+  private final DisclosureLog log;
   private final List<Suspect> sample = new ArrayList<>();
   private long disclosedAtStart = -1;
   private long openAtStart;
 
-  Forecast(BankView view) {
+  Forecast(BankView view, DisclosureLog log) {
     this.view = view;
+    this.log = log;
+  }
+
+  /**
+   * Whether bounds from home alone leave more records open than the cap allows. Climbing them all
+   * would then take long and settle few, so the bank should first see what disclosures achieve.
+   */
+  boolean crowded() {
+    long records = view.shards().records();
+    long cap = log.cap(records);
+    return cap < records
+        && view.cutoff().score() > 0
+        && low(open()) * records > (double) cap * sample.size();
+  }
+
+  /** A count less three standard deviations. */
+  private static double low(long count) {
+    return count - 3 * Math.sqrt((double) count);
   }
 
   /** The reason to give up, if there is one. */
-  Optional<String> check(long disclosed, long cap) {
+  Optional<String> check() {
     long records = view.shards().records();
+    long cap = log.cap(records);
+    long disclosed = view.judged().own.size();
     // An ordinary run ends before this, and so never pays for the sample.
-    if (cap >= records || view.cutoff().score() == 0 || disclosed < Math.min(cap / 16, 2500)) {
+    if (cap >= records
+        || view.cutoff().score() == 0
+        || (sample.isEmpty() && disclosed < Math.min(cap / 16, 2500))) {
       return Optional.empty();
-    }
-    if (disclosedAtStart < 0) {
-      draw(records);
     }
     long open = open();
     if (disclosedAtStart < 0 || open > openAtStart) {
@@ -46,7 +66,7 @@ final class Forecast {
       openAtStart = open;
     }
     long spent = disclosed - disclosedAtStart;
-    if (2 * spent < disclosedAtStart) {
+    if (2 * spent <= disclosedAtStart) {
       return Optional.empty();
     }
     // Three standard deviations of each count, in the run's favor. Each disclosure settles itself
@@ -55,7 +75,7 @@ final class Forecast {
     double pace =
         Math.max(
             (gone + 3 * Math.sqrt((double) gone) + 3) / spent, (double) sample.size() / records);
-    if ((open - 3 * Math.sqrt((double) open)) / pace > 2.0 * (cap - disclosed)) {
+    if (low(open) / pace > 2.0 * (cap - disclosed)) {
       return Optional.of(
           String.format(
               Locale.ROOT,
@@ -77,9 +97,7 @@ final class Forecast {
    * What makes so many records look alike. It names a feature and a power of ten, never a value.
    */
   String cause() {
-    if (sample.isEmpty()) {
-      draw(view.shards().records());
-    }
+    draw();
     double[] spreads =
         IntStream.range(0, view.schema().size())
             .mapToDouble(
@@ -103,7 +121,11 @@ final class Forecast {
         Math.round(Math.log10(feature.scale() * Math.sqrt(most / typical))));
   }
 
-  private void draw(long records) {
+  private void draw() {
+    if (!sample.isEmpty()) {
+      return;
+    }
+    long records = view.shards().records();
     ShardFetch fetch =
         ShardFetch.newBuilder()
             .setShare(
@@ -130,6 +152,7 @@ final class Forecast {
   }
 
   private long open() {
+    draw();
     Suspect.learn(
         sample.stream().filter(suspect -> !view.settled(suspect.id, suspect.bound)).toList(), view);
     return sample.stream().filter(suspect -> !view.settled(suspect.id, suspect.bound)).count();

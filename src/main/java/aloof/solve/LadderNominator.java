@@ -48,16 +48,18 @@ final class LadderNominator implements Nominator {
 
   private final BankView view;
   private final int k;
+  private final Forecast forecast;
   private final List<Source> sources;
   private final Map<RecordId, Suspect> suspects = new LinkedHashMap<>();
   private final Tallies settled = new Tallies();
 
   /**
-   * How many widenings a survey may make once it has something to show. It grows with each survey.
+   * How wide a survey's beam may grow, as a multiple of its first, once it has something to show.
    */
-  private int effort = 3;
+  private long effort = 16;
 
-  LadderNominator(BankView view) {
+  LadderNominator(BankView view, Forecast forecast) {
+    this.forecast = forecast;
     this.view = view;
     k = view.k();
     sources = Stream.generate(Source::new).limit(view.shards().groups()).toList();
@@ -67,8 +69,9 @@ final class LadderNominator implements Nominator {
   public Nominees nominate(int wanted) {
     Suspect.learn(
         suspects.values().stream().filter(suspect -> suspect.home.probed > 0).toList(), view);
-    int beam = Math.max(4, Math.ceilDiv(2 * wanted, sources.size()));
-    for (int pass = 0; ; pass++, beam = Math.min(MAX_BEAM, 4 * beam)) {
+    int firstBeam = Math.max(4, Math.ceilDiv(2 * wanted, sources.size()));
+    for (long width = 1; ; width = Math.min(4 * width, 4L * MAX_BEAM)) {
+      int beam = (int) Math.min(MAX_BEAM, firstBeam * width);
       sweep();
       List<Suspect> best = choose(wanted);
       Suspect bar = best.size() == wanted ? best.getLast() : null;
@@ -80,9 +83,11 @@ final class LadderNominator implements Nominator {
                   && (bar == null || Suspect.BEST_FIRST.compare(suspect, bar) < 0);
       boolean roomy = (long) suspects.size() * (view.schema().size() + 2 * k) < MAX_SUSPECT_VALUES;
       boolean taking = roomy && sources.stream().anyMatch(source -> source.rest >= floor);
-      if ((!taking && suspects.values().stream().noneMatch(unfinished))
-          || (pass >= effort && !best.isEmpty())) {
-        effort++;
+      boolean finished = !taking && suspects.values().stream().noneMatch(unfinished);
+      if (finished || (width > effort && !best.isEmpty())) {
+        if (!finished && !forecast.crowded()) {
+          effort = Math.min(MAX_BEAM, 4 * effort);
+        }
         boolean more =
             suspects.size() > best.size()
                 || sources.stream().anyMatch(source -> source.rest >= view.cutoff().score());
