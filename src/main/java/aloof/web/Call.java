@@ -3,14 +3,14 @@ package aloof.web;
 import static java.util.Objects.requireNonNull;
 
 import aloof.model.Refusal;
-import com.google.common.io.ByteStreams;
 import com.google.common.primitives.Longs;
+import io.helidon.common.buffers.DataReader.InsufficientDataAvailableException;
 import io.helidon.http.Status;
 import io.helidon.webserver.http.ServerRequest;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -120,36 +120,31 @@ final class Call {
     try {
       copyBody(bytes, HttpLimits.JSON_BYTES);
     } catch (IOException e) {
-      throw new Refusal("The body ended early.");
+      throw new UncheckedIOException(e);
     }
     return Json.read(bytes.size() == 0 ? new byte[] {'{', '}'} : bytes.toByteArray(), type);
   }
 
-  /** A declared length past the limit is refused before a byte is read. */
+  /** A body must state its length, so that one past the limit is refused before a byte is read. */
   void checkLength(long limit) {
+    if (Leftovers.chunked(request)) {
+      throw new Problem(Status.LENGTH_REQUIRED_411, "A body needs a Content-Length.");
+    }
     if (request.headers().contentLength().orElse(0) > limit) {
-      throw tooLarge(limit);
+      throw new Problem(
+          Status.REQUEST_ENTITY_TOO_LARGE_413, "The body may have at most " + limit + " bytes.");
     }
   }
 
+  /** Half of a CSV file is still a CSV file, so a body that ends early must be refused here. */
   void copyBody(OutputStream out, long limit) throws IOException {
     checkLength(limit);
-    InputStream in =
-        request.content().hasEntity()
-            ? request.content().inputStream()
-            : InputStream.nullInputStream();
-    long copied = ByteStreams.limit(in, limit + 1).transferTo(out);
-    if (copied > limit) {
-      throw tooLarge(limit);
-    }
-    // Half of a CSV file is still a CSV file, and must not be loaded as if it were the whole.
-    if (copied < request.headers().contentLength().orElse(0)) {
+    try {
+      if (request.content().hasEntity()) {
+        request.content().inputStream().transferTo(out);
+      }
+    } catch (InsufficientDataAvailableException | UncheckedIOException e) {
       throw new Refusal("The body ended early.");
     }
-  }
-
-  private static Problem tooLarge(long limit) {
-    return new Problem(
-        Status.REQUEST_ENTITY_TOO_LARGE_413, "The body may have at most " + limit + " bytes.");
   }
 }

@@ -7,7 +7,6 @@ import static java.util.stream.Collectors.toList;
 import aloof.model.Refusal;
 import aloof.model.Unavailable;
 import io.helidon.http.HeaderNames;
-import io.helidon.http.HeaderValues;
 import io.helidon.http.Status;
 import io.helidon.webserver.http.HttpRouting;
 import io.helidon.webserver.http.ServerRequest;
@@ -94,11 +93,6 @@ final class Dispatcher {
       case 401 -> response.header(HeaderNames.WWW_AUTHENTICATE, "Bearer");
       case 429, 503 -> response.header(HeaderNames.RETRY_AFTER, "1");
       default -> {}
-    }
-    if (reply.status().code() >= 400 && request.content().hasEntity()) {
-      // Otherwise the rest of a refused body, however long, would be read to reach the next
-      // request.
-      response.header(HeaderValues.CONNECTION_CLOSE);
     }
     reply.send(request, response);
   }

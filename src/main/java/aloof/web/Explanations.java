@@ -9,6 +9,7 @@ import aloof.task.Scheduler;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import io.helidon.http.Status;
+import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -45,7 +46,7 @@ final class Explanations {
     }
   }
 
-  private record Search(CompletableFuture<Found> found, long startNanos) {}
+  private record Ended(Found found, long nanos) {}
 
   /** A snapshot's records never change, so reruns share one search. */
   private record Key(long snapshot, int neighbors, int top) {}
@@ -55,7 +56,7 @@ final class Explanations {
   private final Semaphore lookups = new Semaphore(LOOKUPS_AT_ONCE);
 
   /** Entries expire so that the values of a retired snapshot's records leave memory too. */
-  private final Cache<Key, Search> searches =
+  private final Cache<Key, CompletableFuture<Ended>> searches =
       CacheBuilder.newBuilder().maximumSize(4).expireAfterWrite(Duration.ofHours(24)).build();
 
   Explanations(Explainer explainer, Scheduler scheduler) {
@@ -66,32 +67,30 @@ final class Explanations {
   /** Starts the search if need be, and waits for it no longer than {@code patience}. */
   Found ofList(Question question, Supplier<List<RecordId>> ownIds, Duration patience) {
     Key key = new Key(question.getSnapshot(), question.getNeighbors(), question.getTop());
-    Search search =
+    CompletableFuture<Ended> search =
         searches.asMap().compute(key, (_, old) -> worthKeeping(old) ? old : start(key, ownIds));
     if (patience.isPositive()) {
-      scheduler.await(search.found(), patience);
+      scheduler.await(search, patience);
     }
-    return search.found().isDone() ? scheduler.join(search.found()) : Found.PENDING;
+    return search.isDone() ? scheduler.join(search).found() : Found.PENDING;
   }
 
-  private boolean worthKeeping(@Nullable Search search) {
-    if (search == null) {
-      return false;
+  /** A failure is kept for a moment, so that readers learn of it and can't set off a storm. */
+  private boolean worthKeeping(@Nullable CompletableFuture<Ended> search) {
+    if (search == null || !search.isDone()) {
+      return search != null;
     }
-    CompletableFuture<Found> found = search.found();
-    boolean failed =
-        found.isCompletedExceptionally() || found.getNow(Found.PENDING).reason() != null;
-    return !failed || scheduler.nanos() - search.startNanos() < RETRY.toNanos();
+    Ended ended = search.join();
+    return ended.found().ready() || scheduler.nanos() - ended.nanos() < RETRY.toNanos();
   }
 
-  private Search start(Key key, Supplier<List<RecordId>> ownIds) {
-    return new Search(
-        scheduler.fork(
-            "explain",
-            () ->
-                search(
-                    key.snapshot, key.neighbors, ownIds.get().stream().limit(PER_LIST).toList())),
-        scheduler.nanos());
+  private CompletableFuture<Ended> start(Key key, Supplier<List<RecordId>> ownIds) {
+    return scheduler.fork(
+        "explain",
+        () -> {
+          List<RecordId> ids = ownIds.get().stream().limit(PER_LIST).toList();
+          return new Ended(search(key.snapshot, key.neighbors, ids), scheduler.nanos());
+        });
   }
 
   /** Searches for one record now. */
@@ -117,6 +116,10 @@ final class Explanations {
       return new Found("ready", null, byId);
     } catch (Refusal | Unavailable e) {
       return new Found("unavailable", String.valueOf(e.getMessage()), Map.of());
+    } catch (RuntimeException e) {
+      // The list is still worth reading without them.
+      System.getLogger("aloof.web").log(Level.WARNING, "Records could not be explained.", e);
+      return new Found("unavailable", "The search failed. This member's log says why.", Map.of());
     }
   }
 }

@@ -49,7 +49,7 @@ final class HttpLimits {
 
   static String describe() {
     return ("A request line may have %d bytes, its headers %d, a JSON body %d and an upload %d."
-            + " For each token: %s %s For each address: %s")
+            + " A body needs a Content-Length. For each token: %s %s For each address: %s")
         .formatted(
             REQUEST_LINE_BYTES,
             HEADER_BYTES,

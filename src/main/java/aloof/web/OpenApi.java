@@ -59,7 +59,7 @@ final class OpenApi {
     }
     String errors =
         "400 bad input, 401 no valid token, 403 wrong role, 404 not found, 409 not possible in this"
-            + " state, 413 body too large, 429 too many requests, 503 try again or another member.";
+            + " state, 411 no Content-Length, 413 body too large, 429 too many requests, 503 try again or another member.";
     refer(responses.putObject("default").put("description", errors), "Error");
   }
 

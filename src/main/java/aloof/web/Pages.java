@@ -4,6 +4,7 @@ import com.google.common.base.Suppliers;
 import com.google.common.io.Files;
 import com.google.common.io.Resources;
 import io.helidon.http.Status;
+import io.helidon.webserver.http.Handler;
 import io.helidon.webserver.http.HttpRouting;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -53,7 +54,8 @@ final class Pages {
   /** Each reply is made when it is first asked for, so a member that nobody visits pays nothing. */
   private static void serve(HttpRouting.Builder routing, String path, Supplier<Reply> content) {
     Supplier<Reply> kept = Suppliers.memoize(() -> content.get().compressed());
-    routing.get(path, (request, response) -> kept.get().send(request, response));
+    Handler handler = (request, response) -> kept.get().send(request, response);
+    routing.get(path, handler).head(path, handler);
   }
 
   private static Reply file(String name) {

@@ -1,6 +1,7 @@
 package aloof.web;
 
 import io.helidon.http.HeaderNames;
+import io.helidon.http.Method;
 import io.helidon.http.Status;
 import io.helidon.webserver.http.ServerRequest;
 import io.helidon.webserver.http.ServerResponse;
@@ -73,7 +74,10 @@ record Reply(
       response.header(HeaderNames.CONTENT_DISPOSITION, "attachment; filename=\"" + fileName + "\"");
     }
     String accepted = request.headers().value(HeaderNames.ACCEPT_ENCODING).orElse("");
-    if (gzipped != null && GZIP.matcher(accepted).find()) {
+    if (request.prologue().method().equals(Method.HEAD)) {
+      response.contentLength(body.length);
+      response.send();
+    } else if (gzipped != null && GZIP.matcher(accepted).find()) {
       response.header(HeaderNames.CONTENT_ENCODING, "gzip").send(gzipped);
     } else {
       response.send(body);

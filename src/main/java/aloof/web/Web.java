@@ -40,7 +40,7 @@ public final class Web implements AutoCloseable {
                 new PrivacyApi(gateway, state.freshness).routes())
             .flatMap(List::stream)
             .toList();
-    HttpRouting.Builder routing = HttpRouting.builder();
+    HttpRouting.Builder routing = HttpRouting.builder().addFilter(new Leftovers());
     new Dispatcher(doorman).mount(routes, routing);
     Pages.mount(() -> OpenApi.describe(routes), routing);
     return new Web(
