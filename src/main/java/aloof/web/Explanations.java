@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -55,9 +56,8 @@ final class Explanations {
   private final Scheduler scheduler;
   private final Semaphore lookups = new Semaphore(LOOKUPS_AT_ONCE);
 
-  /** Entries expire so that the values of a retired snapshot's records leave memory too. */
   private final Cache<Key, CompletableFuture<Ended>> searches =
-      CacheBuilder.newBuilder().maximumSize(4).expireAfterWrite(Duration.ofHours(24)).build();
+      CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(4).build();
 
   Explanations(Explainer explainer, Scheduler scheduler) {
     this.explainer = explainer;
@@ -91,6 +91,11 @@ final class Explanations {
           List<RecordId> ids = ownIds.get().stream().limit(PER_LIST).toList();
           return new Ended(search(key.snapshot, key.neighbors, ids), scheduler.nanos());
         });
+  }
+
+  /** Drops the values of retired snapshots, whose deleted records must be gone everywhere. */
+  void forget(LongPredicate retired) {
+    searches.asMap().keySet().removeIf(key -> retired.test(key.snapshot));
   }
 
   /** Searches for one record now. */

@@ -14,9 +14,9 @@ import java.io.IOException;
 import java.time.Duration;
 
 /**
- * Hangs up on a request whose body was refused. Left to itself, Helidon reads such a body to its
- * end, however long, and holds each chunk whole in memory: one large chunk, even from a stranger,
- * would exhaust the node's heap. So no chunked body is ever read.
+ * Hangs up on a request whose body was refused, where Helidon would wait for the rest of it. No
+ * chunked body is ever read: Helidon holds each chunk whole in memory, so one large chunk sent to
+ * /v1/login would exhaust the node's heap.
  */
 final class Leftovers implements Filter {
   /**

@@ -14,6 +14,7 @@ import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -71,6 +72,11 @@ final class Reviews {
   }
 
   Found explained(Compared list, Duration patience) {
+    explanations.forget(gateway.history()::isGone);
+    long snapshot = list.run().getQuestion().getSnapshot();
+    if (gateway.history().isGone(snapshot)) {
+      return new Found("unavailable", "Snapshot " + snapshot + " has been retired.", Map.of());
+    }
     return explanations.ofList(
         list.run().getQuestion(),
         () ->

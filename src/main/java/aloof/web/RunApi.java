@@ -10,6 +10,7 @@ import aloof.model.Limits;
 import aloof.model.Refusal;
 import aloof.model.Unavailable;
 import aloof.proto.Question;
+import aloof.proto.RunRecord;
 import aloof.proto.SnapshotRecord;
 import io.helidon.http.Status;
 import java.time.Duration;
@@ -81,8 +82,7 @@ record RunApi(Gateway gateway, Runs runs) {
             .setCold(requireNonNullElse(request.cold(), false))
             .build();
     Limits.checkQuestion(question.getTop(), question.getNeighbors());
-    return runs.summary(
-        gateway.consortium().start(key(call), question, Duration.ofSeconds(seconds)));
+    return copied(gateway.consortium().start(key(call), question, Duration.ofSeconds(seconds)));
   }
 
   private static Question.Method method(String name) {
@@ -94,7 +94,12 @@ record RunApi(Gateway gateway, Runs runs) {
   }
 
   private Object cancel(Call call) {
-    return runs.summary(gateway.consortium().cancel(Runs.id(runs.named(call))));
+    return copied(gateway.consortium().cancel(Runs.id(runs.named(call))));
+  }
+
+  private Object copied(RunRecord run) {
+    runs.awaitCopy(run.getRevision());
+    return runs.summary(run);
   }
 
   private Object cut(Call call) {
@@ -104,6 +109,7 @@ record RunApi(Gateway gateway, Runs runs) {
           "No snapshot was cut: no answer from %s. Try again with a new key."
               .formatted(String.join(", ", snapshot.getWaitingForList())));
     }
+    runs.awaitCopy(snapshot.getRevision());
     return RunJson.of(snapshot);
   }
 

@@ -4,8 +4,10 @@ import aloof.gateway.Gateway;
 import aloof.gateway.RunJson;
 import aloof.proto.RunRecord;
 import aloof.proto.SnapshotRecord;
+import aloof.task.Scheduler;
 import com.google.common.primitives.Longs;
 import io.helidon.http.Status;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -13,7 +15,17 @@ import java.util.Map;
 import java.util.Optional;
 
 /** Finds and describes runs in the bank's own copy of the history. */
-record Runs(Gateway gateway) {
+record Runs(Gateway gateway, Freshness freshness, Scheduler scheduler) {
+  private static final Duration COPY_PATIENCE = Duration.ofSeconds(3);
+
+  /** Gives the bank's copy a moment to reach a revision, so that callers can read what they did. */
+  void awaitCopy(long revision) {
+    long deadline = scheduler.nanos() + COPY_PATIENCE.toNanos();
+    while (gateway.history().revision() < revision && scheduler.nanos() - deadline < 0) {
+      scheduler.sleep(Duration.ofMillis(10));
+    }
+  }
+
   /** The run that the path names. */
   RunRecord named(Call call) {
     return named(call.path("run"));
@@ -28,8 +40,16 @@ record Runs(Gateway gateway) {
           .orElseThrow(() -> Problem.notFound("No run has been committed yet."));
     }
     return Optional.ofNullable(Longs.tryParse(name))
-        .flatMap(gateway.history()::run)
+        .flatMap(this::find)
         .orElseThrow(() -> Problem.notFound("This bank knows of no such run."));
+  }
+
+  /** A run that is missing may have been started through another member a moment ago. */
+  private Optional<RunRecord> find(long run) {
+    if (gateway.history().run(run).isEmpty()) {
+      freshness.current();
+    }
+    return gateway.history().run(run);
   }
 
   RunRecord committed(String name) {

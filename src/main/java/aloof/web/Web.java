@@ -25,7 +25,7 @@ public final class Web implements AutoCloseable {
   public static Web start(
       WebConfig config, WebState state, Gateway gateway, Bank bank, Scheduler scheduler) {
     Doorman doorman = new Doorman(state, scheduler);
-    Runs runs = new Runs(gateway);
+    Runs runs = new Runs(gateway, state.freshness, scheduler);
     Reviews reviews =
         new Reviews(gateway, runs, state.verdicts, new Explanations(gateway::explain, scheduler));
     List<Route> routes =

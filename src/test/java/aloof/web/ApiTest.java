@@ -115,12 +115,12 @@ class ApiTest {
     Map<String, double[]> foreign = Cards.ordinary(2, 2000);
     foreign.put(LONG, Cards.paying(100_000));
     admin.send("POST", "/v1/loads?key=first", Cards.csv(own)).ok();
-    neighbor.send("POST", "/v1/loads", Cards.csv(foreign)).ok();
+    Cards.load(cluster, "bank-02", foreign);
     firstRun = run("committed");
     own.remove("gone");
     own.put(AWKWARD, Cards.paying(700_000));
     admin.send("POST", "/v1/deletions", "id\ngone\n").ok();
-    admin.send("POST", "/v1/loads", Cards.csv(Map.of(AWKWARD, own.get(AWKWARD)))).ok();
+    Cards.load(cluster, "bank-01", Map.of(AWKWARD, own.get(AWKWARD)));
     secondRun = run("committed");
   }
 
@@ -527,13 +527,37 @@ class ApiTest {
   }
 
   @Test
+  @Order(2)
+  void aRetiredSnapshotKeepsItsListAndLosesItsValues() {
+    String path = "/v1/results/" + firstRun + "/record" + Http.id("gone");
+    // Polling may use up a token's allowance.
+    Http poller = admin.issue("poller", "analyst");
+    Eventually.holds("its values", () -> poller.get(path).json().has("features"));
+    cluster
+        .run("retire", "--snapshot", admin.get("/v1/runs/" + firstRun).ok().path("snapshot"))
+        .ok();
+    Eventually.holds("a reason", () -> poller.get(path).json().has("reason"));
+    JsonNode record = admin.get(path).ok();
+    assertTrue(record.path("reason").asString().contains("retired"));
+    assertFalse(record.has("features"));
+    assertTrue(record.path("row").has("score") && !record.path("row").has("drivers"));
+  }
+
+  @Test
   @Order(3)
   void aKeyCutsOneSnapshotAndARunCanBeCancelled() {
     JsonNode snapshot = admin.send("POST", "/v1/snapshots?key=k", "").is(201).json();
     assertEquals(snapshot, admin.send("POST", "/v1/snapshots?key=k", "").is(201).json());
     assertNotEquals(snapshot, neighbor.send("POST", "/v1/snapshots?key=k", "").is(201).json());
-    assertTrue(
-        admin.get("/v1/snapshots").ok().path("snapshots").valueStream().anyMatch(snapshot::equals));
+    Eventually.holds(
+        "the copy",
+        () ->
+            admin
+                .get("/v1/snapshots")
+                .ok()
+                .path("snapshots")
+                .valueStream()
+                .anyMatch(snapshot::equals));
     cluster.kill("bank-02-node-01", "bank-02-node-02", "bank-02-node-03");
     String run = start();
     Eventually.holds(
@@ -554,6 +578,11 @@ class ApiTest {
   void twoHundredReadersGetTheListWithAllOtherSitesAndOneMemberDown() throws Exception {
     String list = admin.get("/v1/results/latest").is(200).text();
     admin.send("PUT", "/v1/verdicts" + Http.id(MARKUP), Map.of("verdict", "fraud")).ok();
+    for (String origin : cluster.folder().apis("bank-01")) {
+      String marked = "/v1/results/latest/review?verdict=fraud";
+      Eventually.holds(
+          "the verdict", () -> admin.at(origin).get(marked).ok().path("total").asInt() == 1);
+    }
     cluster.kill("coordinator-1", "coordinator-2", "coordinator-3", "bank-01-node-01");
     List<Callable<String>> readers = new ArrayList<>();
     for (int reader = 0; reader < 200; reader++) {

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import org.openqa.selenium.By;
+import org.openqa.selenium.ElementNotInteractableException;
 import org.openqa.selenium.OutputType;
 import org.openqa.selenium.StaleElementReferenceException;
 import org.openqa.selenium.WebElement;
@@ -74,7 +75,7 @@ final class Browser implements AutoCloseable {
 
   private void until(String css, Predicate<List<WebElement>> condition) {
     new WebDriverWait(driver, Duration.ofMinutes(2), Duration.ofMillis(50))
-        .ignoring(StaleElementReferenceException.class)
+        .ignoring(StaleElementReferenceException.class, ElementNotInteractableException.class)
         .withMessage(() -> css + " on a page that says: " + texts("body"))
         .until(_ -> condition.test(driver.findElements(By.cssSelector(css))));
   }

@@ -1,5 +1,12 @@
 package aloof.web;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import aloof.bank.BankClient;
+import aloof.bank.Load;
+import aloof.server.ClusterFolder;
+import aloof.store.Batch;
+import aloof.testing.TestCluster;
 import de.siegmar.fastcsv.writer.CsvWriter;
 import java.io.IOException;
 import java.io.StringWriter;
@@ -11,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.UUID;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -78,6 +86,18 @@ final class Cards {
       throw new UncheckedIOException(e);
     }
     return text.toString();
+  }
+
+  /** Loads as a bank's own program would, which is quicker than an upload. */
+  static void load(TestCluster cluster, String bank, Map<String, double[]> cards) {
+    ClusterFolder folder = cluster.folder();
+    var client = new BankClient(folder.gateways(bank), folder.bank(bank), folder.scheduler());
+    byte[][] ids = cards.keySet().stream().map(id -> id.getBytes(UTF_8)).toArray(byte[][]::new);
+    double[] values = cards.values().stream().flatMapToDouble(DoubleStream::of).toArray();
+    try (Load load = client.load(UUID.randomUUID().toString())) {
+      load.add(new Batch(ids.length, null, ids, null, values, null));
+      load.commit();
+    }
   }
 
   /** The contract's score of one record among these, by brute force. */

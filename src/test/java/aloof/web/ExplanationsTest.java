@@ -35,7 +35,8 @@ class ExplanationsTest {
   /** Reads as the list does, and checks that it took no time. */
   private Explanations.Found read(long run) {
     Question question = Question.newBuilder().setRun(run).setSnapshot(1).build();
-    var found = member.fork("read", () -> explanations.ofList(question, () -> List.of(ID), Duration.ZERO));
+    var found =
+        member.fork("read", () -> explanations.ofList(question, () -> List.of(ID), Duration.ZERO));
     assertTrue(simulation.runUntil(found::isDone, Duration.ofSeconds(1)));
     return found.join();
   }

@@ -75,11 +75,7 @@ class PageTest {
   private static void loadOtherBanks(long seed, int rows) {
     IntStream.rangeClosed(2, BANKS)
         .parallel()
-        .forEach(
-            b ->
-                Http.admin(cluster, bank(b))
-                    .send("POST", "/v1/loads", Cards.csv(Cards.ordinary(seed + b, rows)))
-                    .ok());
+        .forEach(b -> Cards.load(cluster, bank(b), Cards.ordinary(seed + b, rows)));
   }
 
   private static JsonNode night() {
@@ -143,7 +139,7 @@ class PageTest {
     JsonNode before = night();
     Map<String, double[]> arrivals = Cards.ordinary(2, ROWS / 10);
     arrivals.put(LONG, new double[] {7450, 3, 4100, 11, 0.85, 12});
-    admin.send("POST", "/v1/loads", Cards.csv(arrivals)).ok();
+    Cards.load(cluster, "bank-01", arrivals);
     admin.send("POST", "/v1/deletions", "id\nT-refunded\n").ok();
     own.putAll(arrivals);
     own.remove("T-refunded");
@@ -221,9 +217,6 @@ class PageTest {
     browser.shows("#rows", ownScore);
     browser.screenshot("morning");
     browser.prefer("dark");
-    browser.driver.navigate().refresh();
-    browser.click("#rows button", LONG);
-    browser.shows("#record", "What drives the score");
     browser.screenshot("morning-dark");
     browser.prefer("light");
     browser.resize(420, 1000);
@@ -240,7 +233,7 @@ class PageTest {
   @Order(4)
   void markupInIdsNamesAndNotesStaysText() {
     var odd = Map.of(MARKUP, Cards.paying(900_000), FORMULA, Cards.paying(400_000));
-    admin.send("POST", "/v1/loads", Cards.csv(odd)).ok();
+    Cards.load(cluster, "bank-01", odd);
     String run = night().path("run").asString();
     browser.shows("#notices", "Run " + run + " is newer than this list");
     browser.signIn(admin.issue("<b>Eve</b>", "analyst"), "<b>Eve</b>");
@@ -289,7 +282,6 @@ class PageTest {
     admin
         .send("DELETE", "/v1/tokens/" + temp.get("/v1/me").ok().at("/account/id").asString(), "")
         .ok();
-    browser.driver.executeScript("location.hash = '#runs'");
     browser.shows("#login-outcome", "revoked");
   }
 

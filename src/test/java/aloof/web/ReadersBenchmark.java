@@ -47,7 +47,18 @@ class ReadersBenchmark {
       List<Http> admins = new ArrayList<>();
       for (String bank : cluster.folder().banks()) {
         cluster
-            .run("ingest", "--bank", bank, "--generate", "cards", "--records", RECORDS, "--banks", BANKS, "--seed", 1)
+            .run(
+                "ingest",
+                "--bank",
+                bank,
+                "--generate",
+                "cards",
+                "--records",
+                RECORDS,
+                "--banks",
+                BANKS,
+                "--seed",
+                1)
             .ok();
         admins.add(Http.admin(cluster, bank));
       }
@@ -81,7 +92,12 @@ class ReadersBenchmark {
     while (!enough.get()) {
       String path =
           "/v1/runs/"
-              + operator.send("POST", "/v1/runs", Map.of("cold", true)).is(202).json().path("run").asString();
+              + operator
+                  .send("POST", "/v1/runs", Map.of("cold", true))
+                  .is(202)
+                  .json()
+                  .path("run")
+                  .asString();
       Eventually.holds("the run's end", () -> operator.get(path).json().has("endedAt"));
       assertEquals("committed", operator.get(path).ok().path("status").asString());
       seconds.add(operator.get(path).ok().path("seconds").asDouble());

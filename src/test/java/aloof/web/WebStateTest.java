@@ -37,7 +37,10 @@ class WebStateTest {
   }
 
   private static boolean valid(Accounts accounts, String hash, long millis) {
-    return accounts.byHash(hash).filter(each -> each.validAt(Instant.ofEpochMilli(millis))).isPresent();
+    return accounts
+        .byHash(hash)
+        .filter(each -> each.validAt(Instant.ofEpochMilli(millis)))
+        .isPresent();
   }
 
   @Test

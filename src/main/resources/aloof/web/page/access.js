@@ -19,7 +19,7 @@ export function showAccess(view) {
       ['Token id', token => typed(token.id, 'id')],
       ['Issued', token => token.createdAt ? [time(token.createdAt), ' by ', typed(token.createdBy)] : 'At set-up'],
       ['Expires', token => token.expiresAt ? time(token.expiresAt) : 'Never'],
-      ['Revoked', token => token.revokedAt ? [chip('dropped', time(token.revokedAt)), ' by ', typed(token.revokedBy)]
+      ['Revocation', token => token.revokedAt ? [chip('dropped', 'Revoked'), ` ${time(token.revokedAt)} by `, typed(token.revokedBy)]
         : session.may('operator') && button('Revoke', revoke(token), {id: `revoke-${token.id}`, class: 'link'})],
     ], tokens));
   }

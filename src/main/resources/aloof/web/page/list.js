@@ -30,7 +30,7 @@ export function showList(view, signal, askedRun) {
       said = news.textContent;
       fill(warnings, [...news.children]);
     }
-    return list?.pending() || status.running.length ? 1500 : 10_000;
+    return list?.pending() || status.running.length ? 1500 : 5000;
   });
 }
 
@@ -110,6 +110,7 @@ async function openList(body, signal, run) {
   function drawRows() {
     const own = row => row.bank === session.bank;
     const waiting = row => own(row) && row.rank && review.explanations === 'pending' && '…';
+    const drivers = names => h('span', {title: names}, names);
     const turn = pages => () => { offset += pages * PAGE; attempt(load); };
     refill(rows, review.total === 0 ? h('p', {class: 'empty'}, 'No record matches these filters.') : [
       table('Records', [
@@ -121,7 +122,7 @@ async function openList(body, signal, run) {
         [filter.change === 'dropped' ? 'Last score' : 'Score', row => score(row.score), 'number'],
         ['Change', row => row.change && chip(row.change, CHANGES[row.change])],
         ['Own-bank score', row => row.ownBankScore == null ? waiting(row) || '' : score(row.ownBankScore), 'number'],
-        ['Driven by', row => row.drivers?.map(driver => driver.name).join(', '), 'drivers'],
+        ['Driven by', row => row.drivers && drivers(row.drivers.map(driver => driver.name).join(', ')), 'drivers'],
         ['Verdict', row => row.verdict && chip(row.verdict.verdict, VERDICTS[row.verdict.verdict])],
       ], review.rows, row => ({class: own(row) && 'own', 'aria-current': own(row) && row.id === opened && 'true'})),
       h('div', {class: 'pager'},

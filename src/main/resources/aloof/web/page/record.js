@@ -54,7 +54,7 @@ function scores({row, cutoff}) {
   }
   return [
     h('p', {}, change, ` Rank ${count(row.rank)}`, row.previousRank && `, before ${count(row.previousRank)}`),
-    facts(['Pooled score', score(row.score)], own, cutoff > 0 && ['Over cut-off', `+${percent(row.score / cutoff - 1)}`]),
+    facts(['Pooled score', score(row.score)], own, cutoff > 0 && ['Against cut-off', `${score(row.score / cutoff)} ×`]),
   ];
 }
 
@@ -71,7 +71,7 @@ function drivers({row, explanations, reason}) {
   return [
     h('h3', {}, 'What drives the score'),
     row.drivers.length ? featureTable('Driving features', row.drivers) : hint('Its nearest neighbors are all equal to it.'),
-    hint(`Beside the mean of its nearest neighbors in ${session.bank}, and each feature’s share of the squared distance to them.`),
+    hint(`Neighbors: the mean of its nearest records in ${session.bank}. Share: the feature’s part of the squared distance to them.`),
   ];
 }
 

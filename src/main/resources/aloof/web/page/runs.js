@@ -57,10 +57,12 @@ function describe(run, now, plot) {
         ['Time', now ? [duration(Math.max(0, new Date(now) - new Date(run.requestedAt)) / 1000), h('small', {}, `deadline ${time(run.deadline)}`)] : duration(run.seconds)],
         ['Rounds', String(run.rounds)],
         ['Cut-off', run.cutoffs?.length ? score(run.cutoffs.at(-1)) : '–'],
-        ['Disclosed', `${count(run.disclosedRecords)} of ${count(run.records)}`],
+        ['Disclosed', [count(run.disclosedRecords), run.records > 0 && h('small', {}, `of ${count(run.records)}`)]],
         ['Between sites', bytes(run.crossSiteBytes)])),
-    h('div', {class: 'halves'}, card('Records on each rung', rungTable(run.rungs ?? [])), card('The cut-off’s rise', plot)),
-    card('By bank', bankTable(run.banks, awaited)),
+    h('div', {class: 'halves'},
+      h('div', {class: 'view'}, card('Records on each rung', rungTable(run.rungs)),
+        run.phases.length > 0 && card('Where the time went', phaseTable(run.phases))),
+      h('div', {class: 'view'}, card('The cut-off’s rise', plot), card('By bank', bankTable(run.banks, awaited)))),
   ];
 }
 
@@ -73,7 +75,15 @@ function rungTable(rungs) {
     ['Still open', rung => [count(rung.open), bar([Math.log1p(rung.open) / most, 'own'])], 'number'],
     ['Settled', rung => [count(rung.settled), bar([Math.log1p(rung.settled) / most, 'accent'])], 'number'],
     ['Compute', rung => duration(rung.seconds), 'number'],
-  ], rungs), hint('A record is settled once a bound puts it behind the cut-off. Bars are logarithmic.')];
+  ], rungs, rung => ({class: rung.open + rung.settled === 0 && 'idle'})), hint('A record is settled once a bound puts it behind the cut-off. Bars are logarithmic.')];
+}
+
+function phaseTable(phases) {
+  const most = Math.max(...phases.map(phase => phase.seconds));
+  return table('Phases', [
+    ['Phase', phase => capital(phase.name)],
+    ['Time', phase => [duration(phase.seconds), bar([phase.seconds / most, 'accent'])], 'number'],
+  ], phases);
 }
 
 function bankTable(banks, awaited) {
