@@ -1,41 +1,54 @@
 package aloof.cli;
 
 import aloof.ingest.Listener;
+import java.text.DecimalFormat;
+import java.util.ArrayList;
+import java.util.List;
 import me.tongfei.progressbar.ProgressBar;
 import me.tongfei.progressbar.ProgressBarBuilder;
 import org.jspecify.annotations.Nullable;
 
 /** Notes on standard error, and a progress bar there if the command runs on a terminal. */
 final class LoadProgress implements Listener, AutoCloseable {
-  private final @Nullable ProgressBar bar;
+  private final ProgressBarBuilder style;
+  private final boolean terminal;
+
+  /** A running bar would draw over these, so they wait for its end. */
+  private final List<String> lateNotes = new ArrayList<>();
+
+  private @Nullable ProgressBar bar;
 
   @SuppressWarnings("SystemConsoleNull") // Since JDK 25 it is null again without a terminal.
-  private LoadProgress(ProgressBarBuilder style) {
+  private LoadProgress(String task, long total, String unit, long unitSize) {
     var console = System.console();
-    boolean terminal = console != null && console.isTerminal();
-    bar = terminal ? style.showSpeed().clearDisplayOnFinish().build() : null;
+    terminal = console != null && console.isTerminal();
+    style = new ProgressBarBuilder().setTaskName(task).setInitialMax(total).setUnit(unit, unitSize);
   }
 
   static LoadProgress ofBytes(String task, long bytes) {
-    return new LoadProgress(
-        new ProgressBarBuilder().setTaskName(task).setInitialMax(bytes).setUnit(" MB", 1_000_000));
+    return new LoadProgress(task, bytes, " MB", 1_000_000);
   }
 
   /** {@code rows} is -1 if unknown. */
   static LoadProgress ofRows(String task, long rows) {
-    return new LoadProgress(
-        new ProgressBarBuilder().setTaskName(task).setInitialMax(rows).setUnit(" rows", 1));
+    return new LoadProgress(task, rows, " rows", 1);
   }
 
   @Override
   public void note(String sentence) {
-    // Clears the bar's line, which is drawn again below.
-    System.err.println((bar == null ? "" : "\r\033[K") + sentence);
+    if (bar == null) {
+      System.err.println(sentence);
+    } else {
+      lateNotes.add(sentence);
+    }
   }
 
   @Override
   public void progress(long step) {
-    if (bar != null) {
+    if (terminal) {
+      if (bar == null) {
+        bar = style.showSpeed(new DecimalFormat("#,##0")).build();
+      }
       bar.stepBy(step);
     }
   }
@@ -45,5 +58,6 @@ final class LoadProgress implements Listener, AutoCloseable {
     if (bar != null) {
       bar.close();
     }
+    lateNotes.forEach(System.err::println);
   }
 }

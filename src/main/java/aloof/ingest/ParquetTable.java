@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import aloof.model.Refusal;
 import dev.hardwood.InputFile;
+import dev.hardwood.reader.ColumnReader;
 import dev.hardwood.reader.ColumnReaders;
 import dev.hardwood.reader.ParquetFileReader;
 import dev.hardwood.schema.ColumnProjection;
@@ -11,11 +12,13 @@ import dev.hardwood.schema.ColumnSchema;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SortedSet;
-import java.util.stream.Collectors;
+import java.util.logging.Level;
+import java.util.logging.Logger;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +26,13 @@ import org.jspecify.annotations.Nullable;
 final class ParquetTable implements Table {
   /** Stands in for a list's length, which is not known before it is read. */
   private static final int LIST_WEIGHT = 100;
+
+  /** The library logs to the user's terminal. Held here, since loggers are weakly referenced. */
+  private static final Logger LIBRARY_LOG = Logger.getLogger("dev.hardwood");
+
+  static {
+    LIBRARY_LOG.setLevel(Level.SEVERE);
+  }
 
   private final Path file;
   private final long bytes;
@@ -88,12 +98,17 @@ final class ParquetTable implements Table {
     if (reader.getFileMetaData().numRows() == 0) {
       return Stream.empty();
     }
+    // The library can't project a column with a dot in its name, so such a file is read whole.
+    boolean whole =
+        wanted.stream()
+            .flatMap(at -> leaves.get(at).fieldPath().elements().stream())
+            .anyMatch(name -> name.contains("."));
     String[] paths = wanted.stream().map(at -> path(leaves.get(at))).toArray(String[]::new);
     int width = wanted.stream().mapToInt(at -> isList(leaves.get(at)) ? LIST_WEIGHT : 1).sum();
     try {
       ColumnReaders opened =
           reader
-              .buildColumnReaders(ColumnProjection.columns(paths))
+              .buildColumnReaders(whole ? ColumnProjection.all() : ColumnProjection.columns(paths))
               .batchSize(Table.blockRows(width))
               .build();
       batches = opened;
@@ -104,25 +119,31 @@ final class ParquetTable implements Table {
   }
 
   private Block nextBlock(ColumnReaders opened, SortedSet<Integer> wanted) {
-    long total = reader.getFileMetaData().numRows();
+    long before = rowsRead;
+    Map<Integer, Cells> columns = new HashMap<>();
     try {
       if (!opened.nextBatch()) {
-        checkState(rowsRead == total, "it holds fewer or more rows than its footer says");
-        return new ParquetBlock(0, Map.of(), rowsRead, 0);
+        checkState(
+            rowsRead == reader.getFileMetaData().numRows(),
+            "it holds fewer or more rows than its footer says");
+        return new ParquetBlock(0, columns, before, 0);
       }
-      Map<Integer, Cells> columns =
-          wanted.stream()
-              .collect(
-                  Collectors.toMap(
-                      at -> at,
-                      at -> ParquetCells.of(opened.getColumnReader(path(leaves.get(at))))));
+      for (int at = 0; at < opened.getColumnCount(); at++) {
+        ColumnReader column = opened.getColumnReader(at);
+        if (wanted.contains(column.getColumnSchema().columnIndex())) {
+          columns.put(column.getColumnSchema().columnIndex(), ParquetCells.of(column));
+        }
+      }
       int rows = opened.getRecordCount();
       rowsRead += rows;
-      return new ParquetBlock(
-          rows, columns, rowsRead - rows, (long) ((double) bytes * rows / total));
+      return new ParquetBlock(rows, columns, before, bytesUpTo(rowsRead) - bytesUpTo(before));
     } catch (RuntimeException e) {
       throw damaged(e);
     }
+  }
+
+  private long bytesUpTo(long row) {
+    return Math.round((double) row / reader.getFileMetaData().numRows() * bytes);
   }
 
   private Refusal damaged(Exception error) {

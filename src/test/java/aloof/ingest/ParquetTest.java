@@ -122,6 +122,13 @@ class ParquetTest {
   }
 
   @Test
+  void aColumnsNameMayHoldADot() throws IOException {
+    assertEquals(
+        List.of("1:[1.5, 1.0]", "2:[2.5, 3.0]"),
+        Scanned.of(Scanned.schema(false, "sepal.length", "a b"), fixture("dots")).rows);
+  }
+
+  @Test
   void aFileWithNoRowsIsFine() throws IOException {
     assertEquals(List.of(), Scanned.of(AB, fixture("no-rows")).rows);
   }
