@@ -35,6 +35,7 @@ public final class BankNode {
   private final Follower follower;
   private final NodeHoldings holdings;
   private final Repairer repairer;
+  private final @Nullable ReplicatedLog log;
   private final @Nullable Bank bank;
   private final List<Chore> chores = new ArrayList<>();
 
@@ -53,6 +54,7 @@ public final class BankNode {
       Scheduler scheduler) {
     this.config = config;
     this.address = address;
+    this.log = log;
     this.network = network;
     this.scheduler = scheduler;
     var store = new PieceStore(disk);
@@ -104,7 +106,7 @@ public final class BankNode {
     chores.forEach(chore -> scheduler.start(chore.name(), () -> repeat(chore)));
   }
 
-  /** Whether the node has heard from the catalog, and knows its own partitions. */
+  /** Whether the node has heard from the catalog. */
   public boolean ready() {
     return follower.view().head().getRevision() > 0;
   }
@@ -130,7 +132,8 @@ public final class BankNode {
     var beat =
         NodeHeartbeat.newBuilder()
             .setAddress(address)
-            .setMember(bank != null)
+            .setMember(log != null)
+            .setVoting(log != null && log.voting())
             .setReport(report())
             .build();
     for (String member : config.members()) {

@@ -26,6 +26,14 @@ final class CompactionPlan {
   /** Small pieces are merged when this many are within the same power of this number in size. */
   private static final int FAN_IN = 8;
 
+  /**
+   * The last tier, from 128 KiB, waits for more. Many loaders at once leave a hundred such pieces
+   * in a partition, which cost a run less than indexing their rows again would.
+   */
+  private static final int LAST_TIER = 3;
+
+  private static final int LAST_TIER_FAN_IN = 200;
+
   private static final long MAX_JOB_BYTES = 64 << 20;
 
   /**
@@ -115,7 +123,8 @@ final class CompactionPlan {
             .collect(Collectors.groupingBy(Input::tier, Collectors.counting()));
     int mergeUpTo =
         tiers.entrySet().stream()
-            .filter(tier -> tier.getValue() >= FAN_IN)
+            .filter(
+                tier -> tier.getValue() >= (tier.getKey() < LAST_TIER ? FAN_IN : LAST_TIER_FAN_IN))
             .mapToInt(Map.Entry::getKey)
             .max()
             .orElse(-1);

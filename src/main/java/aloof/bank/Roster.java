@@ -100,6 +100,7 @@ final class Roster {
               .setAddress(machine.getAddress())
               .setUp(recent(machine.getName()).isPresent())
               .setMember(beat.getMember())
+              .setVoting(beat.getVoting())
               .setRetired(machine.getState() == BankMachine.State.RETIRED)
               .setReport(beat.getReport()));
     }
@@ -121,7 +122,7 @@ final class Roster {
                   + partition.getPiecesList().stream().mapToLong(PieceRef::getBytes).sum());
     }
     long serving = up.stream().filter(node -> !node.getRetired()).count();
-    long spareMembers = up.stream().filter(MachineHealth::getMember).count() - (members / 2 + 1);
+    long spareMembers = up.stream().filter(MachineHealth::getVoting).count() - (members / 2 + 1);
     return judge(health, placement.copies(), serving, spareMembers).build();
   }
 

@@ -103,12 +103,15 @@ public final class PieceStore {
       }
       throw e;
     }
+    synchronized (this) {
+      files.addAll(names);
+    }
     for (PieceName name : names) {
-      admit(name);
+      clearDamage(name);
     }
   }
 
-  private void admit(PieceName name) throws IOException {
+  private void clearDamage(PieceName name) throws IOException {
     Piece piece;
     synchronized (this) {
       piece = opened.get(name);
@@ -117,7 +120,6 @@ public final class PieceStore {
       piece.repoint(disk.map(name.file()));
     }
     synchronized (this) {
-      files.add(name);
       repaired += damaged.remove(name) ? 1 : 0;
     }
   }
@@ -145,14 +147,22 @@ public final class PieceStore {
     }
   }
 
-  /** The whole file, freshly read and verified, if this node has a sound copy. */
+  /**
+   * The whole file, freshly read and verified, if this node has a sound copy. A copy that failed
+   * before gets another chance, since a read error may pass and there may be no other copy.
+   */
   public Optional<ByteString> readVerified(PieceName name) {
-    if (!holds(name)) {
-      return Optional.empty();
+    synchronized (this) {
+      if (!files.contains(name) || leaving.contains(name)) {
+        return Optional.empty();
+      }
     }
     try {
       ByteString bytes = disk.read(name.file());
       PieceShape.verify(name, bytes);
+      if (!holds(name)) {
+        clearDamage(name);
+      }
       return Optional.of(bytes);
     } catch (IOException e) {
       report(name, new Damage(name, e.toString()));

@@ -75,10 +75,13 @@ class PieceStoreTest {
   }
 
   @Test
-  void aFileThatVanishedIsNoLongerHeld() throws IOException {
+  void aFileThatVanishedIsNotHeldUntilItIsBack() throws IOException {
     Files.delete(folder.resolve(name.file()));
     assertThrows(Damage.class, () -> store.open(name));
     assertFalse(store.holds(name));
+    Files.write(folder.resolve(name.file()), file.getBytes().toByteArray());
+    assertTrue(store.readVerified(name).isPresent());
+    assertEquals(ROWS - 1, last(store.open(name)));
   }
 
   @Test
