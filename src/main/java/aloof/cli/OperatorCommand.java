@@ -20,7 +20,8 @@ abstract class OperatorCommand implements Callable<Integer> {
     check();
     try (ClusterFolder folder = cluster.open()) {
       return call(
-          new ConsortiumClient(folder.operator(), folder.coordinators(), folder.scheduler()));
+          new ConsortiumClient(folder.operator(), folder.coordinators(), folder.scheduler())
+              .withNotices(System.err::println));
     }
   }
 }

@@ -7,6 +7,8 @@ import aloof.proto.BankTally;
 import aloof.proto.Question;
 import aloof.proto.RunRecord;
 import aloof.proto.RunRecord.Status;
+import com.google.common.base.CharMatcher;
+import com.google.errorprone.annotations.FormatMethod;
 import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
@@ -57,7 +59,7 @@ final class RunPrinter {
 
   /** Another bank's id must not be able to drive this terminal. */
   static String printable(String id) {
-    return com.google.common.base.CharMatcher.javaIsoControl().replaceFrom(id, '?');
+    return CharMatcher.javaIsoControl().replaceFrom(id, '?');
   }
 
   private static String row(String rank, String bank, String id, String score) {
@@ -149,7 +151,7 @@ final class RunPrinter {
     return Instant.ofEpochSecond(millis / 1000);
   }
 
-  @com.google.errorprone.annotations.FormatMethod
+  @FormatMethod
   static String format(String format, Object... values) {
     return String.format(Locale.ROOT, format, values);
   }

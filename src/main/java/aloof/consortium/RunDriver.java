@@ -4,43 +4,31 @@ import aloof.gateway.Stored;
 import aloof.model.Entry;
 import aloof.model.Refusal;
 import aloof.model.Unavailable;
-import aloof.proto.BankReply;
-import aloof.proto.BankRequest;
 import aloof.proto.LedgerCommand;
 import aloof.proto.Progress;
 import aloof.proto.RunRecord;
 import aloof.proto.RunRecord.Status;
 import aloof.proto.RunTally;
 import aloof.proto.SnapshotRecord;
-import aloof.solve.Banks;
 import aloof.solve.Outcome;
 import aloof.solve.RunKeeper;
 import aloof.solve.RunSolver;
 import java.lang.System.Logger.Level;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
-import java.util.NavigableMap;
-import java.util.Objects;
-import java.util.Set;
-import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 
 /** Hosts one run's solver on the leading coordinator, and writes its outcome to the ledger. */
-final class RunDriver implements Banks, RunKeeper {
+final class RunDriver implements RunKeeper {
   private static final System.Logger LOG = System.getLogger("aloof.consortium");
 
   private final RunRecord run;
   private final long id;
   private final Lead lead;
-  private final NavigableMap<String, BankLine> lines = new TreeMap<>();
+  private final RunBanks banks;
   private final RunTally earlier;
   private final long replicationAtStart;
-
-  /** Completes when the driver stops waiting for the solver, which releases its calls. */
-  private final CompletableFuture<Void> over = new CompletableFuture<>();
 
   private volatile Progress progress;
 
@@ -48,10 +36,7 @@ final class RunDriver implements Banks, RunKeeper {
     this.run = run;
     this.id = run.getQuestion().getRun();
     this.lead = lead;
-    List<String> banks = lead.ledger.snapshot(run.getQuestion().getSnapshot()).getBanksList();
-    allLines.stream()
-        .filter(line -> banks.contains(line.bank()))
-        .forEach(line -> lines.put(line.bank(), line));
+    banks = new RunBanks(run, lead, allLines);
     RunTally saved = lead.ledger.saved(id).tally();
     earlier = saved.getBanksCount() > 0 ? saved : run.getTally();
     progress = earlier.getProgress();
@@ -68,9 +53,8 @@ final class RunDriver implements Banks, RunKeeper {
       }
       lead.scheduler.await(CompletableFuture.anyOf(change, solving), lead.until(run.getDeadline()));
     }
-    List<String> busy = busy();
-    over.complete(null);
-    lead.changed.fire();
+    List<String> busy = banks.busy();
+    banks.close();
     while (isOurs()) {
       try {
         conclude(solving, busy);
@@ -84,7 +68,7 @@ final class RunDriver implements Banks, RunKeeper {
   private Outcome solve() {
     while (!stopped()) {
       try {
-        return new RunSolver(run.getQuestion(), this, this, lead.scheduler).solve();
+        return new RunSolver(run.getQuestion(), banks, this, lead.scheduler).solve();
       } catch (Unavailable e) {
         LOG.log(Level.INFO, "Run " + id + " resumes from its last round: " + e.getMessage());
         lead.scheduler.sleep(Lead.RETRY);
@@ -109,7 +93,7 @@ final class RunDriver implements Banks, RunKeeper {
     }
     switch (outcome) {
       case Outcome.Proposal proposal -> commit(proposal);
-      case Outcome.OutOfReach(String reason) -> end(Status.INCOMPLETE, reason, unreachable());
+      case Outcome.OutOfReach(String reason) -> end(Status.INCOMPLETE, reason, banks.unreachable());
       case Outcome.Stopped _ -> endLate(busy);
     }
   }
@@ -141,8 +125,8 @@ final class RunDriver implements Banks, RunKeeper {
   }
 
   private void endLate(List<String> busy) {
-    lead.changed.until(() -> unreachable().isEmpty(), lead.until(lead.settledAt()));
-    List<String> away = unreachable();
+    lead.changed.until(() -> banks.unreachable().isEmpty(), lead.until(lead.settledAt()));
+    List<String> away = banks.unreachable();
     String what =
         lead.now() >= run.getDeadline()
             ? "The deadline passed"
@@ -178,19 +162,8 @@ final class RunDriver implements Banks, RunKeeper {
   }
 
   List<String> waitingFor() {
-    List<String> away = unreachable();
-    return away.isEmpty() ? busy() : away;
-  }
-
-  private List<String> unreachable() {
-    return lines.values().stream().filter(line -> !line.isLinked()).map(BankLine::bank).toList();
-  }
-
-  private List<String> busy() {
-    List<String> awaited = progress.getAwaitedList();
-    return lines.keySet().stream()
-        .filter(bank -> awaited.contains(bank) || owesAnswer(bank))
-        .toList();
+    List<String> away = banks.unreachable();
+    return away.isEmpty() ? banks.busy() : away;
   }
 
   private RunTally tally() {
@@ -199,67 +172,14 @@ final class RunDriver implements Banks, RunKeeper {
             .setProgress(progress)
             .setReplicationBytes(
                 earlier.getReplicationBytes() + lead.replicationBytes() - replicationAtStart);
-    earlier.getBanksList().forEach(bank -> tally.addBanks(line(bank.getBank()).tally(id, bank)));
+    earlier
+        .getBanksList()
+        .forEach(bank -> tally.addBanks(banks.line(bank.getBank()).tally(id, bank)));
     return tally.build();
-  }
-
-  private BankLine line(String bank) {
-    return Objects.requireNonNull(lines.get(bank), bank);
   }
 
   private boolean isOurs() {
     return lead.holds() && lead.history.isRunning(id);
-  }
-
-  // Guarded by this: the calls in flight, and the banks whose last call failed.
-  private final List<String> called = new ArrayList<>();
-  private final Set<String> failing = new TreeSet<>();
-
-  private synchronized boolean owesAnswer(String bank) {
-    return called.contains(bank) || failing.contains(bank);
-  }
-
-  private synchronized void noteCall(String bank) {
-    called.add(bank);
-  }
-
-  private synchronized void noteAnswer(String bank, boolean answered) {
-    called.remove(bank);
-    if (answered) {
-      failing.remove(bank);
-    } else {
-      failing.add(bank);
-    }
-  }
-
-  @Override
-  public List<String> names() {
-    return List.copyOf(lines.keySet());
-  }
-
-  /** A call to an absent bank waits for it, so that it goes out the moment the bank is back. */
-  @Override
-  public CompletableFuture<BankReply> call(String bank, BankRequest request) {
-    BankLine line = line(bank);
-    noteCall(bank);
-    return lead.scheduler.fork(
-        "call " + bank,
-        () -> {
-          boolean answered = false;
-          try {
-            while (!over.isDone()) {
-              if (lead.changed.until(() -> over.isDone() || line.isReadyFor(run), Lead.IDLE)
-                  && !over.isDone()) {
-                BankReply reply = line.solve(request, over);
-                answered = true;
-                return reply;
-              }
-            }
-            throw new Unavailable("The run has stopped.");
-          } finally {
-            noteAnswer(bank, answered);
-          }
-        });
   }
 
   @Override
@@ -304,7 +224,7 @@ final class RunDriver implements Banks, RunKeeper {
 
   @Override
   public boolean stopped() {
-    return over.isDone()
+    return banks.isClosed()
         || !isOurs()
         || lead.now() >= run.getDeadline()
         || lead.history.isGone(run.getQuestion().getSnapshot());

@@ -12,11 +12,13 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** Finds, among a few peers, the one that can answer a request for the leading coordinator. */
 final class Asker {
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration NOTICE_AFTER = Duration.ofSeconds(30);
   private static final Duration RETRY = Duration.ofMillis(200);
 
   /** How long the peer that answered last is asked alone. */
@@ -46,8 +48,11 @@ final class Asker {
   /**
    * @param silence how long to go on while no coordinator answers at all
    * @param limit how long to go on while some answer but none leads
+   * @param notices told once why the wait is long
    */
-  DeskReply ask(Supplier<DeskRequest> request, Duration silence, Duration limit) {
+  DeskReply ask(
+      Supplier<DeskRequest> request, Duration silence, Duration limit, Consumer<String> notices) {
+    boolean noticed = false;
     long began = scheduler.nanos();
     long heard = began;
     String favorite = answeredLast;
@@ -69,11 +74,13 @@ final class Asker {
           retryAt.put(address, now + RETRY.toNanos());
         }
       }
+      boolean someAnswer = heard != began && now - heard < CALL_TIMEOUT.toNanos();
       if (now - heard > silence.toNanos() || now - began > limit.toNanos()) {
-        throw new Unavailable(
-            heard != began && now - heard < CALL_TIMEOUT.toNanos()
-                ? "The coordinators have no leader: most of them must be up and reach each other."
-                : "No coordinator can be reached through " + String.join(", ", addresses) + ".");
+        throw new Unavailable(trouble(someAnswer));
+      }
+      if (!noticed && now - began > NOTICE_AFTER.toNanos()) {
+        noticed = true;
+        notices.accept(trouble(someAnswer) + " Waiting.");
       }
       boolean everyone = favorite.isEmpty() || now - began > HEAD_START.toNanos();
       for (String address : addresses) {
@@ -86,6 +93,12 @@ final class Asker {
       scheduler.await(
           CompletableFuture.anyOf(calls.values().toArray(CompletableFuture<?>[]::new)), RETRY);
     }
+  }
+
+  private String trouble(boolean someAnswer) {
+    return someAnswer
+        ? "The coordinators have no leader: most of them must be up and reach each other."
+        : "No coordinator can be reached through " + String.join(", ", addresses) + ".";
   }
 
   private Optional<DeskReply> outcome(CompletableFuture<DeskReply> call) {

@@ -16,6 +16,7 @@ import aloof.task.Scheduler;
 import aloof.wire.Method;
 import aloof.wire.Network;
 import aloof.wire.Role;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -39,6 +40,7 @@ public final class ConsortiumClient {
   private final Asker asker;
   private final Scheduler scheduler;
   private final Duration patience;
+  private final Consumer<String> notices;
 
   /** An operator's client. A bank's is {@link Gateway#consortium}. */
   public ConsortiumClient(Network network, List<String> coordinators, Scheduler scheduler) {
@@ -46,18 +48,24 @@ public final class ConsortiumClient {
   }
 
   ConsortiumClient(Asker asker) {
-    this(asker, Duration.ofSeconds(20));
+    this(asker, Duration.ofSeconds(20), _ -> {});
   }
 
-  private ConsortiumClient(Asker asker, Duration patience) {
+  private ConsortiumClient(Asker asker, Duration patience, Consumer<String> notices) {
     this.asker = asker;
     this.scheduler = asker.scheduler();
     this.patience = patience;
+    this.notices = notices;
   }
 
   /** A client that gives up after this long without an answer. */
   public ConsortiumClient withPatience(Duration patience) {
-    return new ConsortiumClient(asker, patience);
+    return new ConsortiumClient(asker, patience, notices);
+  }
+
+  /** A client that says why, when an outage of the coordinators keeps it waiting. */
+  public ConsortiumClient withNotices(Consumer<String> notices) {
+    return new ConsortiumClient(asker, patience, notices);
   }
 
   public String newKey() {
@@ -162,7 +170,7 @@ public final class ConsortiumClient {
     if (key.isEmpty()) {
       throw new Refusal("A key can't be empty.");
     }
-    return UUID.nameUUIDFromBytes(key.getBytes(java.nio.charset.StandardCharsets.UTF_8)).toString();
+    return UUID.nameUUIDFromBytes(key.getBytes(StandardCharsets.UTF_8)).toString();
   }
 
   private static DeskRequest.Builder request() {
@@ -174,7 +182,7 @@ public final class ConsortiumClient {
   }
 
   private DeskReply ask(DeskRequest.Builder request) {
-    return asker.ask(request::build, patience, patience);
+    return asker.ask(request::build, patience, patience, notices);
   }
 
   /** Sends a request that carries what is left of its deadline. */
@@ -186,12 +194,13 @@ public final class ConsortiumClient {
     return asker.ask(
         () -> request.apply(Math.max(1, Math.ceilDiv(end - scheduler.nanos(), 1_000_000))).build(),
         patience,
-        deadline.plus(patience));
+        deadline.plus(patience),
+        notices);
   }
 
   /** Outlasts any outage that ends before the deadline. */
   private DeskReply watch(DeskRequest.Builder request, long deadline) {
     Duration wait = patience.plusMillis(Math.max(0, deadline - scheduler.now().toEpochMilli()));
-    return asker.ask(request::build, wait, wait);
+    return asker.ask(request::build, wait, wait, notices);
   }
 }

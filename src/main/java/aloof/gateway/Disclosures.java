@@ -11,6 +11,7 @@ import aloof.raft.ReplicatedLog;
 import aloof.raft.StateMachine;
 import aloof.solve.DisclosureLog;
 import aloof.task.Scheduler;
+import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.time.Instant;
@@ -222,7 +223,7 @@ public final class Disclosures implements DisclosureLog {
         return ByteString.EMPTY;
       }
       int length = admit(command.getBatch(), command.getCap());
-      return ByteString.copyFrom(com.google.common.primitives.Ints.toByteArray(length));
+      return ByteString.copyFrom(Ints.toByteArray(length));
     }
 
     @Override

@@ -15,6 +15,7 @@ import aloof.wire.Endpoint;
 import aloof.wire.Method;
 import aloof.wire.Network;
 import aloof.wire.Role;
+import com.google.protobuf.BoolValue;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -84,7 +85,7 @@ public final class Gateway {
     live = new LiveRuns(history, consortium, scheduler);
     endpoint.serve(RELAY, (_, request) -> uplink.ask(request));
     linkWatch = new LinkWatch(config.members(), network, scheduler);
-    endpoint.serve(LinkWatch.LINKED, (_, _) -> com.google.protobuf.BoolValue.of(uplink.linked()));
+    endpoint.serve(LinkWatch.LINKED, (_, _) -> BoolValue.of(uplink.linked()));
     DisclosureDesk desk = new DisclosureDesk(disclosures, log, config.schema());
     endpoint.serve(DisclosureDesk.QUERY, (_, query) -> desk.answer(query));
   }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The calls that one end of a link has made and that await their answers. */
@@ -20,7 +21,7 @@ public final class OpenCalls<R> {
   }
 
   /** Numbers a call and lets {@code send} write it. */
-  public CompletableFuture<R> make(java.util.function.LongConsumer send) {
+  public CompletableFuture<R> make(LongConsumer send) {
     CompletableFuture<R> answer = new CompletableFuture<>();
     long call;
     synchronized (this) {

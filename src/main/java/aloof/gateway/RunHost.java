@@ -96,6 +96,7 @@ final class RunHost {
   private void solve(long call, BankRequest request, Border border) {
     Question question = request.getQuestion();
     if (!isRegistered(question)) {
+      LOG.log(Level.INFO, "Run " + question.getRun() + " is unknown here, ended or overdue.");
       border.fault(call, BankFault.RUN_NOT_REGISTERED);
       return;
     }

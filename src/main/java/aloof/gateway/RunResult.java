@@ -4,6 +4,7 @@ import aloof.model.Entry;
 import aloof.proto.BankTally;
 import aloof.proto.RunRecord;
 import java.util.List;
+import java.util.function.ToLongFunction;
 
 /** A run and, only if it is committed, its list. */
 public record RunResult(RunRecord run, List<Entry> list, boolean textIds) {
@@ -35,7 +36,7 @@ public record RunResult(RunRecord run, List<Entry> list, boolean textIds) {
     return Math.max(0, run.getEndedAt() - run.getRequestedAt()) / 1000.0;
   }
 
-  private static long sum(RunRecord run, java.util.function.ToLongFunction<BankTally> part) {
+  private static long sum(RunRecord run, ToLongFunction<BankTally> part) {
     return run.getTally().getBanksList().stream().mapToLong(part).sum();
   }
 }

@@ -1,10 +1,12 @@
 package aloof.gateway;
 
 import aloof.proto.Crossing;
+import com.google.common.io.CountingInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -22,7 +24,7 @@ public final class TrafficRecord implements Consumer<Crossing> {
       Files.createDirectories(file.toAbsolutePath().getParent());
       if (Files.exists(file)) {
         // A crash can leave half a message, which would hide all that follow it.
-        try (var channel = java.nio.channels.FileChannel.open(file, StandardOpenOption.WRITE)) {
+        try (var channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
           channel.truncate(forEach(file, _ -> {}));
         }
       }
@@ -51,9 +53,7 @@ public final class TrafficRecord implements Consumer<Crossing> {
   /** Visits the whole messages in a file, and returns how many bytes they take. */
   public static long forEach(Path file, Consumer<Crossing> visitor) throws IOException {
     long whole = 0;
-    try (var in =
-        new com.google.common.io.CountingInputStream(
-            new BufferedInputStream(Files.newInputStream(file)))) {
+    try (var in = new CountingInputStream(new BufferedInputStream(Files.newInputStream(file)))) {
       try {
         for (Crossing next; (next = Crossing.parseDelimitedFrom(in)) != null; ) {
           whole = in.getCount();

@@ -8,12 +8,16 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import aloof.gateway.ConsortiumClient;
 import aloof.gateway.Dialer;
 import aloof.gateway.HeldLink;
+import aloof.gateway.RunResult;
 import aloof.model.Schema;
 import aloof.model.Unavailable;
 import aloof.proto.ChangeSettings;
 import aloof.proto.DeskRequest;
 import aloof.proto.FromBank;
 import aloof.proto.LinkHello;
+import aloof.proto.Question;
+import aloof.proto.RunAccount;
+import aloof.proto.RunRecord;
 import aloof.proto.SnapshotRecord;
 import aloof.proto.SnapshotRecord.State;
 import aloof.proto.SyncReply;
@@ -146,6 +150,41 @@ class CoordinatorTest {
     sim.runFor(Duration.ofSeconds(10));
     SyncRequest news = new Played("b", hello -> hello.setRevision(revision)).sync(1);
     assertEquals(State.RETIRED, news.getPage().getSnapshots(0).getState());
+  }
+
+  private RunRecord startRun() {
+    return operator.start(
+        "k", Question.newBuilder().setTop(1).setNeighbors(1).build(), Duration.ofMinutes(1));
+  }
+
+  @Test
+  void aLateRunNamesTheUnreachableBankThoughAnotherIsBusyAndHasItsWork() {
+    RunRecord started = startRun();
+    Played a = new Played("a");
+    a.sync(1);
+    assertEquals(
+        started.getQuestion(), a.link.take(sim, ToBank::hasSolve).getSolve().getQuestion());
+    RunResult result = operator.await(started, _ -> {});
+    assertEquals(RunRecord.Status.INCOMPLETE, result.run().getStatus());
+    assertEquals(List.of("b"), result.run().getWaitingForList());
+    assertEquals(List.of(), result.list());
+  }
+
+  @Test
+  void aLateRunNamesTheBusyBanksIfAllAreLinkedAndKeepsTheirOwnCounts() {
+    RunRecord started = startRun();
+    new Played("a").sync(1);
+    Played b = new Played("b");
+    b.sync(1);
+    var account = RunAccount.newBuilder().setRun(1).setBytesSent(1L << 33).setDisclosedRecords(5);
+    b.inbound.accept(FromBank.newBuilder().addAccounts(account).build());
+    b.inbound.accept(
+        FromBank.newBuilder().addAccounts(account.setBytesSent(1).setDisclosedRecords(4)).build());
+    RunRecord run = operator.await(started, _ -> {}).run();
+    assertEquals("The deadline passed with a, b still working.", run.getReason());
+    assertEquals(List.of("a", "b"), run.getWaitingForList());
+    assertEquals(1L << 33, run.getTally().getBanks(1).getBytesSent());
+    assertEquals(5, RunResult.disclosedRecords(run));
   }
 
   @Test

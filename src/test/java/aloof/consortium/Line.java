@@ -11,9 +11,11 @@ import aloof.server.ClusterFolder;
 import aloof.store.Batch;
 import aloof.testing.Result;
 import aloof.testing.TestCluster;
+import com.google.common.collect.ObjectArrays;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.UUID;
+import java.util.function.LongToDoubleFunction;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import tools.jackson.databind.JsonNode;
@@ -50,7 +52,7 @@ final class Line {
   }
 
   /** Stores records in bank 0, 1 or 2, each at its place on the line. */
-  void put(int bank, double offset, java.util.function.LongToDoubleFunction place, long... ids) {
+  void put(int bank, double offset, LongToDoubleFunction place, long... ids) {
     double[] values = new double[ids.length * FEATURES];
     Arrays.fill(values, offset);
     for (int row = 0; row < ids.length; row++) {
@@ -78,10 +80,7 @@ final class Line {
   /** Runs {@code aloof run --json}, which must commit. */
   JsonNode run(Object... options) {
     Object[] run = {"run", "--json"};
-    return cluster
-        .run(com.google.common.collect.ObjectArrays.concat(run, options, Object.class))
-        .ok()
-        .json();
+    return cluster.run(ObjectArrays.concat(run, options, Object.class)).ok().json();
   }
 
   /** The first entries as "id:score", without the ".0" of a whole score. */

@@ -9,6 +9,7 @@ import aloof.proto.LedgerState;
 import aloof.proto.Points;
 import aloof.proto.ToBank;
 import aloof.wire.Link;
+import com.google.common.collect.Sets;
 import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
@@ -71,12 +72,8 @@ class PrivacyPageTest {
                         .map(field -> row.group(1) + "." + field))
             .collect(Collectors.toSet());
     String title = table.lines().findFirst().orElseThrow();
-    assertEquals(
-        Set.of(), com.google.common.collect.Sets.difference(wire, page), "Missing under " + title);
-    assertEquals(
-        Set.of(),
-        com.google.common.collect.Sets.difference(page, wire),
-        "Not on the wire, under " + title);
+    assertEquals(Set.of(), Sets.difference(wire, page), "Missing under " + title);
+    assertEquals(Set.of(), Sets.difference(page, wire), "Not on the wire, under " + title);
   }
 
   /** The fields of these messages and of all that they can hold, less those seen before. */
