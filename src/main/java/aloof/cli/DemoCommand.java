@@ -21,9 +21,11 @@ import picocli.CommandLine.Option;
         "Starts a small consortium, loads synthetic data, runs, prints the list and stops.")
 final class DemoCommand implements Callable<Integer> {
   private static final int BANKS = 3;
-  private static final int NODES = 2;
-  private static final int RECORDS = 300_000;
+  private static final int RECORDS = 150_000;
   private static final int TOP = 100;
+
+  /** Each node is a JVM to start, so a small machine gets small banks. */
+  private static final int NODES = Runtime.getRuntime().availableProcessors() >= 8 ? 3 : 1;
 
   @Option(names = "--stay", description = "Stays up until Ctrl-C, and prints each page's login.")
   private boolean stay;
@@ -35,7 +37,7 @@ final class DemoCommand implements Callable<Integer> {
         LocalCluster.create(
             dir, Plan.local(Generator.SCHEMA, BANKS, NODES, OptionalLong.empty(), false));
     Runtime.getRuntime().addShutdownHook(new Thread(() -> remove(cluster)));
-    System.err.printf("Starting 3 coordinators and %d banks of %d nodes...%n", BANKS, NODES);
+    System.err.printf("Starting 3 coordinators and %d nodes in %d banks...%n", BANKS * NODES, BANKS);
     cluster.up();
     System.err.printf("Loading %,d synthetic card transactions...%n", RECORDS);
     List<String> commands = new ArrayList<>();

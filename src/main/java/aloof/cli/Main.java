@@ -12,6 +12,7 @@ import picocli.CommandLine.Command;
 @Command(
     name = "aloof",
     mixinStandardHelpOptions = true,
+    versionProvider = Version.class,
     scope = CommandLine.ScopeType.INHERIT,
     description = "Finds the most isolated records over banks that may not pool their data.")
 public final class Main {
@@ -27,7 +28,7 @@ public final class Main {
 
   static int execute(String... args) {
     CommandLine line = new CommandLine(new Main());
-    Stream.of(
+    List<Class<?>> commands = Stream.of(
             ClusterCommands.ALL,
             StoreCommands.ALL,
             RunCommands.ALL,
@@ -35,7 +36,13 @@ public final class Main {
             WebCommands.ALL,
             BenchCommands.ALL)
         .flatMap(List::stream)
-        .forEach(line::addSubcommand);
+        .toList();
+    // Describing every command to picocli would take longer than many of them run.
+    List<Class<?>> named =
+        commands.stream()
+            .filter(type -> args.length > 0 && type.getAnnotation(Command.class).name().equals(args[0]))
+            .toList();
+    (named.isEmpty() ? commands : named).forEach(line::addSubcommand);
     line.setExecutionExceptionHandler(
         (error, command, _) -> {
           if (error instanceof UncheckedIOException files) {

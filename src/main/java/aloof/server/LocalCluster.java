@@ -137,7 +137,7 @@ public final class LocalCluster {
         .environment()
         .merge(
             "ALOOF_JAVA_OPTS",
-            "-XX:ActiveProcessorCount=" + coresEach(),
+            sharingFlags(entry),
             (users, ours) -> ours + " " + users);
     Files.createDirectories(layout.log(name).resolveSibling(""));
     Process process =
@@ -151,11 +151,14 @@ public final class LocalCluster {
     return process;
   }
 
-  /** A few times a node's fair share, so that a busy node can use the cores that others leave. */
-  private int coresEach() {
+  /** JVM flags for a process that has to share the machine. */
+  private String sharingFlags(ProcessEntry entry) {
     int cores = Runtime.getRuntime().availableProcessors();
-    long nodes = processes().stream().filter(entry -> !entry.getBank().isEmpty()).count();
-    return Math.clamp(4L * cores / nodes, 1, cores);
+    long nodes = processes().stream().filter(each -> !each.getBank().isEmpty()).count();
+    // A few times a node's fair share, so that a busy node can use the cores that others leave.
+    String flags = "-XX:ActiveProcessorCount=" + Math.clamp(4L * cores / nodes, 1, cores);
+    // On a small machine, optimizing a coordinator's code costs more than it ever saves.
+    return entry.getBank().isEmpty() && cores < 8 ? flags + " -XX:TieredStopAtLevel=1" : flags;
   }
 
   /** The id with which a process was last started. */

@@ -1,0 +1,76 @@
+package aloof.cli;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assertions.fail;
+
+import aloof.server.Launcher;
+import aloof.testing.Aloof;
+import aloof.testing.Result;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class LauncherTest {
+  @TempDir Path temp;
+
+  private CompletableFuture<Result> shell(String script) {
+    ProcessBuilder command = new ProcessBuilder("bash", "-ec", script).directory(temp.toFile());
+    command.environment().put("SOURCES", Path.of("").toAbsolutePath().toString());
+    command.environment().put("BUILD", Launcher.home().toString());
+    return Aloof.start(command);
+  }
+
+  @Test
+  void runsQuietlyThroughALinkAndPastAnOldJavaHome() throws IOException {
+    Path old = Files.createDirectories(temp.resolve("old jdk/bin"));
+    Files.createSymbolicLink(old.resolve("java"), Path.of("/bin/false"));
+    Files.writeString(old.resolveSibling("release"), "JAVA_VERSION=\"17.0.15\"\n");
+    Path bin = Path.of(System.getProperty("java.home"), "bin");
+    Result result =
+        shell(
+                "ln -s \"$BUILD/aloof\" link; JAVA_HOME=\"$PWD/old jdk\" PATH='%s':$PATH bash link -V"
+                    .formatted(bin))
+            .join()
+            .ok();
+    assertTrue(result.out().matches("aloof \\d.*, wire version \\d+\n"), result.out());
+    assertEquals("", result.err());
+  }
+
+  @Test
+  @Tag("long")
+  void aCopyBuildsOnceAndItsArchiveRunsTheDemoAlone() throws IOException {
+    shell("mkdir 'a copy'; cp -R \"$SOURCES\"/{aloof,pom.xml,.mvn,src,docs,deploy,README.md} a*")
+        .join()
+        .ok();
+    List<Result> racers =
+        List.of(shell("'a copy/aloof' -V"), shell("'a copy/aloof' --version")).stream()
+            .map(racer -> racer.join().ok())
+            .toList();
+    assertEquals(1, racers.stream().filter(racer -> racer.err().contains("Building")).count());
+
+    Result demo =
+        shell(
+                """
+                tar -xzf "$('a copy/aloof' release)"
+                rm -r 'a copy'
+                mkdir scratch
+                ALOOF_JAVA_OPTS=-Djava.io.tmpdir=$PWD/scratch aloof-*/aloof demo
+                """)
+            .join()
+            .ok();
+    assertTrue(demo.out().contains("is committed"), demo.out());
+    assertTrue(demo.out().contains("bytes crossed between sites"), demo.out());
+    try (var left = Files.newDirectoryStream(temp.resolve("scratch"), "aloof-demo-*")) {
+      left.forEach(dir -> fail("The demo left " + dir));
+    }
+    assertTrue(
+        ProcessHandle.allProcesses()
+            .noneMatch(p -> p.info().commandLine().orElse("").contains(temp + "/scratch")));
+  }
+}
