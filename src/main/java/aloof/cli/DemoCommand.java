@@ -37,7 +37,8 @@ final class DemoCommand implements Callable<Integer> {
         LocalCluster.create(
             dir, Plan.local(Generator.SCHEMA, BANKS, NODES, OptionalLong.empty(), false));
     Runtime.getRuntime().addShutdownHook(new Thread(() -> remove(cluster)));
-    System.err.printf("Starting 3 coordinators and %d nodes in %d banks...%n", BANKS * NODES, BANKS);
+    System.err.printf(
+        "Starting 3 coordinators and %d nodes in %d banks...%n", BANKS * NODES, BANKS);
     cluster.up();
     System.err.printf("Loading %,d synthetic card transactions...%n", RECORDS);
     List<String> commands = new ArrayList<>();

@@ -28,19 +28,21 @@ public final class Main {
 
   static int execute(String... args) {
     CommandLine line = new CommandLine(new Main());
-    List<Class<?>> commands = Stream.of(
-            ClusterCommands.ALL,
-            StoreCommands.ALL,
-            RunCommands.ALL,
-            IngestCommands.ALL,
-            WebCommands.ALL,
-            BenchCommands.ALL)
-        .flatMap(List::stream)
-        .toList();
+    List<Class<?>> commands =
+        Stream.of(
+                ClusterCommands.ALL,
+                StoreCommands.ALL,
+                RunCommands.ALL,
+                IngestCommands.ALL,
+                WebCommands.ALL,
+                BenchCommands.ALL)
+            .flatMap(List::stream)
+            .toList();
     // Describing every command to picocli would take longer than many of them run.
     List<Class<?>> named =
         commands.stream()
-            .filter(type -> args.length > 0 && type.getAnnotation(Command.class).name().equals(args[0]))
+            .filter(
+                type -> args.length > 0 && type.getAnnotation(Command.class).name().equals(args[0]))
             .toList();
     (named.isEmpty() ? commands : named).forEach(line::addSubcommand);
     line.setExecutionExceptionHandler(

@@ -135,10 +135,7 @@ public final class LocalCluster {
     }
     builder
         .environment()
-        .merge(
-            "ALOOF_JAVA_OPTS",
-            sharingFlags(entry),
-            (users, ours) -> ours + " " + users);
+        .merge("ALOOF_JAVA_OPTS", sharingFlags(entry), (users, ours) -> ours + " " + users);
     Files.createDirectories(layout.log(name).resolveSibling(""));
     Process process =
         builder

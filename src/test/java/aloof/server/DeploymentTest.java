@@ -1,11 +1,9 @@
 package aloof.server;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import aloof.server.Plan.Machine;
 import aloof.testing.Aloof;
-import aloof.testing.Eventually;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -24,7 +22,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
-/** The steps of docs/deployment.md, with a folder for each machine that holds only its own files. */
+/**
+ * The steps of docs/deployment.md, with a folder for each machine that holds only its own files.
+ */
 @Tag("long")
 class DeploymentTest {
   private static final List<String> COORDINATORS =
@@ -32,8 +32,7 @@ class DeploymentTest {
 
   @TempDir Path temp;
   private final Map<String, Process> machines = new HashMap<>();
-  private final Iterator<Machine> places =
-      FreePorts.place(Collections.nCopies(6, "")).iterator();
+  private final Iterator<Machine> places = FreePorts.place(Collections.nCopies(6, "")).iterator();
   private final String hubHosts = host("coordinator") + host("coordinator") + host("coordinator");
 
   @AfterEach
