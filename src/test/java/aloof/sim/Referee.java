@@ -32,7 +32,10 @@ final class Referee {
     this.sim = world.sim;
     this.world = world;
     this.books = world.sites.stream().map(site -> new Books(world, site)).toList();
-    sim.always(() -> world.histories.values().forEach(this::inspect));
+    sim.always(() -> {
+// Only the process that has just run can have changed.
+History history = sim.active == null ? null : world.histories.get(sim.active.name());
+if (history != null) { inspect(history); } });
   }
 
   Books books(World.Site site) {

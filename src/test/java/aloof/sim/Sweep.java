@@ -8,7 +8,9 @@ import java.util.concurrent.Executors;
 
 /** Runs a range of seeds, several at a time: {@code Sweep FIRST COUNT THREADS}. */
 public final class Sweep {
-  /** How often each notable thing happened in the seeds that passed. */
+  static final String FAILED = "FAILED: ";
+
+/** How often each notable thing happened in the seeds that passed. */
   final Map<String, Long> marks = new TreeMap<>();
 
   final Map<Long, Throwable> failures = new ConcurrentSkipListMap<>();
@@ -31,11 +33,16 @@ public final class Sweep {
       }
     } catch (RuntimeException | AssertionError e) {
       failures.put(seed, e);
-      System.out.println("FAILED " + seed + ": " + e.toString().lines().findFirst().orElseThrow());
+      System.out.println(FAILED + summary(seed, e));
     }
   }
 
-  public static void main(String[] args) {
+  private static String summary(long seed, Throwable e) {
+ String text = e instanceof Simulation.Failure ? e.getMessage() : "Seed " + seed + ": " + e;
+ return text.lines().findFirst().orElseThrow();
+}
+
+public static void main(String[] args) {
     int count = Integer.parseInt(args[1]);
     Sweep sweep = new Sweep(Long.parseLong(args[0]), count, Integer.parseInt(args[2]));
     sweep.marks.forEach((what, times) -> System.out.printf("%12d %s%n", times, what));
