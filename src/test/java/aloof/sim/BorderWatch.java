@@ -13,7 +13,7 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
-import java.util.Set;
+import java.util.Set; import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /**
@@ -23,7 +23,8 @@ import java.util.stream.Collectors;
 final class BorderWatch implements World.Tap {
   private static final class Run {
     final Map<String, Set<RecordId>> left = new HashMap<>();
-    int round;
+    final Map<String, Set<ByteString>> arrived = new HashMap<>();
+int round;
     int leftByLastRound;
 
     int total() {
@@ -96,8 +97,18 @@ final class BorderWatch implements World.Tap {
         fresh);
   }
 
-  /**
-   * A batch is about {@code top}, or as much as has been scored. The factor allows for a new leader
+  /** A deposed gateway may write to a closed link, so a report need only cover what arrived. */
+@Override
+public void arriving(Site site, FromBank message, Consumer<FromBank> coordinator) {
+ if (message.getSolved().hasDisclose()) {
+  run(questionOfAttempt.get(message.getSolved().getAttempt()).getRun()).arrived
+    .computeIfAbsent(site.name, _ -> new HashSet<>()).addAll(message.getSolved().getDisclose().getCandidates().getIdsList());
+ }
+ coordinator.accept(message);
+}
+
+/**
+ * A batch is about {@code top}, or as much as has been scored. The factor allows for a new leader
    * that chooses other records.
    */
   private static int allowance(Question question, Run run) {
@@ -118,9 +129,8 @@ final class BorderWatch implements World.Tap {
     } else if (command.hasCommit()) {
       long id = command.getCommit().getRun();
       for (var tally : command.getCommit().getTally().getBanksList()) {
-        int left = run(id).left(tally.getBank()).size();
-        sim.check(
-            tally.getDisclosedRecords() >= left, "Run %d reports %s, but %d left", id, tally, left);
+        int arrived = run(id).arrived.getOrDefault(tally.getBank(), Set.of()).size();
+        sim.check(tally.getDisclosedRecords() >= arrived, "Run %d got %d records, but reports %s", id, arrived, tally);
       }
     }
   }

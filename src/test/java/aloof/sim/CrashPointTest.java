@@ -71,7 +71,7 @@ class CrashPointTest {
     int taken = steps[0];
     String list = line.list();
     assertTrue(list.startsWith(leaders), "After step " + step + ": " + list);
-    line.trial.checkRecovered();
+    line.trial.checkRecovered(line.trial.checkRunEnds());
     return taken;
   }
 }

@@ -20,7 +20,9 @@ import java.util.function.Function;
 
 /** A bank's data engineer, whose program loads, replaces, deletes and expires, and may die. */
 final class Loader {
-  private static final int LATEST_TIME = 1000;
+  /** Event times lie within this much of the simulation's start. */
+private static final long SPAN_MILLIS = 200_000;
+
   private static final Duration PATIENCE = Duration.ofMinutes(10);
 
   private final Simulation sim;
@@ -46,7 +48,7 @@ final class Loader {
   void act() {
     int size =
         sim.random().nextInt(1 + sim.pick(List.of(3, 20, plan.records().get(site.number) / 4)));
-    switch (sim.random().nextInt(12)) {
+    switch (sim.random().nextInt(14)) {
       case 0, 1, 2, 3, 4 -> storeUnreliably(load(size));
       case 5, 6 -> storeUnreliably(deletion(size));
       case 7 -> {
@@ -55,7 +57,9 @@ final class Loader {
         storeUnreliably(change(earlier.deletion(), earlier.rows()));
       }
       case 8 -> loadAnIdTwice(load(size + 1));
-      case 9 -> expire(sim.random().nextInt(LATEST_TIME / 2));
+      case 9 -> expire(anyTime() - SPAN_MILLIS / 2);
+case 11 -> keepFor(sim.chance(0.5) ? Duration.ZERO : sim.millis(SPAN_MILLIS / 2.0, SPAN_MILLIS));
+case 12 -> retireOrReadmit(sim.pick(site.hosts).name);
       case 10 -> attempt(sim.millis(0, 20_000), Loader::compact);
       default -> {
         // The same key must not.
@@ -80,7 +84,7 @@ final class Loader {
         values[f] = (float) values[f];
       }
       RecordId id = anyId();
-      rows.put(id, new Row(id, values, timed ? sim.random().nextInt(LATEST_TIME) : Batch.NO_TIME));
+      rows.put(id, new Row(id, values, timed ? anyTime() : Batch.NO_TIME));
     }
     return change(false, List.copyOf(rows.values()));
   }
@@ -95,7 +99,9 @@ final class Loader {
     return change(true, rows);
   }
 
-  /** From few enough ids that loads replace rows and banks share ids. */
+  private long anyTime() { return SimProcess.EPOCH.toEpochMilli() + sim.random().nextLong(-SPAN_MILLIS, SPAN_MILLIS); }
+
+/** From few enough ids that loads replace rows and banks share ids. */
   private RecordId anyId() {
     int range = 10 + 2 * plan.records().get(site.number);
     long number = sim.random().nextLong(-range, range);
@@ -176,7 +182,21 @@ final class Loader {
         .ifPresent(books::acknowledge);
   }
 
-  static boolean compact(BankClient client) {
+  private void keepFor(Duration age) {
+ attempt(PATIENCE, client -> { client.keepFor(age); return age; });
+}
+
+private void retireOrReadmit(String machine) {
+ boolean retire = sim.chance(0.6);
+ try {
+  attempt(PATIENCE, client -> { if (retire) { client.retireMachine(machine); sim.mark("machine retired"); } else { client.readmitMachine(machine); } return machine; });
+  sim.note((retire ? "retire " : "readmit ") + machine);
+ } catch (Refusal e) {
+  sim.note(e.getMessage()); // It is one of the last three, or has not joined yet.
+ }
+}
+
+static boolean compact(BankClient client) {
     try {
       client.compact();
     } catch (Refusal e) {

@@ -25,10 +25,10 @@ final class Referee {
   private final Map<Long, RunResult> ended = new HashMap<>();
   private final Map<String, Long> runOfKey = new HashMap<>();
 
-  /** Each bank's acknowledged position when a request for a snapshot was first sent, by key. */
-  private final Map<String, List<Long>> owed = new HashMap<>();
+  /** For each snapshot, the positions that had been acknowledged when it was asked for. */
+private final Map<Long, List<Long>> owed = new HashMap<>();
 
-  Referee(World world) {
+Referee(World world) {
     this.sim = world.sim;
     this.world = world;
     this.books = world.sites.stream().map(site -> new Books(world, site)).toList();
@@ -42,17 +42,24 @@ if (history != null) { inspect(history); } });
     return books.get(site.number);
   }
 
-  /** Call it before asking for a run or a snapshot under this key. */
-  void requesting(String key) {
-    owed.put(key, books.stream().map(Books::acknowledged).toList());
-  }
+  /** Each bank's highest acknowledged position. */
+List<Long> acknowledged() { return books.stream().map(Books::acknowledged).toList(); }
 
-  /** The versions that have been ready, in rising order. */
+/** A snapshot must hold all that was acknowledged before it was asked for. */
+void owes(long version, List<Long> acknowledged) {
+ owed.put(version, acknowledged);
+ checkDebt(version);
+}
+
+/** The versions that have been ready, in rising order. */
   List<Long> snapshots() {
     return List.copyOf(positions.keySet());
   }
 
-  /** How a run ended, or null if it has not. */
+  /** Whether a run was ever started under the key. */
+boolean began(String key) { return runOfKey.containsKey(key); }
+
+/** How a run ended, or null if it has not. */
   RunResult ended(long run) {
     return ended.get(run);
   }
@@ -83,19 +90,19 @@ if (history != null) { inspect(history); } });
       return;
     }
     sim.note("snapshot " + version + " is at " + pinned);
-    checkCovers(version, snapshot.getKey());
+    checkDebt(version);
     positions.headMap(version).values().forEach(earlier -> checkOrder(earlier, pinned, version));
     positions.tailMap(version).values().forEach(later -> checkOrder(pinned, later, version));
   }
 
-  /** A snapshot holds all that was acknowledged before it was asked for. */
-  void checkCovers(long version, String key) {
-    if (owed.containsKey(key)) {
-      checkOrder(owed.get(key), positions.get(version), version);
-    }
-  }
+  private void checkDebt(long version) {
+ if (owed.containsKey(version) && positions.containsKey(version)) {
+  sim.mark("snapshot covers what was acknowledged");
+  checkOrder(owed.get(version), positions.get(version), version);
+ }
+}
 
-  private void checkOrder(List<Long> low, List<Long> high, long version) {
+private void checkOrder(List<Long> low, List<Long> high, long version) {
     for (int bank = 0; bank < books.size(); bank++) {
       sim.check(
           low.get(bank) <= high.get(bank), "Snapshot %d: %s lacks some of %s", version, high, low);
@@ -129,9 +136,6 @@ if (history != null) { inspect(history); } });
     Question question = run.getQuestion();
     sim.check(
         positions.containsKey(question.getSnapshot()), "A list has no snapshot: %s", question);
-    if (run.getOwnSnapshot()) {
-      checkCovers(question.getSnapshot(), run.getKey());
-    }
     Pool pool = pool(question.getSnapshot());
     List<Entry> expected = pool.list(question.getTop(), question.getNeighbors());
     for (int rank = 0; rank < Math.max(list.size(), expected.size()); rank++) {
@@ -167,9 +171,11 @@ if (history != null) { inspect(history); } });
     return positions.containsKey(snapshot);
   }
 
-  Pool pool(long snapshot) {
+  Pool pool(long snapshot) { return pool(snapshot, world.sites); }
+
+Pool pool(long snapshot, List<World.Site> sites) {
     Pool pool = new Pool(world.plan.schema().scales());
-    for (var site : world.sites) {
+    for (var site : sites) {
       books(site)
           .rowsAt(positions.get(snapshot).get(site.number))
           .forEach((id, row) -> pool.put(site.name, id, row.values()));

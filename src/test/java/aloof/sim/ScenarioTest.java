@@ -178,7 +178,7 @@ class ScenarioTest {
     damaged.disk.names().forEach(damaged.disk::flipBit);
     line.bank().hosts.forEach(Host::start);
     assertTrue(line.list().startsWith("101:46225"));
-    line.trial.checkRecovered();
+    line.trial.checkRecovered(line.trial.checkRunEnds());
     assertTrue(damaged.disk.names().stream().noneMatch(damaged.disk::damaged));
   }
 }

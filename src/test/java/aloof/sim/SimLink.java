@@ -5,7 +5,7 @@ import aloof.wire.Link;
 import com.google.protobuf.Message;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.Arrays;
+
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -65,7 +65,7 @@ public final class SimLink<M extends Message> implements Link<M> {
   @Override
   public void send(M message) {
     if (!closed.isDone()) {
-      sim.observe(Arrays.hashCode(message.toByteArray()));
+      sim.observe(process.name(), "link to " + other.process.name(), message);
       bytesSent += message.getSerializedSize();
       post(
           () -> {

@@ -144,12 +144,7 @@ public final class SimNetwork {
 
     private void inspect(String what, Message message) {
       sim.check(message.getSerializedSize() <= MAX_MESSAGE_BYTES, "%s is too large", what);
-      sim.observe(Arrays.hashCode(message.toByteArray()));
-      if (Simulation.TRACING) {
-        String text = message.toString().replaceAll("\\s+", " ");
-        sim.trace(
-            process.name() + " " + what + " " + text.substring(0, Math.min(400, text.length())));
-      }
+sim.observe(process.name(), what, message);
     }
   }
 

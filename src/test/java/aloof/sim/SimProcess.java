@@ -32,7 +32,7 @@ public final class SimProcess implements Scheduler {
   private final List<Runnable> heldBack = new ArrayList<>();
   private final List<Runnable> onCrash = new ArrayList<>();
   private boolean crashed;
-  private boolean paused;
+  private boolean paused; private Duration skew = Duration.ZERO; private boolean slow;
 
   final class Task {
     final SimProcess process = SimProcess.this;
@@ -116,7 +116,13 @@ public final class SimProcess implements Scheduler {
     heldBack.clear();
   }
 
-  public boolean crashed() {
+  /** Sets how far the wall clock is ahead of the true time. */
+public void skew(Duration skew) { this.skew = skew; }
+
+/** A slow process takes seconds to compute, but answers pings and sends heartbeats as usual. */
+public void slow(boolean slow) { this.slow = slow; }
+
+public boolean crashed() {
     return crashed;
   }
 
@@ -153,7 +159,7 @@ public final class SimProcess implements Scheduler {
 
   @Override
   public Instant now() {
-    return EPOCH.plusNanos(sim.nanos());
+    return EPOCH.plusNanos(sim.nanos()).plus(skew);
   }
 
   @Override
@@ -212,7 +218,7 @@ public final class SimProcess implements Scheduler {
   /** Runs the parts in a random order, after a wait in which other tasks may run. */
   @Override
   public void parallel(int count, IntConsumer part) {
-    sleep(sim.millis(0.01, 2));
+    sleep(slow ? sim.millis(0, 4000) : sim.millis(0.01, 2));
     List<Integer> order = new ArrayList<>(IntStream.range(0, count).boxed().toList());
     Collections.shuffle(order, sim.random());
     order.forEach(part::accept);

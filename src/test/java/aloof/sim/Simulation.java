@@ -8,7 +8,7 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.List;
+import java.util.List; import java.util.Arrays; import com.google.protobuf.Message; import com.google.protobuf.TextFormat;
 import java.util.Locale;
 import java.util.Map;
 import java.util.PriorityQueue;
@@ -43,7 +43,7 @@ public final class Simulation {
   private static final int NOTES_KEPT = 40;
 
   /** With {@code -Dsim.trace}, every note is printed as it is made. */
-  static final boolean TRACING = System.getProperty("sim.trace") != null;
+  private static final boolean TRACING = System.getProperty("sim.trace") != null;
 
   private final long seed;
   private final RandomGenerator random;
@@ -202,7 +202,16 @@ public final class Simulation {
     return new TreeMap<>(marks);
   }
 
-  void observe(long value) {
+  /** Takes a message into the fingerprint and the trace. */
+void observe(String sender, String what, Message message) {
+ observe(Arrays.hashCode(message.toByteArray()));
+ if (TRACING) {
+  String text = TextFormat.printer().emittingSingleLine(true).printToString(message);
+  trace(sender + " " + what + ": " + text.substring(0, Math.min(400, text.length())));
+ }
+}
+
+private void observe(long value) {
     fingerprint = Long.rotateLeft(fingerprint ^ value, 23) * 0x9E3779B97F4A7C15L;
   }
 

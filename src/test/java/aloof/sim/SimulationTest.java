@@ -26,7 +26,7 @@ class SimulationTest {
         List.of(
             "bad load refused",
             "compaction",
-            "expiry",
+            "expiry", "explanation checked",
             "fault in mid-run",
             "load committed twice",
             "loader died",
@@ -35,7 +35,7 @@ class SimulationTest {
             "run CANCELLED",
             "run INCOMPLETE",
             "run REFUSED",
-            "state restored",
+            "run started at a bank", "schedule fired", "snapshot covers what was acknowledged", "state restored",
             "unsynced file torn",
             "write to a full disk"));
   }

@@ -1,7 +1,7 @@
 package aloof.sim;
 
 import aloof.gateway.RunResult;
-import aloof.proto.BankHealth;
+import aloof.proto.BankHealth; import aloof.proto.RunRecord;
 import aloof.sim.World.Site;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -61,11 +61,14 @@ final class Trial {
       nemesis.begin();
       loaders.forEach(loader -> employ(work, driver, loader::act));
       employ(work, analyst.process(), analyst::act);
-      sim.runFor(sim.millis(5_000, 90_000));
+      if (sim.chance(0.3)) { work.add(fork(analyst::scheduleOneNight)); }
+ sim.runFor(sim.millis(5_000, 90_000));
       working = false;
       nemesis.end();
       finish("the work begun in the storm", work);
-      checkRecovered();
+ RunRecord last = checkRunEnds();
+ nemesis.mend();
+ checkRecovered(last);
     }
   }
 
@@ -107,8 +110,8 @@ final class Trial {
     sim.check(sim.runUntil(condition, RECOVERY), "Waited in vain for %s", what);
   }
 
-  /** Without anyone's help, a run commits, every member shows it and every bank is whole again. */
-  void checkRecovered() {
+  /** Without anyone's help a new run ends, and with a list unless it has cause not to. */
+RunRecord checkRunEnds() {
     List<RunResult> last = new ArrayList<>();
     finish(
         "a run in the calm",
@@ -118,7 +121,11 @@ final class Trial {
                     last.add(
                         analyst.await(
                             analyst.start(analyst.question(0), Analyst.LONG_DEADLINE))))));
-    var run = last.getFirst().run();
+    return last.getFirst().run();
+}
+
+/** Every member comes to show the run, and every bank becomes whole again. */
+void checkRecovered(RunRecord run) {
     expect(
         "every member to show the last run",
         () -> world.histories.values().stream().allMatch(h -> h.revision() >= run.getRevision()));
