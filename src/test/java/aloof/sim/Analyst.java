@@ -1,17 +1,27 @@
 package aloof.sim;
 
 import aloof.gateway.ConsortiumClient;
+import aloof.gateway.Gateway;
 import aloof.gateway.RunResult;
+import aloof.model.Entry;
 import aloof.model.Refusal;
 import aloof.model.Unavailable;
+import aloof.proto.ChangeSettings;
+import aloof.proto.NightlySchedule;
 import aloof.proto.Question;
 import aloof.proto.RunRecord;
 import aloof.proto.SnapshotRecord;
+import aloof.sim.World.Site;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalTime;
+import java.time.ZoneOffset;
+import java.time.temporal.ChronoUnit;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Set; import java.util.Optional; import java.util.function.Function; import java.time.Instant; import java.time.LocalTime; import java.time.ZoneOffset; import java.time.temporal.ChronoUnit;
-import aloof.gateway.Gateway; import aloof.model.Entry; import aloof.proto.ChangeSettings; import aloof.proto.NightlySchedule; import aloof.sim.World.Site;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** The consortium's operator, who cuts and retires snapshots, and starts and cancels runs. */
@@ -29,7 +39,7 @@ final class Analyst {
 
   private boolean brief;
 
-Analyst(World world, Referee referee) {
+  Analyst(World world, Referee referee) {
     this.sim = world.sim;
     this.world = world;
     this.referee = referee;
@@ -57,9 +67,9 @@ Analyst(World world, Referee referee) {
         case 6 -> cancel(start(question(0), deadline));
         case 7 -> cut(deadline);
         case 8 -> startAtABank(question(0), deadline);
-case 9 -> explain(old);
-case 10 -> keepSnapshotsBriefly();
-default -> retire(old);
+        case 9 -> explain(old);
+        case 10 -> keepSnapshotsBriefly();
+        default -> retire(old);
       }
     } catch (Refusal e) {
       sim.check(brief || retired.contains(old), "A good request was refused: %s", e.getMessage());
@@ -83,64 +93,93 @@ default -> retire(old);
     String key = client.newKey();
     List<Long> acknowledged = referee.acknowledged();
     RunRecord run = persist(() -> client.start(key, question, deadline));
-    if (question.getSnapshot() == 0) { referee.owes(run.getQuestion().getSnapshot(), acknowledged); }
-sim.note("started " + run.getQuestion().toString().replace('\n', ' '));
+    if (question.getSnapshot() == 0) {
+      referee.owes(run.getQuestion().getSnapshot(), acknowledged);
+    }
+    sim.note("started " + run.getQuestion().toString().replace('\n', ' '));
     return run;
   }
 
   private void startAtABank(Question question, Duration deadline) {
-  String key = client.newKey();
-  List<Long> acknowledged = referee.acknowledged();
-  atAGateway(sim.pick(world.sites), gateway -> gateway.consortium().start(key, question, deadline))
-      .ifPresent(run -> { sim.mark("run started at a bank"); referee.owes(run.getQuestion().getSnapshot(), acknowledged); await(run); });
-}
-
-/** An explanation's score is the one that the bank's records alone would give. */
-private void explain(long snapshot) {
-  if (snapshot == 0) { return; }
-  Site site = sim.pick(world.sites);
-  int k = sim.pick(List.of(1, 5, 20));
-  Pool own = referee.pool(snapshot, List.of(site));
-  if (own.size() <= k || own.size() > 500) { return; }
-  Entry record = sim.pick(own.list(own.size(), k));
-  atAGateway(site, gateway -> gateway.explain(snapshot, k, List.of(record.id())))
-     .ifPresent(answers -> {
-        sim.mark("explanation checked");
-        sim.check(answers.size() == 1 && answers.getFirst().getOwnBankScore() == record.score(), "%s was explained as %s", record, answers);
-     });
-}
-
-/** Runs a call in the process of one of a bank's members. Empty if it gave no answer. */
-private <T> Optional<T> atAGateway(Site site, Function<Gateway, T> call) {
-  String member = sim.pick(List.copyOf(site.gateways.keySet()));
-  Gateway gateway = site.gateways.get(member);
-  var answer = world.host(member).process().fork("staff", () -> call.apply(gateway));
-  try {
-    return process.await(answer, Duration.ofSeconds(20)) ? Optional.of(process.join(answer)) : Optional.empty();
-  } catch (Unavailable e) {
-    return Optional.empty();
+    String key = client.newKey();
+    List<Long> acknowledged = referee.acknowledged();
+    atAGateway(
+            sim.pick(world.sites), gateway -> gateway.consortium().start(key, question, deadline))
+        .ifPresent(
+            run -> {
+              sim.mark("run started at a bank");
+              referee.owes(run.getQuestion().getSnapshot(), acknowledged);
+              await(run);
+            });
   }
-}
 
-/** Sets the schedule to a time soon. It must fire, and the referee sees to it that it fires once. */
-void scheduleOneNight() {
-  Instant soon = process.now().plus(sim.millis(1000, 40_000)).truncatedTo(ChronoUnit.SECONDS);
-  var schedule = NightlySchedule.newBuilder().setTime(LocalTime.ofInstant(soon, ZoneOffset.UTC).toString()).setZone("UTC")
-     .setDeadlineMillis(LONG_DEADLINE.toMillis()).setQuestion(question(0));
-  var change = ChangeSettings.newBuilder().setSchedule(schedule).build();
-  // If the request arrives late, the first night is tomorrow's.
-  if (persist(() -> client.change(change)).getSchedule().getNextAt() == soon.toEpochMilli()) {
-    while (!referee.began("schedule/" + soon.toEpochMilli())) { process.sleep(Duration.ofSeconds(1)); }
- sim.mark("schedule fired");  }
-}
+  /** An explanation's score is the one that the bank's records alone would give. */
+  private void explain(long snapshot) {
+    if (snapshot == 0) {
+      return;
+    }
+    Site site = sim.pick(world.sites);
+    int k = sim.pick(List.of(1, 5, 20));
+    Pool own = referee.pool(snapshot, List.of(site));
+    if (own.size() <= k || own.size() > 500) {
+      return;
+    }
+    Entry record = sim.pick(own.list(own.size(), k));
+    atAGateway(site, gateway -> gateway.explain(snapshot, k, List.of(record.id())))
+        .ifPresent(
+            answers -> {
+              sim.mark("explanation checked");
+              sim.check(
+                  answers.size() == 1 && answers.getFirst().getOwnBankScore() == record.score(),
+                  "%s was explained as %s",
+                  record,
+                  answers);
+            });
+  }
 
-private void keepSnapshotsBriefly() {
-  brief = true;
-  var change = ChangeSettings.newBuilder().setRetentionMillis(sim.random().nextLong(1000, 60_000));
-  persist(() -> client.change(change.build()));
-}
+  /** Runs a call in the process of one of a bank's members. Empty if it gave no answer. */
+  private <T> Optional<T> atAGateway(Site site, Function<Gateway, T> call) {
+    String member = sim.pick(List.copyOf(site.gateways.keySet()));
+    Gateway gateway = site.gateways.get(member);
+    var answer = world.host(member).process().fork("staff", () -> call.apply(gateway));
+    try {
+      return process.await(answer, Duration.ofSeconds(20))
+          ? Optional.of(process.join(answer))
+          : Optional.empty();
+    } catch (Unavailable e) {
+      return Optional.empty();
+    }
+  }
 
-/** Waits for the run's end, and checks that there was cause if it has no list. */
+  /**
+   * Sets the schedule to a time soon. It must fire, and the referee sees to it that it fires once.
+   */
+  void scheduleOneNight() {
+    Instant soon = process.now().plus(sim.millis(1000, 40_000)).truncatedTo(ChronoUnit.SECONDS);
+    var schedule =
+        NightlySchedule.newBuilder()
+            .setTime(LocalTime.ofInstant(soon, ZoneOffset.UTC).toString())
+            .setZone("UTC")
+            .setDeadlineMillis(LONG_DEADLINE.toMillis())
+            .setQuestion(question(0));
+    var change = ChangeSettings.newBuilder().setSchedule(schedule).build();
+    // If the request arrives late, the first night is tomorrow's.
+    if (persist(() -> client.change(change)).getSchedule().getNextAt() == soon.toEpochMilli()) {
+      while (!referee.began("schedule/" + soon.toEpochMilli())) {
+        process.sleep(Duration.ofSeconds(1));
+      }
+      sim.mark("schedule fired");
+    }
+  }
+
+  private void keepSnapshotsBriefly() {
+    brief = true;
+    var change =
+        ChangeSettings.newBuilder().setRetentionMillis(sim.random().nextLong(1000, 60_000));
+    persist(() -> client.change(change.build()));
+  }
+
+  /** Waits for the run's end, and checks that there was cause if it has no list. */
   RunResult await(RunRecord started) {
     RunResult result = persist(() -> client.await(started, _ -> {}));
     referee.checkRun(result);
@@ -171,12 +210,12 @@ private void keepSnapshotsBriefly() {
   }
 
   private boolean late(RunRecord run) {
- // A clock may have been set back between passing the deadline and ending the run.
- long doubt = sim.marks().containsKey("fault WRONG_CLOCK") ? 2L * Nemesis.MAX_SKEW_MILLIS : 0;
- return run.getEndedAt() + doubt >= run.getDeadline();
-}
+    // A clock may have been set back between passing the deadline and ending the run.
+    long doubt = sim.marks().containsKey("fault WRONG_CLOCK") ? 2L * Nemesis.MAX_SKEW_MILLIS : 0;
+    return run.getEndedAt() + doubt >= run.getDeadline();
+  }
 
-private boolean capped(RunRecord run) {
+  private boolean capped(RunRecord run) {
     long records = RunResult.records(run);
     return run.getReason().contains(" cap") && world.plan.cap().orElse(5000) < records;
   }
@@ -194,9 +233,12 @@ private boolean capped(RunRecord run) {
     List<Long> acknowledged = referee.acknowledged();
     SnapshotRecord snapshot = persist(() -> client.snapshot(key, deadline));
     referee.owes(snapshot.getVersion(), acknowledged);
-if (snapshot.getPositionsCount() == 0) {
+    if (snapshot.getPositionsCount() == 0) {
       sim.mark("snapshot abandoned");
-      sim.check(process.now().toEpochMilli() + Nemesis.MAX_SKEW_MILLIS >= snapshot.getDeadline(), "Gave up on %s", snapshot);
+      sim.check(
+          process.now().toEpochMilli() + Nemesis.MAX_SKEW_MILLIS >= snapshot.getDeadline(),
+          "Gave up on %s",
+          snapshot);
     }
     return snapshot;
   }

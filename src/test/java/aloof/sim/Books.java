@@ -31,7 +31,9 @@ final class Books {
   private final Map<String, Long> positionAtIntent = new HashMap<>();
   private final List<Consumer<Map<RecordId, Row>>> steps = new ArrayList<>();
   private final Set<String> listedFiles = new TreeSet<>();
-  private final Set<Long> pins = new TreeSet<>(); private long keepMillis; private long acknowledged;
+  private final Set<Long> pins = new TreeSet<>();
+  private long keepMillis;
+  private long acknowledged;
 
   Books(World world, Site site) {
     this.sim = world.sim;
@@ -108,18 +110,18 @@ final class Books {
       command.getSwap().getInputsList().forEach(p -> listedFiles.remove(PieceName.of(p).file()));
       checkDurable(command.getSwap().getWritten());
     } else if (command.hasExpire() && result.getPosition() > position()) {
- expire(result.getPosition(), command.getExpire().getBeforeMillis());
-} else if (command.hasKeepMillis()) {
- keepMillis = command.getKeepMillis();
-} else if (command.hasPinSnapshot() && pins.add(command.getPinSnapshot()) && keepMillis > 0) {
- expire(result.getPosition(), command.getTimeMillis() - keepMillis);
-}
-}
+      expire(result.getPosition(), command.getExpire().getBeforeMillis());
+    } else if (command.hasKeepMillis()) {
+      keepMillis = command.getKeepMillis();
+    } else if (command.hasPinSnapshot() && pins.add(command.getPinSnapshot()) && keepMillis > 0) {
+      expire(result.getPosition(), command.getTimeMillis() - keepMillis);
+    }
+  }
 
-private void expire(long position, long before) {
- sim.mark("expiry");
- append(position, rows -> rows.values().removeIf(row -> row.time() < before));
-}
+  private void expire(long position, long before) {
+    sim.mark("expiry");
+    append(position, rows -> rows.values().removeIf(row -> row.time() < before));
+  }
 
   private void commit(CatalogCommand.Commit commit, LoadReceipt receipt) {
     String key = receipt.getKey();

@@ -13,7 +13,8 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
-import java.util.Set; import java.util.function.Consumer;
+import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /**
@@ -24,7 +25,7 @@ final class BorderWatch implements World.Tap {
   private static final class Run {
     final Map<String, Set<RecordId>> left = new HashMap<>();
     final Map<String, Set<ByteString>> arrived = new HashMap<>();
-int round;
+    int round;
     int leftByLastRound;
 
     int total() {
@@ -98,17 +99,19 @@ int round;
   }
 
   /** A deposed gateway may write to a closed link, so a report need only cover what arrived. */
-@Override
-public void arriving(Site site, FromBank message, Consumer<FromBank> coordinator) {
- if (message.getSolved().hasDisclose()) {
-  run(questionOfAttempt.get(message.getSolved().getAttempt()).getRun()).arrived
-    .computeIfAbsent(site.name, _ -> new HashSet<>()).addAll(message.getSolved().getDisclose().getCandidates().getIdsList());
- }
- coordinator.accept(message);
-}
+  @Override
+  public void arriving(Site site, FromBank message, Consumer<FromBank> coordinator) {
+    if (message.getSolved().hasDisclose()) {
+      run(questionOfAttempt.get(message.getSolved().getAttempt()).getRun())
+          .arrived
+          .computeIfAbsent(site.name, _ -> new HashSet<>())
+          .addAll(message.getSolved().getDisclose().getCandidates().getIdsList());
+    }
+    coordinator.accept(message);
+  }
 
-/**
- * A batch is about {@code top}, or as much as has been scored. The factor allows for a new leader
+  /**
+   * A batch is about {@code top}, or as much as has been scored. The factor allows for a new leader
    * that chooses other records.
    */
   private static int allowance(Question question, Run run) {
@@ -130,7 +133,12 @@ public void arriving(Site site, FromBank message, Consumer<FromBank> coordinator
       long id = command.getCommit().getRun();
       for (var tally : command.getCommit().getTally().getBanksList()) {
         int arrived = run(id).arrived.getOrDefault(tally.getBank(), Set.of()).size();
-        sim.check(tally.getDisclosedRecords() >= arrived, "Run %d got %d records, but reports %s", id, arrived, tally);
+        sim.check(
+            tally.getDisclosedRecords() >= arrived,
+            "Run %d got %d records, but reports %s",
+            id,
+            arrived,
+            tally);
       }
     }
   }

@@ -21,7 +21,7 @@ import java.util.function.Function;
 /** A bank's data engineer, whose program loads, replaces, deletes and expires, and may die. */
 final class Loader {
   /** Event times lie within this much of the simulation's start. */
-private static final long SPAN_MILLIS = 200_000;
+  private static final long SPAN_MILLIS = 200_000;
 
   private static final Duration PATIENCE = Duration.ofMinutes(10);
 
@@ -58,8 +58,9 @@ private static final long SPAN_MILLIS = 200_000;
       }
       case 8 -> loadAnIdTwice(load(size + 1));
       case 9 -> expire(anyTime() - SPAN_MILLIS / 2);
-case 11 -> keepFor(sim.chance(0.5) ? Duration.ZERO : sim.millis(SPAN_MILLIS / 2.0, SPAN_MILLIS));
-case 12 -> retireOrReadmit(sim.pick(site.hosts).name);
+      case 11 ->
+          keepFor(sim.chance(0.5) ? Duration.ZERO : sim.millis(SPAN_MILLIS / 2.0, SPAN_MILLIS));
+      case 12 -> retireOrReadmit(sim.pick(site.hosts).name);
       case 10 -> attempt(sim.millis(0, 20_000), Loader::compact);
       default -> {
         // The same key must not.
@@ -99,9 +100,11 @@ case 12 -> retireOrReadmit(sim.pick(site.hosts).name);
     return change(true, rows);
   }
 
-  private long anyTime() { return SimProcess.EPOCH.toEpochMilli() + sim.random().nextLong(-SPAN_MILLIS, SPAN_MILLIS); }
+  private long anyTime() {
+    return SimProcess.EPOCH.toEpochMilli() + sim.random().nextLong(-SPAN_MILLIS, SPAN_MILLIS);
+  }
 
-/** From few enough ids that loads replace rows and banks share ids. */
+  /** From few enough ids that loads replace rows and banks share ids. */
   private RecordId anyId() {
     int range = 10 + 2 * plan.records().get(site.number);
     long number = sim.random().nextLong(-range, range);
@@ -183,20 +186,35 @@ case 12 -> retireOrReadmit(sim.pick(site.hosts).name);
   }
 
   private void keepFor(Duration age) {
- attempt(PATIENCE, client -> { client.keepFor(age); return age; });
-}
+    attempt(
+        PATIENCE,
+        client -> {
+          client.keepFor(age);
+          return age;
+        });
+  }
 
-private void retireOrReadmit(String machine) {
- boolean retire = sim.chance(0.6);
- try {
-  attempt(PATIENCE, client -> { if (retire) { client.retireMachine(machine); sim.mark("machine retired"); } else { client.readmitMachine(machine); } return machine; });
-  sim.note((retire ? "retire " : "readmit ") + machine);
- } catch (Refusal e) {
-  sim.note(e.getMessage()); // It is one of the last three, or has not joined yet.
- }
-}
+  private void retireOrReadmit(String machine) {
+    boolean retire = sim.chance(0.6);
+    try {
+      attempt(
+          PATIENCE,
+          client -> {
+            if (retire) {
+              client.retireMachine(machine);
+              sim.mark("machine retired");
+            } else {
+              client.readmitMachine(machine);
+            }
+            return machine;
+          });
+      sim.note((retire ? "retire " : "readmit ") + machine);
+    } catch (Refusal e) {
+      sim.note(e.getMessage()); // It is one of the last three, or has not joined yet.
+    }
+  }
 
-static boolean compact(BankClient client) {
+  static boolean compact(BankClient client) {
     try {
       client.compact();
     } catch (Refusal e) {

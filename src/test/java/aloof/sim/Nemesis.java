@@ -25,7 +25,9 @@ final class Nemesis implements World.Tap {
     PARTITION,
     ONE_WAY_PARTITION,
     SITE_CUT_OFF,
-    BAD_WEATHER, SLOW_MACHINE, WRONG_CLOCK,
+    BAD_WEATHER,
+    SLOW_MACHINE,
+    WRONG_CLOCK,
     FULL_DISK,
     WIPED_DISK,
     OLD_DISK,
@@ -36,7 +38,7 @@ final class Nemesis implements World.Tap {
 
   static final int MAX_SKEW_MILLIS = 20_000;
 
-private final Simulation sim;
+  private final Simulation sim;
   private final World world;
   private final Map<String, List<Host.Backup>> backups = new HashMap<>();
   private final Map<String, List<FromBank>> replies = new HashMap<>();
@@ -80,24 +82,29 @@ private final Simulation sim;
     world.network.heal();
     world.network.weather(Weather.CALM);
     mend();
- if (sim.chance(0.5)) {
-   sim.mark("calm with a machine missing");
-   for (Host host : unlucky) {
-     if (sim.chance(0.7)) { host.cutPower(); } else { sim.note("pause " + host.name); host.process().pause(); }
-   }
- }
-}
+    if (sim.chance(0.5)) {
+      sim.mark("calm with a machine missing");
+      for (Host host : unlucky) {
+        if (sim.chance(0.7)) {
+          host.cutPower();
+        } else {
+          sim.note("pause " + host.name);
+          host.process().pause();
+        }
+      }
+    }
+  }
 
-/** Brings every machine back. */
-void mend() {
- for (Host host : world.hosts()) {
+  /** Brings every machine back. */
+  void mend() {
+    for (Host host : world.hosts()) {
       host.disk.full(false);
       host.process().slow(false);
       host.process().skew(Duration.ZERO);
       host.process().resume();
       host.start();
     }
-}
+  }
 
   /** Keeps images of the disks as they are now, to come back later as old disks. */
   void takeBackups() {
@@ -187,17 +194,17 @@ void mend() {
       case SITE_CUT_OFF -> separate(site.hosts, true);
       case BAD_WEATHER -> spoilWeather();
       case SLOW_MACHINE -> {
- SimProcess process = any.process();
- sim.note("slow down " + any.name);
- process.slow(true);
- undo(() -> process.slow(false));
-}
-case WRONG_CLOCK -> {
- Duration skew = sim.millis(-MAX_SKEW_MILLIS, MAX_SKEW_MILLIS);
- sim.note("move the clock of " + leader.name + " by " + skew);
- leader.process().skew(skew);
-}
-case FULL_DISK -> {
+        SimProcess process = any.process();
+        sim.note("slow down " + any.name);
+        process.slow(true);
+        undo(() -> process.slow(false));
+      }
+      case WRONG_CLOCK -> {
+        Duration skew = sim.millis(-MAX_SKEW_MILLIS, MAX_SKEW_MILLIS);
+        sim.note("move the clock of " + leader.name + " by " + skew);
+        leader.process().skew(skew);
+      }
+      case FULL_DISK -> {
         sim.note("fill the disk of " + any.name);
         any.disk.full(true);
         undo(() -> any.disk.full(false));

@@ -48,7 +48,8 @@ public final class PlantedBugs {
                   parts.stream().map(p -> p.poll(patience)).filter(Objects::nonNull).forEach(all::add);
                   return all;
                   """),
-              new Edit("solve/Shards.java", "group.records >= 0 && group.records != records", "false")),
+              new Edit(
+                  "solve/Shards.java", "group.records >= 0 && group.records != records", "false")),
           new Bug(
               "a commit without one bank",
               new Edit(
@@ -63,13 +64,19 @@ public final class PlantedBugs {
                   "consortium/CommitRules.java",
                   "require(own.size() == 1,",
                   "if (own.isEmpty()) { continue; } require(true,"),
-              new Edit("consortium/CommitRules.java", "certificates.size() == snapshot.getBanksCount()", "true")),
+              new Edit(
+                  "consortium/CommitRules.java",
+                  "certificates.size() == snapshot.getBanksCount()",
+                  "true")),
           new Bug(
               "an acknowledgement before fsync: of the file",
               new Edit("store/PieceStore.java", "disk.sync(draft);", "")),
           new Bug(
               "an acknowledgement before fsync: of the folder",
-              new Edit("store/PieceStore.java", "disk.syncFolder(); } catch (IOException |", "} catch (IOException |")),
+              new Edit(
+                  "store/PieceStore.java",
+                  "disk.syncFolder(); } catch (IOException |",
+                  "} catch (IOException |")),
           new Bug(
               "an old disk that answers",
               new Edit(
@@ -93,7 +100,10 @@ public final class PlantedBugs {
               new Edit("solve/Suspect.java", "* (1 + 1e-12) + 1e-150", "")),
           new Bug(
               "a verdict that is told before it is saved",
-              new Edit("solve/RunSolver.java", "keeper.save(progress.getRound(), entered)", "keeper.save(progress.getRound(), List.of())")));
+              new Edit(
+                  "solve/RunSolver.java",
+                  "keeper.save(progress.getRound(), entered)",
+                  "keeper.save(progress.getRound(), List.of())")));
 
   private static final String CLASS_PATH = System.getProperty("java.class.path");
 
@@ -122,7 +132,9 @@ public final class PlantedBugs {
         javac.add(Files.copy(original, copy).toString());
       }
       String anySpacing =
-          Arrays.stream(edit.from.split(" ")).map(Pattern::quote).collect(Collectors.joining("\\s*"));
+          Arrays.stream(edit.from.split(" "))
+              .map(Pattern::quote)
+              .collect(Collectors.joining("\\s*"));
       Matcher match = Pattern.compile(anySpacing).matcher(Files.readString(copy));
       if (!match.find()) {
         throw new IllegalStateException(original + " has changed, and lacks: " + edit.from);
@@ -130,7 +142,8 @@ public final class PlantedBugs {
       Files.writeString(copy, match.replaceFirst(Matcher.quoteReplacement(edit.to)));
     }
     javac.addAll(List.of("-d", folder.toString()));
-    if (ToolProvider.getSystemJavaCompiler().run(null, null, null, javac.toArray(String[]::new)) != 0) {
+    if (ToolProvider.getSystemJavaCompiler().run(null, null, null, javac.toArray(String[]::new))
+        != 0) {
       throw new IllegalStateException("This no longer compiles: " + bug.name);
     }
     return folder;

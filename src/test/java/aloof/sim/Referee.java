@@ -26,16 +26,20 @@ final class Referee {
   private final Map<String, Long> runOfKey = new HashMap<>();
 
   /** For each snapshot, the positions that had been acknowledged when it was asked for. */
-private final Map<Long, List<Long>> owed = new HashMap<>();
+  private final Map<Long, List<Long>> owed = new HashMap<>();
 
-Referee(World world) {
+  Referee(World world) {
     this.sim = world.sim;
     this.world = world;
     this.books = world.sites.stream().map(site -> new Books(world, site)).toList();
-    sim.always(() -> {
-// Only the process that has just run can have changed.
-History history = sim.active == null ? null : world.histories.get(sim.active.name());
-if (history != null) { inspect(history); } });
+    sim.always(
+        () -> {
+          // Only the process that has just run can have changed.
+          History history = sim.active == null ? null : world.histories.get(sim.active.name());
+          if (history != null) {
+            inspect(history);
+          }
+        });
   }
 
   Books books(World.Site site) {
@@ -43,23 +47,27 @@ if (history != null) { inspect(history); } });
   }
 
   /** Each bank's highest acknowledged position. */
-List<Long> acknowledged() { return books.stream().map(Books::acknowledged).toList(); }
+  List<Long> acknowledged() {
+    return books.stream().map(Books::acknowledged).toList();
+  }
 
-/** A snapshot must hold all that was acknowledged before it was asked for. */
-void owes(long version, List<Long> acknowledged) {
- owed.put(version, acknowledged);
- checkDebt(version);
-}
+  /** A snapshot must hold all that was acknowledged before it was asked for. */
+  void owes(long version, List<Long> acknowledged) {
+    owed.put(version, acknowledged);
+    checkDebt(version);
+  }
 
-/** The versions that have been ready, in rising order. */
+  /** The versions that have been ready, in rising order. */
   List<Long> snapshots() {
     return List.copyOf(positions.keySet());
   }
 
   /** Whether a run was ever started under the key. */
-boolean began(String key) { return runOfKey.containsKey(key); }
+  boolean began(String key) {
+    return runOfKey.containsKey(key);
+  }
 
-/** How a run ended, or null if it has not. */
+  /** How a run ended, or null if it has not. */
   RunResult ended(long run) {
     return ended.get(run);
   }
@@ -96,13 +104,13 @@ boolean began(String key) { return runOfKey.containsKey(key); }
   }
 
   private void checkDebt(long version) {
- if (owed.containsKey(version) && positions.containsKey(version)) {
-  sim.mark("snapshot covers what was acknowledged");
-  checkOrder(owed.get(version), positions.get(version), version);
- }
-}
+    if (owed.containsKey(version) && positions.containsKey(version)) {
+      sim.mark("snapshot covers what was acknowledged");
+      checkOrder(owed.get(version), positions.get(version), version);
+    }
+  }
 
-private void checkOrder(List<Long> low, List<Long> high, long version) {
+  private void checkOrder(List<Long> low, List<Long> high, long version) {
     for (int bank = 0; bank < books.size(); bank++) {
       sim.check(
           low.get(bank) <= high.get(bank), "Snapshot %d: %s lacks some of %s", version, high, low);
@@ -171,9 +179,11 @@ private void checkOrder(List<Long> low, List<Long> high, long version) {
     return positions.containsKey(snapshot);
   }
 
-  Pool pool(long snapshot) { return pool(snapshot, world.sites); }
+  Pool pool(long snapshot) {
+    return pool(snapshot, world.sites);
+  }
 
-Pool pool(long snapshot, List<World.Site> sites) {
+  Pool pool(long snapshot, List<World.Site> sites) {
     Pool pool = new Pool(world.plan.schema().scales());
     for (var site : sites) {
       books(site)

@@ -17,8 +17,8 @@ enum Shape {
   /** A handful of vectors, each repeated many times. */
   COPIES,
   /** Many vectors, from one that is repeated often down to ones that occur once. */
-STACKS,
-/** A lattice moved by less than float32 can tell, so that scores differ in their last digits. */
+  STACKS,
+  /** A lattice moved by less than float32 can tell, so that scores differ in their last digits. */
   NEAR_TIES,
   /** Clusters far from the origin, where float32 keeps little or nothing of the differences. */
   OFFSET,
@@ -44,8 +44,12 @@ STACKS,
           case UNIFORM, MAGNITUDES -> random.doubles(features, -1, 1).toArray();
           case LATTICE, NEAR_TIES ->
               random.ints(features, 0, shared.nextInt(3, 12)).asDoubleStream().toArray();
-          case STACKS -> new SplittableRandom(layout + (int) (shared.nextDouble(1, 6) * random.nextExponential())).doubles(features).toArray();
-case FLAGS -> random.ints(features, 0, 2).asDoubleStream().toArray();
+          case STACKS ->
+              new SplittableRandom(
+                      layout + (int) (shared.nextDouble(1, 6) * random.nextExponential()))
+                  .doubles(features)
+                  .toArray();
+          case FLAGS -> random.ints(features, 0, 2).asDoubleStream().toArray();
           case COPIES ->
               new SplittableRandom(
                       layout + random.nextInt(1 + random.nextInt(shared.nextInt(1, 12))))

@@ -5,7 +5,6 @@ import aloof.wire.Link;
 import com.google.protobuf.Message;
 import java.time.Duration;
 import java.util.ArrayDeque;
-
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;

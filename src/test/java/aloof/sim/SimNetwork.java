@@ -9,7 +9,6 @@ import aloof.wire.Network;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.Message;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -144,7 +143,7 @@ public final class SimNetwork {
 
     private void inspect(String what, Message message) {
       sim.check(message.getSerializedSize() <= MAX_MESSAGE_BYTES, "%s is too large", what);
-sim.observe(process.name(), what, message);
+      sim.observe(process.name(), what, message);
     }
   }
 

@@ -32,7 +32,9 @@ public final class SimProcess implements Scheduler {
   private final List<Runnable> heldBack = new ArrayList<>();
   private final List<Runnable> onCrash = new ArrayList<>();
   private boolean crashed;
-  private boolean paused; private Duration skew = Duration.ZERO; private boolean slow;
+  private boolean paused;
+  private Duration skew = Duration.ZERO;
+  private boolean slow;
 
   final class Task {
     final SimProcess process = SimProcess.this;
@@ -117,12 +119,16 @@ public final class SimProcess implements Scheduler {
   }
 
   /** Sets how far the wall clock is ahead of the true time. */
-public void skew(Duration skew) { this.skew = skew; }
+  public void skew(Duration skew) {
+    this.skew = skew;
+  }
 
-/** A slow process takes seconds to compute, but answers pings and sends heartbeats as usual. */
-public void slow(boolean slow) { this.slow = slow; }
+  /** A slow process takes seconds to compute, but answers pings and sends heartbeats as usual. */
+  public void slow(boolean slow) {
+    this.slow = slow;
+  }
 
-public boolean crashed() {
+  public boolean crashed() {
     return crashed;
   }
 

@@ -3,12 +3,15 @@ package aloof.sim;
 import aloof.model.Refusal;
 import aloof.model.Unavailable;
 import com.google.errorprone.annotations.FormatMethod;
+import com.google.protobuf.Message;
+import com.google.protobuf.TextFormat;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.List; import java.util.Arrays; import com.google.protobuf.Message; import com.google.protobuf.TextFormat;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.PriorityQueue;
@@ -203,15 +206,15 @@ public final class Simulation {
   }
 
   /** Takes a message into the fingerprint and the trace. */
-void observe(String sender, String what, Message message) {
- observe(Arrays.hashCode(message.toByteArray()));
- if (TRACING) {
-  String text = TextFormat.printer().emittingSingleLine(true).printToString(message);
-  trace(sender + " " + what + ": " + text.substring(0, Math.min(400, text.length())));
- }
-}
+  void observe(String sender, String what, Message message) {
+    observe(Arrays.hashCode(message.toByteArray()));
+    if (TRACING) {
+      String text = TextFormat.printer().emittingSingleLine(true).printToString(message);
+      trace(sender + " " + what + ": " + text.substring(0, Math.min(400, text.length())));
+    }
+  }
 
-private void observe(long value) {
+  private void observe(long value) {
     fingerprint = Long.rotateLeft(fingerprint ^ value, 23) * 0x9E3779B97F4A7C15L;
   }
 

@@ -26,7 +26,8 @@ class SimulationTest {
         List.of(
             "bad load refused",
             "compaction",
-            "expiry", "explanation checked",
+            "expiry",
+            "explanation checked",
             "fault in mid-run",
             "load committed twice",
             "loader died",
@@ -35,7 +36,10 @@ class SimulationTest {
             "run CANCELLED",
             "run INCOMPLETE",
             "run REFUSED",
-            "run started at a bank", "schedule fired", "snapshot covers what was acknowledged", "state restored",
+            "run started at a bank",
+            "schedule fired",
+            "snapshot covers what was acknowledged",
+            "state restored",
             "unsynced file torn",
             "write to a full disk"));
   }

@@ -10,7 +10,7 @@ import java.util.concurrent.Executors;
 public final class Sweep {
   static final String FAILED = "FAILED: ";
 
-/** How often each notable thing happened in the seeds that passed. */
+  /** How often each notable thing happened in the seeds that passed. */
   final Map<String, Long> marks = new TreeMap<>();
 
   final Map<Long, Throwable> failures = new ConcurrentSkipListMap<>();
@@ -38,11 +38,11 @@ public final class Sweep {
   }
 
   private static String summary(long seed, Throwable e) {
- String text = e instanceof Simulation.Failure ? e.getMessage() : "Seed " + seed + ": " + e;
- return text.lines().findFirst().orElseThrow();
-}
+    String text = e instanceof Simulation.Failure ? e.getMessage() : "Seed " + seed + ": " + e;
+    return text.lines().findFirst().orElseThrow();
+  }
 
-public static void main(String[] args) {
+  public static void main(String[] args) {
     int count = Integer.parseInt(args[1]);
     Sweep sweep = new Sweep(Long.parseLong(args[0]), count, Integer.parseInt(args[2]));
     sweep.marks.forEach((what, times) -> System.out.printf("%12d %s%n", times, what));

@@ -1,7 +1,8 @@
 package aloof.sim;
 
 import aloof.gateway.RunResult;
-import aloof.proto.BankHealth; import aloof.proto.RunRecord;
+import aloof.proto.BankHealth;
+import aloof.proto.RunRecord;
 import aloof.sim.World.Site;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -61,14 +62,16 @@ final class Trial {
       nemesis.begin();
       loaders.forEach(loader -> employ(work, driver, loader::act));
       employ(work, analyst.process(), analyst::act);
-      if (sim.chance(0.3)) { work.add(fork(analyst::scheduleOneNight)); }
- sim.runFor(sim.millis(5_000, 90_000));
+      if (sim.chance(0.3)) {
+        work.add(fork(analyst::scheduleOneNight));
+      }
+      sim.runFor(sim.millis(5_000, 90_000));
       working = false;
       nemesis.end();
       finish("the work begun in the storm", work);
- RunRecord last = checkRunEnds();
- nemesis.mend();
- checkRecovered(last);
+      RunRecord last = checkRunEnds();
+      nemesis.mend();
+      checkRecovered(last);
     }
   }
 
@@ -111,7 +114,7 @@ final class Trial {
   }
 
   /** Without anyone's help a new run ends, and with a list unless it has cause not to. */
-RunRecord checkRunEnds() {
+  RunRecord checkRunEnds() {
     List<RunResult> last = new ArrayList<>();
     finish(
         "a run in the calm",
@@ -122,10 +125,10 @@ RunRecord checkRunEnds() {
                         analyst.await(
                             analyst.start(analyst.question(0), Analyst.LONG_DEADLINE))))));
     return last.getFirst().run();
-}
+  }
 
-/** Every member comes to show the run, and every bank becomes whole again. */
-void checkRecovered(RunRecord run) {
+  /** Every member comes to show the run, and every bank becomes whole again. */
+  void checkRecovered(RunRecord run) {
     expect(
         "every member to show the last run",
         () -> world.histories.values().stream().allMatch(h -> h.revision() >= run.getRevision()));
