@@ -33,7 +33,7 @@ their indexes while one is away.
 
 ## What it costs
 
-On 3 banks of 3 nodes on one loaded machine (load average about 43 on 32 cores), one gateway's traffic
+On 3 banks of 3 nodes on one loaded machine (load average 43 to 55 on 32 cores), one gateway's traffic
 record showed 21 ms from a run's page to the reply with its pin, and the first solver call 4 ms
 later. Six `cards` runs of 90,000 records spent 15 to 67 ms outside the solver's phases, and the five
 warm ones took 0.46 to 1.07 s in all.

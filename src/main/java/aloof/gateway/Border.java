@@ -57,6 +57,9 @@ final class Border {
   }
 
   private void send(FromBank.Builder builder) {
+    if (link.closed().isDone()) {
+      return;
+    }
     FromBank message = builder.build();
     try {
       record.accept(message);
