@@ -213,11 +213,6 @@ final class RunDriver implements RunKeeper {
   }
 
   @Override
-  public List<Entry> lastList() {
-    return lead.history.latestCommitted().map(lead.history::list).orElse(List.of());
-  }
-
-  @Override
   public void report(Progress latest) {
     progress = latest;
   }

@@ -146,15 +146,24 @@ public final class CandidateBounds {
         state.limits[row] = Float.NEGATIVE_INFINITY;
       } else {
         int slot = index.slot(cell, b, row);
-        // Unbounded rows get a random order, above any possible score, as the method's first batch
-        // needs.
-        open.add(Math.min(state.bounds[row], 1e37 * (2 + slot * 0x9E3779B9 * 0x1p-32)), slot);
+        open.add(
+            state.bounds[row] < Double.POSITIVE_INFINITY ? state.bounds[row] : shuffled(block, row),
+            slot);
       }
     }
     state.changed = 0;
     if (state.active == 0) {
       states[cell][b] = null;
     }
+  }
+
+  /**
+   * A bound above any possible score that puts unbounded rows in the random order that the first
+   * batch needs. It comes from the id, so a stand-in or a restarted node doesn't disclose other
+   * records.
+   */
+  private double shuffled(Block block, int row) {
+    return Ranking.unbounded(index.id(block.ref(index.layout, row)));
   }
 
   private double bound(int cell, Block block, State state, int row) {

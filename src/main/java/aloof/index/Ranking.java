@@ -1,5 +1,7 @@
 package aloof.index;
 
+import aloof.model.RecordId;
+import com.google.common.hash.Hashing;
 import java.util.Arrays;
 import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
@@ -18,6 +20,18 @@ public final class Ranking {
 
   public static double bound(long item) {
     return Float.intBitsToFloat((int) (item >> 32));
+  }
+
+  /**
+   * A float32 above any possible score (at most 6.4e34), in an order that looks random and depends
+   * only on the id.
+   */
+  public static double unbounded(RecordId id) {
+    return (float)
+        (1e37
+            * (2
+                + Hashing.murmur3_32_fixed().hashBytes(id.bytes().asReadOnlyByteBuffer()).asInt()
+                    * 0x1p-32));
   }
 
   public static int number(long item) {

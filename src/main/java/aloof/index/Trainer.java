@@ -17,7 +17,7 @@ import java.util.stream.Stream;
  */
 final class Trainer {
   /** The records that a cell aims to hold. */
-  static final int CELL_RECORDS = Integer.getInteger("cell", 1024);
+  static final int CELL_RECORDS = 1024;
 
   private static final int SAMPLES_PER_CELL = Integer.getInteger("spc", 24);
   private static final int SAMPLES_PER_CENTER = Integer.getInteger("spk", 48);

@@ -66,6 +66,10 @@ public final class Squares {
       values[at] = square;
     }
 
+    public double radius() {
+      return size < values.length ? Double.POSITIVE_INFINITY : values[size - 1];
+    }
+
     public double[] list() {
       return Arrays.copyOf(values, size);
     }

@@ -1,6 +1,7 @@
 package aloof.solve;
 
 import aloof.model.Entry;
+import aloof.model.Refusal;
 import aloof.model.Squares;
 import aloof.model.Unavailable;
 import aloof.proto.BankReply;
@@ -55,9 +56,12 @@ final class BankRun {
     this.log = log;
     forecast = new Forecast(view, log);
     nominator =
-        question.getMethod() == Question.Method.CLASSIC
-            ? new ClassicNominator(view)
-            : new LadderNominator(view, forecast);
+        switch (question.getMethod()) {
+          case LADDER -> new LadderNominator(view, forecast);
+          case CLASSIC -> new ClassicNominator(view);
+          case AUDIT -> new AuditNominator(view, question.getAudit());
+          case UNRECOGNIZED -> throw new Refusal("This bank doesn't know the run's method.");
+        };
     turns = new Turns(view.scheduler());
   }
 

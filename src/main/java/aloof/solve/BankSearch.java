@@ -2,6 +2,7 @@ package aloof.solve;
 
 import aloof.index.Search;
 import aloof.model.Squares;
+import aloof.proto.ShardFetch;
 import aloof.proto.ShardReply;
 import aloof.proto.ShardRequest;
 import com.google.common.collect.Lists;
@@ -38,6 +39,26 @@ final class BankSearch {
   BankSearch(Shards shards, int features) {
     this.shards = shards;
     this.features = features;
+  }
+
+  List<Bounded> fetch(ShardFetch.Builder fetch) {
+    return shards.askAll(ShardRequest.newBuilder().setFetch(fetch)).stream()
+        .flatMap(reply -> Bounded.from(reply.getItems()).stream())
+        .toList();
+  }
+
+  /** About this many random records, or as many as fit a message. */
+  List<Bounded> sample(int count, long seed) {
+    // Any answer tells the number of records.
+    var _ = fetch(ShardFetch.newBuilder());
+    return fetch(
+        ShardFetch.newBuilder()
+            .setSeed(seed)
+            .setShare(
+                Math.min(
+                    1,
+                    (double) Math.min(count, Codec.batchLimit(features, 0))
+                        / Math.max(1, shards.records()))));
   }
 
   /** Each query's nearest squares within its radius, exactly. */

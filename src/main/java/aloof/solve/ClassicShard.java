@@ -92,7 +92,9 @@ final class ClassicShard {
                 new Bounded(
                     id,
                     point,
-                    absorbed.contains(new Candidate.Key(bank, id)) ? ifCandidate : ifOutside))
+                    Math.min(
+                        Ranking.unbounded(id),
+                        absorbed.contains(new Candidate.Key(bank, id)) ? ifCandidate : ifOutside)))
         .filter(item -> !cutoff.settles(item.id(), item.bound()))
         .toList();
   }

@@ -37,15 +37,12 @@ final class Explainer {
   }
 
   private List<Explanation> explainBatch(List<RecordId> ids) {
-    ShardFetch fetch =
-        ShardFetch.newBuilder()
-            .addAllIds(Lists.transform(ids, RecordId::bytes))
-            .setUnscaled(true)
-            .build();
     List<Bounded> records =
-        view.shards().askAll(ShardRequest.newBuilder().setFetch(fetch)).stream()
-            .flatMap(reply -> Bounded.from(reply.getItems()).stream())
-            .toList();
+        view.search()
+            .fetch(
+                ShardFetch.newBuilder()
+                    .addAllIds(Lists.transform(ids, RecordId::bytes))
+                    .setUnscaled(true));
     List<BankSearch.Hunt> hunts =
         records.stream()
             .map(record -> new BankSearch.Hunt(scaled(record.point()), Double.POSITIVE_INFINITY, 0))

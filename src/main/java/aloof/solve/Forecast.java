@@ -1,8 +1,6 @@
 package aloof.solve;
 
 import aloof.model.Schema;
-import aloof.proto.ShardFetch;
-import aloof.proto.ShardRequest;
 import com.google.common.collect.Lists;
 import com.google.common.math.Stats;
 import com.google.common.primitives.Doubles;
@@ -125,20 +123,8 @@ final class Forecast {
     if (!sample.isEmpty()) {
       return;
     }
-    long records = view.shards().records();
-    ShardFetch fetch =
-        ShardFetch.newBuilder()
-            .setShare(
-                Math.min(
-                    1,
-                    (double) Math.min(SAMPLE, Codec.batchLimit(view.schema().size(), 0))
-                        / Math.max(1, records)))
-            .build();
     List<Suspect> drawn =
-        view.shards().askAll(ShardRequest.newBuilder().setFetch(fetch)).stream()
-            .flatMap(reply -> Bounded.from(reply.getItems()).stream())
-            .map(record -> new Suspect(record, 0))
-            .toList();
+        view.search().sample(SAMPLE, 0).stream().map(record -> new Suspect(record, 0)).toList();
     view.search()
         .probe(
             Lists.transform(drawn, suspect -> suspect.home),

@@ -59,6 +59,10 @@ public final class NodeSolver {
       forget(key.run);
       return ShardReply.getDefaultInstance();
     }
+    if (request.getQuestion().getMethod() == Question.Method.AUDIT) {
+      return PlainScan.handle(
+          request, holdings.read(key.position, key.partitions), schema, scheduler);
+    }
     if (key.run == 0) {
       // Outside a run, such as for an explanation, there is nothing to remember.
       return open(key, request.getQuestion()).handle(request);

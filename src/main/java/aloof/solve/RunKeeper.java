@@ -15,9 +15,6 @@ public interface RunKeeper {
   /** The last round saved, or 0. */
   int round();
 
-  /** The newest committed list, whose records are nominated first. Empty if there is none. */
-  List<Entry> lastList();
-
   /** For display only. Never blocks. */
   void report(Progress progress);
 

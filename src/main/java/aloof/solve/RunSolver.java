@@ -167,7 +167,9 @@ public final class RunSolver {
     if (question.getMethod() == Question.Method.CLASSIC) {
       timed("exact scores", () -> scorer.scoreLazily(batch));
     } else {
-      timed("probes", () -> scorer.probe(batch));
+      if (question.getMethod() == Question.Method.LADDER) {
+        timed("probes", () -> scorer.probe(batch));
+      }
       timed(
           "exact scores",
           () ->

@@ -3,22 +3,16 @@ package aloof.solve;
 import aloof.index.Index;
 import aloof.index.Search;
 import aloof.model.LiveRows;
-import aloof.model.RecordId;
-import aloof.model.Rows;
 import aloof.model.Schema;
 import aloof.proto.Question;
-import aloof.proto.ShardFetch;
 import aloof.proto.ShardLook;
 import aloof.proto.ShardReply;
 import aloof.proto.ShardRequest;
 import aloof.task.Scheduler;
 import aloof.task.Turns;
 import com.google.common.collect.Lists;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.SplittableRandom;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One run's work on one shard. */
@@ -63,7 +57,7 @@ final class ShardRun {
       case TAKE -> ladder().take(request.getTake(), reply);
       case PEEK -> classic().peek(request.getPeek(), reply);
       case LOOK -> look(request.getLook(), reply);
-      case FETCH -> reply.setItems(Bounded.toMessage(fetch(request.getFetch())));
+      case FETCH -> reply.setItems(Fetcher.fetch(request.getFetch(), pieces, schema));
       case FORGET, STEP_NOT_SET -> throw new IllegalArgumentException("no step");
     }
     Tallies all = new Tallies().addAll(times.list().subList(0, 1));
@@ -115,26 +109,5 @@ final class ShardRun {
                   .toList()));
     }
     times.add("exact searches", 0, 0, scheduler.nanos() - start);
-  }
-
-  private List<Bounded> fetch(ShardFetch fetch) {
-    double[] scales =
-        fetch.getUnscaled() ? Schema.numbered(schema.size(), false).scales() : schema.scales();
-    SplittableRandom random = new SplittableRandom(question.getSnapshot());
-    List<Bounded> found = new ArrayList<>();
-    for (LiveRows piece : pieces) {
-      Rows rows = piece.rows();
-      IntStream byId = fetch.getIdsList().stream().mapToInt(id -> rows.find(new RecordId(id)));
-      long draws = (long) (rows.count() * fetch.getShare() + random.nextDouble());
-      IntStream drawn = draws == 0 ? IntStream.empty() : random.ints(draws, 0, rows.count());
-      IntStream.concat(byId, drawn)
-          .filter(row -> row >= 0 && !piece.dead().get(row))
-          .forEach(
-              row ->
-                  found.add(
-                      new Bounded(
-                          rows.id(row), rows.scaled(row, scales), Double.POSITIVE_INFINITY)));
-    }
-    return found;
   }
 }

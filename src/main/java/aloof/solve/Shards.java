@@ -65,7 +65,7 @@ final class Shards {
   private volatile CompletableFuture<Boolean> news = new CompletableFuture<>();
 
   Shards(Question question, Machines machines, Cutoff cutoff, Scheduler scheduler) {
-    this.question = question;
+    this.question = question.toBuilder().clearAudit().build();
     this.machines = machines;
     this.cutoff = cutoff;
     this.scheduler = scheduler;

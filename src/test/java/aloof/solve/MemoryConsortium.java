@@ -10,7 +10,6 @@ import aloof.proto.BankReply;
 import aloof.proto.BankRequest;
 import aloof.proto.Progress;
 import aloof.proto.Question;
-import aloof.proto.RungCount;
 import aloof.proto.ShardReply;
 import aloof.proto.ShardRequest;
 import aloof.task.Scheduler;
@@ -189,22 +188,7 @@ final class MemoryConsortium implements Banks {
           }
 
           @Override
-          public List<Entry> lastList() {
-            return List.of();
-          }
-
-          @Override
           public void report(Progress progress) {
-            if (Boolean.getBoolean("trace") && progress.getRound() != last[0].getRound()) {
-              System.out.println(
-                  java.time.LocalTime.now(java.time.ZoneOffset.UTC)
-                      + " "
-                      + progress.getCutoffsList().stream().reduce(0.0, Math::max)
-                      + " "
-                      + disclosed.values().stream().mapToLong(Set::size).sum()
-                      + " open "
-                      + progress.getRungsList().stream().map(RungCount::getOpen).toList());
-            }
             last[0] = progress;
           }
 

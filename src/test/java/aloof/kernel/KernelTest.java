@@ -1,0 +1,161 @@
+package aloof.kernel;
+
+import static aloof.kernel.Kernel.GROUP;
+import static aloof.kernel.Layout.LANES;
+import static aloof.kernel.Layout.WIDTH;
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The vector kernel against its plain twin, with feature counts that reach every loop's tail. */
+class KernelTest {
+  private final Kernel vector = new VectorKernel();
+  private final Kernel plain = new PlainKernel();
+  private final SplittableRandom random = new SplittableRandom(3);
+
+  private float[] rows(Layout layout, int count) {
+    float[] rows = layout.newRows(count);
+    for (int i = 0; i < count * layout.stride(); i++) {
+      rows[i] = i % layout.stride() < layout.features() ? (float) random.nextGaussian() : 0;
+    }
+    return rows;
+  }
+
+  /** Both kernels must write nearly the same first values. */
+  private float[] same(int count, float tolerance, BiConsumer<Kernel, float[]> work) {
+    float[] fromVector = new float[count + WIDTH];
+    float[] fromPlain = new float[count + WIDTH];
+    work.accept(vector, fromVector);
+    work.accept(plain, fromPlain);
+    assertArrayEquals(Arrays.copyOf(fromPlain, count), Arrays.copyOf(fromVector, count), tolerance);
+    return fromVector;
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3, 16, 37, 40, 67, 257, 1024})
+  void encodesAndScansAsThePlainTwinDoes(int features) {
+    Layout layout = new Layout(features);
+    int stride = layout.stride();
+    float tolerance = features * 1e-4f;
+    float[] rows = rows(layout, WIDTH);
+    float[] center = rows(layout, 1);
+    int[] block = layout.newBlock();
+    for (int r = 0; r < WIDTH; r++) {
+      int[] fromVector = layout.newBlock();
+      int[] fromPlain = layout.newBlock();
+      assertEquals(
+          plain.encode(layout, rows, r * stride, center, 0, fromPlain, 0),
+          vector.encode(layout, rows, r * stride, center, 0, fromVector, 0));
+      assertArrayEquals(
+          Arrays.copyOf(fromPlain, layout.refField()),
+          Arrays.copyOf(fromVector, layout.refField()));
+      for (int field = 0; field < layout.refField(); field++) {
+        block[field * WIDTH + r] = fromVector[field];
+      }
+      for (int f = 0; f < features; f++) {
+        assertEquals(
+            rows[r * stride + f] - center[f],
+            layout.offset(block, r, f),
+            0.5001 * layout.scale(block, r));
+      }
+    }
+    float[] tile =
+        same(layout.tileFloats(), 0, (kernel, out) -> kernel.decode(layout, block, ~2, out, 0));
+    float[] queries = rows(layout, GROUP);
+    float[] norms = new float[GROUP];
+    float[] centered =
+        same(
+            GROUP * stride,
+            0,
+            (kernel, out) ->
+                IntStream.range(0, GROUP)
+                    .forEach(
+                        j ->
+                            norms[j] =
+                                kernel.center(
+                                    stride, queries, j * stride, center, 0, out, j * stride)));
+    float[] limits = {0, Float.POSITIVE_INFINITY, -1, 1e9f};
+    float[] squares =
+        same(
+            GROUP * WIDTH,
+            tolerance,
+            (kernel, out) ->
+                assertEquals(
+                    0b1010, kernel.scan(stride, tile, 1, centered, norms, 0, limits, out) & ~1));
+    assertEquals(
+        squares[0],
+        same(
+            WIDTH,
+            tolerance,
+            (kernel, out) -> kernel.scanOne(layout, block, centered, 0, norms[0], out))[0],
+        tolerance);
+    assertEquals(
+        squares[0],
+        same(
+            WIDTH,
+            tolerance,
+            (kernel, out) ->
+                kernel.squares(stride, layout.columns(rows, WIDTH), WIDTH, queries, 0, out))[0],
+        0.05 * (squares[0] + 1));
+    same(stride, 0, (kernel, out) -> kernel.addGap(stride, rows, stride, 0, out));
+    same(
+        3 * stride,
+        0,
+        (kernel, out) ->
+            kernel.shift(
+                layout,
+                rows,
+                3,
+                center,
+                Arrays.copyOf(Arrays.copyOf(queries, features), center.length),
+                out,
+                0));
+  }
+
+  @Test
+  void comparesAndRoutesAsThePlainTwinDoes() {
+    Layout layout = new Layout(40);
+    float[] values = rows(layout, 8);
+    assertEquals(plain.under(values, 3, 0.2f), vector.under(values, 3, 0.2f));
+    assertEquals(plain.under(values, 3, values, 50), vector.under(values, 3, values, 50));
+    assertEquals(
+        plain.countUnder(values, 5, 4 * WIDTH, 0.2f),
+        vector.countUnder(values, 5, 4 * WIDTH, 0.2f));
+    assertEquals(
+        plain.sumUnder(values, 5, 4 * WIDTH, 0.2f),
+        vector.sumUnder(values, 5, 4 * WIDTH, 0.2f),
+        1e-3);
+    float[] table = rows(layout, LANES + 1);
+    int[] offsets = IntStream.range(0, Kernel.ROUTED).map(r -> 40 * r).toArray();
+    List<int[]> picks =
+        Stream.of(plain, vector)
+            .map(
+                kernel -> {
+                  int[] out = new int[Kernel.ROUTED * (LANES + 1)];
+                  kernel.route(40, table, values, offsets, 0, out);
+                  return Arrays.copyOf(out, Kernel.ROUTED);
+                })
+            .toList();
+    assertArrayEquals(picks.get(0), picks.get(1));
+  }
+
+  @Test
+  void exactSquaresMatchToTheBit() {
+    double[] columns = random.doubles(37L * Kernel.EXACT_WIDTH, -1e3, 1e9).toArray();
+    double[] point = random.doubles(37).toArray();
+    double[] fromVector = new double[Kernel.EXACT_WIDTH];
+    double[] fromPlain = new double[Kernel.EXACT_WIDTH];
+    vector.exactSquares(columns, point, fromVector);
+    plain.exactSquares(columns, point, fromPlain);
+    assertArrayEquals(fromPlain, fromVector);
+  }
+}

@@ -1,0 +1,167 @@
+package aloof.solve;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import aloof.ingest.Generator;
+import aloof.ingest.Workload;
+import aloof.model.Entry;
+import aloof.model.LiveRows;
+import aloof.model.RecordId;
+import aloof.proto.AuditPlan;
+import aloof.proto.Explanation;
+import aloof.proto.Question;
+import aloof.task.Scheduler;
+import aloof.task.ThreadScheduler;
+import com.google.common.collect.Lists;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Inputs that have broken nearest-neighbor systems, and the disclosure that each may cost. */
+class SolverCasesTest {
+  private static final Scheduler SCHEDULER = new ThreadScheduler(2);
+
+  private static Question.Builder question(int top) {
+    return Question.newBuilder().setTop(top).setNeighbors(50);
+  }
+
+  /** Records whose first feature is given by their id, the others being {@code rest}. */
+  private static MemoryConsortium consortium(
+      int banks,
+      long records,
+      java.util.function.LongToIntFunction bankOf,
+      java.util.function.LongToDoubleFunction first,
+      double rest) {
+    MemoryConsortium consortium = new MemoryConsortium(Generator.SCHEMA, banks, 1, SCHEDULER);
+    for (int b = 0; b < banks; b++) {
+      int bank = b;
+      long[] ids =
+          LongStream.range(0, records).filter(id -> bankOf.applyAsInt(id) == bank).toArray();
+      double[] values = new double[ids.length * 40];
+      Arrays.setAll(values, i -> rest + (i % 40 == 0 ? first.applyAsDouble(ids[i / 40]) : 0));
+      consortium
+          .data
+          .get(b)
+          .getFirst()
+          .add(new LiveRows(MemoryRows.of("all", 40, ids, values), new BitSet()));
+    }
+    return consortium;
+  }
+
+  private static String leaders(MemoryConsortium consortium, Question.Method method, int top) {
+    return consortium.run(question(top).setMethod(method)).list().stream()
+        .map(entry -> entry.id().asLong() + ":" + entry.score())
+        .collect(Collectors.joining(" "))
+        .replace(".0", "");
+  }
+
+  private static MemoryConsortium line(int extra, double at, double offset) {
+    return consortium(3, 101 + extra, id -> (int) (id % 3), id -> id <= 100 ? id : at, offset);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"LADDER", "CLASSIC"})
+  void listsTheLine(Question.Method method) {
+    String leaders = "0:1275 100:1275 1:1226 99:1226 2:1179 98:1179";
+    assertEquals(leaders, leaders(line(0, 0, 0), method, 6));
+    assertEquals(leaders, leaders(line(0, 0, 1e6), method, 6));
+    assertEquals("0:1275 100:1275 1:1226", leaders(line(0, 0, 0), method, 3));
+    assertEquals("100:1275 99:1226 0:1225 101:1225", leaders(line(1, 0, 0), method, 4));
+    assertEquals("101:10000 102:10000 103:10000", leaders(line(50, 10_100, 0), method, 3));
+    assertEquals(leaders, leaders(line(51, 10_100, 0), method, 6));
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"LADDER", "CLASSIC"})
+  void settlesAMillionEqualRecordsById(Question.Method method) {
+    var result =
+        consortium(14, 1_000_000, id -> (int) (id % 14), _ -> 7, 0)
+            .run(question(1000).setMethod(method));
+    assertEquals(
+        LongStream.range(0, 1000)
+            .mapToObj(id -> new Entry(Generator.bankName((int) (id % 14)), RecordId.of(id), 0))
+            .toList(),
+        result.list());
+    assertTrue(result.disclosed() <= 1250, "disclosed " + result.disclosed());
+  }
+
+  private static MemoryConsortium generated(String workload, int records, int banks) {
+    MemoryConsortium consortium = new MemoryConsortium(Generator.SCHEMA, banks, 2, SCHEDULER);
+    consortium.generate(new Generator(Workload.named(workload), 5, records, banks, true), false);
+    return consortium;
+  }
+
+  @ParameterizedTest
+  @EnumSource(Workload.class)
+  void listsEachWorkloadAsPoolingWould(Workload workload) {
+    MemoryConsortium consortium =
+        generated(workload.name().toLowerCase(Locale.ROOT).replace('_', '-'), 9000, 3);
+    consortium.cap = Long.MAX_VALUE;
+    assertEquals(
+        SolverPropertiesTest.pooled(consortium, Generator.SCHEMA, 50).subList(0, 100),
+        consortium.run(question(100)).list());
+  }
+
+  @Test
+  void endsAHopelessRunEarlyAndNamesTheFeature() {
+    MemoryConsortium consortium = generated("timestamp", 200_000, 4);
+    consortium.cap = 2000;
+    var result = consortium.run(question(200));
+    assertTrue(
+        assertInstanceOf(Outcome.OutOfReach.class, result.outcome())
+            .reason()
+            .contains("'f0' rules the distance"),
+        result.outcome().toString());
+    assertTrue(result.disclosed() < 2000, "disclosed " + result.disclosed() + " of 8,000 allowed");
+  }
+
+  @Test
+  void stopsAtTheCap() {
+    MemoryConsortium consortium = generated("cards", 5000, 2);
+    consortium.cap = 30;
+    var result = consortium.run(question(200));
+    assertTrue(
+        assertInstanceOf(Outcome.OutOfReach.class, result.outcome())
+            .reason()
+            .contains("cap of 30"));
+    assertTrue(result.disclosed() <= 60);
+  }
+
+  @Test
+  void anAuditConfirmsARightListAndFindsAMissingRecord() {
+    MemoryConsortium consortium = generated("cards", 6000, 3);
+    List<Entry> longer = consortium.run(question(21)).list();
+    Function<List<Entry>, AuditPlan.Builder> plan =
+        list -> AuditPlan.newBuilder().addAllSuspects(Lists.transform(list, Entry::toMessage));
+    Function<AuditPlan.Builder, List<Entry>> audit =
+        chosen ->
+            consortium.run(question(20).setMethod(Question.Method.AUDIT).setAudit(chosen)).list();
+    assertEquals(
+        longer.subList(0, 20), audit.apply(plan.apply(longer.subList(0, 20)).setSample(50)));
+    assertEquals(longer.subList(1, 21), audit.apply(plan.apply(longer.subList(1, 21))));
+    assertEquals(
+        longer.subList(0, 20), audit.apply(plan.apply(longer.subList(1, 21)).setSample(6000)));
+  }
+
+  @Test
+  void explainsARecordByItsOwnBank() {
+    Explanation explanation =
+        line(0, 0, 0)
+            .gateways
+            .getFirst()
+            .explain(1, 2, List.of(RecordId.of(0), RecordId.of(1)))
+            .getFirst();
+    assertEquals(9, explanation.getOwnBankScore());
+    assertEquals(1, explanation.getShares(0));
+    assertEquals(4.5, explanation.getNeighborMeans(0));
+  }
+}
