@@ -7,6 +7,7 @@ import com.google.protobuf.Message;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
+import io.grpc.protobuf.ProtoUtils;
 import java.util.concurrent.CancellationException;
 
 /** How methods, versions and failures look in gRPC. */
@@ -31,7 +32,7 @@ public final class Protocol {
   static <Q extends Message, R extends Message> MethodDescriptor<Q, R> descriptor(
       Method<Q, R> method, MethodDescriptor.MethodType type) {
     return MethodDescriptor.newBuilder(
-            new Marshaller<>(method.request()), new Marshaller<>(method.reply()))
+            ProtoUtils.marshaller(method.request()), ProtoUtils.marshaller(method.reply()))
         .setFullMethodName(path(method))
         .setType(type)
         .build();
