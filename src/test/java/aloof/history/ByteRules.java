@@ -49,7 +49,7 @@ final class ByteRules {
           run, "received by " + name, bank.bytesReceived(), received, EDGE_BYTES + list, findings);
     }
     long replicated = after.replication() - before.replication();
-    long edge = 2 * (4 * EDGE_BYTES + list);
+    long edge = Math.min(2 * (2 * EDGE_BYTES + list), replicated - 1);
     compare(
         run, "between coordinators", run.crossSiteBytes() - ofBanks, replicated, edge, findings);
     findings.count("runs metered", 1);

@@ -61,6 +61,8 @@ final class CommandUser implements Client {
           receipt.get("position").asLong(),
           receipt.get("rows").asLong(),
           receipt.get(write.rows() == null ? "deleted" : "replaced").asLong());
+    } else {
+      writes.abandon(write);
     }
   }
 

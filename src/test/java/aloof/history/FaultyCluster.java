@@ -1,6 +1,7 @@
 package aloof.history;
 
 import aloof.bank.BankClient;
+import aloof.model.Unavailable;
 import aloof.proto.BankHealth;
 import aloof.proto.ProcessConfig;
 import aloof.proto.ProcessEntry;
@@ -8,6 +9,7 @@ import aloof.server.ClusterFolder;
 import aloof.server.Configs;
 import aloof.server.LocalCluster;
 import aloof.server.Plan;
+import aloof.task.Scheduler;
 import aloof.testing.Aloof;
 import aloof.testing.Result;
 import aloof.testing.TestCluster;
@@ -20,6 +22,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
 /** A cluster started by {@code aloof local up}, whose processes reach each other through relays. */
@@ -141,26 +144,29 @@ final class FaultyCluster implements AutoCloseable {
                 .isPresent());
   }
 
-  /**
-   * Whether a site says that all its machines are ready and hold all their copies. If they can't be
-   * asked, it throws {@link aloof.model.Unavailable}.
-   */
-  boolean whole(String site) {
+  /** Empty if a site says that all its machines are ready and hold all their copies. */
+  Optional<String> lacking(String site) {
     boolean ledger = site.equals(Machine.LEDGER);
     Network calls = ledger ? folder().operator() : folder().bank(site);
-    for (Machine machine : site(site)) {
-      folder()
-          .scheduler()
-          .join(calls.call(address(machine), READY, NOTHING, Duration.ofSeconds(2)));
+    Scheduler scheduler = folder().scheduler();
+    try {
+      for (Machine machine : site(site)) {
+        scheduler.join(calls.call(address(machine), READY, NOTHING, Duration.ofSeconds(2)));
+      }
+      return ledger
+          ? Optional.empty()
+          : lacking(new BankClient(folder().gateways(site), calls, scheduler).health());
+    } catch (Unavailable e) {
+      return Optional.of(e.getMessage());
     }
-    if (ledger) {
-      return true;
-    }
-    BankHealth health =
-        new BankClient(folder().gateways(site), calls, folder().scheduler()).health();
-    return health.getPartitionsShort() == 0
-        && health.getMachinesList().stream()
-            .allMatch(machine -> machine.getUp() && machine.getReport().getMissing() == 0);
+  }
+
+  private static Optional<String> lacking(BankHealth health) {
+    boolean whole =
+        health.getPartitionsShort() == 0
+            && health.getMachinesList().stream()
+                .allMatch(machine -> machine.getUp() && machine.getReport().getMissing() == 0);
+    return whole ? Optional.empty() : Optional.of(health.toString());
   }
 
   @Override

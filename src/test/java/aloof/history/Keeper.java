@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.function.BooleanSupplier;
 
-/** Expires rows, retires snapshots and has banks compact and scrub, under the other clients. */
+/** Expires rows, retires snapshots, aborts dead loads and has banks compact and scrub. */
 final class Keeper implements Client {
   private static final int KEPT_SNAPSHOTS = 8;
 
@@ -26,6 +26,7 @@ final class Keeper implements Client {
     }
     Writes writes = banks.get(random.nextInt(banks.size()));
     BankClient bank = session.bank(writes.bank);
+    writes.abortAbandoned();
     switch (random.nextInt(4)) {
       case 0 -> perform("compactions asked for", writes.bank, bank::compact);
       case 1 -> perform("scrubs asked for", writes.bank, bank::scrub);

@@ -172,7 +172,7 @@ class LineFaultsTest {
 
   private static void recover() {
     cluster.processes.up();
-    assertTrue(Waits.until(Waits.PATIENCE, () -> cluster.whole(BANK)));
+    assertTrue(Waits.until(Waits.PATIENCE, () -> cluster.lacking(BANK).isEmpty()));
   }
 
   private static void ingest(String bank, Map<Integer, Integer> placeOfId) throws IOException {

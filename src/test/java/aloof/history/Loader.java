@@ -49,6 +49,8 @@ final class Loader implements Client {
     }
     if (done) {
       acknowledged.add(write);
+    } else {
+      writes.abandon(write);
     }
   }
 

@@ -19,7 +19,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.BooleanSupplier;
 
 /**
  * Picks faults, two at a time. Kills, pauses and cuts may overlap in any way. The promises cover
@@ -61,8 +60,8 @@ final class Nemesis {
   private final List<Kind> deck = new ArrayList<>();
   private final Set<Machine> held = new HashSet<>();
 
-  /** For each site with a damaged disk, whether the damage itself is gone. */
-  private final Map<String, BooleanSupplier> damaged = new ConcurrentHashMap<>();
+  /** The sites with a damaged disk, and the damaged piece if there is one. */
+  private final Map<String, Optional<Disks.Flip>> damaged = new ConcurrentHashMap<>();
 
   Nemesis(FaultyCluster cluster, Session session, long seed, Path oldDisks) {
     this.cluster = cluster;
@@ -93,8 +92,9 @@ final class Nemesis {
   boolean awaitRecovery() {
     boolean recovered = true;
     for (String site : cluster.machines.stream().map(Machine::site).distinct().toList()) {
-      if (!Waits.until(Waits.PATIENCE, () -> reviveTheDead() && mended(site))) {
-        session.history.add(new Event.Stuck(session.history.now(), site + " did not recover"));
+      if (!Waits.until(Waits.PATIENCE, () -> reviveTheDead() && lacking(site).isEmpty())) {
+        String what = site + " did not recover: " + lacking(site).orElse("it has by now");
+        session.history.add(new Event.Stuck(session.history.now(), what));
         recovered = false;
       }
     }
@@ -105,9 +105,7 @@ final class Nemesis {
     Pick pick = null;
     while (pick == null) {
       reviveTheDead();
-      List.copyOf(damaged.keySet()).stream()
-          .filter(this::undisturbed)
-          .forEach(site -> Waits.until(Duration.ZERO, () -> mended(site)));
+      forgetMendedDamage();
       pick = pick(longPause, leader());
     }
     long from = session.history.now();
@@ -117,8 +115,7 @@ final class Nemesis {
     session.history.add(new Event.Fault(from, session.history.now(), pick.kind().name(), target));
     if (pick.kind().damagesDisk()) {
       // A flipped bit in a file that nothing reads, such as an old log, may stay.
-      Optional<Disks.Flip> piece = flip.filter(f -> Disks.isPiece(f.file()));
-      damaged.put(pick.machine().site(), () -> piece.map(Disks.Flip::gone).orElse(true));
+      damaged.put(pick.machine().site(), flip.filter(f -> Disks.isPiece(f.file())));
     }
     synchronized (this) {
       pick.held().forEach(held::remove);
@@ -171,7 +168,7 @@ final class Nemesis {
           deck.remove(kind);
           held.addAll(needed);
           if (kind.damagesDisk()) {
-            damaged.put(machine.site(), () -> false);
+            damaged.put(machine.site(), Optional.empty());
           }
           return new Pick(kind, machine, needed);
         }
@@ -203,17 +200,20 @@ final class Nemesis {
     }
   }
 
-  private synchronized boolean undisturbed(String site) {
-    return Collections.disjoint(held, cluster.site(site));
+  /** Holds the lock throughout, so that no disk fault begins on the strength of an old answer. */
+  private synchronized void forgetMendedDamage() {
+    damaged
+        .keySet()
+        .removeIf(
+            site -> Collections.disjoint(held, cluster.site(site)) && lacking(site).isEmpty());
   }
 
-  private boolean mended(String site) {
-    BooleanSupplier damage = damaged.get(site);
-    boolean mended = (damage == null || damage.getAsBoolean()) && cluster.whole(site);
-    if (mended && damage != null) {
-      damaged.remove(site, damage);
-    }
-    return mended;
+  private Optional<String> lacking(String site) {
+    return damaged
+        .getOrDefault(site, Optional.empty())
+        .filter(flip -> !flip.gone())
+        .map(flip -> flip.file() + " is still damaged")
+        .or(() -> cluster.lacking(site));
   }
 
   /** Nothing but a fault may end a process. Returns whether all were running. */

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import aloof.bank.BankClient;
 import aloof.bank.Load;
+import aloof.model.Unavailable;
 import aloof.proto.LoadReceipt;
 import aloof.store.Batch;
 import java.time.Instant;
@@ -14,16 +15,20 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.Random;
+import java.util.concurrent.ConcurrentLinkedQueue;
 
 /** Makes up, sends and records the writes to one bank. Thread-safe. */
 final class Writes {
   private static final long ROW_LIFE_MILLIS = 10_000;
+  private static final long ABANDONED_LIFE_MILLIS = 10_000;
 
   final String bank;
   private final Session session;
   private final RowMaker maker;
   private final Map<String, Event.Write> unacknowledged = new LinkedHashMap<>();
+  private final Queue<Event.Write> abandoned = new ConcurrentLinkedQueue<>();
 
   Writes(Session session, String bank, RowMaker maker) {
     this.session = session;
@@ -106,6 +111,28 @@ final class Writes {
         .attempt(
             expiry.key(), () -> session.bank(bank).expire(Instant.ofEpochMilli(expiry.before())))
         .ifPresent(position -> acknowledged(expiry.key(), position, 0, 0));
+  }
+
+  /** Says that nobody will send an unacknowledged write again. */
+  void abandon(Event.Write write) {
+    abandoned.add(write);
+  }
+
+  /**
+   * Aborts the writes that were abandoned a while ago. A bank keeps their pieces for a day and owes
+   * them no repair, so a bit flipped in one would otherwise look like a bank that never recovers.
+   */
+  void abortAbandoned() {
+    for (Event.Write write : abandoned) {
+      if (write.at() < session.history.now() - ABANDONED_LIFE_MILLIS) {
+        try (Load load = open(write, session.bank(bank))) {
+          load.abort();
+          abandoned.remove(write);
+        } catch (Unavailable _) {
+          return;
+        }
+      }
+    }
   }
 
   /** Once all is quiet, asks the bank what became of the writes that were never acknowledged. */
