@@ -1,5 +1,7 @@
 package aloof.history;
 
+import aloof.bank.BankClient;
+import aloof.model.Unavailable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -75,15 +77,54 @@ final class Faults {
   void restoreOldDisk(Machine machine) throws IOException {
     Path copy = oldDisks.resolve(machine.name());
     if (!Files.exists(copy) || random.nextBoolean()) {
-      cluster.pause(machine);
-      Waits.sleep(200);
-      Disks.copy(machine.dataDir(), copy);
-      cluster.resume(machine);
+      saveDisk(machine);
       Waits.sleep(2000 + someMillis());
     }
     cluster.kill(List.of(machine));
     Disks.copy(copy, machine.dataDir());
     cluster.start(machine);
+  }
+
+  /**
+   * One member lags while the other two go on. Then one of those two forgets while the other is
+   * paused, so that the two that can talk have never heard of the newest entries.
+   */
+  void forgetWhileOneLags(Machine forgetful, Machine lagging, Machine paused) throws IOException {
+    Path copy = saveDisk(forgetful);
+    Runnable mend = network.separate(List.of(lagging), cluster.others(lagging));
+    Waits.sleep(6000);
+    cluster.pause(paused);
+    cluster.kill(List.of(forgetful));
+    Disks.wipe(forgetful.dataDir());
+    if (random.nextBoolean()) {
+      Disks.copy(copy, forgetful.dataDir());
+    }
+    network.reset(List.of(lagging));
+    mend.run();
+    cluster.start(forgetful);
+    Waits.sleep(10_000);
+    cluster.resume(paused);
+  }
+
+  /** Has a machine's partitions moved away and back, under the other faults. */
+  void retire(Machine machine) {
+    BankClient bank = cluster.bank(machine.site());
+    try {
+      bank.retireMachine(machine.name());
+      Waits.sleep(2000 + someMillis());
+      bank.readmitMachine(machine.name());
+    } catch (Unavailable _) {
+      // The bank is whole with or without the machine.
+    }
+  }
+
+  private Path saveDisk(Machine machine) throws IOException {
+    Path copy = oldDisks.resolve(machine.name());
+    cluster.pause(machine);
+    Waits.sleep(200);
+    Disks.copy(machine.dataDir(), copy);
+    cluster.resume(machine);
+    return copy;
   }
 
   /** Damages a piece under the running process. */

@@ -3,13 +3,13 @@ package aloof.history;
 import aloof.bank.BankClient;
 import aloof.model.Unavailable;
 import aloof.proto.BankHealth;
+import aloof.proto.MemberReport;
 import aloof.proto.ProcessConfig;
 import aloof.proto.ProcessEntry;
 import aloof.server.ClusterFolder;
 import aloof.server.Configs;
 import aloof.server.LocalCluster;
 import aloof.server.Plan;
-import aloof.task.Scheduler;
 import aloof.testing.Aloof;
 import aloof.testing.Result;
 import aloof.testing.TestCluster;
@@ -18,18 +18,23 @@ import aloof.wire.Network;
 import aloof.wire.Role;
 import com.google.common.base.Preconditions;
 import com.google.protobuf.Empty;
+import com.google.protobuf.Message;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 
 /** A cluster started by {@code aloof local up}, whose processes reach each other through relays. */
 final class FaultyCluster implements AutoCloseable {
+  private static final Set<Role> USERS = Set.of(Role.CLIENT, Role.OPERATOR);
   private static final Empty NOTHING = Empty.getDefaultInstance();
   private static final Method<Empty, Empty> READY =
-      new Method<>("server.ready", NOTHING, NOTHING, Set.of(Role.CLIENT, Role.OPERATOR));
+      new Method<>("server.ready", NOTHING, NOTHING, USERS);
+  private static final Method<Empty, MemberReport> REPORT =
+      new Method<>("server.report", NOTHING, MemberReport.getDefaultInstance(), USERS);
 
   final Switchboard network = new Switchboard();
   final TestCluster processes;
@@ -144,18 +149,28 @@ final class FaultyCluster implements AutoCloseable {
                 .isPresent());
   }
 
+  /** The members that say at once that they lead their Raft group. */
+  List<Machine> leaders() {
+    List<Machine> members = machines.stream().filter(Machine::member).toList();
+    List<CompletableFuture<Boolean>> leads =
+        members.stream()
+            .map(member -> ask(member, REPORT, Duration.ofMillis(500)))
+            .map(reply -> reply.thenApply(MemberReport::getLeader).exceptionally(_ -> false))
+            .toList();
+    return members.stream().filter(member -> leads.get(members.indexOf(member)).join()).toList();
+  }
+
+  BankClient bank(String bank) {
+    return new BankClient(folder().gateways(bank), folder().bank(bank), folder().scheduler());
+  }
+
   /** Empty if a site says that all its machines are ready and hold all their copies. */
   Optional<String> lacking(String site) {
-    boolean ledger = site.equals(Machine.LEDGER);
-    Network calls = ledger ? folder().operator() : folder().bank(site);
-    Scheduler scheduler = folder().scheduler();
     try {
       for (Machine machine : site(site)) {
-        scheduler.join(calls.call(address(machine), READY, NOTHING, Duration.ofSeconds(2)));
+        folder().scheduler().join(ask(machine, READY, Duration.ofSeconds(2)));
       }
-      return ledger
-          ? Optional.empty()
-          : lacking(new BankClient(folder().gateways(site), calls, scheduler).health());
+      return site.equals(Machine.LEDGER) ? Optional.empty() : lacking(bank(site).health());
     } catch (Unavailable e) {
       return Optional.of(e.getMessage());
     }
@@ -167,6 +182,12 @@ final class FaultyCluster implements AutoCloseable {
             && health.getMachinesList().stream()
                 .allMatch(machine -> machine.getUp() && machine.getReport().getMissing() == 0);
     return whole ? Optional.empty() : Optional.of(health.toString());
+  }
+
+  private <R extends Message> CompletableFuture<R> ask(
+      Machine machine, Method<Empty, R> method, Duration timeout) {
+    Network calls = machine.coordinator() ? folder().operator() : folder().bank(machine.site());
+    return calls.call(address(machine), method, NOTHING, timeout);
   }
 
   @Override

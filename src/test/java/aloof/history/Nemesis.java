@@ -1,9 +1,7 @@
 package aloof.history;
 
-import aloof.model.Unavailable;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -35,11 +33,14 @@ final class Nemesis {
     PAUSE,
     PAUSE_LEADER,
     ISOLATE,
+    ISOLATE_LEADER,
     ISOLATE_ONE_WAY,
     SPLIT_PAIR,
     CUT_OFF_BANK,
     CUT_OFF_BANK_ONE_WAY,
     RESET_CONNECTIONS,
+    RETIRE_MACHINE,
+    FORGET_WHILE_ONE_LAGS,
     WIPE,
     OLD_DISK,
     FLIP_IN_PIECE,
@@ -47,7 +48,12 @@ final class Nemesis {
     LONG_PAUSE;
 
     boolean damagesDisk() {
-      return this == WIPE || this == OLD_DISK || this == FLIP_IN_PIECE || this == FLIP_ELSEWHERE;
+      return Set.of(FORGET_WHILE_ONE_LAGS, WIPE, OLD_DISK, FLIP_IN_PIECE, FLIP_ELSEWHERE)
+          .contains(this);
+    }
+
+    boolean takesSite() {
+      return this == KILL_SITE || this == FORGET_WHILE_ONE_LAGS;
     }
   }
 
@@ -59,6 +65,9 @@ final class Nemesis {
   private final Faults faults;
   private final List<Kind> deck = new ArrayList<>();
   private final Set<Machine> held = new HashSet<>();
+
+  /** No card suited last time, as happens in a cluster too small for some kinds. */
+  private boolean passed;
 
   /** The sites with a damaged disk, and the damaged piece if there is one. */
   private final Map<String, Optional<Disks.Flip>> damaged = new ConcurrentHashMap<>();
@@ -77,7 +86,6 @@ final class Nemesis {
         () -> {
           for (int number; (number = left.getAndDecrement()) > 0; ) {
             strikeOnce(withLongPause && number == count);
-            Waits.sleep(random.nextInt(3000));
           }
           return null;
         };
@@ -104,9 +112,10 @@ final class Nemesis {
   private void strikeOnce(boolean longPause) throws IOException {
     Pick pick = null;
     while (pick == null) {
+      Waits.sleep(50 + random.nextInt(3000));
       reviveTheDead();
       forgetMendedDamage();
-      pick = pick(longPause, leader());
+      pick = pick(longPause, cluster.leaders());
     }
     long from = session.history.now();
     String target = pick.kind() == Kind.KILL_SITE ? pick.machine().site() : pick.machine().name();
@@ -132,12 +141,18 @@ final class Nemesis {
       case KILL_SITE -> faults.kill(site);
       case PAUSE, PAUSE_LEADER -> faults.pause(machine, faults.someMillis());
       case LONG_PAUSE -> faults.pause(machine, Faults.LONG_PAUSE_MILLIS);
-      case ISOLATE -> faults.separate(one, cluster.others(machine));
+      case ISOLATE, ISOLATE_LEADER -> faults.separate(one, cluster.others(machine));
       case ISOLATE_ONE_WAY -> faults.cutOneWay(one, cluster.others(machine));
       case SPLIT_PAIR -> faults.separate(one, List.of(peers.get(random.nextInt(peers.size()))));
       case CUT_OFF_BANK -> faults.separate(site, ledger);
       case CUT_OFF_BANK_ONE_WAY -> faults.cutOneWay(site, ledger);
       case RESET_CONNECTIONS -> faults.resetConnections(site);
+      case RETIRE_MACHINE -> faults.retire(machine);
+      case FORGET_WHILE_ONE_LAGS -> {
+        List<Machine> members = peers.stream().filter(Machine::member).toList();
+        int lagging = random.nextInt(2);
+        faults.forgetWhileOneLags(machine, members.get(lagging), members.get(1 - lagging));
+      }
       case WIPE -> faults.wipe(machine);
       case OLD_DISK -> faults.restoreOldDisk(machine);
       case FLIP_IN_PIECE -> {
@@ -151,20 +166,20 @@ final class Nemesis {
   }
 
   /** The first card of the deck that some machine can take now, or null. */
-  private synchronized Pick pick(boolean longPause, String leader) {
-    if (deck.size() < 4) {
+  private synchronized Pick pick(boolean longPause, List<Machine> leaders) {
+    if (deck.size() < Kind.values().length / 2 || passed) {
       List<Kind> more = new ArrayList<>(List.of(Kind.values()));
       more.remove(Kind.LONG_PAUSE);
       Collections.shuffle(more, random);
       deck.addAll(more);
+      passed = false;
     }
     List<Machine> machines = new ArrayList<>(cluster.machines);
     Collections.shuffle(machines, random);
     for (Kind kind : longPause ? List.of(Kind.LONG_PAUSE) : deck) {
       for (Machine machine : machines) {
-        List<Machine> needed =
-            kind == Kind.KILL_SITE ? cluster.site(machine.site()) : List.of(machine);
-        if (Collections.disjoint(held, needed) && suits(kind, machine, leader)) {
+        List<Machine> needed = kind.takesSite() ? cluster.site(machine.site()) : List.of(machine);
+        if (Collections.disjoint(held, needed) && suits(kind, machine, leaders)) {
           deck.remove(kind);
           held.addAll(needed);
           if (kind.damagesDisk()) {
@@ -174,30 +189,24 @@ final class Nemesis {
         }
       }
     }
+    passed = !longPause;
     return null;
   }
 
-  private boolean suits(Kind kind, Machine machine, String leader) {
+  private boolean suits(Kind kind, Machine machine, List<Machine> leaders) {
     boolean redundant = cluster.site(machine.site()).size() >= 3;
     boolean mayDamage = redundant && !damaged.containsKey(machine.site());
     return switch (kind) {
-      case KILL_LEADER, PAUSE_LEADER -> machine.name().equals(leader);
-      case LONG_PAUSE -> redundant && machine.member();
+      case KILL_LEADER, PAUSE_LEADER, ISOLATE_LEADER -> leaders.contains(machine);
+      case RETIRE_MACHINE -> cluster.site(machine.site()).indexOf(machine) == 3;
+      case LONG_PAUSE -> redundant && leaders.contains(machine);
       case SPLIT_PAIR -> redundant;
       case CUT_OFF_BANK, CUT_OFF_BANK_ONE_WAY -> !machine.coordinator();
       case WIPE, OLD_DISK -> mayDamage;
       case FLIP_IN_PIECE -> mayDamage && !machine.coordinator();
-      case FLIP_ELSEWHERE -> mayDamage && machine.member();
+      case FLIP_ELSEWHERE, FORGET_WHILE_ONE_LAGS -> mayDamage && machine.member();
       default -> true;
     };
-  }
-
-  private String leader() {
-    try {
-      return session.ledger.withPatience(Duration.ofSeconds(1)).overview().getLeader();
-    } catch (Unavailable _) {
-      return "";
-    }
   }
 
   /** Holds the lock throughout, so that no disk fault begins on the strength of an old answer. */

@@ -123,7 +123,7 @@ final class Writes {
    * them no repair, so a bit flipped in one would otherwise look like a bank that never recovers.
    */
   void abortAbandoned() {
-    for (Event.Write write : abandoned) {
+    for (Event.Write write : List.copyOf(abandoned)) {
       if (write.at() < session.history.now() - ABANDONED_LIFE_MILLIS) {
         try (Load load = open(write, session.bank(bank))) {
           load.abort();
