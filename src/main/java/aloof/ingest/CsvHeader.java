@@ -14,10 +14,11 @@ import org.jspecify.annotations.Nullable;
  * the expected names. Guessing from the shape of the rows fails on titles and decimal commas.
  */
 record CsvHeader(int linesAbove, char separator) {
-  static final int MAX_LINES = 100;
+  private static final int MAX_LINES = 100;
   private static final char[] SEPARATORS = {',', ';', '\t', '|'};
 
-  static @Nullable CsvHeader find(List<String> lines, List<String> expectedNames) {
+  static @Nullable CsvHeader find(String head, List<String> expectedNames) {
+    List<String> lines = head.lines().limit(MAX_LINES).toList();
     Set<String> expected = expectedNames.stream().map(Layout::key).collect(Collectors.toSet());
     CsvHeader best = null;
     long bestMatches = 0;
@@ -51,7 +52,6 @@ record CsvHeader(int linesAbove, char separator) {
   static CsvReaderBuilder dialect(char separator) {
     return CsvReader.builder()
         .fieldSeparator(separator)
-        .detectBomHeader(true)
         // With tabs between fields, trimming would swallow a separator.
         .trimWhitespacesAroundQuotes(separator != '\t')
         .allowUnclosedQuote(false)

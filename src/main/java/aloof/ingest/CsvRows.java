@@ -1,51 +1,95 @@
 package aloof.ingest;
 
+import de.siegmar.fastcsv.reader.AbstractBaseCsvCallbackHandler;
+import de.siegmar.fastcsv.reader.CsvParseException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/**
- * The fields of some CSV rows, end to end in one array. Splitting a file is serial, so it only
- * copies characters and leaves strings and numbers to other threads.
- */
+/** The rows of one chunk of CSV, with their fields end to end in one array and not as strings. */
 final class CsvRows {
-  private char[] chars;
+  private final char[] chars;
   private int[] fieldStarts;
-  private final int[] rowStarts;
-  private final long[] lines;
+  private int[] rowStarts = new int[1024];
+  private int[] lines = new int[1024];
   private int fields;
   private int rows;
+  private final long lineCount;
+  private long brokenLine;
 
-  CsvRows(int maxRows, int width) {
-    chars = new char[maxRows * width * 12];
-    fieldStarts = new int[maxRows * width + 1];
-    rowStarts = new int[maxRows + 1];
-    lines = new long[maxRows];
-  }
-
-  void addField(char[] source, int from, int length) {
-    int start = fieldStarts[fields];
-    if (start + length > chars.length) {
-      chars = Arrays.copyOf(chars, 2 * (start + length));
+  /** Leaves out blank rows, and repeats of the header, which files joined end to end have. */
+  CsvRows(String chunk, char separator, List<String> header) {
+    chars = new char[chunk.length()];
+    fieldStarts = new int[chunk.length() / 6 + 2];
+    lineCount = chunk.lines().count();
+    var splitter = new Splitter(header);
+    try {
+      CsvHeader.dialect(separator).build(splitter, chunk).forEach(_ -> {});
+    } catch (CsvParseException _) {
+      brokenLine = splitter.line();
     }
-    if (++fields == fieldStarts.length) {
-      fieldStarts = Arrays.copyOf(fieldStarts, 2 * fields);
+  }
+
+  private final class Splitter extends AbstractBaseCsvCallbackHandler<Boolean> {
+    private final List<String> header;
+
+    Splitter(List<String> header) {
+      this.header = header;
     }
-    System.arraycopy(source, from, chars, start, length);
-    fieldStarts[fields] = start + length;
+
+    @Override
+    protected void handleField(int index, char[] source, int offset, int length, boolean quoted) {
+      int from = offset;
+      int to = offset + length;
+      while (!quoted && from < to && isSpace(source[from])) {
+        from++;
+      }
+      while (!quoted && from < to && isSpace(source[to - 1])) {
+        to--;
+      }
+      int start = fieldStarts[fields++];
+      if (fields == fieldStarts.length) {
+        fieldStarts = Arrays.copyOf(fieldStarts, 2 * fields);
+      }
+      System.arraycopy(source, from, chars, start, to - from);
+      fieldStarts[fields] = start + to - from;
+    }
+
+    private static boolean isSpace(char c) {
+      return c == ' ' || c == '\t' || c == '\u00a0' || c == '\ufeff';
+    }
+
+    @Override
+    protected Boolean buildRecord() {
+      if (rows + 1 == rowStarts.length) {
+        rowStarts = Arrays.copyOf(rowStarts, 2 * rows);
+        lines = Arrays.copyOf(lines, 2 * rows);
+      }
+      lines[rows] = (int) line();
+      rowStarts[rows + 1] = fields;
+      // In a lone column, what looks like the header might be a text id.
+      boolean repeat =
+          header.size() > 1 && text(rows, 1).equals(header.get(1)) && texts(rows).equals(header);
+      if (repeat || emptyFrom(rows, 0)) {
+        fields = rowStarts[rows];
+      } else {
+        rows++;
+      }
+      return true;
+    }
+
+    long line() {
+      return getStartingLineNumber();
+    }
   }
 
-  void endRow(long line) {
-    lines[rows] = line;
-    rowStarts[++rows] = fields;
+  long lineCount() {
+    return lineCount;
   }
 
-  void dropLastRow() {
-    fields = rowStarts[--rows];
-  }
-
-  boolean full() {
-    return rows == lines.length || fieldStarts[fields] + fields > 1 << 22;
+  /** The line, from 1, of a row with bad quoting at which the chunk was given up, or else 0. */
+  long brokenLine() {
+    return brokenLine;
   }
 
   int rows() {

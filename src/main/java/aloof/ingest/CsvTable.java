@@ -1,20 +1,19 @@
 package aloof.ingest;
 
 import aloof.model.Refusal;
-import com.google.common.base.Strings;
 import com.google.common.io.CountingInputStream;
-import de.siegmar.fastcsv.reader.AbstractBaseCsvCallbackHandler;
-import de.siegmar.fastcsv.reader.CsvParseException;
-import de.siegmar.fastcsv.reader.CsvReader;
-import de.siegmar.fastcsv.reader.RecordType;
+import java.io.BufferedInputStream;
+import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.UncheckedIOException;
+import java.io.InputStreamReader;
+import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Iterator;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.SortedSet;
 import java.util.stream.Stream;
@@ -23,53 +22,76 @@ import org.jspecify.annotations.Nullable;
 
 /** A CSV file, plain or gzipped. */
 final class CsvTable implements Table {
+  private static final int CHUNK_CHARS = 1 << 20;
+  private static final int HEAD_CHARS = 256 << 10;
   private static final int ENOUGH_PROOFS = 100;
 
   private final Path file;
-  private final char separator;
+  private final @Nullable Boolean decimalComma;
   private final CountingInputStream bytes;
-  private final CsvReader<Boolean> reader;
-  private final Iterator<Boolean> records;
-  private final Splitter splitter = new Splitter();
+  private final char separator;
+  private final CsvChunks chunks;
   private final List<String> header;
 
-  private @Nullable NumberText spelling;
-  private int usualWidth;
+  private CsvBlock.@Nullable Shape shape;
   private long rowsRead;
+  private long linesRead;
   private long bytesReported;
 
   CsvTable(Path file, boolean gzipped, List<String> expectedNames, ReadOptions options)
       throws IOException {
     this.file = file;
-    CsvHeader found = CsvHeader.find(firstLines(file, gzipped, options), expectedNames);
+    decimalComma = options.decimalComma();
+    bytes = new CountingInputStream(Files.newInputStream(file));
+    try {
+      BufferedReader text =
+          decode(gzipped ? new GZIPInputStream(bytes, 1 << 16) : bytes, options.encoding());
+      CsvHeader found = skipToHeader(text, expectedNames);
+      separator = found.separator();
+      chunks = new CsvChunks(text, separator);
+      linesRead = found.linesAbove();
+      var names = new CsvRows(chunks.next(0), separator, List.of());
+      checkQuotes(names);
+      header = names.texts(0);
+      linesRead += names.lineCount();
+    } catch (IOException | Refusal e) {
+      bytes.close();
+      throw e;
+    }
+  }
+
+  /** A byte-order mark overrules the given encoding. */
+  private static BufferedReader decode(InputStream raw, Charset given) throws IOException {
+    var in = new BufferedInputStream(raw, 1 << 16);
+    in.mark(3);
+    String start = HexFormat.of().formatHex(in.readNBytes(3));
+    in.reset();
+    Charset charset = given;
+    if (start.equals("efbbbf")) {
+      in.skipNBytes(3);
+      charset = StandardCharsets.UTF_8;
+    } else if (start.startsWith("fffe") || start.startsWith("feff")) {
+      charset = StandardCharsets.UTF_16;
+    }
+    return new BufferedReader(new InputStreamReader(in, charset));
+  }
+
+  private CsvHeader skipToHeader(BufferedReader text, List<String> expectedNames)
+      throws IOException {
+    char[] head = new char[HEAD_CHARS];
+    text.mark(HEAD_CHARS + 1);
+    int length = CsvChunks.fill(text, head, HEAD_CHARS);
+    text.reset();
+    CsvHeader found = CsvHeader.find(new String(head, 0, length), expectedNames);
     if (found == null) {
       throw new Refusal(
           "%s is not Parquet, nor CSV with a header that names %s between commas, semicolons, tabs or bars."
               .formatted(file, Layout.names(expectedNames)));
     }
-    separator = found.separator();
-    Boolean comma = options.decimalComma();
-    spelling = comma == null ? null : comma ? NumberText.COMMA : NumberText.POINT;
-    bytes = new CountingInputStream(Files.newInputStream(file));
-    reader =
-        CsvHeader.dialect(separator).build(splitter, unzip(bytes, gzipped), options.encoding());
-    reader.skipLines(found.linesAbove());
-    records = reader.iterator();
-    header = nextRecord() ? splitter.rows.texts(0) : List.of();
-  }
-
-  private static InputStream unzip(InputStream in, boolean gzipped) throws IOException {
-    return gzipped ? new GZIPInputStream(in, 1 << 16) : in;
-  }
-
-  private static List<String> firstLines(Path file, boolean gzipped, ReadOptions options)
-      throws IOException {
-    // Separated by a character that no text has, and with no quoting, a record is a line.
-    var lines = CsvHeader.dialect('\uffff').quoteCharacter('\ufffe').skipEmptyLines(false);
-    try (InputStream in = Files.newInputStream(file);
-        var reader = lines.ofCsvRecord(unzip(in, gzipped), options.encoding())) {
-      return reader.stream().limit(CsvHeader.MAX_LINES).map(line -> line.getField(0)).toList();
+    for (int line = 0; line < found.linesAbove(); line++) {
+      text.readLine();
     }
+    return found;
   }
 
   @Override
@@ -84,50 +106,51 @@ final class CsvTable implements Table {
 
   @Override
   public Stream<Block> read(SortedSet<Integer> wanted) {
-    return Stream.generate(() -> nextBlock(wanted)).takeWhile(block -> block.rows() > 0);
+    Stream<String> texts = Stream.generate(this::nextChunk).takeWhile(text -> !text.isEmpty());
+    return Parallel.map(texts, text -> new CsvRows(text, separator, header))
+        .flatMap(chunk -> blocks(chunk, wanted).stream());
   }
 
-  private Block nextBlock(SortedSet<Integer> wanted) {
-    var rows = new CsvRows(Table.blockRows(header.size()), header.size());
-    splitter.rows = rows;
-    while (!rows.full() && nextRecord()) {
-      int row = rows.rows() - 1;
-      if (rows.emptyFrom(row, 0) || repeatsHeader(rows, row)) {
-        rows.dropLastRow();
-      } else if (usualWidth == 0) {
-        usualWidth = rows.width(row);
-      }
-    }
-    if (spelling == null) {
-      spelling = spellingOf(rows, wanted);
-    }
-    Block block = new CsvBlock(rows, rowsRead, bytes.getCount() - bytesReported, spelling);
-    rowsRead += rows.rows();
-    bytesReported = bytes.getCount();
-    return block;
-  }
-
-  private boolean nextRecord() {
+  private String nextChunk() {
     try {
-      return records.hasNext() && records.next();
-    } catch (CsvParseException _) {
-      throw new Refusal(
-          "%s, line %s: a quoted field is not closed properly."
-              .formatted(file, splitter.getLine()));
-    } catch (UncheckedIOException e) {
+      return chunks.next(CHUNK_CHARS);
+    } catch (IOException e) {
       throw FileErrors.unreadable(file, e);
     }
   }
 
-  /** Files joined end to end repeat their header. In a lone column, it might be a text id. */
-  private boolean repeatsHeader(CsvRows rows, int row) {
-    return header.size() > 1
-        && rows.text(row, 1).equals(header.get(1))
-        && rows.texts(row).equals(header);
+  /** Called for each chunk in turn, since only here do its rows get their numbers. */
+  private List<Block> blocks(CsvRows chunk, SortedSet<Integer> wanted) {
+    checkQuotes(chunk);
+    List<Block> blocks = new ArrayList<>();
+    int step = Table.blockRows(header.size());
+    for (int first = 0; first < chunk.rows(); first += step) {
+      if (shape == null) {
+        shape = new CsvBlock.Shape(header, separator, chunk.width(0), spellingOf(chunk, wanted));
+      }
+      int rows = Math.min(step, chunk.rows() - first);
+      long work = bytes.getCount() - bytesReported;
+      blocks.add(new CsvBlock(shape, chunk, first, rows, rowsRead, linesRead, work));
+      bytesReported += work;
+    }
+    rowsRead += chunk.rows();
+    linesRead += chunk.lineCount();
+    return blocks;
+  }
+
+  private void checkQuotes(CsvRows chunk) {
+    if (chunk.brokenLine() > 0) {
+      throw new Refusal(
+          "%s, line %s: a quoted field is not closed properly."
+              .formatted(file, linesRead + chunk.brokenLine()));
+    }
   }
 
   /** The mark that most of the first telling cells prove. */
   private NumberText spellingOf(CsvRows rows, SortedSet<Integer> wanted) {
+    if (decimalComma != null) {
+      return decimalComma ? NumberText.COMMA : NumberText.POINT;
+    }
     List<NumberText> proofs = new ArrayList<>();
     for (int row = 0; row < rows.rows() && proofs.size() < ENOUGH_PROOFS; row++) {
       for (int column : wanted) {
@@ -149,111 +172,9 @@ final class CsvTable implements Table {
   @Override
   public void close() {
     try {
-      reader.close();
+      bytes.close();
     } catch (IOException e) {
       throw FileErrors.unreadable(file, e);
-    }
-  }
-
-  private static final class Splitter extends AbstractBaseCsvCallbackHandler<Boolean> {
-    CsvRows rows = new CsvRows(1, 1);
-
-    @Override
-    protected void handleField(int index, char[] chars, int offset, int length, boolean quoted) {
-      int from = offset;
-      int to = offset + length;
-      while (!quoted && from < to && isSpace(chars[from])) {
-        from++;
-      }
-      while (!quoted && from < to && isSpace(chars[to - 1])) {
-        to--;
-      }
-      rows.addField(chars, from, to - from);
-    }
-
-    private static boolean isSpace(char c) {
-      return c == ' ' || c == '\t' || c == '\u00a0' || c == '\ufeff';
-    }
-
-    @Override
-    protected Boolean buildRecord() {
-      if (getRecordType() != RecordType.EMPTY) {
-        rows.endRow(getStartingLineNumber());
-      }
-      return true;
-    }
-
-    long getLine() {
-      return getStartingLineNumber();
-    }
-  }
-
-  private final class CsvBlock implements Block {
-    private final CsvRows rows;
-    private final long rowsBefore;
-    private final long work;
-    private final NumberText numberText;
-
-    CsvBlock(CsvRows rows, long rowsBefore, long work, NumberText numberText) {
-      this.rows = rows;
-      this.rowsBefore = rowsBefore;
-      this.work = work;
-      this.numberText = numberText;
-    }
-
-    @Override
-    public int rows() {
-      return rows.rows();
-    }
-
-    @Override
-    public Cells cells(int column) {
-      return new Cells() {
-        @Override
-        public @Nullable Object get(int row) {
-          return Strings.emptyToNull(rows.text(row, column));
-        }
-
-        @Override
-        public double quick(int row) {
-          return rows.quickNumber(row, column, numberText);
-        }
-      };
-    }
-
-    @Override
-    public String place(int row) {
-      return "row " + (rowsBefore + row + 1) + " (line " + rows.line(row) + ")";
-    }
-
-    @Override
-    public long work() {
-      return work;
-    }
-
-    @Override
-    public NumberText numberText() {
-      return numberText;
-    }
-
-    /**
-     * A row of another width may have its cells shifted, so it is refused even if all the wanted
-     * ones are there. Only a separator at the end of every row, or of the header alone, is let by.
-     */
-    @Override
-    public @Nullable Flaw flaw(int row) {
-      int width = rows.width(row);
-      int named = header.size();
-      while (named > width && header.get(named - 1).isEmpty()) {
-        named--;
-      }
-      if (width == named || (width > named && width == usualWidth && rows.emptyFrom(row, named))) {
-        return null;
-      }
-      return new Flaw(
-          header.get(Math.min(width, named - 1)),
-          "the row has " + width + " fields where the header has " + named,
-          String.join(String.valueOf(separator), rows.texts(row)));
     }
   }
 }

@@ -1,10 +1,8 @@
 package aloof.ingest;
 
 import aloof.model.Refusal;
-import de.siegmar.fastcsv.reader.CsvParseException;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -109,7 +107,7 @@ public record InputFiles(List<Path> files) {
             throw new Refusal(file + " is a workbook or a zip archive; save it as CSV or Parquet.");
         default -> new CsvTable(file, magic.startsWith("\37\213"), expectedNames, options);
       };
-    } catch (IOException | UncheckedIOException | CsvParseException e) {
+    } catch (IOException e) {
       throw FileErrors.unreadable(file, e);
     }
   }

@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
@@ -152,6 +153,32 @@ class CsvTest {
       expected.add(id + ":" + List.of(a, Double.parseDouble(b.toString())));
     }
     assertEquals(expected, Scanned.of(AB, file(text.toString())).rows);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\n", "\r\n", "\r"})
+  void quotedLineBreaksSurviveTheCutsBetweenChunks(String end) throws IOException {
+    String inner = end + "9,9,9,x" + end;
+    List<String> notes =
+        List.of(
+            "\"" + inner + "\"", "5\" disk", " \"\"\"" + inner + "\"\"\"", "\"\"", "plain" + end);
+    var random = new SplittableRandom(1);
+    var text = new StringBuilder("Title" + end + "id,a,b,\"no" + end + "te\"" + end);
+    int rows = 300_000;
+    for (int id = 0; id < rows; id++) {
+      text.append(id + ",1,2," + notes.get(random.nextInt(notes.size())) + end);
+    }
+    List<String> expected = IntStream.range(0, rows).mapToObj(id -> id + ":[1.0, 2.0]").toList();
+    assertEquals(expected, Scanned.of(AB, file(text.toString())).rows);
+    String place = "row " + (rows + 1) + " (line " + (text.toString().lines().count() + 1) + ")";
+    String message = refusal(AB, file(text + "1,,2,x"));
+    assertTrue(message.contains(place), message);
+  }
+
+  @Test
+  void aQuoteLeftOpenInALargeFileIsRefused() throws IOException {
+    assertTrue(
+        refusal(AB, file("id,a,b\n1,\"2,3\n" + "1,2,3\n".repeat(4_000_000))).contains("quote"));
   }
 
   @Test
