@@ -39,3 +39,10 @@ machine with a load average over 100 all committed.
   at a time from the fullest machine to the emptiest that can take it.
 - **An aborted load looked like an outage.** Its pieces were gone, so the check before the commit kept
   failing for 30 s. A node that sees the ticket has ended now leaves the answer to the commit.
+
+## Measured
+
+Three real nodes and a stream of 100-row loads (`StoreBenchmark small`), on a shared machine with a load
+average of 40 to 260. Without faults, the median was 33 ms and the 99th percentile 161 ms over 1,000
+loads. With each node killed in turn, the slowest load took 0.7 to 1.4 s. With each paused, it took 4.6
+to 6.2 s, most of which is the wait for a ping.

@@ -29,7 +29,7 @@ every access misses the cache.
 | One row | 890 ns | 530 ns |
 | One lookup | 2,600 ns | 590 ns |
 
-I had expected a binary search over 20,000 keys to be cheap, and it took four times as long as reading
+I had expected a binary search over 20,000 keys to be cheap, and it took three times as long as reading
 a row: it misses the cache at most of its 15 steps. Keys are spread evenly in most pieces, so
 two interpolated guesses followed by a widening search replaced it. For a row, the checksum is now
 loaded before the values so that the two misses overlap. The machine's noise is part of that gain: the

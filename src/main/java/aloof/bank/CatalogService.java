@@ -68,7 +68,8 @@ final class CatalogService {
     CatalogResult result = bank.submit(command.toBuilder());
     var reply = CatalogReply.newBuilder().setResult(result);
     if (command.hasBegin() || command.hasBeginCompaction()) {
-      reply.setUpdate(query(CatalogQuery.getDefaultInstance()));
+      reply.setUpdate(
+          query(CatalogQuery.newBuilder().setMinPosition(result.getPosition()).build()));
     }
     return reply.build();
   }
