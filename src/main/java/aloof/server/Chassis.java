@@ -62,6 +62,7 @@ final class Chassis {
     DataFolder.claim(data, self.name());
     network = new GrpcNetwork(credentials, Configs.routes(config.getRoutesList()), traffic);
     endpoint = new GrpcEndpoint(credentials, config.getListenHost(), port, traffic);
+    scheduler.start("heap", () -> HeapTrimmer.trimForever(scheduler));
   }
 
   void require(boolean present, String what) {

@@ -1,0 +1,32 @@
+package aloof.server;
+
+import aloof.task.Scheduler;
+import java.time.Duration;
+
+/**
+ * Keeps the heap near its live size. Left alone, the serial collector grows its old generation to
+ * the maximum before it collects there, and dead indexes would push the pieces out of the page
+ * cache.
+ */
+final class HeapTrimmer {
+  private static final Duration PAUSE = Duration.ofMillis(100);
+  private static final long LEAST_SLACK_BYTES = 320 << 20;
+
+  private HeapTrimmer() {}
+
+  /** Slack in proportion to the live size keeps the collections' total cost linear in growth. */
+  static void trimForever(Scheduler scheduler) {
+    long live = 0;
+    while (true) {
+      scheduler.sleep(PAUSE);
+      if (usedBytes() > live + Math.max(LEAST_SLACK_BYTES, live / 2)) {
+        System.gc();
+        live = usedBytes();
+      }
+    }
+  }
+
+  private static long usedBytes() {
+    return Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
+  }
+}
