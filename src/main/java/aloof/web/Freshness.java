@@ -15,6 +15,9 @@ final class Freshness {
   /** State younger than this is used as it is. */
   static final Duration FRESH = Duration.ofMillis(250);
 
+  /** The same while requests keep coming, so that one slow catch-up doesn't stall all readers. */
+  static final Duration FRESH_WHILE_BUSY = Duration.ofSeconds(1);
+
   /** Until this age, state is used while the bank elects a leader. */
   static final Duration USABLE = Duration.ofSeconds(30);
 
@@ -29,6 +32,7 @@ final class Freshness {
   private final Scheduler scheduler;
   private @Nullable CatchUp newest;
   private volatile @Nullable CatchUp succeeded;
+  private volatile long lastAskedNanos;
 
   Freshness(ReplicatedLog log, Scheduler scheduler) {
     this.log = log;
@@ -37,12 +41,14 @@ final class Freshness {
 
   /** Returns once the state is fresh, or usable during a fault. Throws Unavailable otherwise. */
   void recent() {
+    boolean busy = scheduler.nanos() - lastAskedNanos < FRESH.toNanos();
+    lastAskedNanos = scheduler.nanos();
     if (youngerThan(FRESH.dividedBy(2))) {
       return;
     }
     // Starting at half the age means that under steady load no request waits.
     CatchUp catchUp = shared();
-    if (youngerThan(FRESH)) {
+    if (youngerThan(busy ? FRESH_WHILE_BUSY : FRESH)) {
       return;
     }
     Duration patience = PATIENCE.minusNanos(scheduler.nanos() - catchUp.startNanos());

@@ -12,23 +12,16 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import aloof.testing.Eventually;
 import aloof.testing.TestCluster;
 import aloof.web.Described.Operation;
-import aloof.wire.Credentials;
-import com.google.common.net.HostAndPort;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.NamedCsvRecord;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.SocketException;
-import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.security.GeneralSecurityException;
-import java.security.KeyStore;
-import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -39,12 +32,6 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import javax.net.ssl.KeyManager;
-import javax.net.ssl.SSLContext;
-import javax.net.ssl.SSLException;
-import javax.net.ssl.SSLParameters;
-import javax.net.ssl.SSLSocket;
-import javax.net.ssl.TrustManagerFactory;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -218,47 +205,13 @@ class ApiTest {
   @Test
   @Order(1)
   void aBanksCertificateIsUselessAtAnotherBank() throws Exception {
-    assertTrue(admitted("bank-02", "bank-02"));
-    assertFalse(admitted("bank-01", "bank-02"));
-    HttpClient certified = HttpClient.newBuilder().sslContext(certificateOf("bank-01")).build();
+    assertTrue(Sockets.admitted(cluster, "bank-02", "bank-02"));
+    assertFalse(Sockets.admitted(cluster, "bank-01", "bank-02"));
+    HttpClient certified =
+        HttpClient.newBuilder().sslContext(Sockets.certificateOf(cluster, "bank-01")).build();
     var holder = new Http(certified, neighbor.origin(), "", admin.described());
     holder.get("/v1/results/latest").is(401);
     holder.as(admin.token()).get("/v1/results/latest").is(401);
-  }
-
-  /** Whether a bank's node starts to speak to the holder of a bank's client certificate. */
-  private static boolean admitted(String holder, String bank) throws Exception {
-    HostAndPort node = HostAndPort.fromString(cluster.folder().gateways(bank).getFirst());
-    var sockets = certificateOf(holder).getSocketFactory();
-    try (var socket = (SSLSocket) sockets.createSocket(node.getHost(), node.getPort())) {
-      SSLParameters parameters = socket.getSSLParameters();
-      parameters.setApplicationProtocols(new String[] {"h2"});
-      socket.setSSLParameters(parameters);
-      socket.setSoTimeout(120_000);
-      return socket.getInputStream().read() >= 0;
-    } catch (SSLException | SocketException e) {
-      return false;
-    }
-  }
-
-  /** Presents a bank's client certificate, and trusts all of the cluster's servers. */
-  private static SSLContext certificateOf(String bank)
-      throws GeneralSecurityException, IOException {
-    Path keys = cluster.dir().resolve("keys");
-    Path authorities = cluster.folder().caCertificate();
-    Credentials credentials =
-        Credentials.load(
-            keys.resolve(bank + "-client.crt"), keys.resolve(bank + "-client.key"), authorities);
-    KeyStore trusted = KeyStore.getInstance("PKCS12");
-    trusted.load(null, null);
-    for (X509Certificate authority : ApiClient.certificates(authorities)) {
-      trusted.setCertificateEntry("authority " + trusted.size(), authority);
-    }
-    TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
-    trust.init(trusted);
-    SSLContext context = SSLContext.getInstance("TLS");
-    context.init(new KeyManager[] {credentials.keyManager()}, trust.getTrustManagers(), null);
-    return context;
   }
 
   @Test
@@ -405,7 +358,7 @@ class ApiTest {
     assertTrue(refusal.contains("amount") && !refusal.contains(folder.toString()), refusal);
     JsonNode checked = admin.send("POST", "/v1/loads?dryRun=true", good).ok();
     assertEquals("checked", checked.path("status").asString());
-    raw("POST /v1/loads", "Content-Length: " + (good.length() + 1), good, true);
+    Sockets.raw(admin, "POST /v1/loads", "Content-Length: " + (good.length() + 1), good, true);
     JsonNode repeated = admin.send("POST", "/v1/loads?key=first", firstNight()).ok();
     assertEquals(2004, repeated.path("new").asInt());
     assertEquals(loads, admin.get("/v1/loads").ok());
@@ -417,26 +370,6 @@ class ApiTest {
     first.remove(AWKWARD);
     first.put("gone", Cards.paying(200_000));
     return Cards.csv(first);
-  }
-
-  /**
-   * Sends what an HTTP client would not, and returns all that the server says until it hangs up.
-   */
-  private static String raw(String line, String header, String body, boolean hangUp)
-      throws IOException {
-    URI origin = URI.create(admin.origin());
-    var sockets = admin.client().sslContext().getSocketFactory();
-    try (var socket = (SSLSocket) sockets.createSocket(origin.getHost(), origin.getPort())) {
-      socket.setSoTimeout(120_000);
-      String request =
-          "%s HTTP/1.1\r\nHost: %s\r\nAuthorization: Bearer %s\r\n%s\r\n\r\n%s"
-              .formatted(line, origin.getAuthority(), admin.token(), header, body);
-      socket.getOutputStream().write(request.getBytes(StandardCharsets.UTF_8));
-      if (hangUp) {
-        socket.shutdownOutput();
-      }
-      return new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
-    }
   }
 
   @Test
@@ -482,15 +415,17 @@ class ApiTest {
     admin.send("POST", "/v1/runs", BodyPublishers.ofByteArray(large)).is(413);
     // Reading this chunk would take 2 GiB, so the server must answer and hang up without trying.
     for (String path : List.of("/v1/login", "/v1/loads", "/nothing")) {
-      String answer = raw("POST " + path, "Transfer-Encoding: chunked", "7ffffff0\r\nabc", false);
+      String answer =
+          Sockets.raw(
+              admin, "POST " + path, "Transfer-Encoding: chunked", "7ffffff0\r\nabc", false);
       assertTrue(answer.startsWith(path.equals("/nothing") ? "HTTP/1.1 404" : "HTTP/1.1 411"));
     }
     String tooLong = "Content-Length: " + (HttpLimits.UPLOAD_BYTES + 1);
-    assertTrue(raw("POST /v1/loads", tooLong, "", false).startsWith("HTTP/1.1 413"));
+    assertTrue(Sockets.raw(admin, "POST /v1/loads", tooLong, "", false).startsWith("HTTP/1.1 413"));
     String padding = "Padding: " + "x".repeat(HttpLimits.HEADER_BYTES);
-    assertTrue(raw("GET /v1/me", padding, "", false).startsWith("HTTP/1.1 4"));
+    assertTrue(Sockets.raw(admin, "GET /v1/me", padding, "", false).startsWith("HTTP/1.1 4"));
     String longLine = "GET /v1/me?" + "x".repeat(HttpLimits.REQUEST_LINE_BYTES);
-    assertTrue(raw(longLine, "Accept: */*", "", false).startsWith("HTTP/1.1 4"));
+    assertTrue(Sockets.raw(admin, longLine, "Accept: */*", "", false).startsWith("HTTP/1.1 4"));
 
     Http hasty = admin.issue("hasty", "analyst");
     Http.Answer answer;

@@ -16,11 +16,10 @@ import org.junit.jupiter.api.Test;
 
 /** On simulated time, so the waits are exact. */
 class FreshnessTest implements ReplicatedLog {
-  private static final Duration ROUND_TRIP = Duration.ofMillis(5);
-
   private final Simulation simulation = new Simulation(1);
   private final SimProcess member = simulation.process("member");
   private final Freshness freshness = new Freshness(this, member);
+  private Duration roundTrip = Duration.ofMillis(5);
   private boolean cutOff;
   private int catchUps;
 
@@ -63,6 +62,18 @@ class FreshnessTest implements ReplicatedLog {
   }
 
   @Test
+  void slowCatchUpsStallALoneReaderButNotACrowd() {
+    ask(freshness::recent);
+    roundTrip = Duration.ofMillis(400);
+    for (int i = 0; i < 200; i++) {
+      simulation.runFor(Duration.ofMillis(10));
+      assertEquals(Optional.of(Duration.ZERO), ask(freshness::recent));
+    }
+    simulation.runFor(Duration.ofMillis(500));
+    assertTrue(ask(freshness::recent).orElseThrow().compareTo(roundTrip) >= 0);
+  }
+
+  @Test
   void aMemberThatIsCutOffAnswersThroughAnElectionAndThenStops() {
     ask(freshness::recent);
     cutOff = true;
@@ -79,7 +90,7 @@ class FreshnessTest implements ReplicatedLog {
   @Test
   void aCurrentReadDoesNotTrustACatchUpThatBeganBeforeIt() {
     member.start("earlier request", freshness::recent);
-    simulation.runFor(ROUND_TRIP.dividedBy(2));
+    simulation.runFor(roundTrip.dividedBy(2));
     ask(freshness::current);
     assertEquals(2, catchUps);
   }
@@ -88,7 +99,7 @@ class FreshnessTest implements ReplicatedLog {
   public void catchUp(Duration timeout) {
     catchUps++;
     boolean fails = cutOff;
-    member.sleep(fails ? timeout : ROUND_TRIP);
+    member.sleep(fails ? timeout : roundTrip);
     if (fails) {
       throw new Unavailable("No leader.");
     }

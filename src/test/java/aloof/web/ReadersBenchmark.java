@@ -75,6 +75,7 @@ class ReadersBenchmark {
 
       phase("first requests", readers, LIST, PAUSE_MILLIS);
       phase("idle", readers, LIST, PAUSE_MILLIS);
+      phase("idle, the page's rows", readers, PAGE, PAUSE_MILLIS);
       AtomicBoolean enough = new AtomicBoolean();
       var runs = CompletableFuture.supplyAsync(() -> runUntil(enough, admins.getLast()));
       phase("during runs", readers, LIST, PAUSE_MILLIS);

@@ -53,7 +53,7 @@ async function openList(body, signal, run) {
   const panel = recordPanel(path, signal, load);
   fill(body, top, h('div', {class: 'columns'},
     h('div', {class: 'view'}, card('Scores by rank', plot),
-      h('section', {class: 'card', 'aria-label': 'Records'}, filters, rows)),
+      h('section', {class: 'card'}, filters, rows)),
     panel.element));
 
   async function load() {

@@ -1,0 +1,52 @@
+# Serving the list from every member, at a bounded age
+
+## The problem
+
+200 analysts, most of them at one bank, must get the list within 100 ms at the 99th percentile while a run
+uses the same machines, and must still get it with all coordinators down. So a bank answers from its own
+copy. But a member that is cut off, or back with an old disk, would then honor revoked tokens and call an
+old list the latest.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Ask the Raft leader before every read | Reasoned about, not built. One round trip for each request, and no reading during an election |
+| Read local state and never ask | Not built. Revocation would have no bound |
+| Confirm on a timer | Not built. 42 members would work all day for nobody |
+| Confirm on demand, one shared catch-up at a time | Built, as `Freshness` |
+
+A request uses state confirmed in the last 250 ms. Past half that age it starts a catch-up without waiting.
+If the bank has no leader, state is used for 30 s, which covers an election, and then the member answers 503.
+An unknown token always waits for a catch-up, so a new one works on every member at once. The disclosure
+log does too, because "it never left" must be true.
+
+A committed list is encoded and gzipped once. Own-bank scores make every node search, so they are fetched
+once for each list, in the background, when somebody first looks. Fetching them at each commit was rejected
+without building it: all three members of every bank would search, also for lists that nobody opens.
+
+## What was measured
+
+`mvn test -Dtest=ReadersBenchmark -Drecords=4000000 -Dseconds=12`: 4 banks of 3 nodes, 200 readers with a
+connection each, 170 on one member, pausing 0.5 s on average. One run, on 32 cores shared with other builds
+and clusters. The load average was between 60 and 175, so the tails say little about the server.
+
+| Phase | Requests a second | Median | 99th percentile |
+|---|---|---|---|
+| First requests, with TLS handshakes | 409 | 1.8 ms | 40 ms |
+| Idle | 405 | 1.2 ms | 3.6 ms |
+| During cold runs | 402 | 3.2 ms | 125 ms |
+| During cold runs, the page's 50 rows (first use of that path) | 392 | 5.1 ms | 569 ms |
+| During cold runs, with no pause | 8,136 | 10 ms | 231 ms |
+| Coordinators down | 404 | 1.3 ms | 8.0 ms |
+
+That missed the target during runs, and was not profiled. Reading the code showed one way in which the
+design adds to a tail: once a catch-up takes over 125 ms, every reader waits for it. A busy member now accepts
+state up to a second old, and only a request after a pause waits. A test on simulated time shows that readers
+no longer wait for catch-ups of 400 ms. The table predates that change; docs/figures.md has current figures.
+
+## Reading your own writes
+
+Starting a run returns when the ledger has it, which can be before the bank's copy does, so the page's
+next request could get 404 for the run it had just started. This was found by reading the tests for races,
+not seen. The API now waits up to 3 s for its copy, and a member that lacks a run catches up before saying so.
