@@ -62,22 +62,15 @@ public final class Climber {
                 128,
                 byCell(
                     (bounds, cell, items, from, to, into) ->
-                        bounds.byInnerRows(
-                            cell, Integer.getInteger("own1", 256) * times, items, from, to, into))),
+                        bounds.byInnerRows(cell, 256 * times, items, from, to, into))),
             new Rung(
                 "own cell",
                 48,
                 byCell(
                     (bounds, cell, items, from, to, into) ->
-                        bounds.byInnerRows(
-                            cell,
-                            Integer.getInteger("own2", 1536) * times,
-                            items,
-                            from,
-                            to,
-                            into))),
-            new Rung("near cells", 12, byProbe(Integer.getInteger("p1", 6) * times)),
-            new Rung("own node", 3, byProbe(Integer.getInteger("p2", 36) * times)));
+                        bounds.byInnerRows(cell, 1536 * times, items, from, to, into))),
+            new Rung("near cells", 12, byProbe(6 * times)),
+            new Rung("own node", 3, byProbe(36 * times)));
     long start = scheduler.nanos();
     CellBounds bounds = new CellBounds(index, k);
     for (int cell = 0; cell < index.cells.length; cell++) {

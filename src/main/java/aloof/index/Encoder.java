@@ -14,7 +14,7 @@ import java.util.stream.Stream;
 /** Reads records once, and turns them into the blocks of their cells. */
 final class Encoder {
   /** Rows routed together: enough to share each fork's table, few enough to stay in the cache. */
-  private static final int BATCH_FLOATS = Integer.getInteger("batch", 4096) * 40;
+  private static final int BATCH_FLOATS = 4096 * 40;
 
   /** Each worker keeps a part-filled block for every cell, so it needs this much work to pay. */
   private static final int RECORDS_PER_WORKER = 100_000;

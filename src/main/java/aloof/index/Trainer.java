@@ -19,9 +19,9 @@ final class Trainer {
   /** The records that a cell aims to hold. */
   static final int CELL_RECORDS = 1024;
 
-  private static final int SAMPLES_PER_CELL = Integer.getInteger("spc", 24);
-  private static final int SAMPLES_PER_CENTER = Integer.getInteger("spk", 48);
-  private static final int ITERATIONS = Integer.getInteger("iter", 4);
+  private static final int SAMPLES_PER_CELL = 24;
+  private static final int SAMPLES_PER_CENTER = 48;
+  private static final int ITERATIONS = 4;
   private static final int MAX_DEPTH = 12;
   private static final int MAX_SAMPLE_FLOATS = 16 << 20;
 

@@ -1,17 +1,26 @@
 package aloof.solve;
 
+import aloof.model.Entry;
 import aloof.proto.Question;
 import aloof.proto.SurveyReply;
+import java.util.Arrays;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** Decides how many records each bank offers and discloses in a round. */
+/**
+ * Decides how many records each bank offers and discloses in a round. Larger batches save rounds,
+ * but a record whose bound ends up behind the final cut-off has left its bank for nothing.
+ */
 final class Batches {
-  private static final double GROWTH = Double.parseDouble(System.getProperty("growth", "0.4"));
+
+  /** Lower bounds yield fewer high scores, so the last batch's yield is an overestimate. */
+  private static final double YIELD = 0.7;
 
   private final Question question;
   private final int[] least;
+  private double[] lastVerdicts = {};
 
   Batches(Question question, int banks) {
     this.question = question;
@@ -19,16 +28,15 @@ final class Batches {
   }
 
   /**
-   * The size of the next batch. It grows only with the records already scored, so that an outage
-   * can't become a mass disclosure, and slowly, since each round's cut-off spares some of the next
-   * one's.
+   * The most that the next batch may hold. It grows only with the records already scored, so that
+   * an outage can't become a mass disclosure.
    */
   int size(int listed, int scored, int limit) {
     int top = question.getTop();
     int size =
         question.getMethod() == Question.Method.CLASSIC
             ? (question.getBatch() > 0 ? question.getBatch() : Math.clamp(top, 100, 1000))
-            : Math.max(top - listed, (int) (GROWTH * scored) + 4);
+            : Math.max(top - listed, 4 + Math.clamp(top, scored / 5, scored / 2));
     return Math.min(limit, listed < top ? Math.min(size, top + top / 4 - listed) : size);
   }
 
@@ -40,23 +48,53 @@ final class Batches {
     return Math.min(size, Math.max(least[bank], 2 * size / least.length + 4));
   }
 
-  /**
-   * How many of each bank's offers are among the best {@code size} of all. Ties are dealt in turn.
-   */
-  int[] deal(List<SurveyReply> surveys, int size) {
+  void scored(List<Double> verdicts) {
+    lastVerdicts = verdicts.stream().mapToDouble(verdict -> verdict).sorted().toArray();
+  }
+
+  /** How many of each bank's offers are among the best of all. Ties are dealt in turn. */
+  int[] deal(List<SurveyReply> surveys, int size, Collection<Entry> best) {
+    double[] scores = best.stream().mapToDouble(Entry::score).sorted().toArray();
+    boolean thrifty =
+        question.getMethod() == Question.Method.LADDER && scores.length == question.getTop();
     int[] counts = new int[least.length];
+    boolean cutShort = false;
     for (int dealt = 0; dealt < size; dealt++) {
-      IntStream.range(0, counts.length)
-          .filter(b -> counts[b] < surveys.get(b).getBoundsCount())
-          .boxed()
-          .min(
-              Comparator.<Integer>comparingDouble(b -> -surveys.get(b).getBounds(counts[b]))
-                  .thenComparingInt(b -> counts[b]))
-          .ifPresent(b -> counts[b]++);
+      int bank =
+          IntStream.range(0, counts.length)
+              .filter(b -> counts[b] < surveys.get(b).getBoundsCount())
+              .boxed()
+              .min(
+                  Comparator.<Integer>comparingDouble(b -> -surveys.get(b).getBounds(counts[b]))
+                      .thenComparingInt(b -> counts[b]))
+              .orElse(-1);
+      if (bank < 0
+          || (thrifty
+              && dealt > size / 8
+              && (cutShort
+                  || overtaken(surveys.get(bank).getBounds(counts[bank]), dealt, scores)))) {
+        break;
+      }
+      counts[bank]++;
+      // This bank may hold better records than the others' next offers.
+      cutShort |=
+          counts[bank] == wanted(bank, size) && surveys.get(bank).getMore() && dealt > size / 2;
     }
     for (int b = 0; b < counts.length; b++) {
-      least[b] = (counts[b] == surveys.get(b).getBoundsCount() ? 3 : 1) * counts[b];
+      least[b] = (counts[b] == surveys.get(b).getBoundsCount() ? 3 : 2) * counts[b];
     }
     return counts;
+  }
+
+  /** Whether the records dealt so far will likely lift the cut-off past this bound. */
+  private boolean overtaken(double bound, int dealt, double[] scores) {
+    return above(scores, bound)
+            + YIELD * dealt * above(lastVerdicts, bound) / Math.max(1, lastVerdicts.length)
+        >= question.getTop();
+  }
+
+  private static int above(double[] rising, double bound) {
+    int found = Arrays.binarySearch(rising, Math.nextUp(bound));
+    return rising.length - (found < 0 ? -found - 1 : found);
   }
 }

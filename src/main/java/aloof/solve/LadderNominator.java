@@ -31,14 +31,14 @@ final class LadderNominator implements Nominator {
 
   private static final int MAX_BEAM = 1 << 16;
 
-  private static final int HOME_CELLS = Integer.getInteger("homeCells", 24);
-  private static final int FOREIGN_CELLS = Integer.getInteger("foreignCells", 8);
+  private static final int HOME_CELLS = 24;
+  private static final int FOREIGN_CELLS = 8;
 
   /**
    * A record waits a round if a nominee is so near that this share of its bound would cover the
    * gap.
    */
-  private static final double SHADOW = Double.parseDouble(System.getProperty("shadow", "0.6"));
+  private static final double SHADOW = 0.6;
 
   /** What a group last said of the records that it still holds. */
   private static final class Source {

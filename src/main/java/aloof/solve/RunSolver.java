@@ -83,7 +83,7 @@ public final class RunSolver {
           ? Optional.empty()
           : timed("certificates", this::certify);
     }
-    int[] counts = batches.deal(offers, size);
+    int[] counts = batches.deal(offers, size, best);
     List<DiscloseReply> sent =
         timed(
             "disclosure",
@@ -187,7 +187,9 @@ public final class RunSolver {
     // of it.
     timed("ledger", () -> keeper.save(progress.getRound(), entered));
     admit(entered);
-    batch.forEach(pending -> exchange.verdicts.add(pending.bound));
+    List<Double> verdicts = batch.stream().map(pending -> pending.bound).toList();
+    exchange.verdicts.addAll(verdicts);
+    batches.scored(verdicts);
   }
 
   private void admit(List<Entry> scored) {

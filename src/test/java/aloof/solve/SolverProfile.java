@@ -30,6 +30,7 @@ public final class SolverProfile {
     consortium.cap = Long.getLong("cap", -1);
     consortium.generate(generator, false);
     for (String step : Arrays.copyOfRange(args, 4, args.length)) {
+
       if (step.equals("night")) {
         for (List<List<LiveRows>> bank : consortium.data) {
           for (List<LiveRows> node : bank) {
