@@ -3,7 +3,7 @@ package aloof.cli;
 import java.util.List;
 
 final class BenchCommands {
-  static final List<Class<?>> ALL = List.of();
+  static final List<Class<?>> ALL = List.of(BenchCommand.class);
 
   private BenchCommands() {}
 }

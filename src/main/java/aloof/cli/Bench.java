@@ -1,0 +1,165 @@
+package aloof.cli;
+
+import aloof.bank.BankClient;
+import aloof.gateway.ConsortiumClient;
+import aloof.gateway.RunJson;
+import aloof.gateway.RunResult;
+import aloof.ingest.GeneratedFiles;
+import aloof.ingest.Generator;
+import aloof.ingest.Keys;
+import aloof.ingest.Listener;
+import aloof.ingest.Loader;
+import aloof.ingest.Slice;
+import aloof.proto.Question;
+import aloof.proto.RunRecord;
+import aloof.server.ClusterFolder;
+import aloof.server.LocalCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Loads a running local cluster, and times and checks runs on it, printing a line for each. */
+final class Bench {
+  private static final String ROW = "%-13s %8s %7s %8s %7s %6s %9s %8s  %s%n";
+
+  record Timed(int night, RunRecord run) {}
+
+  private final LocalCluster cluster;
+  private final ClusterFolder folder;
+  private final ConsortiumClient client;
+  private final Generator data;
+  private final Duration deadline;
+  private final @Nullable Path out;
+  private final List<Timed> runs = new ArrayList<>();
+  private int night;
+
+  Bench(
+      LocalCluster cluster,
+      ClusterFolder folder,
+      Generator data,
+      Duration deadline,
+      @Nullable Path out) {
+    this.cluster = cluster;
+    this.folder = folder;
+    this.client =
+        new ConsortiumClient(folder.operator(), folder.coordinators(), folder.scheduler());
+    this.data = data;
+    this.deadline = deadline;
+    this.out = out;
+  }
+
+  /** Returns the exit code. */
+  int run(List<BenchStep> steps, int top, int neighbors) throws IOException {
+    System.out.printf(
+        ROW,
+        "step",
+        "seconds",
+        "CPU/M",
+        "peak MiB",
+        "own MiB",
+        "rounds",
+        "disclosed",
+        "MB",
+        "digest");
+    loadNight();
+    for (BenchStep step : steps) {
+      if (step.startsNextNight()) {
+        loadNight();
+      }
+      time(step.name(), step.question().setTop(top).setNeighbors(neighbors).build());
+    }
+    return exitCode(runs);
+  }
+
+  private void loadNight() {
+    boolean next = ++night > 1;
+    if (out != null) {
+      GeneratedFiles.write(data, next, out.resolve("night-" + night), _ -> {});
+    }
+    long start = System.nanoTime();
+    long rows = 0;
+    for (int bank = 0; bank < data.banks(); bank++) {
+      rows += next ? 2 * data.turnover(bank) : data.count(bank);
+    }
+    try (var progress = LoadProgress.ofRows("Loading", rows)) {
+      for (int bank = 0; bank < data.banks(); bank++) {
+        load(new Slice(data, bank, 0, 1), next, progress);
+      }
+    }
+    NodeUsage usage = NodeUsage.of(cluster);
+    String seconds = decimal((System.nanoTime() - start) / 1e9);
+    System.out.printf(ROW, "load", seconds, "", usage.peakMib(), usage.ownMib(), "", "", "", "");
+  }
+
+  private void load(Slice slice, boolean next, Listener progress) {
+    String name = Generator.bankName(slice.bank());
+    var bank = new BankClient(folder.gateways(name), folder.bank(name), folder.scheduler());
+    var loader = new Loader(bank, Keys.random(), progress);
+    if (next) {
+      loader.nextNight(slice);
+    } else {
+      loader.firstNight(slice);
+    }
+  }
+
+  /** Each run cuts its own snapshot, as a nightly run does. */
+  private void time(String name, Question question) throws IOException {
+    NodeUsage before = NodeUsage.of(cluster);
+    RunResult result =
+        RunCommands.follow(client, client.start(client.newKey(), question, deadline));
+    NodeUsage after = NodeUsage.of(cluster);
+    RunRecord run = result.run();
+    double cpuSeconds = after.cpuSeconds() - before.cpuSeconds();
+    System.out.printf(
+        ROW,
+        name,
+        decimal(RunResult.seconds(run)),
+        decimal(cpuSeconds * 1e6 / Math.max(1, RunResult.records(run))),
+        after.peakMib(),
+        after.ownMib(),
+        run.getTally().getProgress().getRound(),
+        RunResult.disclosedRecords(run),
+        decimal(RunResult.crossSiteBytes(run) / 1e6),
+        result.committed()
+            ? run.getDigest().substring(0, 8)
+            : RunJson.word(run.getStatus()) + ": " + run.getReason());
+    runs.add(new Timed(night, run));
+    if (out != null) {
+      Map<String, Object> json = RunJson.of(result);
+      json.put("step", name);
+      json.put("nodeCpuSeconds", cpuSeconds);
+      json.put("peakNodeMib", after.peakMib());
+      Files.writeString(
+          out.resolve("night-" + night).resolve("step-" + runs.size() + ".json"),
+          RunJson.text(json));
+    }
+  }
+
+  static int exitCode(List<Timed> runs) {
+    int exit = 0;
+    Map<Integer, String> digests = new HashMap<>();
+    for (Timed timed : runs) {
+      RunRecord run = timed.run();
+      if (run.getStatus() == RunRecord.Status.INCOMPLETE) {
+        exit = Main.INCOMPLETE;
+      } else if (run.getStatus() != RunRecord.Status.COMMITTED) {
+        return Main.FAILED;
+      } else if (!run.getDigest()
+          .equals(digests.computeIfAbsent(timed.night(), _ -> run.getDigest()))) {
+        System.err.println("The lists of night " + timed.night() + " differ.");
+        return Main.FAILED;
+      }
+    }
+    return exit;
+  }
+
+  private static String decimal(double value) {
+    return RunPrinter.format("%.2f", value);
+  }
+}

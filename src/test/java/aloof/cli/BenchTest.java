@@ -1,0 +1,76 @@
+package aloof.cli;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import aloof.proto.RunRecord;
+import aloof.testing.Aloof;
+import aloof.testing.Result;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+class BenchTest {
+  private static final String SMALL = "cards --banks 2 --nodes 1 --records 10000 --top 20 --seed 7";
+
+  @TempDir Path dir;
+
+  @Test
+  void timesEachStepAndKeepsWhatAnOutsideCheckNeeds() {
+    Path out = dir.resolve("out");
+    Result result = bench(SMALL + " --steps cold,classic:200,next,cold --out", out).ok();
+
+    assertEquals(
+        List.of("cards:", "step", "load", "cold", "classic:200", "load", "next", "cold"),
+        result.out().lines().map(line -> line.substring(0, line.indexOf(' '))).toList());
+    JsonNode ladder = read(out.resolve("night-1/step-1.json"));
+    JsonNode classic = read(out.resolve("night-1/step-2.json"));
+    JsonNode next = read(out.resolve("night-2/step-3.json"));
+    assertEquals("ladder", ladder.get("method").asString());
+    assertEquals("classic", classic.get("method").asString());
+    assertEquals(20, ladder.get("outliers").size());
+    assertEquals(ladder.get("outliers"), classic.get("outliers"));
+    assertNotEquals(ladder.get("digest"), next.get("digest"));
+    assertEquals(10_000, next.get("records").asLong());
+    assertTrue(ladder.get("cold").asBoolean() && !next.get("cold").asBoolean());
+    assertTrue(ladder.get("nodeCpuSeconds").asDouble() > 0);
+    assertTrue(Files.exists(out.resolve("night-2/bank-02.parquet")));
+  }
+
+  @Test
+  void refusesBadOptionsBeforeItStartsAnything() {
+    assertEquals("", bench(SMALL + " --steps cold,classic:0").exits(2).out());
+    assertEquals("", bench(SMALL + " --steps next,next").exits(2).out());
+    assertEquals("", bench(SMALL + " --out", dir).exits(2).out());
+  }
+
+  @Test
+  void failsOnlyIfTheListsOfOneNightDiffer() {
+    var incomplete =
+        new Bench.Timed(1, RunRecord.newBuilder().setStatus(RunRecord.Status.INCOMPLETE).build());
+    assertEquals(0, Bench.exitCode(List.of(list(1, "a"), list(1, "a"), list(2, "b"))));
+    assertEquals(3, Bench.exitCode(List.of(incomplete, list(1, "a"))));
+    assertEquals(1, Bench.exitCode(List.of(list(1, "a"), incomplete, list(1, "b"))));
+  }
+
+  private static Bench.Timed list(int night, String digest) {
+    return new Bench.Timed(
+        night,
+        RunRecord.newBuilder().setStatus(RunRecord.Status.COMMITTED).setDigest(digest).build());
+  }
+
+  private static Result bench(String words, Path... paths) {
+    return Aloof.run(
+        Stream.concat(Stream.of(("bench " + words).split(" ", -1)), Stream.of(paths)).toArray());
+  }
+
+  private static JsonNode read(Path file) {
+    return JsonMapper.shared().readTree(file);
+  }
+}
