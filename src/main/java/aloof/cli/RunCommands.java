@@ -25,6 +25,7 @@ final class RunCommands {
           SnapshotCommands.Cut.class,
           Run.class,
           Results.class,
+          AuditCommand.class,
           Runs.class,
           Cancel.class,
           Schedule.class,
@@ -78,6 +79,13 @@ final class RunCommands {
     }
   }
 
+  /** That run, or the one that was committed last. */
+  static RunResult result(ConsortiumClient client, @Nullable Long run) {
+    return run == null
+        ? client.latest().orElseThrow(() -> new Unavailable("No run is committed yet."))
+        : client.result(run);
+  }
+
   static RunResult follow(ConsortiumClient client, RunRecord run) {
     try (RunBar bar = new RunBar()) {
       return client.await(run, bar);
@@ -97,10 +105,7 @@ final class RunCommands {
 
     @Override
     int call(ConsortiumClient client) {
-      RunResult result =
-          run == null
-              ? client.latest().orElseThrow(() -> new Unavailable("No run is committed yet."))
-              : client.result(run);
+      RunResult result = result(client, run);
       return RunPrinter.print(waits ? follow(client, result.run()) : result, json);
     }
   }

@@ -26,10 +26,10 @@ final class RunPrinter {
       System.out.print(list(result, Integer.MAX_VALUE) + traffic(run));
     }
     if (!run.getReason().isEmpty()) {
-      System.err.println(run.getReason());
+      System.err.println(printable(run.getReason()));
     }
     return switch (run.getStatus()) {
-      case COMMITTED -> 0;
+      case COMMITTED, PASSED -> 0;
       case REFUSED -> Main.BAD_INPUT;
       case RUNNING, INCOMPLETE, CANCELLED -> Main.INCOMPLETE;
       case FAILED, UNRECOGNIZED -> Main.FAILED;
@@ -72,8 +72,9 @@ final class RunPrinter {
     StringBuilder text = new StringBuilder();
     text.append(
         format(
-            "Run %d is %s: snapshot %d, %,d records, %s, %d rounds, %.2f s.%n",
+            "Run %d %s %s: snapshot %d, %,d records, %s, %d rounds, %.2f s.%n",
             question.getRun(),
+            run.getStatus() == Status.PASSED || run.getStatus() == Status.FAILED ? "has" : "is",
             RunJson.word(run.getStatus()),
             question.getSnapshot(),
             RunResult.records(run),
@@ -141,7 +142,7 @@ final class RunPrinter {
                       format("%,d", RunResult.crossSiteBytes(run)),
                       awaits
                           ? "Waiting for " + String.join(", ", run.getWaitingForList()) + "."
-                          : run.getReason())
+                          : printable(run.getReason()))
                   .stripTrailing());
     }
     return text.toString();

@@ -34,7 +34,10 @@ final class Desk {
    * @param asker {@link #OPERATOR} or a bank's name
    */
   DeskReply answer(String asker, boolean operator, DeskRequest request) {
-    if (!operator && (request.hasSettings() || request.hasRetire())) {
+    if (!operator
+        && (request.hasSettings()
+            || request.hasRetire()
+            || AuditRules.isAudit(request.getStart().getQuestion()))) {
       throw new Refusal("Only the consortium's operator may do this.");
     }
     LedgerCommand.Builder command = Lead.command().setRequestedBy(asker);

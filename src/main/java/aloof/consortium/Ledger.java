@@ -6,6 +6,7 @@ import aloof.gateway.Stored;
 import aloof.model.Entry;
 import aloof.model.Limits;
 import aloof.model.Refusal;
+import aloof.model.Schema;
 import aloof.proto.BankTally;
 import aloof.proto.ChangeSettings;
 import aloof.proto.CutSnapshot;
@@ -31,6 +32,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -239,13 +241,15 @@ public final class Ledger implements StateMachine {
     Long earlier = runsByKey.get(key);
     if (earlier != null) {
       RunRecord run = run(earlier);
-      Question.Builder asked = run.getQuestion().toBuilder().clearRun();
-      if (!question.equals((run.getOwnSnapshot() ? asked.clearSnapshot() : asked).build())) {
+      Question.Builder asked = History.brief(run.getQuestion()).toBuilder().clearRun();
+      if (!History.brief(question)
+          .equals((run.getOwnSnapshot() ? asked.clearSnapshot() : asked).build())) {
         throw new Refusal("This key was used for run " + earlier + ", which asked something else.");
       }
       return earlier;
     }
     check(question);
+    AuditRules.check(question, history);
     if (history.running().size() >= MAX_RUNNING) {
       throw new Refusal("At most " + MAX_RUNNING + " runs can be running at once.");
     }
@@ -302,6 +306,10 @@ public final class Ledger implements StateMachine {
     RunRecord run = run(commit.getRun());
     Question question = run.getQuestion();
     List<Entry> list = Stored.unpack(commit.getList());
+    if (question.hasAudit()) {
+      concludeAudit(run, list, commit, now);
+      return;
+    }
     if (run.getStatus() == Status.COMMITTED && run.getDigest().equals(Entry.digest(list))) {
       return;
     }
@@ -312,12 +320,7 @@ public final class Ledger implements StateMachine {
     CommitRules.require(
         digests.getOrDefault(new Asked(question), digest).equals(digest),
         "it differs from the committed list for the same snapshot, top and neighbors");
-    RunTally.Builder tally = commit.getTally().toBuilder();
-    for (BankTally.Builder bank : tally.getBanksBuilderList()) {
-      commit.getCertificatesList().stream()
-          .filter(certificate -> certificate.getBank().equals(bank.getBank()))
-          .forEach(certificate -> bank.setRecords(certificate.getRecords()));
-    }
+
     digests.put(new Asked(question), digest);
     saved.remove(commit.getRun());
     history.commit(
@@ -325,12 +328,46 @@ public final class Ledger implements StateMachine {
             .setStatus(Status.COMMITTED)
             .setEndedAt(now)
             .setDigest(digest)
-            .setTally(tally),
+            .setTally(certifiedTally(commit)),
         commit.getList());
   }
 
+  private static RunTally certifiedTally(LedgerCommand.Commit commit) {
+    RunTally.Builder tally = commit.getTally().toBuilder();
+    for (BankTally.Builder bank : tally.getBanksBuilderList()) {
+      commit.getCertificatesList().stream()
+          .filter(certificate -> certificate.getBank().equals(bank.getBank()))
+          .forEach(certificate -> bank.setRecords(certificate.getRecords()));
+    }
+    return tally.build();
+  }
+
+  /** An audit's certificates cover only its suspects, so its list is compared and never kept. */
+  private void concludeAudit(
+      RunRecord audit, List<Entry> found, LedgerCommand.Commit commit, long now) {
+    if (audit.getStatus() != Status.RUNNING) {
+      return;
+    }
+    Question question = audit.getQuestion();
+    Optional<String> difference =
+        AuditRules.difference(
+            history.list(run(question.getAudit().getRun())), found, Schema.from(schema));
+    if (difference.isEmpty()) {
+      CommitRules.check(
+          question, snapshot(question.getSnapshot()), found, commit.getCertificatesList());
+    }
+    saved.remove(commit.getRun());
+    history.change(
+        audit.toBuilder()
+            .setQuestion(History.brief(question))
+            .setStatus(difference.isEmpty() ? Status.PASSED : Status.FAILED)
+            .setReason(difference.orElse(""))
+            .setEndedAt(now)
+            .setTally(certifiedTally(commit)));
+  }
+
   private void end(LedgerCommand.End end, long now) {
-    if (end.getStatus() == Status.RUNNING || end.getStatus() == Status.COMMITTED) {
+    if (List.of(Status.RUNNING, Status.COMMITTED, Status.PASSED).contains(end.getStatus())) {
       throw new Refusal("A run can't end as " + RunJson.word(end.getStatus()) + " without a list.");
     }
     RunRecord run = run(end.getRun());
@@ -340,6 +377,7 @@ public final class Ledger implements StateMachine {
     saved.remove(end.getRun());
     history.change(
         run.toBuilder()
+            .setQuestion(History.brief(run.getQuestion()))
             .setStatus(end.getStatus())
             .setEndedAt(now)
             .setReason(end.getReason())

@@ -18,6 +18,9 @@ final class Nightly {
   /** Refuses a bad schedule, and returns a good one with its first time. */
   static NightlySchedule planned(NightlySchedule schedule, long now) {
     Ledger.check(schedule.getQuestion());
+    if (AuditRules.isAudit(schedule.getQuestion())) {
+      throw new Refusal("An audit can't be scheduled.");
+    }
     if (schedule.getDeadlineMillis() < 1000
         || schedule.getDeadlineMillis() > Duration.ofDays(1).toMillis()) {
       throw new Refusal("A nightly run's deadline must be between a second and 24 hours.");

@@ -1,5 +1,6 @@
 package aloof.consortium;
 
+import aloof.gateway.History;
 import aloof.model.Unavailable;
 import aloof.proto.BankReply;
 import aloof.proto.BankRequest;
@@ -43,8 +44,11 @@ final class RunBanks implements Banks {
   /** A call to an absent bank waits for it, so that it goes out the moment the bank is back. */
   @Override
   public CompletableFuture<BankReply> call(String bank, BankRequest request) {
+    // The bank has the whole question in its copy of the history.
+    BankRequest brief =
+        request.toBuilder().setQuestion(History.brief(request.getQuestion())).build();
     noteCall(bank);
-    return lead.scheduler.fork("call " + bank, () -> callWhenReady(line(bank), request));
+    return lead.scheduler.fork("call " + bank, () -> callWhenReady(line(bank), brief));
   }
 
   private BankReply callWhenReady(BankLine line, BankRequest request) {

@@ -1,5 +1,6 @@
 package aloof.consortium;
 
+import aloof.gateway.History;
 import aloof.gateway.Stored;
 import aloof.model.Entry;
 import aloof.model.Refusal;
@@ -155,6 +156,7 @@ final class RunDriver implements RunKeeper {
   /** The run as it stands now. */
   RunRecord live() {
     return run.toBuilder()
+        .setQuestion(History.brief(run.getQuestion()))
         .setEndedAt(lead.now())
         .setTally(tally())
         .addAllWaitingFor(waitingFor())

@@ -1,7 +1,9 @@
 package aloof.gateway;
 
+import aloof.model.Entry;
 import aloof.model.Refusal;
 import aloof.model.Unavailable;
+import aloof.proto.AuditPlan;
 import aloof.proto.ChangeSettings;
 import aloof.proto.ConsortiumOverview;
 import aloof.proto.CutSnapshot;
@@ -24,6 +26,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import java.util.stream.Stream;
 
 /**
  * Cuts snapshots and starts, follows and cancels runs, through failovers. Calls block, and throw
@@ -86,6 +89,34 @@ public final class ConsortiumClient {
     StartRun.Builder start = StartRun.newBuilder().setKey(hashed(key)).setQuestion(question);
     return begin(deadline, millis -> request().setStart(start.setDeadlineMillis(millis)))
         .getRuns(0);
+  }
+
+  /**
+   * Starts an audit of a committed run. It ends as PASSED, or as FAILED with the first difference.
+   *
+   * @param sample about how many random records each bank adds
+   * @param suspects records to score besides the list's own. Their scores are ignored.
+   */
+  public RunRecord startAudit(
+      RunResult audited, int sample, List<Entry> suspects, Duration deadline) {
+    Question asked = audited.run().getQuestion();
+    AuditPlan.Builder plan =
+        AuditPlan.newBuilder()
+            .setRun(asked.getRun())
+            .setSample(sample)
+            .setSeed(scheduler.randomLong());
+    Stream.concat(audited.list().stream(), suspects.stream())
+        .map(entry -> entry.toMessage().toBuilder().clearScore().build())
+        .distinct()
+        .forEach(plan::addSuspects);
+    Question audit =
+        asked.toBuilder()
+            .clearBatch()
+            .setCold(true)
+            .setMethod(Question.Method.AUDIT)
+            .setAudit(plan)
+            .build();
+    return start(newKey(), audit, deadline);
   }
 
   /** Waits until the run has ended, reporting its progress about twice a second. */

@@ -3,6 +3,7 @@ package aloof.gateway;
 import aloof.model.Entry;
 import aloof.proto.HistoryPage;
 import aloof.proto.PackedList;
+import aloof.proto.Question;
 import aloof.proto.RunRecord;
 import aloof.proto.SnapshotRecord;
 import com.google.protobuf.ByteString;
@@ -36,6 +37,13 @@ public final class History {
   private long ledgerId;
   private long revision;
 
+  /** A question without an audit's suspects, which only a running run's record holds. */
+  public static Question brief(Question question) {
+    return question.hasAudit()
+        ? question.toBuilder().setAudit(question.getAudit().toBuilder().clearSuspects()).build()
+        : question;
+  }
+
   /** 0 until the ledger is founded. */
   public synchronized long ledgerId() {
     return ledgerId;
@@ -66,6 +74,18 @@ public final class History {
   /** The run that was committed last. */
   public synchronized Optional<RunRecord> latestCommitted() {
     return Optional.ofNullable(latestCommitted);
+  }
+
+  /** The run that ended last, with a list or without. Audits don't count. */
+  public synchronized Optional<RunRecord> lastEnded() {
+    for (Message change : byRevision.descendingMap().values()) {
+      if (change instanceof RunRecord run
+          && run.getStatus() != RunRecord.Status.RUNNING
+          && !run.getQuestion().hasAudit()) {
+        return Optional.of(run);
+      }
+    }
+    return Optional.empty();
   }
 
   /** Empty unless the run is committed. */

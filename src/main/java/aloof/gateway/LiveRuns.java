@@ -33,7 +33,7 @@ final class LiveRuns {
         .map(
             run ->
                 fetched.stream()
-                    .filter(live -> live.getQuestion().equals(run.getQuestion()))
+                    .filter(live -> live.getQuestion().getRun() == run.getQuestion().getRun())
                     .findFirst()
                     .orElse(run))
         .toList();

@@ -17,6 +17,7 @@ import aloof.task.Scheduler;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CancellationException;
@@ -95,7 +96,8 @@ final class RunHost {
 
   private void solve(long call, BankRequest request, Border border) {
     Question question = request.getQuestion();
-    if (!isRegistered(question)) {
+    Optional<Question> registered = registered(question);
+    if (registered.isEmpty()) {
       LOG.log(Level.INFO, "Run " + question.getRun() + " is unknown here, ended or overdue.");
       border.fault(call, BankFault.RUN_NOT_REGISTERED);
       return;
@@ -103,21 +105,25 @@ final class RunHost {
     BankReply reply;
     hold(question.getRun());
     try {
-      reply = solver.handle(request);
+      reply = solver.handle(request.toBuilder().setQuestion(registered.get()).build());
     } finally {
       // If the run was forgotten meanwhile, this call may have brought its state back.
       hold(question.getRun());
     }
-    if (isRegistered(question)) {
+    if (registered(question).isPresent()) {
       border.solved(call, reply);
     } else {
       border.fault(call, BankFault.RUN_NOT_REGISTERED);
     }
   }
 
-  private boolean isRegistered(Question question) {
-    return history.run(question.getRun()).filter(this::isOpen).stream()
-        .anyMatch(run -> run.getQuestion().equals(question));
+  /** The whole question, if this is the brief one of an open run. */
+  private Optional<Question> registered(Question brief) {
+    return history
+        .run(brief.getRun())
+        .filter(this::isOpen)
+        .map(RunRecord::getQuestion)
+        .filter(whole -> History.brief(whole).equals(brief));
   }
 
   private boolean isOpen(RunRecord run) {

@@ -67,6 +67,15 @@ public final class RunJson {
       }
       json.put("waitingFor", run.getWaitingForList());
     }
+    if (question.hasAudit()) {
+      json.put(
+          "audit",
+          object(
+              "run",
+              Long.toString(question.getAudit().getRun()),
+              "sample",
+              question.getAudit().getSample()));
+    }
     json.put("requestedBy", run.getRequestedBy());
     json.put("requestedAt", time(run.getRequestedAt()));
     json.put("deadline", time(run.getDeadline()));

@@ -228,6 +228,55 @@ class LedgerTest {
     assertEquals(LIST, ledger.history().list(ledger.run(run)));
   }
 
+  private static LedgerCommand.Builder audit(String key, long run, int top) {
+    LedgerCommand.Builder command = start(key, 1, top);
+    command
+        .getStartBuilder()
+        .getQuestionBuilder()
+        .setMethod(Question.Method.AUDIT)
+        .getAuditBuilder()
+        .setRun(run)
+        .addSuspects(LIST.getFirst().toMessage());
+    return command;
+  }
+
+  @Test
+  void anAuditNeedsTheQuestionOfACommittedRun() {
+    long run = pinnedRun("k");
+    refused("no committed list", audit("a", run, 2));
+    apply(commit(run, LIST));
+    refused("snapshot, top and neighbors", audit("a", run, 1));
+    LedgerCommand.Builder planless = audit("a", run, 2);
+    planless.getStartBuilder().getQuestionBuilder().clearAudit();
+    refused("aloof audit", planless);
+  }
+
+  @Test
+  void anAuditPassesOrNamesTheFirstDifferenceAndNeverPublishes() {
+    long run = pinnedRun("k");
+    apply(commit(run, LIST));
+    long passed = apply(audit("passed", run, 2));
+    refusedWith("b has not certified", passed, c -> c.removeCertificates(1));
+    refused("without a list", end(passed, Status.PASSED));
+    apply(commit(passed, LIST));
+    assertEquals(Status.PASSED, ledger.run(passed).getStatus());
+    assertEquals(passed, apply(audit("passed", run, 2)));
+
+    long failed = apply(audit("failed", run, 2));
+    apply(commit(failed, List.of(LIST.getFirst(), entry("a", 7, 8.5))));
+    assertEquals(Status.FAILED, ledger.run(failed).getStatus());
+    assertEquals(
+        "At rank 2 the committed list has id 1 of b with score 8.0, but the audit found id 7 of a with score 8.5.",
+        ledger.run(failed).getReason());
+
+    assertEquals(ledger.run(run), ledger.history().latestCommitted().orElseThrow());
+    assertEquals(ledger.run(run), ledger.history().lastEnded().orElseThrow());
+    for (long audit : List.of(passed, failed)) {
+      assertEquals(List.of(), ledger.history().list(ledger.run(audit)));
+      assertEquals(0, ledger.run(audit).getQuestion().getAudit().getSuspectsCount());
+    }
+  }
+
   @Test
   void savedRoundsKeepTheBestScoresOnce() {
     long run = pinnedRun("k");

@@ -4,13 +4,22 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import aloof.gateway.ConsortiumClient;
+import aloof.gateway.RunResult;
 import aloof.gateway.TrafficRecord;
+import aloof.model.Entry;
+import aloof.model.RecordId;
 import aloof.proto.Crossing;
+import aloof.proto.Question;
+import aloof.proto.RunRecord;
 import aloof.proto.ToBank;
 import aloof.testing.Result;
 import aloof.testing.TestCluster;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -135,6 +144,39 @@ class RunCommandsTest {
   }
 
   @Test
+  void anAuditRescoresTheListAndLeavesItInPlace() throws IOException {
+    JsonNode run = line.run("--top", 6);
+    // The audit is of the run's snapshot, which lacks this record.
+    line.put(0, 0, _ -> 1000, 101);
+    Path suspects =
+        Files.writeString(dir.resolve("suspects.csv"), "bank,id\nbank-03,50\nbank-01,101\n");
+    JsonNode audit =
+        cluster.run("audit", "--suspects", suspects, "--sample", 10, "--json").ok().json();
+    assertEquals("passed", audit.get("status").stringValue());
+    assertEquals(run.get("run"), audit.at("/audit/run"));
+    assertTrue(audit.get("disclosedRecords").longValue() >= 6);
+    assertFalse(audit.has("outliers"));
+    assertEquals(run, cluster.run("results", "--json").ok().json());
+  }
+
+  @Test
+  void anAuditThatFindsAnotherListFails() {
+    ConsortiumClient operator = line.operator();
+    RunResult run =
+        operator.run(
+            Question.newBuilder().setTop(3).setNeighbors(50).build(), Duration.ofMinutes(5));
+    // The product commits no wrong list, so the audit is given wrong suspects: id 50 for id 1.
+    List<Entry> wrong =
+        List.of(run.list().get(0), run.list().get(1), new Entry("bank-03", RecordId.of(50), 0));
+    RunRecord audit =
+        operator.startAudit(
+            new RunResult(run.run(), wrong, false), 0, List.of(), Duration.ofMinutes(5));
+    assertEquals(
+        "At rank 3 the committed list has id 1 of bank-02 with score 1226.0, but the audit found id 50 of bank-03 with score 650.0.",
+        lastLine(cluster.run("results", "--run", audit.getQuestion().getRun(), "--wait").exits(1)));
+  }
+
+  @Test
   void aKeyStartsOneRunWhichOutlivesItsClient() {
     String run = cluster.run("run", "--key", "tonight", "--detach").ok().out().strip();
     assertEquals(run, line.run("--key", "tonight").get("run").stringValue());
@@ -161,6 +203,7 @@ class RunCommandsTest {
     commands.put("102", cluster.begin("run", "--neighbors", 101));
     commands.put("100,000", cluster.begin("run", "--top", 100_001));
     commands.put("no snapshot 9999", cluster.begin("run", "--snapshot", 9999));
+    commands.put("ladder or classic", cluster.begin("run", "--method", "audit"));
     commands.put("no run 9999", cluster.begin("results", "--run", 9999));
     commands.put("time zone", cluster.begin("schedule", "--at", "02:00", "--zone", "Mars"));
     commands.forEach(
