@@ -170,7 +170,8 @@ public final class GrpcNetwork implements Network, AutoCloseable {
         // Peers are known by their certificates, so any name will do, also for odd host names.
         .overrideAuthority("aloof")
         .sslContext(tls)
-        .eventLoopGroup(Connection.LOOPS)
+        // Left to gRPC, one thread can end up with most of the connections.
+        .eventLoopGroup(Connection.LOOPS.next())
         .executor(Connection.CALLS)
         .offloadExecutor(Connection.CALLS)
         .channelFactory(
