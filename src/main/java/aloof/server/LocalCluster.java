@@ -26,7 +26,8 @@ import java.util.function.Consumer;
 
 /** A whole consortium on this machine: real processes that outlive the command that starts them. */
 public final class LocalCluster {
-  private static final Duration START_TIMEOUT = Duration.ofMinutes(10);
+  private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
+  private static final long START_SECONDS_EACH = 5;
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
   private static final Path SETSID = Path.of("/usr/bin/setsid");
 
@@ -100,7 +101,8 @@ public final class LocalCluster {
           }
         };
     try (ClusterFolder folder = ClusterFolder.open(layout.dir())) {
-      Readiness.await(folder, START_TIMEOUT, supervise);
+      Duration timeout = START_TIMEOUT.plusSeconds(START_SECONDS_EACH * processes().size());
+      Readiness.await(folder, timeout, supervise);
     }
   }
 
