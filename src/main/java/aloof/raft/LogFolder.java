@@ -15,6 +15,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
 import org.apache.ratis.server.raftlog.segmented.LogSegment;
 import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
@@ -33,6 +35,7 @@ import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
 final class LogFolder implements AutoCloseable {
   private static final System.Logger LOG = System.getLogger("aloof.raft");
   private static final int VERSION = 1;
+  private static final Pattern CLOSED_SEGMENT = Pattern.compile("log_[0-9]+-([0-9]+)");
 
   private final Path root;
   private final Path current;
@@ -95,6 +98,10 @@ final class LogFolder implements AutoCloseable {
     }
     // The group never changes, and this copy of it has no checksum.
     Files.deleteIfExists(current.resolve("raft-meta.conf"));
+    if (readableEnd(segments()) < 0) {
+      // A purge that was cut short may leave a gap here, and the snapshot holds all of these.
+      setAside("its log is damaged", segments().stream().filter(this::isInSnapshot).toList());
+    }
     List<Path> segments = segments();
     long end = readableEnd(segments);
     if (end < Math.max(0, snapshots.place().index())) {
@@ -127,6 +134,11 @@ final class LogFolder implements AutoCloseable {
         .filter(file -> file.toFile().length() > 0 && LogSegmentPath.matchLogSegment(file) != null)
         .sorted(Comparator.comparing(file -> LogSegmentPath.matchLogSegment(file).getStartEnd()))
         .toList();
+  }
+
+  private boolean isInSnapshot(Path segment) {
+    Matcher closed = CLOSED_SEGMENT.matcher(segment.toFile().getName());
+    return closed.matches() && Long.parseLong(closed.group(1)) <= snapshots.place().index();
   }
 
   /** The last index that follows on from the snapshot, or -1 if a closed segment is at fault. */

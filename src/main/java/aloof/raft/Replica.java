@@ -171,7 +171,13 @@ final class Replica implements AutoCloseable {
       throw new Unavailable("The leader changed or is busy.");
     }
     try {
-      return RaftResult.parseFrom(reply.getMessage().getContent().asReadOnlyByteBuffer());
+      RaftResult result =
+          RaftResult.parseFrom(reply.getMessage().getContent().asReadOnlyByteBuffer());
+      if (!result.hasValue() && !result.hasRefusal()) {
+        // A retry of an entry that the machines skipped, having applied it before a reopening.
+        throw new Unavailable("The command's result is no longer known.");
+      }
+      return result;
     } catch (IOException e) {
       throw new IllegalStateException(e);
     }

@@ -94,6 +94,23 @@ final class DamageTest {
   }
 
   @Test
+  void damageToEntriesThatASnapshotHoldsLosesNothing() throws IOException {
+    try (TestGroup group = new TestGroup(root, "x").up()) {
+      group.fill(group.node("x"));
+      List<String> all = group.node("x").read();
+      group.eventually("a purged log", () -> group.files("x", "log_0-").isEmpty());
+      group.kill("x");
+      Path oldest =
+          group.files("x", "log_").stream()
+              .filter(file -> file.toFile().getName().matches("log_[3-5][0-9][0-9]-.*"))
+              .findFirst()
+              .orElseThrow();
+      TestGroup.flip(oldest, 0.5);
+      assertEquals(all, group.up().node("x").read());
+    }
+  }
+
+  @Test
   void aLoneMemberRefusesADamagedLogAndKeepsIt() throws IOException {
     try (TestGroup group = new TestGroup(root, "x").up()) {
       group.node("x").add("lost " + "padding".repeat(100));

@@ -87,7 +87,10 @@ final class RandomFaultsTest {
       try {
         if (node != null) {
           node.add(name + i + " " + "x".repeat(2000), Duration.ofSeconds(1));
-          acknowledged.add(name + i);
+          // A killed member's threads live on for a moment, which a killed process's don't.
+          if (node.equals(group.node(name))) {
+            acknowledged.add(name + i);
+          }
         }
         if (node != null && i % 10 == 0) {
           Set<String> before = Set.copyOf(acknowledged);

@@ -101,6 +101,9 @@ final class TestGroup implements AutoCloseable {
                 }
                 Caller caller = new Caller(Role.GATEWAY, "bank", name);
                 R reply = (R) target.handlers.get(method.name()).apply(caller, request);
+                if (!target.equals(running.get(address))) {
+                  throw new Unavailable("killed before it answered");
+                }
                 travel(address, name, timeout);
                 return reply;
               })

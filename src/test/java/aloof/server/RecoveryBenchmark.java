@@ -14,10 +14,6 @@ import aloof.testing.Aloof;
 import aloof.testing.Eventually;
 import aloof.testing.TestCluster;
 import com.google.common.base.Preconditions;
-import com.google.common.io.MoreFiles;
-import com.google.common.io.RecursiveDeleteOption;
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -28,13 +24,16 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /**
  * What each kind of failure costs a run and a stream of loads, on 3 banks of 5 real processes. Each
- * run must give the digest of the undisturbed one. docs/operations.md has the command. Properties:
- * {@code records}, {@code repeats}, {@code away} (seconds) and {@code only} (a pattern of names).
+ * run must give the digest of the undisturbed one. Run it with {@code aloof test
+ * -Dtest=RecoveryBenchmark}. Properties: {@code records}, {@code repeats}, {@code away} (seconds)
+ * and {@code only} (a pattern of names).
  */
-public final class RecoveryBenchmark {
+final class RecoveryBenchmark {
   private static final String BANK = "bank-02";
   private static final int REPEATS = Integer.getInteger("repeats", 3);
   private static final Duration AWAY = Duration.ofSeconds(Long.getLong("away", 20));
@@ -44,33 +43,29 @@ public final class RecoveryBenchmark {
   private record Fault(
       String name, Supplier<List<String>> victims, Consumer<String> strike, Duration lasts) {}
 
+  private final Question question =
+      Question.newBuilder().setTop(1000).setNeighbors(50).setCold(true).build();
   private final TestCluster cluster;
   private final Scheduler scheduler;
   private final ConsortiumClient consortium;
-  private final Question question;
 
-  private RecoveryBenchmark(TestCluster cluster) {
-    this.cluster = cluster;
+  RecoveryBenchmark(@TempDir Path root) {
+    cluster = TestCluster.start(root, 3, 5, "--features", 40);
     ClusterFolder folder = cluster.folder();
     scheduler = folder.scheduler();
     consortium = new ConsortiumClient(folder.operator(), folder.coordinators(), scheduler);
-    question = Question.newBuilder().setTop(1000).setNeighbors(50).setCold(true).build();
   }
 
-  public static void main(String[] args) throws IOException {
-    Path root = Files.createTempDirectory("aloof-recovery");
-    try (TestCluster cluster = TestCluster.start(root, 3, 5, "--features", 40)) {
-      Path data = root.resolve("data");
+  @Test
+  void measure(@TempDir Path data) {
+    try (cluster) {
       long records = Long.getLong("records", 6_000_000);
       Aloof.run("generate", "cards", "--records", records, "--banks", 3, "--out", data).ok();
       for (String bank : cluster.folder().banks()) {
         cluster.run("ingest", "--bank", bank, data.resolve(bank + ".parquet")).ok();
       }
-      RecoveryBenchmark benchmark = new RecoveryBenchmark(cluster);
-      benchmark.timeRuns();
-      benchmark.timeLoads();
-    } finally {
-      MoreFiles.deleteRecursively(root, RecursiveDeleteOption.ALLOW_INSECURE);
+      timeRuns();
+      timeLoads();
     }
   }
 
