@@ -4,6 +4,7 @@ import aloof.bank.Bank;
 import aloof.gateway.Gateway;
 import aloof.model.Schema;
 import aloof.proto.BankHealth;
+import aloof.proto.Question;
 import aloof.proto.RunRecord;
 import aloof.task.Scheduler;
 import java.time.Instant;
@@ -68,6 +69,8 @@ record StatusApi(Gateway gateway, Bank bank, Runs runs, Scheduler scheduler) {
         gateway.history().latestCommitted().map(runs::summary).orElse(null),
         gateway.history().runs(RECENT_RUNS).stream()
             .filter(run -> run.getStatus() != RunRecord.Status.RUNNING)
+            // An audit never gives a list, so its end says nothing about the night.
+            .filter(run -> run.getQuestion().getMethod() != Question.Method.AUDIT)
             .max(Comparator.comparingLong(RunRecord::getRevision))
             .map(runs::summary)
             .orElse(null),

@@ -22,7 +22,7 @@ export function notices(status, shown) {
       `It ended on ${time(ended.endedAt)}`,
       ended.waitingFor?.length ? ` with ${banksOf(ended)}, waiting for ${ended.waitingFor.join(', ')}. ` : '. ',
       ended.reason, shown && shown.run === latest.run && ' Below is the last committed list.'),
-    status.running.map(run => notice('busy', `Run ${run.run} is under way.`,
+    status.running.filter(run => !run.audit).map(run => notice('busy', `Run ${run.run} is under way.`,
       'Nothing of its list is shown until it is final. ', h('a', {href: `#runs/${run.run}`}, 'Watch it'))),
     !status.linked && notice('warn', 'No link to the consortium.', 'A newer run may exist that this bank has not heard of.'),
     shown && shown.run !== latest.run && notice('warn', `Run ${latest.run} is newer than this list.`,
@@ -35,7 +35,7 @@ export function notices(status, shown) {
 export function headline(status, review) {
   const {run} = review;
   const newest = run.run === status.latestCommitted.run;
-  const title = !newest ? 'Earlier list' : status.lastEnded.status === 'committed' ? 'Latest list' : 'Last committed list';
+  const title = !newest ? 'Earlier list' : (status.lastEnded ?? run).status === 'committed' ? 'Latest list' : 'Last committed list';
   return [
     h('div', {class: 'title'}, h('h1', {}, title), chip('committed', 'Final'),
       h('span', {class: 'hint'}, `The ${count(Math.min(run.top, run.records))} most isolated of ${count(run.records)} records`)),

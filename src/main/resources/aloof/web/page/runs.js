@@ -47,10 +47,10 @@ function describe(run, now, plot) {
   return [
     h('section', {class: 'card'},
       h('div', {class: 'title'}, h('h1', {}, `Run ${run.run}`), statusChip(run),
-        h('span', {class: 'hint'}, `${capital(run.method)}, top ${count(run.top)}, ${run.neighbors} neighbors, asked for by ${run.requestedBy} on ${time(run.requestedAt)}`),
+        h('span', {class: 'hint'}, `${run.audit ? `Audit of run ${run.audit.run}` : capital(run.method)}, top ${count(run.top)}, ${run.neighbors} neighbors, asked for by ${run.requestedBy} on ${time(run.requestedAt)}`),
         run.status === 'committed' && session.may('analyst') && h('a', {class: 'end', href: `#list/${run.run}`}, 'Open its list'),
         now && session.may('operator') && button('Cancel', cancel, {id: 'cancel', class: 'end'})),
-      run.reason && h('p', {class: 'notice bad'}, run.reason),
+      run.reason && h('p', {class: `notice ${run.status}`}, run.reason),
       facts(
         ['Snapshot', String(run.snapshot)],
         awaited.length ? [now ? 'Waiting for' : 'Waited for', awaited.join(', ')] : run.status === 'committed' && ['Covers', banksOf(run)],
@@ -99,7 +99,7 @@ function bankTable(banks, awaited) {
 
 const historyTable = (runs, shown) => table('Runs', [
   ['Run', run => h('a', {id: `run-${run.run}`, href: `#runs/${run.run}`}, `Run ${run.run}`)],
-  ['Status', statusChip],
+  ['Status', run => [statusChip(run), run.audit && h('small', {}, ` audit of run ${run.audit.run}`)]],
   ['Started', run => time(run.requestedAt)],
   ['Snapshot', run => String(run.snapshot), 'number'],
   ['Records', run => count(run.records), 'number'],
