@@ -13,7 +13,7 @@ import java.util.stream.IntStream;
 
 /** What the ledger demands of an audit, and how it judges one. */
 final class AuditRules {
-  private static final int MAX_SAMPLE = 10_000;
+  private static final int MAX_SAMPLE = 8000;
 
   /** A running run's record must fit in one entry of a bank's log. */
   private static final int MAX_PLAN_BYTES = 8 << 20;
@@ -45,7 +45,7 @@ final class AuditRules {
       throw new Refusal("An audit must have the snapshot, top and neighbors of the audited run.");
     }
     if (plan.getSample() < 0 || plan.getSample() > MAX_SAMPLE) {
-      throw new Refusal("sample must be between 0 and 10,000, not " + plan.getSample() + ".");
+      throw new Refusal("sample must be between 0 and 8,000, not " + plan.getSample() + ".");
     }
     if (plan.getSerializedSize() > MAX_PLAN_BYTES) {
       throw new Refusal("The banks and ids of an audit's suspects may take at most 8 MiB.");
