@@ -3,10 +3,7 @@ package aloof.cli;
 import aloof.ingest.Generator;
 import aloof.server.LocalCluster;
 import aloof.server.Plan;
-import com.google.common.io.MoreFiles;
-import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,11 +29,10 @@ final class DemoCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    Path dir = Files.createTempDirectory("aloof-demo-");
     LocalCluster cluster =
-        LocalCluster.create(
-            dir, Plan.local(Generator.SCHEMA, BANKS, NODES, OptionalLong.empty(), false));
-    Runtime.getRuntime().addShutdownHook(new Thread(() -> remove(cluster)));
+        ScratchCluster.create(
+            "aloof-demo-", Plan.local(Generator.SCHEMA, BANKS, NODES, OptionalLong.empty(), false));
+    Path dir = cluster.layout().dir();
     System.err.printf(
         "Starting 3 coordinators and %d nodes in %d banks...%n", BANKS * NODES, BANKS);
     cluster.up();
@@ -62,14 +58,5 @@ final class DemoCommand implements Callable<Integer> {
       Thread.currentThread().join();
     }
     return 0;
-  }
-
-  private static void remove(LocalCluster cluster) {
-    cluster.down();
-    try {
-      MoreFiles.deleteRecursively(cluster.layout().dir(), RecursiveDeleteOption.ALLOW_INSECURE);
-    } catch (IOException e) {
-      System.err.println("Can't remove " + cluster.layout().dir() + ".");
-    }
   }
 }
