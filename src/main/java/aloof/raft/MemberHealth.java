@@ -6,4 +6,4 @@ package aloof.raft;
  * @param voting it has compared logs since it started and has caught up, so it counts for a quorum
  * @param applied the index of the last entry it applied, or -1
  */
-public record MemberHealth(String name, boolean up, boolean voting, boolean leader, long applied) {}
+public record MemberHealth(String name, boolean voting, boolean leader, long applied) {}

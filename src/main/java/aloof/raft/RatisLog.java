@@ -15,15 +15,12 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
-import java.util.stream.IntStream;
 import org.apache.ratis.protocol.ClientId;
 import org.jspecify.annotations.Nullable;
 
@@ -235,39 +232,21 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
   }
 
   @Override
-  public List<MemberHealth> members(Duration timeout) {
-    List<CompletableFuture<RaftStanding>> asked =
-        new ArrayList<>(peers.others().stream().map(s -> peers.standing(s, timeout)).toList());
-    asked.add(
-        config.seat(), CompletableFuture.supplyAsync(() -> replica().standing(), Runnable::run));
-    return IntStream.range(0, asked.size())
-        .mapToObj(seat -> health(peers.name(seat), asked.get(seat)))
-        .toList();
-  }
-
-  @Override
   public boolean voting() {
     return health().voting();
   }
 
   /** How this member is, without asking any other. */
   public MemberHealth health() {
-    return health(
-        config.self(), CompletableFuture.supplyAsync(() -> replica().standing(), Runnable::run));
-  }
-
-  private MemberHealth health(String name, CompletableFuture<RaftStanding> asked) {
-    try {
-      RaftStanding standing = scheduler.join(asked);
-      return new MemberHealth(
-          name,
-          true,
-          standing.getVoting(),
-          standing.getLeads(),
-          standing.getCommitted().getIndex());
-    } catch (Unavailable _) {
-      return new MemberHealth(name, false, false, false, -1);
-    }
+    RaftStanding standing =
+        openReplica()
+            .map(Replica::standing)
+            .orElse(RaftStanding.newBuilder().setCommitted(Place.NONE.toProto()).build());
+    return new MemberHealth(
+        config.self(),
+        standing.getVoting(),
+        standing.getLeads(),
+        standing.getCommitted().getIndex());
   }
 
   private Optional<Replica> openReplica() {

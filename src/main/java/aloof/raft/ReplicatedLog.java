@@ -2,7 +2,6 @@ package aloof.raft;
 
 import com.google.protobuf.ByteString;
 import java.time.Duration;
-import java.util.List;
 import java.util.Optional;
 
 /**
@@ -38,10 +37,5 @@ public interface ReplicatedLog {
   /** Whether this member counts for a quorum. After a start, it doesn't until it has caught up. */
   default boolean voting() {
     return true;
-  }
-
-  /** Asks every member how it is. One that doesn't answer in time is reported as down. */
-  default List<MemberHealth> members(Duration timeout) {
-    return List.of();
   }
 }

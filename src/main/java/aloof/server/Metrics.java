@@ -92,12 +92,10 @@ final class Metrics {
   }
 
   private void runs(History history) {
-    int running = history.running().size();
-    gauge("runs.running", "Runs under way", running);
-    history.runs(running + 1).stream()
+    gauge("runs.running", "Runs under way", history.running().size());
+    history
+        .lastEnded()
         .map(RunRecord::getStatus)
-        .filter(status -> status != RunRecord.Status.RUNNING)
-        .findFirst()
         .ifPresent(
             status ->
                 flag(

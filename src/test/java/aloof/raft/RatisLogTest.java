@@ -70,8 +70,6 @@ final class RatisLogTest {
       assertThrows(Unavailable.class, () -> old.log.catchUp(Duration.ofMillis(200)));
       assertThrows(Unavailable.class, () -> old.add("never", Duration.ofMillis(200)));
       follower.add("second");
-      assertEquals(
-          2, follower.log.members(Duration.ofSeconds(2)).stream().filter(MemberHealth::up).count());
       group.heal();
       assertEquals(List.of("first", "second"), old.read());
     }
