@@ -4,19 +4,14 @@ import aloof.bank.Bank;
 import aloof.gateway.Gateway;
 import aloof.model.Schema;
 import aloof.proto.BankHealth;
-import aloof.proto.Question;
-import aloof.proto.RunRecord;
 import aloof.task.Scheduler;
 import java.time.Instant;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** How the bank and the nightly run stand. */
 record StatusApi(Gateway gateway, Bank bank, Runs runs, Scheduler scheduler) {
-  private static final int RECENT_RUNS = 100;
-
   record Machine(String name, boolean up, boolean member, boolean retired) {}
 
   record Storage(
@@ -67,13 +62,7 @@ record StatusApi(Gateway gateway, Bank bank, Runs runs, Scheduler scheduler) {
             health.getBytes(),
             machines),
         gateway.history().latestCommitted().map(runs::summary).orElse(null),
-        gateway.history().runs(RECENT_RUNS).stream()
-            .filter(run -> run.getStatus() != RunRecord.Status.RUNNING)
-            // An audit never gives a list, so its end says nothing about the night.
-            .filter(run -> run.getQuestion().getMethod() != Question.Method.AUDIT)
-            .max(Comparator.comparingLong(RunRecord::getRevision))
-            .map(runs::summary)
-            .orElse(null),
+        gateway.history().lastEnded().map(runs::summary).orElse(null),
         runs.summaries(gateway.history().running()));
   }
 }
