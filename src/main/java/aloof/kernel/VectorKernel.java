@@ -8,6 +8,7 @@ import jdk.incubator.vector.DoubleVector;
 import jdk.incubator.vector.FloatVector;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.VectorOperators;
+import jdk.incubator.vector.VectorShuffle;
 import jdk.incubator.vector.VectorSpecies;
 
 /** The kernel on the Vector API. Loops are unrolled by hand so that sums stay in registers. */
@@ -204,6 +205,23 @@ final class VectorKernel implements Kernel {
     }
   }
 
+  private static final VectorShuffle<Float> SWAP_8 = swap(8);
+  private static final VectorShuffle<Float> SWAP_4 = swap(4);
+  private static final VectorShuffle<Float> SWAP_2 = swap(2);
+  private static final VectorShuffle<Float> SWAP_1 = swap(1);
+
+  private static VectorShuffle<Float> swap(int gap) {
+    return VectorShuffle.fromOp(F, lane -> (lane ^ gap) % LANES);
+  }
+
+  /** Adds the lanes in a fixed order. That of reduceLanes changes once the code is compiled. */
+  private static float total(FloatVector lanes) {
+    FloatVector sums = LANES > 8 ? lanes.add(lanes.rearrange(SWAP_8)) : lanes;
+    sums = LANES > 4 ? sums.add(sums.rearrange(SWAP_4)) : sums;
+    sums = sums.add(sums.rearrange(SWAP_2));
+    return sums.add(sums.rearrange(SWAP_1)).lane(0);
+  }
+
   @Override
   public float center(
       int stride, float[] rows, int row, float[] centers, int center, float[] into, int at) {
@@ -213,7 +231,7 @@ final class VectorKernel implements Kernel {
       gap.mul(-2).intoArray(into, at + f);
       sum = gap.fma(gap, sum);
     }
-    return sum.reduceLanes(VectorOperators.ADD);
+    return total(sum);
   }
 
   @Override
@@ -363,7 +381,7 @@ final class VectorKernel implements Kernel {
       FloatVector value = load(values, at + i);
       sum = sum.add(value, value.lt(limit));
     }
-    return sum.reduceLanes(VectorOperators.ADD);
+    return total(sum);
   }
 
   @Override

@@ -19,6 +19,9 @@ public final class NodeSolver {
   /** A gateway that dies can't say that its run has ended. */
   private static final Duration IDLE_LIMIT = Duration.ofMinutes(30);
 
+  /** Another run needs the memory sooner. An idle run that does go on only repeats its work. */
+  private static final Duration IDLE_LIMIT_FOR_ROOM = Duration.ofMinutes(2);
+
   /**
    * An index that this many runs have passed over belongs to a stand-in that is no longer needed.
    */
@@ -28,6 +31,7 @@ public final class NodeSolver {
 
   private static final class Session {
     final CompletableFuture<ShardRun> opened = new CompletableFuture<>();
+    int calls;
     long usedAt;
   }
 
@@ -81,15 +85,21 @@ public final class NodeSolver {
         sessions.remove(key, session);
       }
       throw e;
+    } finally {
+      synchronized (this) {
+        session.calls--;
+        session.usedAt = scheduler.nanos();
+      }
     }
   }
 
   private synchronized Session session(Key key, Session fresh) {
     ended.check(key.run);
     long now = scheduler.nanos();
-    sessions.values().removeIf(old -> now - old.usedAt > IDLE_LIMIT.toNanos());
+    Duration limit = key.run > lastRun ? IDLE_LIMIT_FOR_ROOM : IDLE_LIMIT;
+    sessions.values().removeIf(old -> old.calls == 0 && now - old.usedAt > limit.toNanos());
     Session session = sessions.computeIfAbsent(key, _ -> fresh);
-    session.usedAt = now;
+    session.calls++;
     return session;
   }
 

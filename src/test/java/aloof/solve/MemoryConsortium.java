@@ -86,7 +86,9 @@ final class MemoryConsortium implements Banks {
 
       @Override
       public List<String> holders(int partition) {
-        return List.of(Integer.toString(partition));
+        return IntStream.range(0, solvers.size())
+            .mapToObj(i -> Integer.toString((partition + i) % solvers.size()))
+            .toList();
       }
 
       @Override
