@@ -42,7 +42,7 @@ public final class SimRaft {
     void applied(String machine, ByteString command, ByteString reply) throws IOException;
   }
 
-  private record Result(ByteString reply, String refusal) {}
+  private record Result(int index, ByteString reply, String refusal) {}
 
   /** The machines' states after an index. */
   record Saved(int index, Map<String, ByteString> states) {}
@@ -271,9 +271,9 @@ public final class SimRaft {
     private void apply(Command command) {
       Result result;
       try {
-        result = new Result(machines.get(command.machine).apply(applied, command.bytes), null);
+        result = new Result(applied, machines.get(command.machine).apply(applied, command.bytes), null);
       } catch (Refusal e) {
-        result = new Result(null, e.getMessage());
+        result = new Result(applied, null, e.getMessage());
       }
       if (command.result == null) {
         command.result = result;
@@ -292,8 +292,8 @@ public final class SimRaft {
       }
     }
 
-    @Override
-    public ByteString submit(StateMachine machine, ByteString command, Duration timeout) {
+    /** Like the real one, it returns only once this member has applied the command too. */
+@Override public ByteString submit(StateMachine machine, ByteString command, Duration timeout) {
       CompletableFuture<Result> answer = new CompletableFuture<>();
       askLeader(
           answer,
@@ -303,8 +303,7 @@ public final class SimRaft {
                 new Command(
                     machine.name(),
                     command,
-                    result ->
-                        network.send(target.process, process, () -> answer.complete(result))));
+                    result -> network.send(target.process, process, () -> whenApplied(result.index, () -> answer.complete(result)))));
             target.process.after(sim.millis(1, 20), SimRaft.this::replicate);
           });
       Result result = answer.join();
@@ -323,19 +322,17 @@ public final class SimRaft {
           target -> {
             if (hasQuorum(target)) {
               int index = committed.size();
-              network.send(target.process, process, () -> whenApplied(index, caughtUp));
+              network.send(target.process, process, () -> whenApplied(index, () -> caughtUp.complete(true)));
             }
           });
     }
 
-    private void whenApplied(int index, CompletableFuture<Boolean> done) {
-      if (applied >= index) {
-        done.complete(true);
+    private void whenApplied(int index, Runnable action) { if (applied >= index) { action.run();
       } else {
         var _ =
             awaited
                 .computeIfAbsent(index, _ -> new CompletableFuture<>())
-                .thenAccept(done::complete);
+                .thenRun(action);
       }
     }
 

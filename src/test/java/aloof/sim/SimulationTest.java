@@ -1,10 +1,12 @@
 package aloof.sim;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assertions.fail;
 
+import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -44,13 +46,16 @@ class SimulationTest {
             "write to a full disk"));
   }
 
-  @Test
-  void aSeedReplaysExactly() {
-    for (long seed = 0; seed < 4; seed++) {
-      assertEquals(Trial.run(seed).fingerprint(), Trial.run(seed).fingerprint(), "seed " + seed);
-    }
-    assertNotEquals(Trial.run(0).fingerprint(), Trial.run(1).fingerprint());
-  }
+/** Another JVM has other identity hashes, another order in Set.of, and colder code. */
+@Test
+void seedsReplayExactlyInAnotherJvm() throws IOException {
+ Process other = new Variant("unchanged").sweep("0", "6", "1").start();
+ try (var output = other.inputReader(UTF_8)) {
+  long fingerprint = sweep(0, 6).fingerprint;
+  assertEquals(List.of("fingerprint " + fingerprint), output.lines().filter(line -> line.startsWith("fingerprint")).toList());
+  assertNotEquals(fingerprint, sweep(1, 6).fingerprint);
+ } finally { other.destroyForcibly(); }
+}
 
   private static Sweep sweep(long first, int count) {
     Sweep sweep = new Sweep(first, count, THREADS);

@@ -15,7 +15,10 @@ public final class Sweep {
 
   final Map<Long, Throwable> failures = new ConcurrentSkipListMap<>();
 
-  Sweep(long first, int count, int threads) {
+  /** Stands for every event and message of the seeds that passed. */
+long fingerprint;
+
+Sweep(long first, int count, int threads) {
     try (var pool = Executors.newFixedThreadPool(threads)) {
       for (long seed = first; seed < first + count; seed++) {
         long thisSeed = seed;
@@ -29,7 +32,8 @@ public final class Sweep {
       Simulation sim = Trial.run(seed);
       synchronized (marks) {
         sim.marks().forEach((what, times) -> marks.merge(what, times, Long::sum));
-        marks.merge("simulated seconds", sim.nanos() / 1_000_000_000, Long::sum);
+        fingerprint += sim.fingerprint();
+marks.merge("simulated seconds", sim.nanos() / 1_000_000_000, Long::sum);
       }
     } catch (RuntimeException | AssertionError e) {
       failures.put(seed, e);
@@ -50,7 +54,8 @@ public final class Sweep {
         .limit(1)
         .map(Throwables::getStackTraceAsString)
         .forEach(System.out::println);
-    System.out.println(count - sweep.failures.size() + " of " + count + " seeds passed");
+    System.out.println("fingerprint " + sweep.fingerprint);
+System.out.println(count - sweep.failures.size() + " of " + count + " seeds passed");
     System.exit(sweep.failures.isEmpty() ? 0 : 1);
   }
 }

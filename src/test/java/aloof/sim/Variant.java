@@ -1,0 +1,63 @@
+package aloof.sim;
+
+import java.io.File;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import javax.tools.ToolProvider;
+
+/** The product with a few edits, compiled from a scratch copy so that it needs no switches. */
+record Variant(String name, List<Edit> edits) {
+  /** Replaces text in a file under src/main/java/aloof, whatever its line breaks. */
+  record Edit(String file, String from, String to) {}
+
+  private static final String CLASS_PATH = System.getProperty("java.class.path");
+
+  Variant(String name, Edit... edits) {
+    this(name, List.of(edits));
+  }
+
+  /** A {@link Sweep} of this variant, in another JVM with this one's flags. */
+  ProcessBuilder sweep(String... arguments) throws IOException {
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(ManagementFactory.getRuntimeMXBean().getInputArguments());
+    command.add("-cp");
+    command.add(edits.isEmpty() ? CLASS_PATH : compile() + File.pathSeparator + CLASS_PATH);
+    command.add(Sweep.class.getName());
+    command.addAll(List.of(arguments));
+    return new ProcessBuilder(command).redirectErrorStream(true);
+  }
+
+  /** Returns a folder with the changed classes. */
+  private Path compile() throws IOException {
+    Path folder = Files.createTempDirectory(Path.of("target"), "variant");
+    List<String> javac =
+        new ArrayList<>(List.of("-proc:none", "-cp", CLASS_PATH, "-d", folder.toString()));
+    for (Edit edit : edits) {
+      Path original = Path.of("src/main/java/aloof", edit.file);
+      Path copy = folder.resolve(original.getFileName());
+      if (!Files.exists(copy)) {
+        javac.add(Files.copy(original, copy).toString());
+      }
+      String anySpacing =
+          Arrays.stream(edit.from.split(" ")).map(Pattern::quote).collect(Collectors.joining("\\s*"));
+      Matcher match = Pattern.compile(anySpacing).matcher(Files.readString(copy));
+      if (!match.find()) {
+        throw new IllegalStateException(original + " has changed, and lacks: " + edit.from);
+      }
+      Files.writeString(copy, match.replaceFirst(Matcher.quoteReplacement(edit.to)));
+    }
+    if (ToolProvider.getSystemJavaCompiler().run(null, null, null, javac.toArray(String[]::new)) != 0) {
+      throw new IllegalStateException("This no longer compiles: " + name);
+    }
+    return folder;
+  }
+}
