@@ -21,7 +21,7 @@ import javax.tools.ToolProvider;
  * sources, and seeds run until one fails: {@code PlantedBugs SEEDS THREADS [PART_OF_A_NAME]}.
  */
 public final class PlantedBugs {
-  private static final List<Variant> BUGS =
+  static final List<Variant> BUGS =
       List.of(
           new Variant(
               "a reply counted twice: an old one is taken as new",
@@ -48,7 +48,7 @@ public final class PlantedBugs {
           new Variant(
               "a commit without one bank",
               new Edit(
-                  "consortium/RunDriver.java",
+                  "consortium/RunBanks.java",
                   "return List.copyOf(lines.keySet());",
                   """
                   var linked = lines.keySet().stream().filter(b -> line(b).isLinked()).toList();

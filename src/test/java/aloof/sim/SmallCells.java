@@ -8,10 +8,12 @@ import java.io.IOException;
  * skip most cells: {@code SmallCells FIRST COUNT THREADS}.
  */
 public final class SmallCells {
-  private SmallCells() {}
+  static final Variant VARIANT = new Variant("small cells", new Edit("index/Trainer.java", "CELL_RECORDS = 1024", "CELL_RECORDS = 24"));
+
+private SmallCells() {}
 
   public static void main(String[] args) throws IOException, InterruptedException {
-    var edit = new Edit("index/Trainer.java", "CELL_RECORDS = 1024", "CELL_RECORDS = 24");
-    System.exit(new Variant("small cells", edit).sweep(args).inheritIO().start().waitFor());
+    
+    System.exit(VARIANT.sweep(args).inheritIO().start().waitFor());
   }
 }

@@ -30,15 +30,14 @@ record Variant(String name, List<Edit> edits) {
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(ManagementFactory.getRuntimeMXBean().getInputArguments());
     command.add("-cp");
-    command.add(edits.isEmpty() ? CLASS_PATH : compile() + File.pathSeparator + CLASS_PATH);
+    command.add(edits.isEmpty() ? CLASS_PATH : compile(Files.createTempDirectory(Path.of("target"), "variant")) + File.pathSeparator + CLASS_PATH);
     command.add(Sweep.class.getName());
     command.addAll(List.of(arguments));
     return new ProcessBuilder(command).redirectErrorStream(true);
   }
 
-  /** Returns a folder with the changed classes. */
-  private Path compile() throws IOException {
-    Path folder = Files.createTempDirectory(Path.of("target"), "variant");
+  /** Fills an empty folder with the changed classes, and returns it. */
+  Path compile(Path folder) throws IOException {
     List<String> javac =
         new ArrayList<>(List.of("-proc:none", "-cp", CLASS_PATH, "-d", folder.toString()));
     for (Edit edit : edits) {

@@ -1,0 +1,74 @@
+# Simulating blocking code, and what the simulation found
+
+## The problem
+
+The protocols are plain blocking code, which is easy to read but doesn't replay: threads interleave
+as they please. We wanted the production classes themselves under seeded faults, quickly enough for
+10,000 seeds.
+
+## Running one task at a time
+
+Time for a switch to a task and back, in a ping-pong loop on a busy 32-core machine (second of two
+passes):
+
+| Option | Time |
+|---|---|
+| Platform threads passing a semaphore | 62,754 ns |
+| Virtual threads passing a semaphore | 4,810 ns |
+| The JDK's internal `Continuation`, on one thread | 125 ns |
+
+We chose continuations. Besides the speed, a crash is simply dropping them: no `finally` block runs,
+as in a real crash, whereas a thread must be unwound or leaked. The price is an internal API and one
+`--add-opens`, in one test class. Rewriting the protocols as polled state machines was considered
+and not built.
+
+We expected a continuation to refuse to yield inside `synchronized`, which would have checked "never
+block under a lock" for free. On JDK 25 it yields, and the thread no longer shows the lock. So the
+simulator asks the JVM for held monitors at the first eight waits of each kind of task. That is a
+sample, not a proof.
+
+## Knowing the right answer while requests are in doubt
+
+A load whose reply is lost may or may not have committed, and a checker outside must allow both. The
+simulation instead reads the order of commits from the model's log, and takes the rows from what the
+client meant. So each list is compared at the event in which it first appears. That order is checked
+separately against the acknowledgements that clients saw.
+
+## Bugs found in the product
+
+| Bug | How it showed | Fix |
+|---|---|---|
+| Calls on the cross-site link were numbered from 1 on every link, so a reply replayed after a reconnection answered another run's call | Wrong lists in 14 of the first 200 seeds. That was with a stand-in solver; the real one also checks each reply's attempt and serial | Numbers start at random |
+| `classic` ordered its first batch by place in the index, which differs on a stand-in node, so each failover before the first round disclosed other records | One seed: 77 records out for a top 30, with no cut-off yet | Order by a hash of the id |
+| A deposed gateway finished a disclosure through the new leader, and recorded it as sent on a closed link | One seed in 500: the bank's records showed one disclosure and the run's report none. Nothing had left | Nothing is recorded for a closed link, and the rule counts what arrives. The disclosure log may overstate, which is the safe side |
+| `reduceLanes(ADD)` adds floats in one order when interpreted and in another once compiled. Lists were right, but bounds varied in their last bits | Two runs of the same 200 seeds gave different hashes, although 4 seeds in one JVM and 25 in two had agreed | A fixed order of additions; then the hashes agreed |
+
+## False alarms, which were most of the failures
+
+- **Silent loss.** The first network model dropped a request and let the call wait out its timeout of
+  up to hours, while pings got through. Seeds hung. On a real connection, loss ends in a broken
+  connection within five seconds, and the model now does that.
+- **A harsher Raft than ours.** Receipts counted a replaced row as new, and we reported it as a bug in
+  the store. But the real `submit` waits until the local member has applied the command, and the
+  model didn't.
+- **Damage that needs no repair.** Flipped bits stayed on disk in seeds that were healthy. We changed
+  the rule from "no damaged file" to "each committed piece has three sound copies", and made it
+  compare bytes, since a second flip can undo the first.
+- **A clock set back** between passing a deadline and ending the run looked like giving up early.
+
+One rule checked nothing at first. "A snapshot holds what was acknowledged" looked requests up by
+key, the ledger stores keys in another form, and a miss was skipped. We noticed it by reading the
+ledger. The rule now counts its checks, and the long test requires that count and those of the rare
+branches to be above zero.
+
+## Does it catch bugs?
+
+Of twelve planted bugs, eleven were caught at first within 300 seeds. The triangle bound without its
+margin was not. That bound is tight only when a judged record has k equal neighbors, and no data had
+both many copies and single records. After adding such a shape, all twelve are caught, the slowest at
+seed 176. Seven of the twelve first trip an exception in the product, not the comparison with brute
+force.
+
+With 500 seeds under JaCoCo, these shares of lines ran: `index` 99%, `solve` 99%, `bank` 95%,
+`consortium` 92%, `store` 88% and `gateway` 69%. The rest is mostly refusals of bad input, real files,
+JSON and the staff's queries.
