@@ -4,17 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import aloof.sim.Variant.Edit;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
-import java.util.stream.Collectors;
-import javax.tools.ToolProvider;
 
 /**
  * Shows that the simulation catches bugs. Each is planted in a scratch copy of the production
@@ -100,7 +91,6 @@ public final class PlantedBugs {
                   "keeper.save(progress.getRound(), entered)",
                   "keeper.save(progress.getRound(), List.of())")));
 
-
   private PlantedBugs() {}
 
   public static void main(String[] args) throws IOException {
@@ -115,9 +105,10 @@ public final class PlantedBugs {
     System.exit(allCaught ? 0 : 1);
   }
 
-private static Optional<String> firstFailure(Variant bug, String seeds, String threads) throws IOException {
- Process sweep = bug.sweep("0", seeds, threads).start();
- try (var output = sweep.inputReader(UTF_8)) {
+  private static Optional<String> firstFailure(Variant bug, String seeds, String threads)
+      throws IOException {
+    Process sweep = bug.sweep("0", seeds, threads).start();
+    try (var output = sweep.inputReader(UTF_8)) {
       return output.lines().filter(line -> line.startsWith(Sweep.FAILED)).findFirst();
     } finally {
       sweep.destroyForcibly();

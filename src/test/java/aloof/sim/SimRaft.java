@@ -271,7 +271,8 @@ public final class SimRaft {
     private void apply(Command command) {
       Result result;
       try {
-        result = new Result(applied, machines.get(command.machine).apply(applied, command.bytes), null);
+        result =
+            new Result(applied, machines.get(command.machine).apply(applied, command.bytes), null);
       } catch (Refusal e) {
         result = new Result(applied, null, e.getMessage());
       }
@@ -293,7 +294,8 @@ public final class SimRaft {
     }
 
     /** Like the real one, it returns only once this member has applied the command too. */
-@Override public ByteString submit(StateMachine machine, ByteString command, Duration timeout) {
+    @Override
+    public ByteString submit(StateMachine machine, ByteString command, Duration timeout) {
       CompletableFuture<Result> answer = new CompletableFuture<>();
       askLeader(
           answer,
@@ -303,7 +305,11 @@ public final class SimRaft {
                 new Command(
                     machine.name(),
                     command,
-                    result -> network.send(target.process, process, () -> whenApplied(result.index, () -> answer.complete(result)))));
+                    result ->
+                        network.send(
+                            target.process,
+                            process,
+                            () -> whenApplied(result.index, () -> answer.complete(result)))));
             target.process.after(sim.millis(1, 20), SimRaft.this::replicate);
           });
       Result result = answer.join();
@@ -322,17 +328,17 @@ public final class SimRaft {
           target -> {
             if (hasQuorum(target)) {
               int index = committed.size();
-              network.send(target.process, process, () -> whenApplied(index, () -> caughtUp.complete(true)));
+              network.send(
+                  target.process, process, () -> whenApplied(index, () -> caughtUp.complete(true)));
             }
           });
     }
 
-    private void whenApplied(int index, Runnable action) { if (applied >= index) { action.run();
+    private void whenApplied(int index, Runnable action) {
+      if (applied >= index) {
+        action.run();
       } else {
-        var _ =
-            awaited
-                .computeIfAbsent(index, _ -> new CompletableFuture<>())
-                .thenRun(action);
+        var _ = awaited.computeIfAbsent(index, _ -> new CompletableFuture<>()).thenRun(action);
       }
     }
 

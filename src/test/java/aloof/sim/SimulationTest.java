@@ -46,16 +46,20 @@ class SimulationTest {
             "write to a full disk"));
   }
 
-/** Another JVM has other identity hashes, another order in Set.of, and colder code. */
-@Test
-void seedsReplayExactlyInAnotherJvm() throws IOException {
- Process other = new Variant("unchanged").sweep("0", "6", "1").start();
- try (var output = other.inputReader(UTF_8)) {
-  long fingerprint = sweep(0, 6).fingerprint;
-  assertEquals(List.of("fingerprint " + fingerprint), output.lines().filter(line -> line.startsWith("fingerprint")).toList());
-  assertNotEquals(fingerprint, sweep(1, 6).fingerprint);
- } finally { other.destroyForcibly(); }
-}
+  /** Another JVM has other identity hashes, another order in Set.of, and colder code. */
+  @Test
+  void seedsReplayExactlyInAnotherJvm() throws IOException {
+    Process other = new Variant("unchanged").sweep("0", "6", "1").start();
+    try (var output = other.inputReader(UTF_8)) {
+      long fingerprint = sweep(0, 6).fingerprint;
+      assertEquals(
+          List.of("fingerprint " + fingerprint),
+          output.lines().filter(line -> line.startsWith("fingerprint")).toList());
+      assertNotEquals(fingerprint, sweep(1, 6).fingerprint);
+    } finally {
+      other.destroyForcibly();
+    }
+  }
 
   private static Sweep sweep(long first, int count) {
     Sweep sweep = new Sweep(first, count, THREADS);

@@ -8,12 +8,15 @@ import java.io.IOException;
  * skip most cells: {@code SmallCells FIRST COUNT THREADS}.
  */
 public final class SmallCells {
-  static final Variant VARIANT = new Variant("small cells", new Edit("index/Trainer.java", "CELL_RECORDS = 1024", "CELL_RECORDS = 24"));
+  static final Variant VARIANT =
+      new Variant(
+          "small cells",
+          new Edit("index/Trainer.java", "CELL_RECORDS = 1024", "CELL_RECORDS = 24"));
 
-private SmallCells() {}
+  private SmallCells() {}
 
   public static void main(String[] args) throws IOException, InterruptedException {
-    
+
     System.exit(VARIANT.sweep(args).inheritIO().start().waitFor());
   }
 }

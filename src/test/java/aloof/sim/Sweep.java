@@ -16,9 +16,9 @@ public final class Sweep {
   final Map<Long, Throwable> failures = new ConcurrentSkipListMap<>();
 
   /** Stands for every event and message of the seeds that passed. */
-long fingerprint;
+  long fingerprint;
 
-Sweep(long first, int count, int threads) {
+  Sweep(long first, int count, int threads) {
     try (var pool = Executors.newFixedThreadPool(threads)) {
       for (long seed = first; seed < first + count; seed++) {
         long thisSeed = seed;
@@ -33,7 +33,7 @@ Sweep(long first, int count, int threads) {
       synchronized (marks) {
         sim.marks().forEach((what, times) -> marks.merge(what, times, Long::sum));
         fingerprint += sim.fingerprint();
-marks.merge("simulated seconds", sim.nanos() / 1_000_000_000, Long::sum);
+        marks.merge("simulated seconds", sim.nanos() / 1_000_000_000, Long::sum);
       }
     } catch (RuntimeException | AssertionError e) {
       failures.put(seed, e);
@@ -55,7 +55,7 @@ marks.merge("simulated seconds", sim.nanos() / 1_000_000_000, Long::sum);
         .map(Throwables::getStackTraceAsString)
         .forEach(System.out::println);
     System.out.println("fingerprint " + sweep.fingerprint);
-System.out.println(count - sweep.failures.size() + " of " + count + " seeds passed");
+    System.out.println(count - sweep.failures.size() + " of " + count + " seeds passed");
     System.exit(sweep.failures.isEmpty() ? 0 : 1);
   }
 }

@@ -30,7 +30,12 @@ record Variant(String name, List<Edit> edits) {
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(ManagementFactory.getRuntimeMXBean().getInputArguments());
     command.add("-cp");
-    command.add(edits.isEmpty() ? CLASS_PATH : compile(Files.createTempDirectory(Path.of("target"), "variant")) + File.pathSeparator + CLASS_PATH);
+    command.add(
+        edits.isEmpty()
+            ? CLASS_PATH
+            : compile(Files.createTempDirectory(Path.of("target"), "variant"))
+                + File.pathSeparator
+                + CLASS_PATH);
     command.add(Sweep.class.getName());
     command.addAll(List.of(arguments));
     return new ProcessBuilder(command).redirectErrorStream(true);
@@ -47,14 +52,17 @@ record Variant(String name, List<Edit> edits) {
         javac.add(Files.copy(original, copy).toString());
       }
       String anySpacing =
-          Arrays.stream(edit.from.split(" ")).map(Pattern::quote).collect(Collectors.joining("\\s*"));
+          Arrays.stream(edit.from.split(" "))
+              .map(Pattern::quote)
+              .collect(Collectors.joining("\\s*"));
       Matcher match = Pattern.compile(anySpacing).matcher(Files.readString(copy));
       if (!match.find()) {
         throw new IllegalStateException(original + " has changed, and lacks: " + edit.from);
       }
       Files.writeString(copy, match.replaceFirst(Matcher.quoteReplacement(edit.to)));
     }
-    if (ToolProvider.getSystemJavaCompiler().run(null, null, null, javac.toArray(String[]::new)) != 0) {
+    if (ToolProvider.getSystemJavaCompiler().run(null, null, null, javac.toArray(String[]::new))
+        != 0) {
       throw new IllegalStateException("This no longer compiles: " + name);
     }
     return folder;
