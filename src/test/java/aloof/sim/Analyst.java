@@ -189,7 +189,7 @@ final class Analyst {
         switch (run.getStatus()) {
           case COMMITTED -> true;
           case CANCELLED -> cancelled.contains(question.getRun());
-          case REFUSED -> tooFew(question, run.getDeadline());
+          case REFUSED -> tooFew(question);
           case INCOMPLETE -> late(run) || capped(run);
           default -> false;
         };
@@ -197,12 +197,11 @@ final class Analyst {
     return result;
   }
 
-  private boolean tooFew(Question question, long deadline) {
+  private boolean tooFew(Question question) {
     // A refusal may reach the ledger before the positions of its snapshot do.
     long snapshot = question.getSnapshot();
     while (!referee.knows(snapshot)) {
-      if (process.now().toEpochMilli() > deadline) {
-        return true; // The snapshot was abandoned, so there is nothing to count.
+      if (referee.abandoned(snapshot)) { return true; // It has no positions, so there is nothing to count.
       }
       process.sleep(Duration.ofSeconds(1));
     }

@@ -12,7 +12,7 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.Map;
+import java.util.Map; import java.util.List; import aloof.proto.News;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -25,10 +25,16 @@ final class BorderWatch implements World.Tap {
   private static final class Run {
     final Map<String, Set<RecordId>> left = new HashMap<>();
     final Map<String, Set<ByteString>> arrived = new HashMap<>();
-    int round;
+    boolean roundCompleted;
     int leftByLastRound;
 
-    int total() {
+/** How many had left when the current batch could begin. */
+int leftBeforeBatch;
+
+
+    void completeRound() { roundCompleted = true; leftByLastRound = total(); leftBeforeBatch = leftByLastRound; }
+
+int total() {
       return left.values().stream().mapToInt(Set::size).sum();
     }
 
@@ -40,7 +46,9 @@ final class BorderWatch implements World.Tap {
   private final Simulation sim;
   private final World world;
   private final Map<Long, Question> questionOfAttempt = new HashMap<>();
-  private final Map<Long, Run> runs = new HashMap<>();
+  private final Map<Long, Integer> verdictsOfAttempt = new HashMap<>();
+private final Set<List<Long>> savedRounds = new HashSet<>();
+private final Map<Long, Run> runs = new HashMap<>();
 
   BorderWatch(World world) {
     this.sim = world.sim;
@@ -61,8 +69,17 @@ final class BorderWatch implements World.Tap {
   @Override
   public void entering(Site site, ToBank message) {
     if (message.hasSolve()) {
-      questionOfAttempt.put(
-          message.getSolve().getNews().getAttempt(), message.getSolve().getQuestion());
+      News news = message.getSolve().getNews();
+Question question = message.getSolve().getQuestion();
+Run run = run(question.getRun());
+// A new leader knows nothing of the unfinished batch, and may choose another one.
+if (questionOfAttempt.put(news.getAttempt(), question) == null && run.roundCompleted) { run.leftBeforeBatch = run.total(); }
+// A round that changes no entry is saved later or never, but shows in its verdicts.
+int verdicts = news.getFirstVerdict() + news.getVerdictsCount();
+if (verdicts > verdictsOfAttempt.getOrDefault(news.getAttempt(), 0)) {
+ verdictsOfAttempt.put(news.getAttempt(), verdicts);
+ run.completeRound();
+}
     }
   }
 
@@ -90,7 +107,7 @@ final class BorderWatch implements World.Tap {
         "%s passed its cap with %d records",
         site.name,
         left.size());
-    int fresh = run.total() - run.leftByLastRound;
+    int fresh = run.total() - run.leftBeforeBatch;
     sim.check(
         fresh <= allowance(question, run),
         "Run %d let %d records out without completing a round",
@@ -110,26 +127,22 @@ final class BorderWatch implements World.Tap {
     coordinator.accept(message);
   }
 
-  /**
-   * A batch is about {@code top}, or as much as has been scored. The factor allows for a new leader
-   * that chooses other records.
-   */
-  private static int allowance(Question question, Run run) {
-    int classicBatch = question.getBatch() > 0 ? question.getBatch() : 100;
-    boolean growing = run.round > 0;
-    int batch = growing && question.getMethod() == Question.Method.CLASSIC ? classicBatch : 4;
-    return 2 * Math.max(Math.max(batch, run.leftByLastRound), question.getTop() * 5 / 4);
-  }
+/**
+ * A batch is about {@code top}, and later up to as much as has been scored. The factor allows for a
+ * gateway that fails while it sends one.
+ */
+private static int allowance(Question question, Run run) {
+ int first = Math.max(4, question.getTop() * 5 / 4);
+ int classic = question.getBatch() > 0 ? question.getBatch() : 100;
+ int later = question.getMethod() == Question.Method.CLASSIC ? classic : 4 + run.leftByLastRound;
+ return 2 * (run.roundCompleted ? Math.max(first, later) : first);
+}
 
   private void applied(ByteString bytes) throws IOException {
     LedgerCommand command = LedgerCommand.parseFrom(bytes);
-    if (command.hasSave()) {
-      Run run = run(command.getSave().getRun());
-      if (command.getSave().getRound() > run.round) {
-        run.round = command.getSave().getRound();
-        run.leftByLastRound = run.total();
-      }
-    } else if (command.hasCommit()) {
+    if (command.hasSave() && savedRounds.add(List.of(command.getSave().getRun(), (long) command.getSave().getRound()))) {
+ run(command.getSave().getRun()).completeRound();
+} else if (command.hasCommit()) {
       long id = command.getCommit().getRun();
       for (var tally : command.getCommit().getTally().getBanksList()) {
         int arrived = run(id).arrived.getOrDefault(tally.getBank(), Set.of()).size();

@@ -174,7 +174,11 @@ final class Referee {
     return entry.bank() + "/" + world.plan.schema().format(entry.id()) + ":" + entry.score();
   }
 
-  /** Whether the snapshot has been seen ready. */
+  boolean abandoned(long snapshot) {
+ return world.histories.values().stream().flatMap(history -> history.snapshot(snapshot).stream()).anyMatch(known -> known.getState() == SnapshotRecord.State.ABANDONED);
+}
+
+/** Whether the snapshot has been seen ready. */
   boolean knows(long snapshot) {
     return positions.containsKey(snapshot);
   }
