@@ -39,9 +39,23 @@ separately against the acknowledgements that clients saw.
 | Bug | How it showed | Fix |
 |---|---|---|
 | Calls on the cross-site link were numbered from 1 on every link, so a reply replayed after a reconnection answered another run's call | Wrong lists in 14 of the first 200 seeds. That was with a stand-in solver; the real one also checks each reply's attempt and serial | Numbers start at random |
-| `classic` ordered its first batch by place in the index, which differs on a stand-in node, so each failover before the first round disclosed other records | One seed: 77 records out for a top 30, with no cut-off yet | Order by a hash of the id |
+| With `classic`, each coordinator failover before the first completed round discloses a different first batch | 77 records out for a top 30, with no cut-off yet | Not fixed; see below |
 | A deposed gateway finished a disclosure through the new leader, and recorded it as sent on a closed link | One seed in 500: the bank's records showed one disclosure and the run's report none. Nothing had left | Nothing is recorded for a closed link, and the rule counts what arrives. The disclosure log may overstate, which is the safe side |
 | `reduceLanes(ADD)` adds floats in one order when interpreted and in another once compiled. Lists were right, but bounds varied in their last bits | Two runs of the same 200 seeds gave different hashes, although 4 seeds in one JVM and 25 in two had agreed | A fixed order of additions; then the hashes agreed |
+
+### One more batch for each new leader
+
+We blamed `classic`'s first order, which went by place in the index, and changed it to a hash of the
+id. That was not the whole cause: two of the next 8,000 seeds did the same. Their traces showed that
+the banks had measured the lost batch, which lowered bounds, so the next leader was rightly offered
+other records. Four more seeds showed that after the first cut-off, with either method, a new leader
+may also choose a different batch, since only a round's scores are saved and not its candidates.
+
+So each failover in mid-round can cost one batch of disclosures, and only the bank's cap limits the
+total. Offering a run's disclosed but unscored records first would close this; it was reasoned about
+and not built. We relaxed our own rule to say what holds: two batches for each leader, and for the
+ladder's first batch a limit over all leaders. The same sweep showed the rule mistaking late saves
+for missing rounds, so it now also counts a round when its verdicts reach a bank.
 
 ## False alarms, which were most of the failures
 

@@ -72,8 +72,10 @@ private final Map<Long, Run> runs = new HashMap<>();
       News news = message.getSolve().getNews();
 Question question = message.getSolve().getQuestion();
 Run run = run(question.getRun());
-// A new leader knows nothing of the unfinished batch, and may choose another one.
-if (questionOfAttempt.put(news.getAttempt(), question) == null && run.roundCompleted) { run.leftBeforeBatch = run.total(); }
+// A new leader knows nothing of the unfinished batch, and may choose another one. Only the
+// ladder's first batch must stay about the same: the classic method's has lowered bounds by then.
+boolean mayDiffer = run.roundCompleted || question.getMethod() == Question.Method.CLASSIC;
+if (questionOfAttempt.put(news.getAttempt(), question) == null && mayDiffer) { run.leftBeforeBatch = run.total(); }
 // A round that changes no entry is saved later or never, but shows in its verdicts.
 int verdicts = news.getFirstVerdict() + news.getVerdictsCount();
 if (verdicts > verdictsOfAttempt.getOrDefault(news.getAttempt(), 0)) {
