@@ -201,7 +201,8 @@ final class Analyst {
     // A refusal may reach the ledger before the positions of its snapshot do.
     long snapshot = question.getSnapshot();
     while (!referee.knows(snapshot)) {
-      if (referee.abandoned(snapshot)) { return true; // It has no positions, so there is nothing to count.
+      if (referee.abandoned(snapshot)) {
+        return true; // It has no positions, so there is nothing to count.
       }
       process.sleep(Duration.ofSeconds(1));
     }

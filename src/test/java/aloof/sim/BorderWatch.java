@@ -5,6 +5,7 @@ import aloof.model.RecordId;
 import aloof.proto.Candidates;
 import aloof.proto.FromBank;
 import aloof.proto.LedgerCommand;
+import aloof.proto.News;
 import aloof.proto.Question;
 import aloof.proto.ToBank;
 import aloof.sim.World.Site;
@@ -12,7 +13,8 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.Map; import java.util.List; import aloof.proto.News;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -28,13 +30,16 @@ final class BorderWatch implements World.Tap {
     boolean roundCompleted;
     int leftByLastRound;
 
-/** How many had left when the current batch could begin. */
-int leftBeforeBatch;
+    /** How many had left when the current batch could begin. */
+    int leftBeforeBatch;
 
+    void completeRound() {
+      roundCompleted = true;
+      leftByLastRound = total();
+      leftBeforeBatch = leftByLastRound;
+    }
 
-    void completeRound() { roundCompleted = true; leftByLastRound = total(); leftBeforeBatch = leftByLastRound; }
-
-int total() {
+    int total() {
       return left.values().stream().mapToInt(Set::size).sum();
     }
 
@@ -47,8 +52,8 @@ int total() {
   private final World world;
   private final Map<Long, Question> questionOfAttempt = new HashMap<>();
   private final Map<Long, Integer> verdictsOfAttempt = new HashMap<>();
-private final Set<List<Long>> savedRounds = new HashSet<>();
-private final Map<Long, Run> runs = new HashMap<>();
+  private final Set<List<Long>> savedRounds = new HashSet<>();
+  private final Map<Long, Run> runs = new HashMap<>();
 
   BorderWatch(World world) {
     this.sim = world.sim;
@@ -70,18 +75,21 @@ private final Map<Long, Run> runs = new HashMap<>();
   public void entering(Site site, ToBank message) {
     if (message.hasSolve()) {
       News news = message.getSolve().getNews();
-Question question = message.getSolve().getQuestion();
-Run run = run(question.getRun());
-// A new leader knows nothing of the unfinished batch, and may choose another one. Only the
-// ladder's first batch must stay about the same: the classic method's has lowered bounds by then.
-boolean mayDiffer = run.roundCompleted || question.getMethod() == Question.Method.CLASSIC;
-if (questionOfAttempt.put(news.getAttempt(), question) == null && mayDiffer) { run.leftBeforeBatch = run.total(); }
-// A round that changes no entry is saved later or never, but shows in its verdicts.
-int verdicts = news.getFirstVerdict() + news.getVerdictsCount();
-if (verdicts > verdictsOfAttempt.getOrDefault(news.getAttempt(), 0)) {
- verdictsOfAttempt.put(news.getAttempt(), verdicts);
- run.completeRound();
-}
+      Question question = message.getSolve().getQuestion();
+      Run run = run(question.getRun());
+      // A new leader knows nothing of the unfinished batch, and may choose another one. Only the
+      // ladder's first batch must stay about the same: the classic method's has lowered bounds by
+      // then.
+      boolean mayDiffer = run.roundCompleted || question.getMethod() == Question.Method.CLASSIC;
+      if (questionOfAttempt.put(news.getAttempt(), question) == null && mayDiffer) {
+        run.leftBeforeBatch = run.total();
+      }
+      // A round that changes no entry is saved later or never, but shows in its verdicts.
+      int verdicts = news.getFirstVerdict() + news.getVerdictsCount();
+      if (verdicts > verdictsOfAttempt.getOrDefault(news.getAttempt(), 0)) {
+        verdictsOfAttempt.put(news.getAttempt(), verdicts);
+        run.completeRound();
+      }
     }
   }
 
@@ -129,22 +137,24 @@ if (verdicts > verdictsOfAttempt.getOrDefault(news.getAttempt(), 0)) {
     coordinator.accept(message);
   }
 
-/**
- * A batch is about {@code top}, and later up to as much as has been scored. The factor allows for a
- * gateway that fails while it sends one.
- */
-private static int allowance(Question question, Run run) {
- int first = Math.max(4, question.getTop() * 5 / 4);
- int classic = question.getBatch() > 0 ? question.getBatch() : 100;
- int later = question.getMethod() == Question.Method.CLASSIC ? classic : 4 + run.leftByLastRound;
- return 2 * (run.roundCompleted ? Math.max(first, later) : first);
-}
+  /**
+   * A batch is about {@code top}, and later up to as much as has been scored. The factor allows for
+   * a gateway that fails while it sends one.
+   */
+  private static int allowance(Question question, Run run) {
+    int first = Math.max(4, question.getTop() * 5 / 4);
+    int classic = question.getBatch() > 0 ? question.getBatch() : 100;
+    int later = question.getMethod() == Question.Method.CLASSIC ? classic : 4 + run.leftByLastRound;
+    return 2 * (run.roundCompleted ? Math.max(first, later) : first);
+  }
 
   private void applied(ByteString bytes) throws IOException {
     LedgerCommand command = LedgerCommand.parseFrom(bytes);
-    if (command.hasSave() && savedRounds.add(List.of(command.getSave().getRun(), (long) command.getSave().getRound()))) {
- run(command.getSave().getRun()).completeRound();
-} else if (command.hasCommit()) {
+    if (command.hasSave()
+        && savedRounds.add(
+            List.of(command.getSave().getRun(), (long) command.getSave().getRound()))) {
+      run(command.getSave().getRun()).completeRound();
+    } else if (command.hasCommit()) {
       long id = command.getCommit().getRun();
       for (var tally : command.getCommit().getTally().getBanksList()) {
         int arrived = run(id).arrived.getOrDefault(tally.getBank(), Set.of()).size();

@@ -175,10 +175,12 @@ final class Referee {
   }
 
   boolean abandoned(long snapshot) {
- return world.histories.values().stream().flatMap(history -> history.snapshot(snapshot).stream()).anyMatch(known -> known.getState() == SnapshotRecord.State.ABANDONED);
-}
+    return world.histories.values().stream()
+        .flatMap(history -> history.snapshot(snapshot).stream())
+        .anyMatch(known -> known.getState() == SnapshotRecord.State.ABANDONED);
+  }
 
-/** Whether the snapshot has been seen ready. */
+  /** Whether the snapshot has been seen ready. */
   boolean knows(long snapshot) {
     return positions.containsKey(snapshot);
   }
