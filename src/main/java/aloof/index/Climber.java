@@ -69,8 +69,8 @@ public final class Climber {
                 byCell(
                     (bounds, cell, items, from, to, into) ->
                         bounds.byInnerRows(cell, 1536 * times, items, from, to, into))),
-            new Rung("near cells", 12, byProbe(6 * times)),
-            new Rung("own node", 3, byProbe(36 * times)));
+            new Rung("near cells", 12, byProbe(4 * times)),
+            new Rung("own node", 3, byProbe(24 * times)));
     long start = scheduler.nanos();
     CellBounds bounds = new CellBounds(index, k);
     for (int cell = 0; cell < index.cells.length; cell++) {
@@ -160,8 +160,8 @@ public final class Climber {
 
   private Step byProbe(int cells) {
     return (items, from, to, into) -> {
-      for (int first = from; first < to; first += search.probeBatch()) {
-        long[] batch = Arrays.copyOfRange(items, first, Math.min(to, first + search.probeBatch()));
+      for (int first = from; first < to; first += search.probeBatch(k)) {
+        long[] batch = Arrays.copyOfRange(items, first, Math.min(to, first + search.probeBatch(k)));
         Nearest[] nearest =
             Stream.generate(() -> new Nearest(k + 1, Double.POSITIVE_INFINITY))
                 .limit(batch.length)

@@ -85,6 +85,7 @@ final class Encoder {
         Math.max(Rows.CHUNK, Math.min(pieces.size() + Rows.CHUNK, BATCH_FLOATS / layout.stride()));
     private final float[] rows = layout.newRows(capacity);
     private final int[] refs = new int[capacity];
+    private final float[] gap = layout.newRows(1);
 
     void run(Chunks chunks) {
       Frame.Reader reader = shape.frame().new Reader();
@@ -109,18 +110,31 @@ final class Encoder {
 
     private void stage(int cell, int[] offsets, int from, int to) {
       int stride = layout.stride();
-      float[] centers = shape.tree().centers;
+
       for (int i = from; i < to; i++) {
         int at = room(cell);
         int home = cell;
-        if (!(Kernel.ACTIVE.encode(layout, rows, offsets[i], centers, cell * stride, open[cell], at)
-            < Margins.WILD)) {
+        if (!(encode(cell, offsets[i], at) < Margins.WILD)) {
           home = shape.wildCell();
           at = room(home);
         }
         open[home][at + layout.refField()] = refs[offsets[i] / stride];
         counts[home]++;
       }
+    }
+
+    private float encode(int cell, int offset, int at) {
+      double[] anchor = shape.anchors()[cell];
+      if (anchor == null) {
+        return Kernel.ACTIVE.encode(
+            layout, rows, offset, shape.tree().centers, cell * layout.stride(), open[cell], at);
+      }
+      Frame.offset(
+          shape.frame().precise(pieces.point(refs[offset / layout.stride()], shape.scales())),
+          anchor,
+          gap);
+      return Kernel.ACTIVE.encode(
+          layout, gap, 0, shape.tree().centers, shape.wildCell() * layout.stride(), open[cell], at);
     }
 
     /** Where the cell's next row goes in its open block. */

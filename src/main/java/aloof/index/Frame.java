@@ -55,6 +55,20 @@ final class Frame {
     return sorted.length == 0 ? ifNone : sorted[(int) (sorted.length * share)];
   }
 
+  /** A scaled point in the frame, before it is rounded to float32. */
+  double[] precise(double[] point) {
+    double[] moved = new double[point.length];
+    Arrays.setAll(moved, f -> (point[f] - origin[f]) * unit);
+    return moved;
+  }
+
+  /** Writes the difference of two such points as a row. */
+  static void offset(double[] point, double[] anchor, float[] row) {
+    for (int f = 0; f < point.length; f++) {
+      row[f] = (float) (point[f] - anchor[f]);
+    }
+  }
+
   /** Writes one scaled point as a row. */
   void place(double[] point, float[] rows, int at) {
     for (int f = 0; f < point.length; f++) {

@@ -31,6 +31,14 @@ record Margins(double gamma, double perScale) {
     return 0x1p-22 * norm + TINY;
   }
 
+  /**
+   * The same where the center is subtracted in float64. Rounding that offset is within the other
+   * margins.
+   */
+  static double precisePosition(double norm) {
+    return 0x1p-50 * norm + TINY;
+  }
+
   /** How far a computed square may be off, given the two offsets' norms. */
   double square(double query, double row) {
     return gamma * (query + row) * (query + row);

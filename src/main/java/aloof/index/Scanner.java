@@ -38,6 +38,11 @@ final class Scanner {
   private final double[] offsets;
   private int visiting;
 
+  /** The queries' errors as the cell being scanned sees them. */
+  private double[] errors;
+
+  private final float[] gap;
+
   /** Keeps the compiler from removing {@link #touch}. */
   int touched;
 
@@ -50,6 +55,8 @@ final class Scanner {
     stride = layout.stride();
     tile = new float[TILE_BLOCKS * layout.tileFloats()];
     visitors = new int[queries.count];
+    errors = queries.errors;
+    gap = layout.newRows(1);
     centered = layout.newRows(queries.count + GROUP);
     norms = new float[queries.count + GROUP];
     offsets = new double[queries.count];
@@ -59,21 +66,37 @@ final class Scanner {
    * Whether a record within {@code reach} of a center, {@code offset} away, can be in the query's
    * radius.
    */
-  boolean reaches(int query, double offset, double reach) {
-    return offset * (1 - margins.gamma()) <= nearest[query].radius + queries.errors[query] + reach;
+  boolean reaches(int query, double offset, double error, double reach) {
+    return offset * (1 - margins.gamma()) <= nearest[query].radius + error + reach;
   }
 
   /** Adds a query to the next {@link #scan} of this cell. */
   void admit(int cell, int query) {
-    norms[visiting] =
-        Kernel.ACTIVE.center(
-            stride,
-            queries.rows,
-            query * stride,
-            index.shape.tree().centers,
-            cell * stride,
-            centered,
-            visiting * stride);
+    Shape shape = index.shape;
+    double[] anchor = shape.anchors()[cell];
+    if (anchor == null) {
+      norms[visiting] =
+          Kernel.ACTIVE.center(
+              stride,
+              queries.rows,
+              query * stride,
+              shape.tree().centers,
+              cell * stride,
+              centered,
+              visiting * stride);
+    } else {
+      Frame.offset(queries.points[query], anchor, gap);
+      norms[visiting] =
+          Kernel.ACTIVE.center(
+              stride,
+              gap,
+              0,
+              shape.tree().centers,
+              shape.wildCell() * stride,
+              centered,
+              visiting * stride);
+    }
+    errors = anchor == null ? queries.errors : queries.pointErrors;
     offsets[visiting] = Math.sqrt(norms[visiting]);
     visitors[visiting++] = query;
   }
@@ -140,7 +163,7 @@ final class Scanner {
 
   private void dismiss(double reach) {
     for (int v = visiting - 1; v >= 0; v--) {
-      if (!reaches(visitors[v], offsets[v], reach)) {
+      if (!reaches(visitors[v], offsets[v], errors[visitors[v]], reach)) {
         visiting--;
         visitors[v] = visitors[visiting];
         norms[v] = norms[visiting];
@@ -190,13 +213,13 @@ final class Scanner {
 
   /** A computed square at or over this belongs to a record beyond the radius. */
   private float limit(int v, double reach, double error) {
-    double far = nearest[visitors[v]].radius + queries.errors[visitors[v]] + error;
+    double far = nearest[visitors[v]].radius + errors[visitors[v]] + error;
     return (float) ((far * far + margins.square(offsets[v], reach)) * (1 + 0x1p-22));
   }
 
   private void collect(int cell, Block block, int v, int at, float limit) {
     Nearest best = nearest[visitors[v]];
-    double slack = queries.errors[visitors[v]] + index.shape.error(cell, 0);
+    double slack = errors[visitors[v]] + index.shape.error(cell, 0);
     float twoGammas = (float) (2 * margins.gamma());
     for (int rows = Kernel.ACTIVE.under(out, at, limit) & block.live();
         rows != 0;

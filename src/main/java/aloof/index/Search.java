@@ -49,6 +49,7 @@ public final class Search {
     double[][] squares = new double[queries.size()][];
     inBatches(
         queries.size(),
+        k,
         (from, to) -> {
           List<Query> part = queries.subList(from, to);
           Nearest[] nearest =
@@ -61,18 +62,19 @@ public final class Search {
     return squares;
   }
 
-  int probeBatch() {
-    return PROBE_BATCH_FLOATS / stride;
+  /** Each query also holds about 2k floats of neighbors. */
+  int probeBatch(int k) {
+    return PROBE_BATCH_FLOATS / Math.max(stride, k / 2);
   }
 
   /** A range of a list. */
-  interface Range {
+  private interface Range {
     void run(int from, int to);
   }
 
-  /** Splits the queries of a probe over the cores. */
-  void inBatches(int count, Range range) {
-    int size = Math.clamp(Math.ceilDiv(count, scheduler.cores()), 64, probeBatch());
+  /** Splits queries over the cores. */
+  private void inBatches(int count, int k, Range range) {
+    int size = Math.clamp(Math.ceilDiv(count, scheduler.cores()), 64, probeBatch(k));
     scheduler.parallel(
         Math.ceilDiv(count, size),
         part -> range.run(part * size, Math.min(count, (part + 1) * size)));
@@ -184,8 +186,10 @@ public final class Search {
                   scanner,
                   cell,
                   squares,
-                  queries.count,
-                  watcher == null ? index.cells[cell][0].reach() : Double.POSITIVE_INFINITY);
+                  queries.errors,
+                  watcher == null
+                      ? index.cells[cell][0].reach() + index.shape.centerError(cell)
+                      : Double.POSITIVE_INFINITY);
               scanner.scan(cell, watcher);
             }
           }
@@ -193,6 +197,7 @@ public final class Search {
     List<List<Neighbor>> found = new ArrayList<>(Collections.nCopies(part.size(), List.of()));
     inBatches(
         part.size(),
+        k,
         (from, to) -> {
           for (int q = from; q < to; q++) {
             found.set(q, merge(nearest, q, k));
@@ -201,9 +206,10 @@ public final class Search {
     return found;
   }
 
-  private static void admit(Scanner scanner, int cell, float[] squares, int count, double reach) {
-    for (int q = 0; q < count; q++) {
-      if (scanner.reaches(q, (float) Math.sqrt(squares[q]), reach)) {
+  private static void admit(
+      Scanner scanner, int cell, float[] squares, double[] errors, double reach) {
+    for (int q = 0; q < errors.length; q++) {
+      if (scanner.reaches(q, (float) Math.sqrt(squares[q]), errors[q], reach)) {
         scanner.admit(cell, q);
       }
     }

@@ -28,9 +28,11 @@ final class Trainer {
   private final Layout layout;
   private final int stride;
   private final float[] rows;
+  private final int[] refs;
   private final double samplesPerCell;
 
-  private Trainer(Layout layout, float[] rows, double samplesPerCell) {
+  private Trainer(Layout layout, float[] rows, int[] refs, double samplesPerCell) {
+    this.refs = refs;
     this.layout = layout;
     this.stride = layout.stride();
     this.rows = rows;
@@ -45,6 +47,7 @@ final class Trainer {
     float[] rows = layout.newRows(count);
     // Evenly spaced and in order, which a disk serves best. Ids are hashed, so spacing brings no
     // bias.
+    int[] refs = IntStream.range(0, count).map(i -> (int) ((long) i * records / count)).toArray();
     int parts = scheduler.cores();
     scheduler.parallel(
         parts,
@@ -52,10 +55,7 @@ final class Trainer {
           for (int i = (int) ((long) count * part / parts);
               i < (long) count * (part + 1) / parts;
               i++) {
-            frame.place(
-                pieces.point((int) ((long) i * records / count), scales),
-                rows,
-                i * layout.stride());
+            frame.place(pieces.point(refs[i], scales), rows, i * layout.stride());
           }
         });
     for (int i = 0; i < rows.length; i++) {
@@ -64,7 +64,7 @@ final class Trainer {
     double perCell = Math.max(12, (double) CELL_RECORDS * count / Math.max(1, records));
     Tree.Node root = new Tree.Node();
     int[] all = IntStream.range(0, count).map(i -> i * layout.stride()).toArray();
-    Trainer trainer = new Trainer(layout, rows, perCell);
+    Trainer trainer = new Trainer(layout, rows, refs, perCell);
     int[][] shares = trainer.split(root, all, 0);
     scheduler.parallel(
         shares.length, child -> trainer.grow(root.children[child], shares[child], 1));
@@ -85,7 +85,7 @@ final class Trainer {
     List<float[]> centers =
         fan < 2 || depth == MAX_DEPTH ? List.of() : cluster(members, fan, random);
     if (centers.size() < 2) {
-      node.center = robustMean(members);
+      center(node, members);
       return new int[0][];
     }
     node.table = table(centers);
@@ -148,8 +148,11 @@ final class Trainer {
     return sum;
   }
 
-  /** The mean without far members, one of which would cost the whole cell its precision. */
-  private float[] robustMean(int[] members) {
+  /**
+   * Centers a leaf on the mean without far members, one of which would cost the whole cell its
+   * precision.
+   */
+  private void center(Tree.Node leaf, int[] members) {
     float[] mean = mean(members, 0, members.length);
     float[] scratch = layout.newRows(1);
     float[] squares = new float[members.length];
@@ -163,7 +166,15 @@ final class Trainer {
             .filter(i -> squares[i] <= 4 * sorted[sorted.length / 2])
             .map(i -> members[i])
             .toArray();
-    return near.length == members.length ? mean : robustMean(near);
+    if (near.length < members.length) {
+      center(leaf, near);
+      return;
+    }
+    leaf.center = mean;
+    if (members.length > 0) {
+      leaf.member = refs[members[0] / stride];
+      leaf.spread = Math.sqrt(sorted[sorted.length / 2]);
+    }
   }
 
   /**

@@ -19,6 +19,11 @@ final class Tree {
     Node[] children = {};
     float[] center = {};
     int leaf;
+
+    /** The reference of a typical member, and the members' median distance from the center. */
+    int member;
+
+    double spread;
   }
 
   /** Receives the rows of one leaf, as offsets into the routed array. */
@@ -34,17 +39,18 @@ final class Tree {
   /** The leaves' centers, column-major. */
   final float[] columns;
 
+  final List<Node> leafNodes = new ArrayList<>();
   private final Node root;
 
   Tree(Layout layout, Node root) {
     this.root = root;
-    List<Node> found = new ArrayList<>();
-    collect(root, found);
-    leaves = found.size();
+    collect(root, leafNodes);
+    leaves = leafNodes.size();
     centers = layout.newRows(leaves + 1);
     for (int leaf = 0; leaf < leaves; leaf++) {
-      found.get(leaf).leaf = leaf;
-      System.arraycopy(found.get(leaf).center, 0, centers, leaf * layout.stride(), layout.stride());
+      leafNodes.get(leaf).leaf = leaf;
+      System.arraycopy(
+          leafNodes.get(leaf).center, 0, centers, leaf * layout.stride(), layout.stride());
     }
     columns = layout.columns(centers, leaves);
   }

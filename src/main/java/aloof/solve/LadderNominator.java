@@ -31,8 +31,13 @@ final class LadderNominator implements Nominator {
 
   private static final int MAX_BEAM = 1 << 16;
 
-  private static final int HOME_CELLS = 24;
-  private static final int FOREIGN_CELLS = 8;
+  /**
+   * Cells probed for a record in its whole bank. The nearest cells of many nodes beat the many
+   * cells of one.
+   */
+  private static final int HOME_CELLS = 128;
+
+  private static final int FOREIGN_CELLS = 64;
 
   /**
    * A record waits a round if a nominee is so near that this share of its bound would cover the
@@ -196,14 +201,15 @@ final class LadderNominator implements Nominator {
     }
   }
 
+  private int cellsEach(int inAll, int most) {
+    return Math.clamp(inAll / sources.size(), most / 5 + 1, most) * Math.ceilDiv(k, 64);
+  }
+
   private void probe(List<Suspect> chosen, Predicate<Suspect> unfinished) {
     for (List<Suspect> open = chosen; !open.isEmpty(); ) {
       view.search()
           .probe(
-              Lists.transform(open, suspect -> suspect.home),
-              k + 1,
-              4,
-              HOME_CELLS * Math.ceilDiv(k, 64));
+              Lists.transform(open, suspect -> suspect.home), k + 1, 4, cellsEach(HOME_CELLS, 24));
       open.forEach(suspect -> suspect.rescore(k));
       Suspect.learn(open.stream().filter(unfinished).toList(), view);
       open =
@@ -247,7 +253,7 @@ final class LadderNominator implements Nominator {
   /** Stops early for a candidate that this bank's records alone put behind the cut-off. */
   private List<double[]> probeAll(List<BankSearch.Hunt> hunts) {
     for (List<BankSearch.Hunt> open = hunts; !open.isEmpty(); ) {
-      view.search().probe(open, k + 1, 16, FOREIGN_CELLS * Math.ceilDiv(k, 64));
+      view.search().probe(open, k + 1, 16, cellsEach(FOREIGN_CELLS, 6));
       open =
           open.stream()
               .filter(

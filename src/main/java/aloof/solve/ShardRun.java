@@ -4,6 +4,7 @@ import aloof.index.Index;
 import aloof.index.Search;
 import aloof.model.LiveRows;
 import aloof.model.Schema;
+import aloof.model.Unavailable;
 import aloof.proto.Question;
 import aloof.proto.ShardLook;
 import aloof.proto.ShardReply;
@@ -26,6 +27,7 @@ final class ShardRun {
   private final Turns turns;
   private final Cutoff cutoff = new Cutoff();
   private final Tallies times = new Tallies();
+  private boolean broken;
   private @Nullable LadderShard ladder;
   private @Nullable ClassicShard classic;
 
@@ -47,7 +49,18 @@ final class ShardRun {
   }
 
   ShardReply handle(ShardRequest request) {
-    return turns.take(() -> answer(request));
+    return turns.take(
+        () -> {
+          // A step that failed half way may have taken records off the ladder without handing them
+          // over.
+          if (broken) {
+            throw new Unavailable("An earlier step on this shard failed.");
+          }
+          broken = true;
+          ShardReply reply = answer(request);
+          broken = false;
+          return reply;
+        });
   }
 
   private ShardReply answer(ShardRequest request) {

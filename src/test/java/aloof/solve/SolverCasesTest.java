@@ -2,16 +2,24 @@ package aloof.solve;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import aloof.index.Index;
 import aloof.ingest.Generator;
 import aloof.ingest.Workload;
 import aloof.model.Entry;
 import aloof.model.LiveRows;
 import aloof.model.RecordId;
+import aloof.model.Rows;
+import aloof.model.Schema;
+import aloof.model.Unavailable;
 import aloof.proto.AuditPlan;
 import aloof.proto.Explanation;
 import aloof.proto.Question;
+import aloof.proto.RungCount;
+import aloof.proto.ShardRequest;
+import aloof.proto.ShardTake;
 import aloof.task.Scheduler;
 import aloof.task.ThreadScheduler;
 import com.google.common.collect.Lists;
@@ -19,8 +27,11 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -122,6 +133,68 @@ class SolverCasesTest {
             .contains("'f0' rules the distance"),
         result.outcome().toString());
     assertTrue(result.disclosed() < 2000, "disclosed " + result.disclosed() + " of 8,000 allowed");
+  }
+
+  @Test
+  void settlesAGroupWithAMissingCodeOnItsNodes() {
+    SplittableRandom random = new SplittableRandom(1);
+    double[] values = new double[40_000 * 40];
+    Arrays.setAll(
+        values,
+        i -> i % 160 == 7 ? 999_999_999 : random.nextGaussian() * (i / 40 % 101 == 0 ? 5 : 1));
+    MemoryConsortium consortium = new MemoryConsortium(Generator.SCHEMA, 1, 1, SCHEDULER);
+    consortium
+        .data
+        .getFirst()
+        .getFirst()
+        .add(
+            new LiveRows(
+                MemoryRows.of("all", 40, LongStream.range(0, 40_000).toArray(), values),
+                new BitSet()));
+    var result = consortium.run(question(100));
+    assertTrue(result.list().stream().allMatch(entry -> entry.id().asLong() % 101 == 0));
+    long atGateway =
+        result.progress().getRungsList().stream()
+            .filter(rung -> rung.getName().startsWith("own bank"))
+            .mapToLong(RungCount::getSettled)
+            .sum();
+    assertTrue(atGateway < 1000, atGateway + " of the 10,000 coded records needed the gateway");
+  }
+
+  @Test
+  void aRequestQueuedBehindAFailedStepIsNotAnswered() {
+    Rows rows =
+        MemoryRows.of(
+            "all",
+            1,
+            LongStream.range(0, 500).toArray(),
+            IntStream.range(0, 500).mapToDouble(i -> i == 7 ? 1e6 : i).toArray());
+    AtomicInteger reads = new AtomicInteger();
+    Rows flaky =
+        (Rows)
+            java.lang.reflect.Proxy.newProxyInstance(
+                Rows.class.getClassLoader(),
+                new Class<?>[] {Rows.class},
+                (_, method, args) -> {
+                  if (method.getName().equals("id") && reads.getAndIncrement() == 0) {
+                    throw new Unavailable("A piece is damaged.");
+                  }
+                  return method.invoke(rows, args);
+                });
+    Schema schema = Schema.numbered(1, false);
+    List<LiveRows> pieces = List.of(new LiveRows(flaky, new BitSet()));
+    ShardRun run =
+        new ShardRun(
+            question(3).build(),
+            schema,
+            pieces,
+            Index.build(schema.scales(), pieces, SCHEDULER),
+            0,
+            SCHEDULER);
+    ShardRequest take =
+        ShardRequest.newBuilder().setTake(ShardTake.newBuilder().setBeam(4)).build();
+    assertThrows(Unavailable.class, () -> run.handle(take));
+    assertThrows(Unavailable.class, () -> run.handle(take));
   }
 
   @Test

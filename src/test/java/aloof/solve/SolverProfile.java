@@ -43,7 +43,7 @@ public final class SolverProfile {
       }
       var question =
           Question.newBuilder()
-              .setTop(1000)
+              .setTop(Integer.getInteger("top", 1000))
               .setNeighbors(50)
               .setCold(step.equals("ladder") || step.equals("classic"));
       time(

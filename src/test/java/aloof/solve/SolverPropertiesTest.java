@@ -115,6 +115,7 @@ class SolverPropertiesTest {
     double offset = new double[] {0, 0, 0, 1e6, 1e13}[random.nextInt(5)] * Math.min(size, 1e12);
     double wild = new double[] {0, 0, 0.002, 0.1}[random.nextInt(4)];
     boolean narrow = random.nextBoolean();
+    double coded = random.nextInt(3) == 0 ? 0.4 : 0;
     double[][] centers = new double[1 + random.nextInt(30)][];
     Arrays.setAll(centers, _ -> random.doubles(features, -10, 10).toArray());
     return () -> {
@@ -135,6 +136,9 @@ class SolverPropertiesTest {
                         case 4 -> center[f] + (twin ? 1e-7 : 1) * random.nextGaussian();
                         default -> f == 0 ? random.nextInt(3000) : 0;
                       });
+      if (random.nextDouble() < coded) {
+        point[features - 1] = Math.min(size, 1e12) * 999_999_999;
+      }
       if (random.nextDouble() < wild) {
         point[random.nextInt(features)] =
             (random.nextBoolean() ? 1 : -1) * Math.pow(10, random.nextInt(30));
