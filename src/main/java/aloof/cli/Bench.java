@@ -10,6 +10,8 @@ import aloof.ingest.Keys;
 import aloof.ingest.Listener;
 import aloof.ingest.Loader;
 import aloof.ingest.Slice;
+import aloof.model.Entry;
+import aloof.model.RecordId;
 import aloof.proto.Question;
 import aloof.proto.RunRecord;
 import aloof.server.ClusterFolder;
@@ -22,11 +24,14 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Loads a running local cluster, and times and checks runs on it, printing a line for each. */
 final class Bench {
   private static final String ROW = "%-13s %8s %7s %8s %7s %6s %9s %8s  %s%n";
+  private static final int AUDIT_SAMPLE = 100;
 
   record Timed(int night, RunRecord run) {}
 
@@ -68,11 +73,19 @@ final class Bench {
         "MB",
         "digest");
     loadNight();
+    RunResult last = null;
     for (BenchStep step : steps) {
       if (step.startsNextNight()) {
         loadNight();
       }
-      time(step.name(), step.question().setTop(top).setNeighbors(neighbors).build());
+      if (!step.audits()) {
+        // Each run cuts its own snapshot, as a nightly run does.
+        Question question = step.question().setTop(top).setNeighbors(neighbors).build();
+        last = time(step, () -> client.start(client.newKey(), question, deadline));
+      } else if (last != null && last.committed()) {
+        RunResult audited = last;
+        time(step, () -> client.startAudit(audited, AUDIT_SAMPLE, planted(), deadline));
+      }
     }
     return exitCode(runs);
   }
@@ -108,19 +121,28 @@ final class Bench {
     }
   }
 
-  /** Each run cuts its own snapshot, as a nightly run does. */
-  private void time(String name, Question question) throws IOException {
+  private List<Entry> planted() {
+    List<Entry> planted = new ArrayList<>();
+    for (int bank = 0; bank < data.banks(); bank++) {
+      for (long id : data.plantedIds(bank, night > 1)) {
+        planted.add(new Entry(Generator.bankName(bank), RecordId.of(id), 0));
+      }
+    }
+    return planted;
+  }
+
+  private RunResult time(BenchStep step, Supplier<RunRecord> start) throws IOException {
     NodeUsage before = NodeUsage.of(cluster);
-    RunResult result =
-        RunCommands.follow(client, client.start(client.newKey(), question, deadline));
+    RunResult result = RunCommands.follow(client, start.get());
     NodeUsage after = NodeUsage.of(cluster);
     RunRecord run = result.run();
+    long records = Math.max(1, IntStream.range(0, data.banks()).mapToLong(data::count).sum());
     double cpuSeconds = after.cpuSeconds() - before.cpuSeconds();
     System.out.printf(
         ROW,
-        name,
+        step.name(),
         decimal(RunResult.seconds(run)),
-        decimal(cpuSeconds * 1e6 / Math.max(1, RunResult.records(run))),
+        decimal(cpuSeconds * 1e6 / records),
         after.peakMib(),
         after.ownMib(),
         run.getTally().getProgress().getRound(),
@@ -128,17 +150,18 @@ final class Bench {
         decimal(RunResult.crossSiteBytes(run) / 1e6),
         result.committed()
             ? run.getDigest().substring(0, 8)
-            : RunJson.word(run.getStatus()) + ": " + run.getReason());
+            : (RunJson.word(run.getStatus()) + " " + run.getReason()).strip());
     runs.add(new Timed(night, run));
     if (out != null) {
       Map<String, Object> json = RunJson.of(result);
-      json.put("step", name);
+      json.put("step", step.name());
       json.put("nodeCpuSeconds", cpuSeconds);
       json.put("peakNodeMib", after.peakMib());
       Files.writeString(
           out.resolve("night-" + night).resolve("step-" + runs.size() + ".json"),
           RunJson.text(json));
     }
+    return result;
   }
 
   static int exitCode(List<Timed> runs) {
@@ -146,6 +169,9 @@ final class Bench {
     Map<Integer, String> digests = new HashMap<>();
     for (Timed timed : runs) {
       RunRecord run = timed.run();
+      if (run.getStatus() == RunRecord.Status.PASSED) {
+        continue;
+      }
       if (run.getStatus() == RunRecord.Status.INCOMPLETE) {
         exit = Main.INCOMPLETE;
       } else if (run.getStatus() != RunRecord.Status.COMMITTED) {

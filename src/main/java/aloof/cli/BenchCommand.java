@@ -34,10 +34,11 @@ final class BenchCommand implements Callable<Integer> {
       names = "--steps",
       split = ",",
       paramLabel = "STEP",
-      defaultValue = "cold,cold,cold,warm,next",
+      defaultValue = "cold,cold,cold,warm,next,audit",
       description =
-          "The runs, in order: cold, warm, classic, classic:BATCH, or next (a warm run after 2%% of"
-              + " the records are replaced). Default: ${DEFAULT-VALUE}.")
+          "The runs, in order: cold, warm, classic, classic:BATCH, next (a warm run after 2%% of"
+              + " the records are replaced) or audit (of the run before it)."
+              + " Default: ${DEFAULT-VALUE}.")
   List<String> steps = List.of();
 
   @Option(names = "--banks", paramLabel = "B", description = "Default: 14.")
@@ -88,6 +89,9 @@ final class BenchCommand implements Callable<Integer> {
     List<BenchStep> parsed = steps.stream().map(BenchStep::parse).toList();
     if (parsed.stream().filter(BenchStep::startsNextNight).count() > 1) {
       throw new Refusal("The step next can be taken only once.");
+    }
+    if (parsed.isEmpty() || parsed.getFirst().audits()) {
+      throw new Refusal("The first step must compute a list.");
     }
     if (out != null && Files.exists(out)) {
       throw new Refusal(out + " exists. Name a new folder.");

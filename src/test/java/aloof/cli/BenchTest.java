@@ -17,17 +17,18 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 class BenchTest {
-  private static final String SMALL = "cards --banks 2 --nodes 1 --records 10000 --top 20 --seed 7";
+  private static final String SMALL =
+      "planted --banks 2 --nodes 1 --records 10000 --top 20 --seed 7";
 
   @TempDir Path dir;
 
   @Test
   void timesEachStepAndKeepsWhatAnOutsideCheckNeeds() {
     Path out = dir.resolve("out");
-    Result result = bench(SMALL + " --steps cold,classic:200,next,cold --out", out).ok();
+    Result result = bench(SMALL + " --steps cold,classic:200,next,audit --out", out).ok();
 
     assertEquals(
-        List.of("cards:", "step", "load", "cold", "classic:200", "load", "next", "cold"),
+        List.of("planted:", "step", "load", "cold", "classic:200", "load", "next", "audit"),
         result.out().lines().map(line -> line.substring(0, line.indexOf(' '))).toList());
     JsonNode ladder = read(out.resolve("night-1/step-1.json"));
     JsonNode classic = read(out.resolve("night-1/step-2.json"));
@@ -40,6 +41,7 @@ class BenchTest {
     assertEquals(10_000, next.get("records").asLong());
     assertTrue(ladder.get("cold").asBoolean() && !next.get("cold").asBoolean());
     assertTrue(ladder.get("nodeCpuSeconds").asDouble() > 0);
+    assertEquals("passed", read(out.resolve("night-2/step-4.json")).get("status").asString());
     assertTrue(Files.exists(out.resolve("night-2/bank-02.parquet")));
   }
 
@@ -47,6 +49,7 @@ class BenchTest {
   void refusesBadOptionsBeforeItStartsAnything() {
     assertEquals("", bench(SMALL + " --steps cold,classic:0").exits(2).out());
     assertEquals("", bench(SMALL + " --steps next,next").exits(2).out());
+    assertEquals("", bench(SMALL + " --steps audit").exits(2).out());
     assertEquals("", bench(SMALL + " --out", dir).exits(2).out());
   }
 
