@@ -86,3 +86,10 @@ force.
 With 500 seeds under JaCoCo, these shares of lines ran: `index` 99%, `solve` 99%, `bank` 95%,
 `consortium` 92%, `store` 88% and `gateway` 69%. The rest is mostly refusals of bad input, real files,
 JSON and the staff's queries.
+
+## Ten thousand seeds
+
+The first sweep was stopped after about 8,500 seeds. It had found no wrong list, but at least nine broke
+the rule on batches described above, and in one our own client waited for a snapshot that had been
+abandoned. With both changed, seeds 0 to 9,999 passed at commit d0652c6: 72,203 lists checked
+against brute force in 313 simulated hours, for 69 minutes of processor time.
