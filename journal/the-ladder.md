@@ -13,10 +13,11 @@ that widens fourfold a pass. Nodes keep one queue a rung and nothing for the 86%
 block's reach settles. On 28 million `cards`, 14% got a bound of their own, 0.4% were searched outside
 their cell and 0.04% reached a gateway.
 
-A survey stops widening at a limit once it has something to show. Our first limit grew every round. On
-`timestamp`, where nothing settles at home, that pulled all million records to the gateways before the
-forecast spoke: 38 s and 20,844 disclosed. The limit now grows only if a sample says that the bank's open
-records fit its cap; the same run ended after 28 s and 14,886.
+A survey stops widening at a limit once it has something to show. Our first limit grew every round, and
+a hopeless run on a million `timestamp` records had not ended after 60 s on a busy machine. The limit now
+grows only if a sample says that the bank's open records fit its cap. That run then ended as incomplete
+after 28 s on 8 cores, with 14,886 disclosed of about 100,000 allowed. Banks that small still climb all
+their records within the limit, so it matters more for large ones, where we have not measured it.
 
 ## Batch sizes
 
