@@ -59,4 +59,5 @@ The floor counts ties with the cut-off. Only `duplicates` goes over its floor, a
 
 ## The choice
 
-Neighbors and the triangle bound both stay. The numbers speak for dropping the shadow rule, at a cost of 2% on Covertype.
+Neighbors and the triangle bound both stay. The shadow rule is removed, at a cost of 2% on Covertype; it is in
+commit 7d38d32 (`LadderNominator.choose`).

@@ -26,7 +26,7 @@ Disclosed records and rounds, one seed each, 14 banks of 2 nodes:
 | Rule for later batches | `planted`, 28 million | Covertype subset, 286,048 |
 |---|---|---|
 | 0.4 of those scored so far | 5,419 in 6 | |
-| 0.25 (with a wider shadow) | 4,823 in 9 | |
+| 0.25 (with a wider [shadow](foreign-candidates.md)) | 4,823 in 9 | |
 | 0.1 | 4,344 in 17 | |
 | 0.5, stopping where the cut-off will likely overtake | 4,478 in 6 | 31,862 in 11 |
 | 0.25, the same | | 28,847 in 17 |
@@ -51,6 +51,16 @@ smallest ids it would take a few times that (reasoned, not measured).
 On one bank of 24 nodes of a million `planted` records, probing 24, 8, 4 and 2 cells on each node cost 0.91,
 0.76, 0.75 and 0.98 core-seconds per million in a warm run. The nearest cells of many nodes beat the many
 cells of one, so the count is 128 for the whole bank, between 5 and 24 a node.
+
+## `gauss` is where the byte index loses
+
+On `gauss` no cell can be skipped and scores have a steep tail: a bound that is 1% looser leaves about half
+as many records again on each rung. At 4 banks of 2 nodes of 500,000, on a busy machine, we used 33 core-seconds
+per million against the cost model's 24, and 270,000 records reached the last node rung against its 100,000.
+Two changes brought that to 27 and 210,000: probes read the record's stored values instead of decoding it,
+which halves the margin, and a deep probe comes before the exact search when many records get that far. The
+next steps would be a measured error for each row instead of the worst case (about 0.55% against 0.95%), and
+the 16-bit pass of [exact-rung.md](exact-rung.md). Neither is built.
 
 ## The next night is not a third of the cold time
 

@@ -70,7 +70,7 @@ public final class Climber {
                     (bounds, cell, items, from, to, into) ->
                         bounds.byInnerRows(cell, 1536 * times, items, from, to, into))),
             new Rung("near cells", 12, byProbe(4 * times)),
-            new Rung("own node", 3, byProbe(24 * times)));
+            new Rung("own node", 3, byProbe(32 * times)));
     long start = scheduler.nanos();
     CellBounds bounds = new CellBounds(index, k);
     for (int cell = 0; cell < index.cells.length; cell++) {
@@ -167,7 +167,11 @@ public final class Climber {
                 .limit(batch.length)
                 .toArray(Nearest[]::new);
         search.probe(
-            Queries.decoded(index, Arrays.stream(batch).mapToInt(Ranking::number).toArray()),
+            Queries.of(
+                index,
+                Arrays.stream(batch)
+                    .mapToObj(item -> index.point(index.ref(Ranking.number(item))))
+                    .toList()),
             nearest,
             cells);
         for (int q = 0; q < batch.length; q++) {

@@ -127,6 +127,11 @@ public final class Index {
     return cells[cellOf(slot)][placeOf(slot)];
   }
 
+  /** The reference of one of the equal records in a slot. */
+  int ref(int slot) {
+    return blockOf(slot).ref(layout, slot % Layout.WIDTH);
+  }
+
   /** The references of the equal records in a slot. */
   public int[] refs(int slot) {
     return blockOf(slot).refs(layout, slot % Layout.WIDTH);

@@ -31,6 +31,12 @@ final class BankSearch {
       this.square = square;
       this.firstGroup = firstGroup;
     }
+
+    /** Keeps only the radius, since a second answer from a group must not join its first. */
+    void restart() {
+      list = Squares.NONE;
+      probed = 0;
+    }
   }
 
   private final Shards shards;

@@ -1,7 +1,6 @@
 package aloof.solve;
 
 import aloof.index.Search;
-import aloof.kernel.ExactPoints;
 import aloof.model.RecordId;
 import aloof.model.Score;
 import aloof.model.Squares;
@@ -10,7 +9,6 @@ import aloof.proto.ShardRequest;
 import aloof.proto.ShardTake;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -39,11 +37,8 @@ final class LadderNominator implements Nominator {
 
   private static final int FOREIGN_CELLS = 64;
 
-  /**
-   * A record waits a round if a nominee is so near that this share of its bound would cover the
-   * gap.
-   */
-  private static final double SHADOW = 0.6;
+  /** How many times more cells a deep probe takes. */
+  private static final int DEEP = 10;
 
   /** What a group last said of the records that it still holds. */
   private static final class Source {
@@ -78,7 +73,7 @@ final class LadderNominator implements Nominator {
     for (long width = 1; ; width = Math.min(4 * width, 4L * MAX_BEAM)) {
       int beam = (int) Math.min(MAX_BEAM, firstBeam * width);
       sweep();
-      List<Suspect> best = choose(wanted);
+      List<Suspect> best = best(suspect -> suspect.exact, wanted);
       Suspect bar = best.size() == wanted ? best.getLast() : null;
       double floor = Math.max(view.cutoff().score(), bar == null ? 0 : bar.bound);
       Predicate<Suspect> unfinished =
@@ -112,11 +107,12 @@ final class LadderNominator implements Nominator {
       probe(
           best(unfinished.and(suspect -> !view.search().finished(suspect.home)), 2 * budget),
           unfinished);
-      Suspect.searchExactly(
+      finish(
           best(
               unfinished.and(suspect -> view.search().finished(suspect.home)),
               Math.max(wanted, budget / 4)),
-          view);
+          wanted,
+          unfinished);
     }
   }
 
@@ -137,31 +133,6 @@ final class LadderNominator implements Nominator {
         each.remove();
       }
     }
-  }
-
-  /**
-   * The best records that have climbed every rung at home. Of a small group that looks isolated
-   * only in this bank, one goes first, since its verdict may settle the others by the triangle
-   * bound.
-   */
-  private List<Suspect> choose(int wanted) {
-    List<Suspect> chosen = new ArrayList<>();
-    ExactPoints points = new ExactPoints();
-    for (Suspect suspect : best(s -> s.exact, Long.MAX_VALUE)) {
-      double gap = SHADOW * suspect.bound / k;
-      BitSet near = new BitSet();
-      if (gap > 0 && gap * gap < suspect.nearestJudged) {
-        points.within(suspect.point, 0, gap * gap, (place, _) -> near.set(place));
-      }
-      if (near.isEmpty()) {
-        chosen.add(suspect);
-        points.add(suspect.point);
-      }
-      if (chosen.size() == wanted) {
-        break;
-      }
-    }
-    return chosen;
   }
 
   private void take(double floor, int beam) {
@@ -199,6 +170,24 @@ final class LadderNominator implements Nominator {
           .max()
           .ifPresent(rest -> source.rest = Math.min(source.rest, rest));
     }
+  }
+
+  /**
+   * Where far more records get this high than are wanted, most are near misses, and a deep probe
+   * settles them for a fraction of an exact search.
+   */
+  private void finish(List<Suspect> chosen, int wanted, Predicate<Suspect> unfinished) {
+    if (chosen.size() > 2 * wanted) {
+      chosen.forEach(suspect -> suspect.home.restart());
+      view.search()
+          .probe(
+              Lists.transform(chosen, suspect -> suspect.home),
+              k + 1,
+              sources.size(),
+              DEEP * cellsEach(HOME_CELLS, 24));
+      chosen.forEach(suspect -> suspect.rescore(k));
+    }
+    Suspect.searchExactly(chosen.stream().filter(unfinished).toList(), view);
   }
 
   private int cellsEach(int inAll, int most) {

@@ -39,9 +39,6 @@ final class Suspect {
   double bound;
   Rung rung = Rung.NODE;
 
-  /** The squared distance to the nearest judged candidate that could lower the bound. */
-  double nearestJudged = Double.POSITIVE_INFINITY;
-
   private double[] foreign = Squares.NONE;
   private int seen;
 
@@ -124,7 +121,6 @@ final class Suspect {
                   ? judged.verdict(place)
                   : (judged.verdict(place) + k * Math.sqrt(square)) * (1 + 1e-12) + 1e-150,
               Rung.TRIANGLE);
-          nearestJudged = Math.min(nearestJudged, square);
         });
     seen = judged.points.size();
     foreign = nearest.list();
