@@ -29,6 +29,13 @@ nothing at all is left once everything is deleted.
 | 10,000 loads of 3 rows over 3,000 ids, 4 snapshots kept, simulated | 566 to 578 kB on three disks and 162 to 194 pieces at each 2,500 loads |
 | 30 nights on real processes, records kept 8 nights and snapshots 5 | One copy grows to 362 kB by night 13, then stays between 361 and 370 kB |
 
+## A forced compaction and the background one
+
+`aloof compact` first ran beside the background compaction, and the catalog refused whichever swap came
+second. The loser's output, with rows that had just been erased, then lay on disk until the next sweep.
+The random test found such files, and was at first made to wait 5 s. That broke the command's "now", so
+a node's rewrites take turns instead, and a background job that was overtaken writes nothing.
+
 ## What is left alone
 
 The solver indexes a rewritten piece's rows again, so merging has a price. At first any eight pieces

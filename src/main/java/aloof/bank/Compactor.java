@@ -14,6 +14,7 @@ import aloof.store.Batch;
 import aloof.store.Keys;
 import aloof.store.PieceBuilder;
 import aloof.task.Scheduler;
+import aloof.task.Turns;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -55,6 +56,11 @@ final class Compactor {
   private final Map<Integer, Long> wasteSince = new HashMap<>();
   private long idleAt;
 
+  /**
+   * A background rewrite that overlapped a forced one could store rows again after their erasure.
+   */
+  private final Turns rewrites;
+
   Compactor(
       String self,
       Schema schema,
@@ -71,6 +77,7 @@ final class Compactor {
     this.pace = pace;
     this.scheduler = scheduler;
     this.idleAt = scheduler.nanos();
+    this.rewrites = new Turns(scheduler);
   }
 
   /** Does at most one job in each partition that has changed. For one thread. */
@@ -106,7 +113,7 @@ final class Compactor {
       }
       if (job.isPresent()) {
         pace.spend(Copies.bytes(job.get().stream().map(Input::ref).toList()));
-        rewrite(view, partition, job.get());
+        rewrites.take(() -> rewriteUnlessOvertaken(view, partition, job.get()));
       } else {
         settled.put(partition, basis);
       }
@@ -119,16 +126,34 @@ final class Compactor {
     for (int partition : partitions()) {
       // Loads may keep adding work. Two passes after the first of them still clear the old.
       for (int spare = 2; spare > 0; ) {
-        View view = follower.latest(List.of(partition));
-        Optional<List<Input>> job = plan(view, partition).nextJob(true);
+        Optional<List<Input>> job = rewrites.take(() -> rewriteNext(partition));
         if (job.isEmpty()) {
           break;
         }
-        rewrite(view, partition, job.get());
         spare -=
             job.get().stream().anyMatch(input -> input.ref().getPosition() <= position) ? 0 : 1;
       }
     }
+  }
+
+  /** Returns the job that it did, if there was one. */
+  private Optional<List<Input>> rewriteNext(int partition) {
+    View view = follower.latest(List.of(partition));
+    Optional<List<Input>> job = plan(view, partition).nextJob(true);
+    job.ifPresent(inputs -> rewrite(view, partition, inputs));
+    return job;
+  }
+
+  /**
+   * Returns false, and writes nothing, if another compaction has come since the job was planned.
+   */
+  private boolean rewriteUnlessOvertaken(View view, int partition, List<Input> job) {
+    View now = follower.latest(List.of(partition));
+    if (now.partition(partition).getCompactions() != view.partition(partition).getCompactions()) {
+      return false;
+    }
+    rewrite(view, partition, job);
+    return true;
   }
 
   private List<Integer> partitions() {

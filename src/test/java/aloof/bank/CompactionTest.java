@@ -89,8 +89,6 @@ class CompactionTest {
       bank.delete(live.keySet());
       bank.client.compact();
       assertEquals(0, bank.client.health().getPieces(), "seed " + seed);
-      // A background compaction that lost to the forced one leaves its output to the next sweep.
-      bank.sim.runFor(Duration.ofSeconds(5));
       assertEquals(Map.of(), bank.copies(), "seed " + seed);
     }
   }
