@@ -48,6 +48,11 @@ repair. The check had not recorded why it thought the bank unrecovered, so this 
 It now records the reason, and its clients abort abandoned loads after 10 s. The rule itself, that
 a damaged piece is gone within 3 minutes, is unchanged, and has held since.
 
+Aborting hid a real gap, though: repair looked only at listed pieces, so a live load could go on to
+commit with a copy that its node already knew to be damaged. A simulated test with a load left open
+showed the damage staying. Nodes now fetch such a piece too. The aborts remain, since a loader that
+dies can leave a piece on one machine only, and nothing can repair that.
+
 **The reported bytes end at the commit.** In a run of 112,602 reported bytes, each bank's sent bytes
 were 49 short of the relays' count and its received bytes 2,800 short, which is about the size of
 the committed list on its way to the bank. The ledger's replication was 10,467 reported and 18,437

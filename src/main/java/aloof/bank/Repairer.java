@@ -60,6 +60,24 @@ final class Repairer {
     if (failure != null) {
       throw failure;
     }
+    restoreUncommitted();
+  }
+
+  /**
+   * An open load's pieces are in no list yet, but it counts them as stored. One that no machine has
+   * sound waits for the load's resumption or its end.
+   */
+  private void restoreUncommitted() {
+    View view = follower.view();
+    for (PieceName name : store.damagedNames()) {
+      if (!view.ended(name.ticket()) && name.partition() < view.placement().partitions()) {
+        try {
+          copies.fetch(view, List.of(name.toRef()));
+        } catch (Unavailable _) {
+          // No acknowledged record is at stake, so a scrub doesn't fail for it.
+        }
+      }
+    }
   }
 
   /** Reads every file at 8 MB/s, then rests for ten times as long. */

@@ -39,6 +39,15 @@ public record PieceName(int partition, long ticket, ByteString digest)
             ByteString.fromHex(parts.group(3))));
   }
 
+  /** Enough to ask another machine for the piece. */
+  public PieceRef toRef() {
+    return PieceRef.newBuilder()
+        .setPartition(partition)
+        .setTicket(ticket)
+        .setDigest(digest)
+        .build();
+  }
+
   public String file() {
     return this + ".piece";
   }

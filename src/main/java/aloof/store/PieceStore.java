@@ -63,6 +63,11 @@ public final class PieceStore {
     return damaged.size();
   }
 
+  /** In rising order. */
+  public synchronized List<PieceName> damagedNames() {
+    return damaged.stream().sorted().toList();
+  }
+
   /** How many damaged copies this process has replaced. */
   public synchronized long repairedCount() {
     return repaired;

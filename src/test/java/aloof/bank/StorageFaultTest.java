@@ -173,6 +173,23 @@ class StorageFaultTest {
   }
 
   @Test
+  void damageInAnUnfinishedLoadIsRepairedWhileItStaysOpen() {
+    SimBank bank = new SimBank(6, 3, SCHEMA);
+    Load load = bank.client.load("unfinished");
+    for (int from = 0; bank.copies().isEmpty(); from += 100_000) {
+      load.add(bank.batch(bank.rows(from, from + 100_000, 0)));
+      bank.sim.runFor(Duration.ofSeconds(5));
+    }
+    SimDisk disk = bank.disks.get(bank.name(1));
+    disk.flipBit(disk.names().getFirst());
+    bank.sim.runFor(Duration.ofMinutes(1));
+    assertEquals(1, bank.client.health().getOpenLoads());
+    assertEquals(0, bank.node(bank.name(1)).report().getDamaged());
+    assertFalse(disk.names().stream().anyMatch(disk::damaged));
+    bank.assertEveryFileHasThreeCopies();
+  }
+
+  @Test
   void aShortAbsenceCopiesNothingAndALongOneRestoresThreeCopies() {
     SimBank bank = new SimBank(7, 6, SCHEMA);
     bank.load(bank.rows(0, 500, 0));

@@ -119,8 +119,8 @@ final class Writes {
   }
 
   /**
-   * Aborts the writes that were abandoned a while ago. A bank keeps their pieces for a day and owes
-   * them no repair, so a bit flipped in one would otherwise look like a bank that never recovers.
+   * Aborts the writes that were abandoned a while ago. A loader that dies can leave a piece on one
+   * machine only, and a bit flipped in that can't be repaired. StorageFaultTest covers the rest.
    */
   void abortAbandoned() {
     for (Event.Write write : List.copyOf(abandoned)) {
