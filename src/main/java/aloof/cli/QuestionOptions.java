@@ -47,12 +47,6 @@ final class QuestionOptions {
         .setNeighbors(neighbors)
         .setCold(cold)
         .setBatch(batch == null ? 0 : batch)
-        .setMethod(
-            switch (method) {
-              case "ladder" -> Question.Method.LADDER;
-              case "classic" -> Question.Method.CLASSIC;
-              default ->
-                  throw new Refusal("The method is ladder or classic, not '" + method + "'.");
-            });
+        .setMethod(Limits.method(method));
   }
 }

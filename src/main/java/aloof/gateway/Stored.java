@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 
-/** Reading and packing what the ledger and the gateways keep in their logs. */
+/** Reading and packing what the ledger, the gateways and the API keep in their logs. */
 public final class Stored {
   /** The version of those commands and saved states. */
   public static final int FORMAT = 1;

@@ -1,5 +1,7 @@
 package aloof.model;
 
+import aloof.proto.Question;
+
 /** The stated limits on a data set and a question. */
 public final class Limits {
   public static final int MAX_FEATURES = 1024;
@@ -24,5 +26,14 @@ public final class Limits {
   /** The most records that a bank of this size discloses in one run, unless it sets its own cap. */
   public static long defaultDisclosureCap(long records) {
     return Math.clamp(records / 10, 5_000, 100_000);
+  }
+
+  /** The methods that a run may ask for. An audit has its own command. */
+  public static Question.Method method(String name) {
+    return switch (name) {
+      case "ladder" -> Question.Method.LADDER;
+      case "classic" -> Question.Method.CLASSIC;
+      default -> throw new Refusal("The method is ladder or classic, not '" + name + "'.");
+    };
   }
 }

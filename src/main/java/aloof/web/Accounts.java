@@ -1,5 +1,6 @@
 package aloof.web;
 
+import aloof.gateway.Stored;
 import aloof.model.Refusal;
 import aloof.proto.AccountsCommand;
 import aloof.proto.AccountsState;
@@ -106,7 +107,7 @@ final class Accounts implements StateMachine {
   @Override
   public synchronized ByteString save() {
     return AccountsState.newBuilder()
-        .setVersion(Stored.VERSION)
+        .setVersion(Stored.FORMAT)
         .addAllTokens(tokens.values())
         .addAllRevocations(revocations.values())
         .build()
@@ -116,7 +117,7 @@ final class Accounts implements StateMachine {
   @Override
   public synchronized void restore(ByteString saved) {
     AccountsState state = Stored.parse(AccountsState.parser(), saved);
-    Stored.checkVersion(name(), state.getVersion());
+    Stored.checkFormat(state.getVersion());
     tokens.clear();
     revocations.clear();
     state.getTokensList().forEach(token -> tokens.put(token.getHash(), token));

@@ -78,19 +78,11 @@ record RunApi(Gateway gateway, Runs runs) {
             .setSnapshot(requireNonNullElse(request.snapshot(), 0L))
             .setTop(requireNonNullElse(request.top(), 1000))
             .setNeighbors(requireNonNullElse(request.neighbors(), 50))
-            .setMethod(method(requireNonNullElse(request.method(), "ladder")))
+            .setMethod(Limits.method(requireNonNullElse(request.method(), "ladder")))
             .setCold(requireNonNullElse(request.cold(), false))
             .build();
     Limits.checkQuestion(question.getTop(), question.getNeighbors());
     return copied(gateway.consortium().start(key(call), question, Duration.ofSeconds(seconds)));
-  }
-
-  private static Question.Method method(String name) {
-    return switch (name) {
-      case "ladder" -> Question.Method.LADDER;
-      case "classic" -> Question.Method.CLASSIC;
-      default -> throw new Refusal("method must be ladder or classic.");
-    };
   }
 
   private Object cancel(Call call) {

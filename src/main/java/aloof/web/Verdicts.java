@@ -1,5 +1,6 @@
 package aloof.web;
 
+import aloof.gateway.Stored;
 import aloof.model.RecordId;
 import aloof.model.Refusal;
 import aloof.proto.StoredVerdict;
@@ -66,7 +67,7 @@ final class Verdicts implements StateMachine {
   @Override
   public synchronized ByteString save() {
     return VerdictsState.newBuilder()
-        .setVersion(Stored.VERSION)
+        .setVersion(Stored.FORMAT)
         .addAllVerdicts(verdicts.values())
         .addAllRecentKeys(recentKeys)
         .build()
@@ -76,7 +77,7 @@ final class Verdicts implements StateMachine {
   @Override
   public synchronized void restore(ByteString saved) {
     VerdictsState state = Stored.parse(VerdictsState.parser(), saved);
-    Stored.checkVersion(name(), state.getVersion());
+    Stored.checkFormat(state.getVersion());
     verdicts.clear();
     recentKeys.clear();
     state.getVerdictsList().forEach(each -> verdicts.put(new RecordId(each.getId()), each));

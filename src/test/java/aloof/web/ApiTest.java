@@ -388,6 +388,7 @@ class ApiTest {
             "{\"top\": 5, \"top\": 6}",
             "{\"top\": 99999999999}",
             "{\"method\": \"x\"}",
+            "{\"method\": \"audit\"}",
             "{\"snapshot\": 999}",
             "{\"deadlineSeconds\": -1}")) {
       String error = admin.send("POST", "/v1/runs", body).error(400);
