@@ -40,7 +40,7 @@ machines. The 15.6 s run was not taken apart.
 ## A wrong guess: call numbers
 
 Calls on a link were numbered from 1, on the reasoning that TLS never replays a message. The
-simulation delivers old replies on new links anyway, as the fault cases demand, and with a stand-in
+simulation delivers old replies on new links anyway, and with a stand-in
 solver 14 of 200 seeds committed a wrong list: an old reply answered another run's call of the same
 number. Numbers now start at random on each link.
 

@@ -20,7 +20,7 @@ is a step behind, and the leader remembers nothing. The ledger and the copy are 
 
 ## Cutting snapshots
 
-The design asked for one cut at a time, so that a later version never holds an earlier position. A
+The first plan had one cut at a time, so that a later version never holds an earlier position. A
 queue in the ledger gives that, but a cut that waits six hours for one bank would then keep every
 later cut from starting at the other thirteen. The order only matters within a bank. So each page
 comes with the open cuts in version order, the gateway pins them in that order, and the catalog

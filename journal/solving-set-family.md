@@ -39,17 +39,17 @@ distances a machine, about five minutes at the 0.34 G a second that it reaches, 
 with the data. No tuning of the kernel closes that gap, and none lowers the disclosure. That is why the
 main method earns its bounds at home ([the-ladder.md](the-ladder.md)).
 
-## The design, and where it departs from the notes
+## The design, and where it departs from the first plan
 
 Three layers, each with a solver that does no I/O of its own: nodes hold partitions and an index, one
 gateway a bank speaks for it, and a coordinator runs rounds. Ratis holds each bank's catalog and the
 consortium's ledger.
 
-The notes suggested polled state machines, for the sake of simulation. We wrote plain blocking code against
+The first plan had polled state machines, for the sake of simulation. We wrote plain blocking code against
 a `Scheduler` interface instead, and the simulation runs it one task at a time. We did not build the other
 form. The price was one rule (block only through the scheduler, never under a lock), and one surprise: the
 Vector API's float `reduceLanes` adds in a different order once compiled, so seeds replayed differently
 until the kernel summed in a fixed order.
 
-The notes let nodes of a bank talk directly. Ours talk only to the gateway, which keeps failover in one
+That plan let nodes of a bank talk directly. Ours talk only to the gateway, which keeps failover in one
 class ([covering-partitions.md](covering-partitions.md)).
