@@ -34,6 +34,7 @@ a retry already waiting its turn still held the old state, and answered that not
 record was lost and the list certified. A shard whose step failed now refuses all further steps, and a test
 holds that.
 
-The simulation found a smaller flaw that remains. Only scores are saved, so a leader that takes over in
-mid-round may choose a different batch, and each such failover can disclose one batch more. Our first fix,
-ordering `classic`'s first batch by a hash of the id, addressed the wrong cause.
+The simulation found a smaller flaw. Only scores are saved, so a leader that took over in
+mid-round could choose a different batch, and each such failover could disclose one batch more. Our first fix,
+ordering `classic`'s first batch by a hash of the id, addressed the wrong cause. Banks now offer their logged
+but unjudged records again before anything new leaves; [simulation.md](simulation.md) has the details.

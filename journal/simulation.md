@@ -39,7 +39,7 @@ separately against the acknowledgements that clients saw.
 | Bug | How it showed | Fix |
 |---|---|---|
 | Calls on the cross-site link were numbered from 1 on every link, so a reply replayed after a reconnection answered another run's call | Wrong lists in 14 of the first 200 seeds. That was with a stand-in solver; the real one also checks each reply's attempt and serial | Numbers start at random |
-| With `classic`, each coordinator failover before the first completed round discloses a different first batch | 77 records out for a top 30, with no cut-off yet | Not fixed; see below |
+| With `classic`, each coordinator failover before the first completed round disclosed a different first batch | 77 records out for a top 30, with no cut-off yet | Unscored records are offered again first; see below |
 | A deposed gateway finished a disclosure through the new leader, and recorded it as sent on a closed link | One seed in 500: the bank's records showed one disclosure and the run's report none. Nothing had left | Nothing is recorded for a closed link, and the rule counts what arrives. The disclosure log may overstate, which is the safe side |
 | `reduceLanes(ADD)` adds floats in one order when interpreted and in another once compiled. Lists were right, but bounds varied in their last bits | Two runs of the same 200 seeds gave different hashes, although 4 seeds in one JVM and 25 in two had agreed | A fixed order of additions; then the hashes agreed |
 
@@ -51,11 +51,26 @@ the banks had measured the lost batch, which lowered bounds, so the next leader 
 other records. Four more seeds showed that after the first cut-off, with either method, a new leader
 may also choose a different batch, since only a round's scores are saved and not its candidates.
 
-So each failover in mid-round can cost one batch of disclosures, and only the bank's cap limits the
-total. Offering a run's disclosed but unscored records first would close this; it was reasoned about
-and not built. We relaxed our own rule to say what holds: two batches for each leader, and for the
-ladder's first batch a limit over all leaders. The same sweep showed the rule mistaking late saves
-for missing rounds, so it now also counts a round when its verdicts reach a bank.
+So each failover in mid-round could cost one batch of disclosures, and only the bank's cap limited the
+total. At first we relaxed our own rule to two batches for each leader. That was a mistake: the rule
+stated the promise, and the system broke it. The same sweep showed the rule mistaking late saves for
+missing rounds, so it also counts a round when its verdicts reach a bank. That change stays.
+
+The fix uses what is already durable. A bank whose disclosure log holds records without a verdict
+offers only those, read again by id and with no bound, and marks its reply `again`. While any bank does
+so, the coordinator takes nothing new from any bank. A run without faults makes no extra call. If a
+gateway and the coordinator are both lost, so are the verdicts of unlisted records, and those are all
+scored again, which costs rounds but discloses nothing.
+
+Three other ways were reasoned about and not built. Saving each batch in the ledger adds a write to
+every round, and misses a batch that is lost on its way there. Keeping the last offer in the gateway's
+memory doesn't survive the gateway. Re-offering without the mark lets the other banks fill the batch
+with new records.
+
+The rule now allows one batch over all leaders, where the first rule allowed two. Without the fix, 12
+of seeds 0 to 499 break it. With it, seeds 0 to 3,999 pass. Our first directed test killed four
+leaders in the first round of 101 records, and passed without the fix too. It now kills them in a later
+round, where two of its four cases fail without the fix.
 
 ## False alarms, which were most of the failures
 
@@ -91,5 +106,5 @@ JSON and the staff's queries.
 
 The first sweep was stopped after about 8,500 seeds. It had found no wrong list, but at least nine broke
 the rule on batches described above, and in one our own client waited for a snapshot that had been
-abandoned. With both changed, seeds 0 to 9,999 passed at commit d0652c6: 72,203 lists checked
+abandoned. With the rule relaxed and the client changed, seeds 0 to 9,999 passed at commit d0652c6: 72,203 lists checked
 against brute force in 313 simulated hours, for 69 minutes of processor time.

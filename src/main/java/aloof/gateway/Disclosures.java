@@ -93,6 +93,11 @@ public final class Disclosures implements DisclosureLog {
   }
 
   @Override
+  public List<RecordId> ids(long run) {
+    return inRun(run).stream().map(Disclosure::id).toList();
+  }
+
+  @Override
   public int record(long run, long snapshot, List<RecordId> ids, long cap) {
     if (ids.stream().allMatch(id -> isLogged(run, id.bytes()))) {
       return ids.size();

@@ -1,6 +1,7 @@
 package aloof.solve;
 
 import aloof.model.Entry;
+import aloof.model.RecordId;
 import aloof.model.Refusal;
 import aloof.model.Squares;
 import aloof.model.Unavailable;
@@ -16,10 +17,12 @@ import aloof.proto.Measure;
 import aloof.proto.News;
 import aloof.proto.Question;
 import aloof.proto.RungCount;
+import aloof.proto.ShardFetch;
 import aloof.proto.Survey;
 import aloof.proto.SurveyReply;
 import aloof.task.Turns;
 import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -118,20 +121,43 @@ final class BankRun {
     survey.getListedList().stream()
         .map(Entry::from)
         .forEach(entry -> view.judged().own.put(entry.id(), entry.score()));
-    Nominator.Nominees nominees = nominator.nominate(survey.getWanted());
+    List<Nominator.Nominee> unjudged = unjudged(survey.getWanted());
+    boolean again = !unjudged.isEmpty();
+    Nominator.Nominees nominees =
+        again ? new Nominator.Nominees(unjudged, true) : nominator.nominate(survey.getWanted());
     attempt.round = survey.getRound();
     attempt.offered = nominees.best();
     var reply =
         SurveyReply.newBuilder()
             .setRecords(view.shards().records())
             .setMore(nominees.more())
+            .setAgain(again)
             .addAllRungs(tallies());
     nominees.best().forEach(nominee -> reply.addBounds(nominee.record().bound()));
     // The classic method settles most records late and all at once, so its early pace says nothing.
-    if (nominees.more() && nominator instanceof LadderNominator) {
+    if (!again && nominees.more() && nominator instanceof LadderNominator) {
       forecast.check().ifPresent(reply::setHopeless);
     }
     return reply.build();
+  }
+
+  /**
+   * Records that were cleared to leave in a round that a failover cut short. The log outlives this
+   * gateway but holds no bounds, so they are offered without one.
+   */
+  private List<Nominator.Nominee> unjudged(int wanted) {
+    List<ByteString> ids =
+        log.ids(question.getRun()).stream()
+            .filter(id -> !view.judged().own.containsKey(id))
+            .limit(wanted)
+            .map(RecordId::bytes)
+            .toList();
+    if (ids.isEmpty()) {
+      return List.of();
+    }
+    return view.search().fetch(ShardFetch.newBuilder().addAllIds(ids)).stream()
+        .map(record -> new Nominator.Nominee(record, Double.POSITIVE_INFINITY))
+        .toList();
   }
 
   private List<RungCount> tallies() {

@@ -52,16 +52,21 @@ final class Batches {
     lastVerdicts = verdicts.stream().mapToDouble(verdict -> verdict).sorted().toArray();
   }
 
-  /** How many of each bank's offers are among the best of all. Ties are dealt in turn. */
+  /**
+   * How many of each bank's offers are among the best of all. Ties are dealt in turn. Nothing new
+   * is dealt while any bank's earlier disclosures lack a verdict, so failovers add no batch.
+   */
   int[] deal(List<SurveyReply> surveys, int size, Collection<Entry> best) {
     double[] scores = best.stream().mapToDouble(Entry::score).sorted().toArray();
     boolean thrifty =
         question.getMethod() == Question.Method.LADDER && scores.length == question.getTop();
     int[] counts = new int[least.length];
+    boolean again = surveys.stream().anyMatch(SurveyReply::getAgain);
     boolean cutShort = false;
     for (int dealt = 0; dealt < size; dealt++) {
       int bank =
           IntStream.range(0, counts.length)
+              .filter(b -> surveys.get(b).getAgain() == again)
               .filter(b -> counts[b] < surveys.get(b).getBoundsCount())
               .boxed()
               .min(

@@ -11,6 +11,9 @@ public interface DisclosureLog {
   /** How many distinct records this run has disclosed. */
   long count(long run);
 
+  /** Those records, in the order in which they were logged. */
+  List<RecordId> ids(long run);
+
   /**
    * Logs the longest prefix of {@code ids} that keeps the run's distinct records within the cap,
    * and returns its length. Only those may leave.

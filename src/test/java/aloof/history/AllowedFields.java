@@ -27,7 +27,7 @@ final class AllowedFields {
           "Question run snapshot top neighbors method cold batch",
           "CutSnapshot key deadline_millis",
           // Bounds, distances without ids, and digests.
-          "SurveyReply records bounds more rungs hopeless",
+          "SurveyReply records bounds more rungs hopeless again",
           "Distances counts squares uppers",
           "CertifyReply certificate rungs",
           "Certificate bank run snapshot digest records",

@@ -13,7 +13,6 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -27,16 +26,13 @@ final class BorderWatch implements World.Tap {
   private static final class Run {
     final Map<String, Set<RecordId>> left = new HashMap<>();
     final Map<String, Set<ByteString>> arrived = new HashMap<>();
+    int savedRound;
     boolean roundCompleted;
     int leftByLastRound;
-
-    /** How many had left when the current batch could begin. */
-    int leftBeforeBatch;
 
     void completeRound() {
       roundCompleted = true;
       leftByLastRound = total();
-      leftBeforeBatch = leftByLastRound;
     }
 
     int total() {
@@ -52,7 +48,6 @@ final class BorderWatch implements World.Tap {
   private final World world;
   private final Map<Long, Question> questionOfAttempt = new HashMap<>();
   private final Map<Long, Integer> verdictsOfAttempt = new HashMap<>();
-  private final Set<List<Long>> savedRounds = new HashSet<>();
   private final Map<Long, Run> runs = new HashMap<>();
 
   BorderWatch(World world) {
@@ -77,13 +72,7 @@ final class BorderWatch implements World.Tap {
       News news = message.getSolve().getNews();
       Question question = message.getSolve().getQuestion();
       Run run = run(question.getRun());
-      // A new leader knows nothing of the unfinished batch, and may choose another one. Only the
-      // ladder's first batch must stay about the same: the classic method's has lowered bounds by
-      // then.
-      boolean mayDiffer = run.roundCompleted || question.getMethod() == Question.Method.CLASSIC;
-      if (questionOfAttempt.put(news.getAttempt(), question) == null && mayDiffer) {
-        run.leftBeforeBatch = run.total();
-      }
+      questionOfAttempt.put(news.getAttempt(), question);
       // A round that changes no entry is saved later or never, but shows in its verdicts.
       int verdicts = news.getFirstVerdict() + news.getVerdictsCount();
       if (verdicts > verdictsOfAttempt.getOrDefault(news.getAttempt(), 0)) {
@@ -117,7 +106,7 @@ final class BorderWatch implements World.Tap {
         "%s passed its cap with %d records",
         site.name,
         left.size());
-    int fresh = run.total() - run.leftBeforeBatch;
+    int fresh = run.total() - run.leftByLastRound;
     sim.check(
         fresh <= allowance(question, run),
         "Run %d let %d records out without completing a round",
@@ -137,23 +126,23 @@ final class BorderWatch implements World.Tap {
     coordinator.accept(message);
   }
 
-  /**
-   * A batch is about {@code top}, and later up to as much as has been scored. The factor allows for
-   * a gateway that fails while it sends one.
-   */
+  /** One batch, however many coordinators and gateways take over before it is scored. */
   private static int allowance(Question question, Run run) {
-    int first = Math.max(4, question.getTop() * 5 / 4);
+    int first = question.getTop() * 5 / 4;
     int classic = question.getBatch() > 0 ? question.getBatch() : 100;
-    int later = question.getMethod() == Question.Method.CLASSIC ? classic : 4 + run.leftByLastRound;
-    return 2 * (run.roundCompleted ? Math.max(first, later) : first);
+    int later =
+        question.getMethod() == Question.Method.CLASSIC ? classic : 4 + run.leftByLastRound / 2;
+    return run.roundCompleted ? Math.max(first, later) : first;
   }
 
   private void applied(ByteString bytes) throws IOException {
     LedgerCommand command = LedgerCommand.parseFrom(bytes);
-    if (command.hasSave()
-        && savedRounds.add(
-            List.of(command.getSave().getRun(), (long) command.getSave().getRound()))) {
-      run(command.getSave().getRun()).completeRound();
+    if (command.hasSave()) {
+      Run run = run(command.getSave().getRun());
+      if (command.getSave().getRound() > run.savedRound) {
+        run.savedRound = command.getSave().getRound();
+        run.completeRound();
+      }
     } else if (command.hasCommit()) {
       long id = command.getCommit().getRun();
       for (var tally : command.getCommit().getTally().getBanksList()) {

@@ -110,8 +110,11 @@ final class Line {
 
   /** Kills the leading coordinator, which comes back soon. */
   void killCoordinator() {
-    Host leader = world.host(world.ledger.leader().orElseThrow());
-    leader.kill();
-    sim.after(Duration.ofSeconds(1), leader::start);
+    restart(world.host(world.ledger.leader().orElseThrow()));
+  }
+
+  void restart(Host host) {
+    host.kill();
+    sim.after(Duration.ofSeconds(1), host::start);
   }
 }

@@ -11,12 +11,15 @@ import aloof.proto.FromBank;
 import aloof.proto.Question;
 import aloof.proto.RunRecord;
 import aloof.sim.World.Site;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -114,6 +117,36 @@ class ScenarioTest {
     Ambush death = new Ambush(line, ScenarioTest::disclosesFirstRecord, line::killCoordinator);
     assertEquals(Line.LEADERS, line.list());
     assertTrue(death.sprung);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"LADDER,7,false", "LADDER,7,true", "CLASSIC,55,false", "CLASSIC,55,true"})
+  void leadersThatDieInMidRoundShareOneBatch(
+      Question.Method method, int after, boolean gatewaysToo) {
+    Line line = new Line(8, method);
+    List<Integer> disclosed = new ArrayList<>();
+    RunRecord run = line.start(Analyst.LONG_DEADLINE);
+    long id = run.getQuestion().getRun();
+    for (int deaths = 0; deaths < 4; deaths++) {
+      Ambush death =
+          new Ambush(
+              line,
+              m -> m.getSolved().hasMeasure() && line.trial.border.disclosed(id) > after,
+              () -> {
+                disclosed.add(line.trial.border.disclosed(id));
+                line.killCoordinator();
+                if (gatewaysToo) {
+                  line.world.sites.forEach(site -> site.hosts.forEach(line::restart));
+                }
+              });
+      while (!death.sprung) {
+        assertNull(line.trial.referee.ended(id));
+        line.sim.runFor(Duration.ofMillis(1));
+      }
+      line.sim.runFor(Duration.ofMillis(500));
+    }
+    assertEquals(Collections.nCopies(4, disclosed.getFirst()), disclosed);
+    assertEquals(Line.LEADERS, line.list(run));
   }
 
   @ParameterizedTest

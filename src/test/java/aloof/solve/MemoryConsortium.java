@@ -15,7 +15,7 @@ import aloof.proto.ShardRequest;
 import aloof.task.Scheduler;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -116,8 +116,13 @@ final class MemoryConsortium implements Banks {
       }
 
       @Override
+      public List<RecordId> ids(long run) {
+        return List.copyOf(disclosed.getOrDefault(bank, Set.of()));
+      }
+
+      @Override
       public int record(long run, long snapshot, List<RecordId> ids, long most) {
-        Set<RecordId> out = disclosed.computeIfAbsent(bank, _ -> new HashSet<>());
+        Set<RecordId> out = disclosed.computeIfAbsent(bank, _ -> new LinkedHashSet<>());
         int taken = 0;
         while (taken < ids.size() && (out.size() < most || out.contains(ids.get(taken)))) {
           out.add(ids.get(taken++));
