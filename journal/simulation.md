@@ -72,6 +72,10 @@ of seeds 0 to 499 break it. With it, seeds 0 to 3,999 pass. Our first directed t
 leaders in the first round of 101 records, and passed without the fix too. It now kills them in a later
 round, where two of its four cases fail without the fix.
 
+On real machines a failover also made a run take 18 rounds instead of 7, because the new leader's
+batches began at 4 records again. It now counts the saved entries as scored. With that, seeds 0 to
+1,499 pass both this rule and the first one as it was written.
+
 ## False alarms, which were most of the failures
 
 - **Silent loss.** The first network model dropped a request and let the call wait out its timeout of

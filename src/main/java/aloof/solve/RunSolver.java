@@ -17,10 +17,12 @@ import aloof.proto.SurveyReply;
 import aloof.task.Scheduler;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -39,6 +41,10 @@ public final class RunSolver {
   private final Scorer scorer;
   private final Batches batches;
   private final TreeSet<Entry> best = new TreeSet<>();
+
+  /** Includes the saved entries, so that a new leader's batches don't start small again. */
+  private final Set<Candidate.Key> judged = new HashSet<>();
+
   private final Cutoff cutoff = new Cutoff();
   private final Progress.Builder progress = Progress.newBuilder();
   private final Map<String, Long> phaseNanos = new LinkedHashMap<>();
@@ -58,6 +64,7 @@ public final class RunSolver {
   public Outcome solve() {
     progress.setRound(keeper.round());
     admit(keeper.saved());
+    best.forEach(entry -> judged.add(new Candidate.Key(entry.bank(), entry.id())));
     try {
       Optional<Outcome> outcome = Optional.empty();
       while (outcome.isEmpty()) {
@@ -71,7 +78,7 @@ public final class RunSolver {
   }
 
   private Optional<Outcome> round() {
-    int size = batches.size(best.size(), exchange.candidates.size(), exchange.batchLimit());
+    int size = batches.size(best.size(), judged.size(), exchange.batchLimit());
     List<SurveyReply> offers =
         timed(surveys == 0 ? "index and first bounds" : "bounds at home", () -> survey(size));
     Optional<Outcome> hopeless = hopeless(offers.stream().map(SurveyReply::getHopeless));
@@ -189,6 +196,7 @@ public final class RunSolver {
     admit(entered);
     List<Double> verdicts = batch.stream().map(pending -> pending.bound).toList();
     exchange.verdicts.addAll(verdicts);
+    batch.forEach(pending -> judged.add(pending.key));
     batches.scored(verdicts);
   }
 
