@@ -21,8 +21,8 @@ been run.** The figures are in [docs/figures.md](../docs/figures.md).
   7 s. We guess that the large bank is asked for too few records at first, since offers are split by bank and
   not by size, but did not confirm it.
 - **A new leader started with tiny batches.** It counted only its own candidates as scored, so a run with the
-  leader killed took 18 rounds instead of 7.
-- **Loading** took 50 to 150 s for 5 million records a machine, longer in larger banks, with the generator,
+  leader killed took 18 rounds instead of 7. It now counts the saved scores too; we did not repeat that run.
+- **Loading** took from 50 s in a bank of 3 to about 4 minutes in the bank of 60, for 5 million records a machine, with the generator,
   the loader and the node sharing one core.
 
 We had expected the gateway to be the limit in a large bank, since all of its traffic passes one core. At 60
