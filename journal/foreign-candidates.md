@@ -61,3 +61,7 @@ The floor counts ties with the cut-off. Only `duplicates` goes over its floor, a
 
 Neighbors and the triangle bound both stay. The shadow rule is removed, at a cost of 2% on Covertype; it is in
 commit 7d38d32 (`LadderNominator.choose`).
+
+That choice was made without `kdd99`. Measured afterwards, the commit that removed the rule raised its disclosure
+from 1,705 to 3,308, and lowered that of `duplicates` from 1,560 to 1,183. So the rule does pay on real data with
+tight groups, and a form that defers only when the last deferrals were settled would be worth trying.

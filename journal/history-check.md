@@ -78,3 +78,10 @@ evidence about elections. `LineFaultsTest` sets up the same case with a known an
 
 A missing fsync can't be seen on one machine, where a killed process leaves its page cache behind,
 and a missing rounding margin is unlikely to show on random values. Neither was planted here.
+
+## On real machines
+
+The check also ran from outside against 18 one-core machines (three banks of five, and three coordinators) for 13
+minutes, with eight power losses (four of them on several machines at once), three one-way partitions, and two
+machines destroyed and later replaced by empty ones. It passed: 1,483 loads, 499 committed runs and 213,640 list
+entries compared. The cross-site traffic was not recorded in that run, so promise 5 was checked only locally.
