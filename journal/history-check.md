@@ -85,3 +85,6 @@ The check also ran from outside against 18 one-core machines (three banks of fiv
 minutes, with eight power losses (four of them on several machines at once), three one-way partitions, and two
 machines destroyed and later replaced by empty ones. It passed: 1,483 loads, 499 committed runs and 213,640 list
 entries compared. The cross-site traffic was not recorded in that run, so promise 5 was checked only locally.
+
+After the last fixes (bf2b169) the local check was repeated with seed 5: 210 faults, 352 committed runs and 150,995 list
+entries, and it passed.

@@ -22,6 +22,8 @@ been run.** The figures are in [docs/figures.md](../docs/figures.md).
   not by size, but did not confirm it.
 - **A new leader started with tiny batches.** It counted only its own candidates as scored, so a run with the
   leader killed took 18 rounds instead of 7. It now counts the saved scores too; we did not repeat that run.
+- **`gauss` took 637 s**, against a target of 600. Half of its compute is exact searches, where no cell can be
+  skipped, and 494 s of the wall time is in surveys: a node computes for 212 s on average and waits for the rest.
 - **Loading** took from 50 s in a bank of 3 to about 4 minutes in the bank of 60, for 5 million records a machine, with the generator,
   the loader and the node sharing one core.
 

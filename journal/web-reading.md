@@ -50,3 +50,12 @@ no longer wait for catch-ups of 400 ms. The table predates that change; docs/fig
 Starting a run returns when the ledger has it, which can be before the bank's copy does, so the page's
 next request could get 404 for the run it had just started. This was found by reading the tests for races,
 not seen. The API now waits up to 3 s for its copy, and a member that lacks a run catches up before saying so.
+
+## The slow requests during a run are collector pauses
+
+On quiet machines the list's 99th percentile during back-to-back cold runs was 131, 135 and 148 ms, against a target
+of 100. We blamed the shared cores. The collector's log says otherwise: about 300 pauses over 50 ms, the longest 349 ms,
+as the serial collector copies a new index. With `-XX:+UseG1GC -XX:MaxGCPauseMillis=25 -XX:+ExplicitGCInvokesConcurrent`
+in place of `-XX:+UseSerialGC -Xmn64m`, one trial gave 52 ms (94 ms for the page's rows), and the runs took about 1.3 s
+instead of 1.6. It is not the default yet, because the memory limits and every one-core figure were measured with the
+serial collector, and G1 has not been tried on either.
