@@ -79,7 +79,7 @@ class Nearest {
     }
   }
 
-  /** A bound on the sum of the k - 1 smallest but one, which may be the query's own record. */
+  /** A bound on the sum of the k smallest without the first, which may be the query itself. */
   double sumOfOthers() {
     thin();
     double sum = 0;
