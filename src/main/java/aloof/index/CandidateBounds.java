@@ -177,7 +177,7 @@ public final class CandidateBounds {
     if (sum == Double.POSITIVE_INFINITY) {
       return sum;
     }
-    double error = state.error + index.shape.error(cell, index.layout.scale(block.data(), row));
+    double error = state.error + index.shape.error(cell, block, row);
     return (sum - Math.sqrt(Math.max(0, least + doubt)) + k * error) / index.shape.frame().unit;
   }
 }

@@ -149,13 +149,14 @@ final class CellPacker {
     if (size < WIDTH) {
       Arrays.fill(data, 0);
     }
-    int largestScale = 0;
+    float coarsest = 0;
     for (int r = 0; r < size; r++) {
       int at = (int) order[first + r] * fields;
       for (int field = 0; field < fields; field++) {
         data[field * WIDTH + r] = rows[at + field];
       }
-      largestScale = Math.max(largestScale, rows[at + layout.scaleField()]);
+      float coarseness = layout.coarseness(data, r);
+      coarsest = coarseness > coarsest ? coarseness : coarsest;
     }
     int @Nullable [] @Nullable [] groups = null;
     for (int r = 0; r < size && !twins.isEmpty(); r++) {
@@ -165,7 +166,7 @@ final class CellPacker {
         groups[r] = group;
       }
     }
-    double error = shape.error(cell, Float.intBitsToFloat(largestScale));
+    double error = shape.error(cell, coarsest);
     double reach = Math.sqrt(layout.norm(data, 0)) * (1 + shape.margins().gamma()) + error;
     return new Block(data, -1 >>> (32 - size), Margins.up(reach), Margins.up(error), groups);
   }

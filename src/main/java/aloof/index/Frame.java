@@ -58,8 +58,12 @@ final class Frame {
   /** A scaled point in the frame, before it is rounded to float32. */
   double[] precise(double[] point) {
     double[] moved = new double[point.length];
-    Arrays.setAll(moved, f -> (point[f] - origin[f]) * unit);
+    Arrays.setAll(moved, f -> shift(point[f], f));
     return moved;
+  }
+
+  private double shift(double scaled, int feature) {
+    return (scaled - origin[feature]) * unit;
   }
 
   /** Writes the difference of two such points as a row. */
@@ -72,7 +76,7 @@ final class Frame {
   /** Writes one scaled point as a row. */
   void place(double[] point, float[] rows, int at) {
     for (int f = 0; f < point.length; f++) {
-      rows[at + f] = (float) ((point[f] - origin[f]) * unit);
+      rows[at + f] = (float) shift(point[f], f);
     }
   }
 
@@ -93,7 +97,7 @@ final class Frame {
       for (int r = 0; r < count; r++) {
         int to = (at + r) * layout.stride();
         for (int f = 0; f < features; f++) {
-          rows[to + f] = (float) ((doubles[r * features + f] / scales[f] - origin[f]) * unit);
+          rows[to + f] = (float) shift(doubles[r * features + f] / scales[f], f);
         }
       }
     }

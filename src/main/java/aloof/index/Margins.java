@@ -6,8 +6,10 @@ package aloof.index;
  *
  * <ol>
  *   <li>Shifting rounds each feature by at most 2u of its size, so Y moves by at most 2u (|c| + |Y
- *       - c|). Encoding moves each of d features by at most 0.5001 scales. Since |x| is at most 127
- *       sqrt(d) scales, |Y - c - x| is at most {@code perScale * scale + position(|c|)}.
+ *       - c|). Encoding d features moves it by a measured distance, at most sqrt(d) / 2 times the
+ *       row's coarseness h. The measure is rounded up by a 256th of sqrt(d) / 2 scales, and |x| is
+ *       at most 127 sqrt(d) scales, so that also covers 100u |x|. Hence |Y - c - x| is at most
+ *       {@code perScale * h + position(|c|)}.
  *   <li>A square is computed as |q|² + |x|² - 2 q·x for a centered query q. Each of the three terms
  *       takes at most d + 4 roundings, and their sizes add up to at most (|q| + |x|)². So the
  *       result is within {@code gamma (|q| + |x|)²} of the truth, with gamma = 2 (d + 8) u.

@@ -225,7 +225,7 @@ final class Scanner {
         rows != 0;
         rows &= rows - 1) {
       int row = Integer.numberOfTrailingZeros(rows);
-      float error = (float) (slack + margins.perScale() * layout.scale(block.data(), row));
+      float error = (float) (slack + margins.perScale() * layout.coarseness(block.data(), row));
       // (a + b)² ≤ 2 (a² + b²) spares a root.
       best.offer(
           block,

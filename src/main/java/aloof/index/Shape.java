@@ -78,8 +78,13 @@ record Shape(
     return tree.leaves;
   }
 
-  /** How far a record with this scale may be from its decoded position. */
-  double error(int cell, float scale) {
-    return margins.perScale() * scale + slack[cell];
+  /** How far a record with this {@link Layout#coarseness} may be from its decoded position. */
+  double error(int cell, float coarseness) {
+    return margins.perScale() * coarseness + slack[cell];
+  }
+
+  /** How far a row's record may be from its decoded position. */
+  double error(int cell, Block block, int row) {
+    return error(cell, layout().coarseness(block.data(), row));
   }
 }

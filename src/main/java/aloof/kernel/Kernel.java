@@ -34,8 +34,8 @@ public interface Kernel {
   void route(int stride, float[] table, float[] rows, int[] offsets, int at, int[] picks);
 
   /**
-   * Writes a row's words, scale and norm, row-major. Each feature is within 0.5001 scales of the
-   * row's offset from the center.
+   * Writes a row's words, scale, grade and norm, row-major. Each feature is within 0.5001 scales of
+   * the row's offset from the center.
    *
    * @return the largest size of a feature's offset; nothing useful is written unless it is finite
    */

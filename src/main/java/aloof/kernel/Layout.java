@@ -6,7 +6,8 @@ import jdk.incubator.vector.FloatVector;
  * How a block of {@link #WIDTH} records is held in an {@code int[]}. A record is its offset from a
  * center, as one signed byte a feature and one float scale. Word {@code g} packs the features
  * {@code g}, {@code words + g}, {@code 2 words + g} and {@code 3 words + g}, low byte first. After
- * the words come the scale, the squared norm and the caller's reference.
+ * the words come the scale, the squared norm and the caller's reference. The scale's low byte is
+ * not part of it: it grades how far rounding moved the record.
  *
  * <p>A finished block is column-major: field {@code i} of row {@code r} is at {@code i * WIDTH +
  * r}. While it is filled it is row-major.
@@ -16,6 +17,12 @@ public record Layout(int features) {
   public static final int LANES = FloatVector.SPECIES_PREFERRED.length();
 
   public static final int WIDTH = 2 * LANES;
+
+  /** The bits of the scale's field that hold the grade. */
+  static final int GRADE = 0xff;
+
+  /** Squared rounding errors are summed as integers, in this many steps to a squared scale. */
+  static final int STEPS = 128;
 
   public int words() {
     return (features + 3) / 4;
@@ -53,17 +60,43 @@ public record Layout(int features) {
   }
 
   public float scale(int[] block, int row) {
-    return Float.intBitsToFloat(block[scaleField() * WIDTH + row]);
+    return Float.intBitsToFloat(block[scaleField() * WIDTH + row] & ~GRADE);
+  }
+
+  /**
+   * The scale, shrunk by how much better than the worst case the row was rounded. The norm of the
+   * rounding error is at most {@code sqrt(features) / 2} times this.
+   */
+  public float coarseness(int[] block, int row) {
+    // Exact, since the scale has 16 significant bits.
+    return scale(block, row) * (((block[scaleField() * WIDTH + row] & GRADE) + 1) * 0x1p-8f);
+  }
+
+  /** The least scale that fits a feature of this size into a byte. */
+  static float scaleFor(float largest) {
+    return Float.intBitsToFloat((Float.floatToRawIntBits(largest * (1f / 127)) + GRADE) & ~GRADE);
+  }
+
+  /** Zero for a scale so small that the row is taken to lie at the center. */
+  static float inverse(float scale) {
+    return scale < 0x1p-107f ? 0 : 1 / scale;
+  }
+
+  /**
+   * Writes a row-major row's scale, grade and norm. The grade is the error in 256ths of the worst
+   * case, rounded up. {@link #coarseness} adds one more, for the rounding of these sums.
+   *
+   * @param squares the sum of the squared codes
+   * @param steps at least the sum of the squared rounding errors, in {@link #STEPS}
+   */
+  void finish(int[] block, int at, float scale, int squares, int steps) {
+    int grade = (int) (float) Math.sqrt(steps * (512f * 512 / STEPS / features)) + 1;
+    block[at + scaleField()] = Float.floatToRawIntBits(scale) | Math.min(GRADE, grade);
+    block[at + normField()] = Float.floatToRawIntBits(scale * squares * scale);
   }
 
   public float norm(int[] block, int row) {
     return Float.intBitsToFloat(block[normField() * WIDTH + row]);
-  }
-
-  /** One decoded feature of a row. */
-  public float offset(int[] block, int row, int feature) {
-    return (byte) (block[feature % words() * WIDTH + row] >> (8 * (feature / words())))
-        * scale(block, row);
   }
 
   /** The norm of a plain row. */

@@ -46,18 +46,25 @@ final class PlainKernel implements Kernel {
     for (int f = 0; f < layout.stride(); f++) {
       largest = Math.max(largest, Math.abs(rows[row + f] - centers[center + f]));
     }
-    float inverse = largest < 0x1p-100f ? 0 : 127 / largest;
-    float squares = 0;
+    float scale = Layout.scaleFor(largest);
+    int squares = 0;
+    double errors = 0;
     Arrays.fill(block, at, at + words, 0);
     for (int f = 0; f < layout.stride(); f++) {
-      int code = (int) Math.rint((double) (rows[row + f] - centers[center + f]) * inverse);
+      double exact = (double) (rows[row + f] - centers[center + f]) * Layout.inverse(scale);
+      int code = (int) Math.rint(exact);
       block[at + f % words] |= (code & 0xff) << (8 * (f / words));
-      squares += (float) (code * code);
+      squares += code * code;
+      errors += (exact - code) * (exact - code);
     }
-    float scale = largest * (1f / 127);
-    block[at + layout.scaleField()] = Float.floatToRawIntBits(scale);
-    block[at + layout.normField()] = Float.floatToRawIntBits(scale * squares * scale);
+    layout.finish(block, at, scale, squares, (int) Math.ceil(errors * Layout.STEPS));
     return largest;
+  }
+
+  /** One feature of a row, in scales. */
+  static int code(Layout layout, int[] block, int row, int feature) {
+    int words = layout.words();
+    return (byte) (block[feature % words * WIDTH + row] >> (8 * (feature / words)));
   }
 
   @Override
@@ -71,7 +78,7 @@ final class PlainKernel implements Kernel {
   public void decode(Layout layout, int[] block, int live, float[] tile, int at) {
     for (int r = 0; r < WIDTH; r++) {
       for (int f = 0; f < layout.stride(); f++) {
-        tile[at + f * WIDTH + r] = layout.offset(block, r, f);
+        tile[at + f * WIDTH + r] = code(layout, block, r, f) * layout.scale(block, r);
       }
       tile[at + layout.stride() * WIDTH + r] =
           (live >>> r & 1) == 0 ? Float.POSITIVE_INFINITY : layout.norm(block, r);
@@ -122,7 +129,7 @@ final class PlainKernel implements Kernel {
     for (int r = 0; r < WIDTH; r++) {
       float sum = layout.norm(block, r);
       for (int f = 0; f < layout.stride(); f++) {
-        sum += layout.offset(block, r, f) * queries[query + f];
+        sum += code(layout, block, r, f) * layout.scale(block, r) * queries[query + f];
       }
       out[r] = sum + norm;
     }

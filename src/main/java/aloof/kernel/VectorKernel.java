@@ -45,6 +45,10 @@ final class VectorKernel implements Kernel {
         .reinterpretAsFloats();
   }
 
+  private static FloatVector scales(int[] block, int at) {
+    return IntVector.fromArray(I, block, at).and(~Layout.GRADE).reinterpretAsFloats();
+  }
+
   /** The signed byte that starts {@code 24 - shift} bits up each word. */
   private static FloatVector code(IntVector words, int shift) {
     return (FloatVector)
@@ -127,14 +131,17 @@ final class VectorKernel implements Kernel {
       Layout layout, float[] rows, int row, float[] centers, int center, int[] block, int at) {
     int words = layout.words();
     float largest = largestGap(4 * words, rows, row, centers, center);
-    float inverse = largest < 0x1p-100f ? 0 : 127 / largest;
-    float squares = 0;
+    float scale = Layout.scaleFor(largest);
+    float inverse = Layout.inverse(scale);
+    int squares = 0;
+    // Each word's share is rounded to the nearest step, so it may be half a step short.
+    int steps = (words + 1) / 2;
     for (int g = 0; g < words; g += LANES) {
-      squares += pack(words, words - g, rows, row + g, centers, center + g, inverse, block, at + g);
+      int sums = pack(words, words - g, rows, row + g, centers, center + g, inverse, block, at + g);
+      squares += sums >>> 12;
+      steps += sums & 0xfff;
     }
-    float scale = largest * (1f / 127);
-    block[at + words] = Float.floatToRawIntBits(scale);
-    block[at + words + 1] = Float.floatToRawIntBits(scale * squares * scale);
+    layout.finish(block, at, scale, squares, steps);
     return largest;
   }
 
@@ -152,7 +159,11 @@ final class VectorKernel implements Kernel {
     return Float.intBitsToFloat(most.reduceLanes(VectorOperators.MAX));
   }
 
-  private static float pack(
+  /**
+   * Returns the sum of the squared codes in the high 20 bits and that of the squared errors in the
+   * low 12, so that one reduction serves both. They are at most 64 * 127² and 16 * STEPS.
+   */
+  private static int pack(
       int words,
       int lanes,
       float[] rows,
@@ -164,17 +175,23 @@ final class VectorKernel implements Kernel {
       int at) {
     IntVector keep = keep(lanes);
     IntVector packed = IntVector.zero(I);
-    FloatVector squares = FloatVector.zero(F);
+    FloatVector squares = all(ROUNDER);
+    FloatVector errors = FloatVector.zero(F);
     for (int b = 3; b >= 0; b--) {
-      FloatVector rounded =
-          gap(rows, row + b * words, centers, center + b * words, keep)
-              .fma(all(inverse), all(ROUNDER));
+      FloatVector gap = gap(rows, row + b * words, centers, center + b * words, keep);
+      FloatVector rounded = gap.fma(all(inverse), all(ROUNDER));
       packed = packed.lanewise(VectorOperators.LSHL, 8).or(rounded.reinterpretAsInts().and(0xff));
-      FloatVector code = rounded.sub(ROUNDER);
-      squares = code.fma(code, squares);
+      FloatVector minusCode = all(ROUNDER).sub(rounded);
+      squares = minusCode.fma(minusCode, squares);
+      FloatVector error = gap.fma(all(inverse), minusCode);
+      errors = error.fma(error, errors);
     }
     packed.intoArray(block, at);
-    return squares.reduceLanes(VectorOperators.ADD);
+    return squares
+        .reinterpretAsInts()
+        .lanewise(VectorOperators.LSHL, 12)
+        .or(errors.fma(all(Layout.STEPS), all(ROUNDER)).reinterpretAsInts().and(0xfff))
+        .reduceLanes(VectorOperators.ADD);
   }
 
   @Override
@@ -188,7 +205,7 @@ final class VectorKernel implements Kernel {
   public void decode(Layout layout, int[] block, int live, float[] tile, int at) {
     int column = layout.words() * WIDTH;
     for (int half = 0; half < WIDTH; half += LANES) {
-      FloatVector scale = IntVector.fromArray(I, block, column + half).reinterpretAsFloats();
+      FloatVector scale = scales(block, column + half);
       for (int g = half; g < column; g += WIDTH) {
         IntVector words = IntVector.fromArray(I, block, g);
         code(words, 24).mul(scale).intoArray(tile, at + g);
@@ -322,7 +339,7 @@ final class VectorKernel implements Kernel {
         s2 = code(packed, 8).fma(all(queries[query + 2 * words + g]), s2);
         s3 = code(packed, 0).fma(all(queries[query + 3 * words + g]), s3);
       }
-      FloatVector scale = IntVector.fromArray(I, block, words * WIDTH + half).reinterpretAsFloats();
+      FloatVector scale = scales(block, words * WIDTH + half);
       FloatVector norms =
           IntVector.fromArray(I, block, (words + 1) * WIDTH + half).reinterpretAsFloats();
       s0.add(s1).add(s2.add(s3)).fma(scale, norms).add(norm).intoArray(out, half);

@@ -5,6 +5,7 @@ import static aloof.kernel.Layout.LANES;
 import static aloof.kernel.Layout.WIDTH;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.Arrays;
 import java.util.List;
@@ -40,6 +41,25 @@ class KernelTest {
     return fromVector;
   }
 
+  /** A row-major row's stated error must cover the true one, and not by much. */
+  private static void assertMeasuredError(
+      Layout layout, float[] rows, int row, float[] center, int[] words) {
+    int[] block = layout.newBlock();
+    for (int field = 0; field < layout.refField(); field++) {
+      block[field * WIDTH] = words[field];
+    }
+    double scale = layout.scale(block, 0);
+    double square = 0;
+    for (int f = 0; f < layout.features(); f++) {
+      double error =
+          (double) rows[row + f] - center[f] - PlainKernel.code(layout, block, 0, f) * scale;
+      square += error * error;
+    }
+    double half = Math.sqrt(layout.features()) / 2;
+    double spare = half * layout.coarseness(block, 0) - Math.sqrt(square);
+    assertTrue(spare >= 0 && spare < (0.1 + 0.03 * half) * scale, "spare scales: " + spare / scale);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 3, 16, 37, 40, 67, 257, 1024})
   void encodesAndScansAsThePlainTwinDoes(int features) {
@@ -55,17 +75,16 @@ class KernelTest {
       assertEquals(
           plain.encode(layout, rows, r * stride, center, 0, fromPlain, 0),
           vector.encode(layout, rows, r * stride, center, 0, fromVector, 0));
+      for (int[] words : List.of(fromPlain, fromVector)) {
+        assertMeasuredError(layout, rows, r * stride, center, words);
+      }
+      fromPlain[layout.scaleField()] &= ~Layout.GRADE;
+      fromPlain[layout.scaleField()] |= fromVector[layout.scaleField()] & Layout.GRADE;
       assertArrayEquals(
           Arrays.copyOf(fromPlain, layout.refField()),
           Arrays.copyOf(fromVector, layout.refField()));
       for (int field = 0; field < layout.refField(); field++) {
         block[field * WIDTH + r] = fromVector[field];
-      }
-      for (int f = 0; f < features; f++) {
-        assertEquals(
-            rows[r * stride + f] - center[f],
-            layout.offset(block, r, f),
-            0.5001 * layout.scale(block, r));
       }
     }
     float[] tile =
