@@ -192,9 +192,7 @@ final class CellBounds {
   /** The bound from a mean square between decoded positions, in the records' own units. */
   private double score(double meanSquare, int cell, Block block, int row, double othersError) {
     return k
-        * (Math.sqrt(Math.max(0, meanSquare))
-            + index.shape.error(cell, layout.scale(block.data(), row))
-            + othersError)
+        * (Math.sqrt(Math.max(0, meanSquare)) + index.shape.error(cell, block, row) + othersError)
         / unit;
   }
 }

@@ -6,7 +6,6 @@ import aloof.task.Scheduler;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * The rungs of the bound ladder that need only one index. Every record waits on exactly one rung
@@ -40,19 +39,34 @@ public final class Climber {
     }
   }
 
+  /** The first rung that costs more than looking a record up in the {@link Memory}. */
+  private static final int FIRST_SCAN = 2;
+
+  /** The steps of one climb, as multiples of each rung's share. */
+  private static final double[] WIDTHS = {0.35, 0.65};
+
   private final Index index;
   private final int k;
   private final Scheduler scheduler;
-  private final Search search;
+  private final double unit;
+
+  /** The cut-off of the climb in progress. */
+  private double cutoff;
+
   private final List<Rung> rungs;
+  private final int nearCells;
+  private final int nodeCells;
 
   public Climber(Index index, int k, Scheduler scheduler) {
     this.index = index;
     this.k = k;
     this.scheduler = scheduler;
-    search = new Search(index, scheduler);
+    unit = index.shape.frame().unit;
+
     // Larger k needs proportionally more rows to choose from.
     int times = Math.ceilDiv(k, 64);
+    nearCells = 4 * times;
+    nodeCells = 32 * times;
     rungs =
         List.of(
             new Rung("cell reach", 0, (_, _, _, _) -> {}),
@@ -69,8 +83,8 @@ public final class Climber {
                 byCell(
                     (bounds, cell, items, from, to, into) ->
                         bounds.byInnerRows(cell, 1536 * times, items, from, to, into))),
-            new Rung("near cells", 12, byProbe(4 * times)),
-            new Rung("own node", 3, byProbe(32 * times)));
+            new Rung("near cells", 12, byProbe(nearCells)),
+            new Rung("own node", 3, byProbe(nodeCells)));
     long start = scheduler.nanos();
     CellBounds bounds = new CellBounds(index, k);
     for (int cell = 0; cell < index.cells.length; cell++) {
@@ -80,38 +94,86 @@ public final class Climber {
   }
 
   /**
-   * Settles what is under the cut-off, moves each rung's best records at or over the floor up one
-   * rung, and returns about {@code beam} from the top as {@link Ranking} items that number slots.
+   * Settles what is under the cut-off, moves records at or over the floor up the rungs, best bound
+   * first, and returns about {@code beam} from the top as {@link Ranking} items that number slots.
    */
   public long[] climb(double cutoff, double floor, int beam) {
-    settle(0, cutoff);
-    for (int r = 1; r < rungs.size(); r++) {
-      Rung rung = rungs.get(r);
-      long start = scheduler.nanos();
-      long[] items = rungs.get(r - 1).waiting.take(floor, (long) (beam * rung.share));
-      Ranking.sortByNumber(items);
-      int parts = Math.clamp(items.length / 64, 1, scheduler.cores());
-      Ranking[] results = new Ranking[parts];
-      scheduler.parallel(
-          items.length == 0 ? 0 : parts,
-          part -> {
-            results[part] = new Ranking();
-            rung.step.run(
-                items,
-                (int) ((long) items.length * part / parts),
-                (int) ((long) items.length * (part + 1) / parts),
-                results[part]);
-          });
-      for (int part = 0; part < parts && items.length > 0; part++) {
-        rung.waiting.addAll(results[part]);
-      }
-      settle(r, cutoff);
-      rung.nanos += scheduler.nanos() - start;
+    this.cutoff = cutoff;
+    for (int r = 0; r < rungs.size(); r++) {
+      settle(r);
     }
-    return rungs.getLast().waiting.take(floor, beam);
+    Ranking top = rungs.getLast().waiting;
+    // Small steps first: once the top holds a beam, nothing under its last needs to climb yet.
+    for (double width : WIDTHS) {
+      for (int r = 1; r < rungs.size(); r++) {
+        lift(
+            r,
+            Math.max(floor, top.boundAt(beam)),
+            (long) Math.ceil(width * beam * rungs.get(r).share));
+      }
+    }
+    settle(rungs.size() - 2);
+    settle(rungs.size() - 1);
+    long[] best = top.take(floor, beam);
+    for (long item : best) {
+      handOver(Ranking.number(item));
+    }
+    return best;
   }
 
-  private void settle(int r, double cutoff) {
+  /** Moves about this many of the best items at or over the floor to a rung, from the one below. */
+  private void lift(int r, double floor, long most) {
+    Rung rung = rungs.get(r);
+    long start = scheduler.nanos();
+    long[] taken = rungs.get(r - 1).waiting.take(floor, most);
+    Ranking.sortByNumber(taken);
+    long[] items = r == FIRST_SCAN && index.memory.inherited() ? recall(taken) : taken;
+    Ranking[] results = new Ranking[Math.min(Math.ceilDiv(items.length, 64), scheduler.cores())];
+    scheduler.parallel(
+        results.length,
+        part -> {
+          results[part] = new Ranking();
+          rung.step.run(
+              items,
+              (int) ((long) items.length * part / results.length),
+              (int) ((long) items.length * (part + 1) / results.length),
+              results[part]);
+        });
+    for (Ranking result : results) {
+      result.drop(cutoff, item -> rung.settled += records(r, item));
+      rung.waiting.addAll(result);
+    }
+    rung.nanos += scheduler.nanos() - start;
+  }
+
+  /** Lifts the items that earlier runs probed straight to their rung, and returns the others. */
+  private long[] recall(long[] items) {
+    int kept = 0;
+    for (long item : items) {
+      int slot = Ranking.number(item);
+      Memory.Entry known = index.memory.recall(new Memory.Ref(index.ref(slot)), k + 1, nearCells);
+      if (known == null) {
+        items[kept++] = item;
+      } else {
+        rungs
+            .get(rungs.size() - (known.cells() < nodeCells ? 2 : 1))
+            .waiting
+            .add(Math.min(Ranking.bound(item), known.witnesses().score(k, unit)), slot);
+      }
+    }
+    return Arrays.copyOf(items, kept);
+  }
+
+  /** Lets the gateway's first probe for a record that leaves the top be answered from its climb. */
+  private void handOver(int slot) {
+    Memory.Entry known = index.memory.recall(new Memory.Ref(index.ref(slot)), k + 1, 0);
+    Memory.Key key = new Memory.Point(index.point(index.ref(slot)));
+    if (known != null && index.memory.recall(key, k + 1, known.cells()) == null) {
+      var _ = index.memory.add(key, known.witnesses(), k + 1, known.cells());
+    }
+  }
+
+  private void settle(int r) {
     Rung rung = rungs.get(r);
     rung.waiting.drop(cutoff, item -> rung.settled += records(r, item));
   }
@@ -159,28 +221,29 @@ public final class Climber {
   }
 
   private Step byProbe(int cells) {
+    int size = Prober.batch(index, k);
     return (items, from, to, into) -> {
-      for (int first = from; first < to; first += search.probeBatch(k)) {
-        long[] batch = Arrays.copyOfRange(items, first, Math.min(to, first + search.probeBatch(k)));
-        Nearest[] nearest =
-            Stream.generate(() -> new Nearest(k + 1, Double.POSITIVE_INFINITY))
-                .limit(batch.length)
-                .toArray(Nearest[]::new);
-        search.probe(
-            Queries.of(
-                index,
-                Arrays.stream(batch)
-                    .mapToObj(item -> index.point(index.ref(Ranking.number(item))))
-                    .toList()),
-            nearest,
-            cells);
-        for (int q = 0; q < batch.length; q++) {
-          into.add(
-              Math.min(
-                  Ranking.bound(batch[q]), nearest[q].sumOfOthers() / index.shape.frame().unit),
-              Ranking.number(batch[q]));
-        }
+      for (int first = from; first < to; first += size) {
+        probe(Arrays.copyOfRange(items, first, Math.min(to, first + size)), cells, into);
       }
     };
+  }
+
+  private void probe(long[] items, int cells, Ranking into) {
+    int[] refs = Arrays.stream(items).mapToInt(item -> index.ref(Ranking.number(item))).toArray();
+    List<double[]> points = Arrays.stream(refs).mapToObj(index::point).toList();
+    double[] radii = new double[items.length];
+    Arrays.fill(radii, Double.POSITIVE_INFINITY);
+    Witnesses[] found = Prober.probe(index, points, radii, Memory.withSpare(k + 1), cells);
+    for (int q = 0; q < items.length; q++) {
+      Witnesses near = found[q];
+      double bound = near.score(k, unit);
+      // Reading the neighbors costs a tenth of the next rung, and may settle a near miss.
+      if (bound >= cutoff && bound < cutoff * Search.LOOSENESS) {
+        near = near.measured(index, points.get(q));
+      }
+      near = index.memory.add(new Memory.Ref(refs[q]), near, k + 1, cells);
+      into.add(Math.min(Ranking.bound(items[q]), near.score(k, unit)), Ranking.number(items[q]));
+    }
   }
 }

@@ -18,7 +18,7 @@ final class ExactNearest extends Nearest {
   private final List<Search.Neighbor> found = new ArrayList<>();
 
   ExactNearest(Index index, Search.Query query, int k, double radius) {
-    super(k, radius);
+    super(index.layout, k, radius);
     this.index = index;
     this.query = query;
   }

@@ -11,15 +11,20 @@ import java.util.Optional;
 
 /**
  * Some partitions' records at one snapshot, clustered into cells and held at a byte a feature. It
- * is immutable and derived: it holds no bound, and exact distances come from the stored values.
+ * is derived: it holds no bound on a score, and exact distances come from the stored values. Only
+ * its {@link Memory} changes.
  */
 public final class Index {
+  /** The records that a cell aims to hold. */
+  public static final int CELL_RECORDS = Trainer.CELL_RECORDS;
+
   /** Rebuild when the blocks take this many times the room of a fresh build. */
   private static final double MAX_GROWTH = 1.5;
 
   final Shape shape;
   final Layout layout;
   final Pieces pieces;
+  final Memory memory;
 
   /** Each cell's live blocks, from the outermost in. */
   final Block[][] cells;
@@ -35,7 +40,12 @@ public final class Index {
   private final long records;
 
   private Index(
-      Shape shape, Pieces pieces, Block[][] stored, long builtBlocks, List<LiveRows> snapshot) {
+      Shape shape,
+      Pieces pieces,
+      Block[][] stored,
+      long builtBlocks,
+      Memory inherited,
+      List<LiveRows> snapshot) {
     this.shape = shape;
     this.layout = shape.layout();
     this.pieces = pieces;
@@ -43,6 +53,7 @@ public final class Index {
     this.builtBlocks = builtBlocks;
     records = snapshot.stream().mapToLong(LiveRows::count).sum();
     BitSet dead = pieces.dead(snapshot);
+    memory = inherited.without(dead);
     cells =
         dead.isEmpty()
             ? stored
@@ -67,7 +78,7 @@ public final class Index {
     Shape shape = Shape.train(scales, pieces, scheduler);
     Block[][] cells =
         join(new Block[shape.cells()][0], Encoder.encode(shape, pieces, 0, scheduler));
-    return new Index(shape, pieces, cells, blocks(cells), snapshot);
+    return new Index(shape, pieces, cells, blocks(cells), new Memory(), snapshot);
   }
 
   /**
@@ -88,7 +99,7 @@ public final class Index {
     }
     return blocks(grown) > MAX_GROWTH * builtBlocks + 8
         ? Optional.empty()
-        : Optional.of(new Index(shape, moved, grown, builtBlocks, snapshot));
+        : Optional.of(new Index(shape, moved, grown, builtBlocks, memory, snapshot));
   }
 
   private static Block[][] join(Block[][] old, Block[][] added) {

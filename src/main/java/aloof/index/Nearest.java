@@ -3,6 +3,7 @@ package aloof.index;
 import static aloof.kernel.Layout.WIDTH;
 
 import aloof.kernel.Kernel;
+import aloof.kernel.Layout;
 import java.util.Arrays;
 
 /**
@@ -16,10 +17,13 @@ class Nearest {
   /** No record beyond this can matter. */
   double radius;
 
+  private final Layout layout;
   private float[] uppers = {};
+  private int[] refs = {};
   private int size;
 
-  Nearest(int k, double radius) {
+  Nearest(Layout layout, int k, double radius) {
+    this.layout = layout;
     this.k = k;
     this.radius = radius;
   }
@@ -31,10 +35,12 @@ class Nearest {
   void offer(Block block, int row, float square, float doubt, float error) {
     // The factor covers these three roundings and the one in `error`.
     float upper = ((float) Math.sqrt(Math.abs(square + doubt)) + error) * (1 + 0x1p-21f);
-    for (int copies = Math.min(k, block.copies(row)); copies > 0 && upper < radius; copies--) {
+    int copies = Math.min(k, block.copies(row));
+    for (int copy = 0; copy < copies && upper < radius; copy++) {
       if (size == uppers.length) {
         makeRoom();
       }
+      refs[size] = copy == 0 ? block.ref(layout, row) : block.refs(layout, row)[copy];
       uppers[size++] = upper;
     }
   }
@@ -44,6 +50,7 @@ class Nearest {
     if (uppers.length < capacity) {
       // Most queries come with a tight radius and find next to nothing.
       uppers = Arrays.copyOf(uppers, size == 0 ? 8 : capacity);
+      refs = Arrays.copyOf(refs, uppers.length);
       return;
     }
     thin();
@@ -62,7 +69,9 @@ class Nearest {
     int kept = 0;
     for (int at = 0; at < uppers.length; at += WIDTH) {
       for (int bits = Kernel.ACTIVE.under(uppers, at, limit); bits != 0; bits &= bits - 1) {
-        uppers[kept++] = uppers[at + Integer.numberOfTrailingZeros(bits)];
+        int i = at + Integer.numberOfTrailingZeros(bits);
+        refs[kept] = refs[i];
+        uppers[kept++] = uppers[i];
       }
     }
     size = kept;
@@ -71,33 +80,27 @@ class Nearest {
 
   /** Keeps exactly the k smallest, in order. */
   void sort() {
-    thin();
-    Arrays.sort(uppers, 0, size);
+    long[] items = thinned();
+    Arrays.sort(items);
     size = Math.min(size, k);
+    for (int i = 0; i < size; i++) {
+      uppers[i] = Witnesses.upper(items[i]);
+      refs[i] = (int) items[i];
+    }
     if (size == k) {
       radius = Math.min(radius, uppers[k - 1]);
     }
   }
 
-  /** A bound on the sum of the k smallest without the first, which may be the query itself. */
-  double sumOfOthers() {
+  private long[] thinned() {
     thin();
-    double sum = 0;
-    float least = Float.POSITIVE_INFINITY;
-    for (int i = 0; i < size; i++) {
-      sum += uppers[i];
-      least = uppers[i] < least ? uppers[i] : least;
-    }
-    return size < k ? Double.POSITIVE_INFINITY : (sum - least) / (size - 1) * (k - 1);
+    long[] items = new long[size];
+    Arrays.setAll(items, i -> Witnesses.item(uppers[i], refs[i]));
+    return items;
   }
 
-  /** The bounds as rising squares in the records' own units. */
-  double[] squares(double unit) {
-    sort();
-    double[] squares = new double[size];
-    for (int i = 0; i < size; i++) {
-      squares[i] = uppers[i] / unit * (uppers[i] / unit);
-    }
-    return squares;
+  /** The k nearest and few more. */
+  Witnesses witnesses() {
+    return size == 0 ? Witnesses.NONE : new Witnesses(thinned());
   }
 }

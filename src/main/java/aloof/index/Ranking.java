@@ -81,6 +81,16 @@ public final class Ranking {
     return best < 0 ? -1 : bound(best);
   }
 
+  /** The bound in this place from the top, counted from 1, or -1 if there are too few. */
+  double boundAt(int place) {
+    if (size < place) {
+      return -1;
+    }
+    long[] sorted = Arrays.copyOf(items, size);
+    Arrays.sort(sorted);
+    return bound(sorted[size - place]);
+  }
+
   /**
    * Removes and returns the highest items at or over the floor: all, or roughly {@code most} of
    * them.

@@ -11,6 +11,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Nearest neighbors in an index, for many queries at once. A query's own record counts as one. */
@@ -23,11 +24,20 @@ public final class Search {
     static final Comparator<Neighbor> NEAREST_FIRST = Comparator.comparingDouble(Neighbor::square);
   }
 
+  /**
+   * How to probe.
+   *
+   * @param cells how many of each query's nearest cells to look at
+   * @param measured whether to measure what is found from the stored values
+   * @param own whether the queries are the bank's own records, which the {@link Memory} may keep
+   */
+  public record Probe(int cells, boolean measured, boolean own) {}
+
   /** Floats of queries in one pass over the cells: they should stay in the second-level cache. */
   private static final int BATCH_FLOATS = 2048 * 40;
 
-  /** A probe visits few cells, so it takes more queries to find some that share one. */
-  private static final int PROBE_BATCH_FLOATS = 8 * BATCH_FLOATS;
+  /** The index's bounds on distances are rarely looser than this. */
+  static final double LOOSENESS = 1.012;
 
   private final Index index;
   private final Scheduler scheduler;
@@ -41,30 +51,53 @@ public final class Search {
     stride = index.layout.stride();
   }
 
-  /**
-   * For each query, rising upper bounds on the squared distances of up to k different records in
-   * its {@code cells} nearest cells. No stored value is read.
-   */
-  public double[][] probe(List<Query> queries, int k, int cells) {
-    double[][] squares = new double[queries.size()][];
+  /** For each query, rising upper bounds on the squared distances of up to k different records. */
+  public double[][] probe(List<Query> queries, int k, Probe how) {
+    Witnesses[] found = new Witnesses[queries.size()];
+    Memory.Key[] keys = new Memory.Key[queries.size()];
+    for (int q = 0; how.own && q < found.length; q++) {
+      keys[q] = new Memory.Point(queries.get(q).point);
+      Memory.Entry known = index.memory.recall(keys[q], k, how.cells);
+      if (known != null) {
+        found[q] = known.witnesses();
+      }
+    }
+    int[] open = IntStream.range(0, found.length).filter(q -> found[q] == null).toArray();
     inBatches(
-        queries.size(),
+        open.length,
         k,
         (from, to) -> {
-          List<Query> part = queries.subList(from, to);
-          Nearest[] nearest =
-              part.stream().map(query -> new Nearest(k, radius(query))).toArray(Nearest[]::new);
-          probe(place(part), nearest, cells);
-          for (int q = from; q < to; q++) {
-            squares[q] = nearest[q - from].squares(unit);
+          List<Query> part = Arrays.stream(open, from, to).mapToObj(queries::get).toList();
+          Witnesses[] near =
+              Prober.probe(
+                  index,
+                  Lists.transform(part, Query::point),
+                  part.stream()
+                      .mapToDouble(query -> radius(query) * (how.measured ? LOOSENESS : 1))
+                      .toArray(),
+                  how.own ? Memory.withSpare(k) : k,
+                  how.cells);
+          for (int i = 0; i < near.length; i++) {
+            int q = open[from + i];
+            Witnesses best = how.measured ? near[i].measured(index, part.get(i).point) : near[i];
+            found[q] = how.own ? index.memory.add(keys[q], best, k, how.cells) : best;
           }
         });
+    double[][] squares = new double[found.length][];
+    Arrays.setAll(squares, q -> found[q].squares(k, queries.get(q).square, unit));
     return squares;
   }
 
-  /** Each query also holds about 2k floats of neighbors. */
-  int probeBatch(int k) {
-    return PROBE_BATCH_FLOATS / Math.max(stride, k / 2);
+  /** Keeps what an exact search for the bank's own records found, for later probes. */
+  public void remember(List<Query> queries, int k, List<List<Neighbor>> found) {
+    for (int q = 0; q < queries.size(); q++) {
+      var _ =
+          index.memory.add(
+              new Memory.Point(queries.get(q).point),
+              Witnesses.of(found.get(q), unit),
+              k,
+              Integer.MAX_VALUE);
+    }
   }
 
   /** A range of a list. */
@@ -74,78 +107,10 @@ public final class Search {
 
   /** Splits queries over the cores. */
   private void inBatches(int count, int k, Range range) {
-    int size = Math.clamp(Math.ceilDiv(count, scheduler.cores()), 64, probeBatch(k));
+    int size = Math.clamp(Math.ceilDiv(count, scheduler.cores()), 64, Prober.batch(index, k));
     scheduler.parallel(
         Math.ceilDiv(count, size),
         part -> range.run(part * size, Math.min(count, (part + 1) * size)));
-  }
-
-  void probe(Queries queries, Nearest[] nearest, int cells) {
-    Tree tree = index.shape.tree();
-    float[] squares = new float[Math.ceilDiv(tree.leaves, WIDTH) * WIDTH];
-    // The nearest cell goes first, since it shrinks the radius most.
-    Visits first = new Visits(tree.leaves);
-    Visits rest = new Visits(tree.leaves);
-    float limit = 1;
-    for (int q = 0; q < queries.count; q++) {
-      if (queries.errors[q] == Double.POSITIVE_INFINITY) {
-        continue;
-      }
-      Kernel.ACTIVE.squares(stride, tree.columns, tree.leaves, queries.rows, q * stride, squares);
-      Arrays.fill(squares, tree.leaves, squares.length, Float.POSITIVE_INFINITY);
-      limit =
-          cells >= tree.leaves
-              ? Float.MAX_VALUE
-              : Math.min(Float.MAX_VALUE, Threshold.find(squares, 0, squares.length, cells, limit));
-      int best = -1;
-      for (int at = 0; at < squares.length; at += WIDTH) {
-        for (int bits = Kernel.ACTIVE.under(squares, at, limit); bits != 0; bits &= bits - 1) {
-          int cell = at + Integer.numberOfTrailingZeros(bits);
-          int farther = cell;
-          if (best < 0 || squares[cell] < squares[best]) {
-            farther = best;
-            best = cell;
-          }
-          if (farther >= 0) {
-            rest.add(farther, q);
-          }
-        }
-      }
-      first.add(best, q);
-    }
-    Scanner scanner = new Scanner(index, queries, nearest);
-    first.scan(scanner);
-    rest.scan(scanner);
-  }
-
-  /** For each cell, a linked list of the queries that visit it. */
-  private static final class Visits {
-    private final int[] heads;
-    private int[] links = new int[256];
-    private int size = 2;
-
-    Visits(int cells) {
-      heads = new int[cells];
-    }
-
-    void add(int cell, int query) {
-      if (size == links.length) {
-        links = Arrays.copyOf(links, 2 * size);
-      }
-      links[size] = query;
-      links[size + 1] = heads[cell];
-      heads[cell] = size;
-      size += 2;
-    }
-
-    void scan(Scanner scanner) {
-      for (int cell = 0; cell < heads.length; cell++) {
-        for (int at = heads[cell]; at != 0; at = links[at + 1]) {
-          scanner.admit(cell, links[at]);
-        }
-        scanner.scanOutward(cell);
-      }
-    }
   }
 
   /** For each query, exactly its k nearest records within its radius, nearest first. */

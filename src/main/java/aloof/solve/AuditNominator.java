@@ -78,7 +78,7 @@ final class AuditNominator implements Nominator {
 
   @Override
   public List<double[]> measure(
-      List<Candidate> candidates, List<Double> squares, boolean exhaustive) {
+      List<Candidate> candidates, List<Double> squares, boolean exhaustive, int depth) {
     List<double[]> lists =
         view.search()
             .exact(

@@ -211,7 +211,8 @@ final class BankRun {
         nominator.measure(
             measure.getCandidatesList().stream().map(attempt.candidates::get).toList(),
             measure.getSquaresList(),
-            measure.getExhaustive());
+            measure.getExhaustive(),
+            measure.getDepth());
     return Codec.distances(
         IntStream.range(0, lists.size())
             .mapToObj(c -> Squares.within(lists.get(c), measure.getSquares(c), measure.getLimit()))

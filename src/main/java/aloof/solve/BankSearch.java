@@ -1,8 +1,10 @@
 package aloof.solve;
 
 import aloof.index.Search;
+import aloof.model.Score;
 import aloof.model.Squares;
 import aloof.proto.ShardFetch;
+import aloof.proto.ShardLook;
 import aloof.proto.ShardReply;
 import aloof.proto.ShardRequest;
 import com.google.common.collect.Lists;
@@ -11,7 +13,6 @@ import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Searches all of a bank's partitions, and merges the nodes' neighbor lists. */
 final class BankSearch {
@@ -30,12 +31,6 @@ final class BankSearch {
       this.point = point;
       this.square = square;
       this.firstGroup = firstGroup;
-    }
-
-    /** Keeps only the radius, since a second answer from a group must not join its first. */
-    void restart() {
-      list = Squares.NONE;
-      probed = 0;
     }
   }
 
@@ -69,22 +64,34 @@ final class BankSearch {
 
   /** Each query's nearest squares within its radius, exactly. */
   List<double[]> exact(List<Search.Query> queries, int neighbors) {
-    return exact(queries, neighbors, null);
+    return exact(queries, neighbors, (_, _, _) -> {});
   }
 
-  /**
-   * As above. If the queries' candidates are given, the classic method's bounds absorb them too.
-   */
-  List<double[]> exact(
-      List<Search.Query> queries, int neighbors, @Nullable List<Candidate> absorb) {
+  /** As above, for the bank's own records. */
+  List<double[]> exactOwn(List<Search.Query> queries, int neighbors) {
+    return exact(queries, neighbors, (look, _, _) -> look.setOwn(true));
+  }
+
+  /** As above, and the classic method's bounds absorb the queries' candidates. */
+  List<double[]> absorb(List<Search.Query> queries, int neighbors, List<Candidate> candidates) {
+    return exact(
+        queries,
+        neighbors,
+        (look, from, to) -> look.setAbsorb(Candidate.names(candidates.subList(from, to))));
+  }
+
+  /** Completes the request for a range of the queries. */
+  private interface Extras {
+    void add(ShardLook.Builder look, int from, int to);
+  }
+
+  private List<double[]> exact(List<Search.Query> queries, int neighbors, Extras extras) {
     List<double[]> lists = new ArrayList<>(Collections.nCopies(queries.size(), Squares.NONE));
     int limit = Codec.batchLimit(features, neighbors);
     for (int from = 0; from < queries.size(); from += limit) {
       int to = Math.min(queries.size(), from + limit);
       var builder = Codec.look(queries.subList(from, to), neighbors, 0);
-      if (absorb != null) {
-        builder.setAbsorb(Candidate.names(absorb.subList(from, to)));
-      }
+      extras.add(builder, from, to);
       for (ShardReply reply : shards.askAll(ShardRequest.newBuilder().setLook(builder))) {
         List<double[]> found = Codec.lists(reply.getDistances(), to - from, true);
         for (int q = from; q < to; q++) {
@@ -101,6 +108,10 @@ final class BankSearch {
    * answers short.
    */
   void probe(List<Hunt> all, int neighbors, int least, int cells) {
+    probe(all, neighbors, least, new Search.Probe(cells, false, false));
+  }
+
+  void probe(List<Hunt> all, int neighbors, int least, Search.Probe how) {
     for (List<Hunt> hunts : Lists.partition(all, Codec.batchLimit(features, neighbors))) {
       List<List<Hunt>> byGroup =
           Stream.<List<Hunt>>generate(ArrayList::new).limit(shards.groups()).toList();
@@ -117,11 +128,13 @@ final class BankSearch {
                   ShardRequest.newBuilder()
                       .setLook(
                           Codec.look(
-                              byGroup.get(group).stream()
-                                  .map(hunt -> new Search.Query(hunt.point, hunt.square))
-                                  .toList(),
-                              neighbors,
-                              cells)));
+                                  byGroup.get(group).stream()
+                                      .map(hunt -> new Search.Query(hunt.point, hunt.square))
+                                      .toList(),
+                                  neighbors,
+                                  how.cells())
+                              .setMeasured(how.measured())
+                              .setOwn(how.own())));
       for (int group = 0; group < replies.size(); group++) {
         for (Shards.Reply reply : replies.get(group)) {
           Iterator<double[]> found =
@@ -133,6 +146,23 @@ final class BankSearch {
           }
         }
       }
+    }
+  }
+
+  /**
+   * Probes all groups afresh, within each hunt's radius. A second answer from a group must not join
+   * its first, so a hunt keeps the better of its two lists.
+   */
+  void probeAgain(List<Hunt> hunts, int neighbors, Search.Probe how) {
+    List<Hunt> again = hunts.stream().map(hunt -> new Hunt(hunt.point, hunt.square, 0)).toList();
+    probe(again, neighbors, shards.groups(), how);
+    for (int h = 0; h < hunts.size(); h++) {
+      Hunt hunt = hunts.get(h);
+      if (Score.of(again.get(h).list, neighbors) <= Score.of(hunt.list, neighbors)) {
+        hunt.list = again.get(h).list;
+      }
+      hunt.square = again.get(h).square;
+      hunt.probed = shards.groups();
     }
   }
 

@@ -34,7 +34,8 @@ final class ClassicNominator implements Nominator {
     if (replies.stream().anyMatch(reply -> reply.getAbsorbed() < all.size())) {
       // A restarted node or a stand-in has no bounds yet, and would nominate at random.
       view.search()
-          .exact(Lists.transform(all, candidate -> new Search.Query(candidate.point(), 0)), 1, all);
+          .absorb(
+              Lists.transform(all, candidate -> new Search.Query(candidate.point(), 0)), 1, all);
       replies = peek(wanted);
     }
     List<Bounded> open =
@@ -66,12 +67,12 @@ final class ClassicNominator implements Nominator {
 
   @Override
   public List<double[]> measure(
-      List<Candidate> candidates, List<Double> squares, boolean exhaustive) {
+      List<Candidate> candidates, List<Double> squares, boolean exhaustive, int depth) {
     if (!candidates.stream().allMatch(candidate -> lists.containsKey(candidate.key()))) {
       lists.clear();
       List<double[]> found =
           view.search()
-              .exact(
+              .absorb(
                   Lists.transform(
                       candidates,
                       candidate -> new Search.Query(candidate.point(), Double.POSITIVE_INFINITY)),

@@ -29,17 +29,6 @@ final class LadderNominator implements Nominator {
 
   private static final int MAX_BEAM = 1 << 16;
 
-  /**
-   * Cells probed for a record in its whole bank. The nearest cells of many nodes beat the many
-   * cells of one.
-   */
-  private static final int HOME_CELLS = 128;
-
-  private static final int FOREIGN_CELLS = 64;
-
-  /** How many times more cells a deep probe takes. */
-  private static final int DEEP = 10;
-
   /** What a group last said of the records that it still holds. */
   private static final class Source {
     double rest = Double.POSITIVE_INFINITY;
@@ -49,6 +38,7 @@ final class LadderNominator implements Nominator {
   private final BankView view;
   private final int k;
   private final Forecast forecast;
+  private final Depths depths;
   private final List<Source> sources;
   private final Map<RecordId, Suspect> suspects = new LinkedHashMap<>();
   private final Tallies settled = new Tallies();
@@ -58,10 +48,13 @@ final class LadderNominator implements Nominator {
    */
   private long effort = 16;
 
+  private long searchedExactly;
+
   LadderNominator(BankView view, Forecast forecast) {
     this.forecast = forecast;
     this.view = view;
     k = view.k();
+    depths = new Depths(view);
     sources = Stream.generate(Source::new).limit(view.shards().groups()).toList();
   }
 
@@ -177,28 +170,26 @@ final class LadderNominator implements Nominator {
    * settles them for a fraction of an exact search.
    */
   private void finish(List<Suspect> chosen, int wanted, Predicate<Suspect> unfinished) {
-    if (chosen.size() > 2 * wanted) {
-      chosen.forEach(suspect -> suspect.home.restart());
+    boolean deep = searchedExactly + chosen.size() > 4L * wanted;
+    for (int depth = 1; deep && depth <= Depths.DEEPEST; depth++) {
+      int level = depth;
+      List<Suspect> open =
+          chosen.stream().filter(suspect -> suspect.depth < level).filter(unfinished).toList();
       view.search()
-          .probe(
-              Lists.transform(chosen, suspect -> suspect.home),
-              k + 1,
-              sources.size(),
-              DEEP * cellsEach(HOME_CELLS, 24));
-      chosen.forEach(suspect -> suspect.rescore(k));
+          .probeAgain(Lists.transform(open, suspect -> suspect.home), k + 1, depths.home(depth));
+      for (Suspect suspect : open) {
+        suspect.depth = depth;
+        suspect.rescore(k);
+      }
     }
-    Suspect.searchExactly(chosen.stream().filter(unfinished).toList(), view);
-  }
-
-  private int cellsEach(int inAll, int most) {
-    return Math.clamp(inAll / sources.size(), most / 5 + 1, most) * Math.ceilDiv(k, 64);
+    List<Suspect> open = chosen.stream().filter(unfinished).toList();
+    searchedExactly += open.size();
+    Suspect.searchExactly(open, view);
   }
 
   private void probe(List<Suspect> chosen, Predicate<Suspect> unfinished) {
     for (List<Suspect> open = chosen; !open.isEmpty(); ) {
-      view.search()
-          .probe(
-              Lists.transform(open, suspect -> suspect.home), k + 1, 4, cellsEach(HOME_CELLS, 24));
+      view.search().probe(Lists.transform(open, suspect -> suspect.home), k + 1, 4, depths.home(0));
       open.forEach(suspect -> suspect.rescore(k));
       Suspect.learn(open.stream().filter(unfinished).toList(), view);
       open =
@@ -211,7 +202,7 @@ final class LadderNominator implements Nominator {
 
   @Override
   public List<double[]> measure(
-      List<Candidate> candidates, List<Double> squares, boolean exhaustive) {
+      List<Candidate> candidates, List<Double> squares, boolean exhaustive, int depth) {
     List<double[]> lists = new ArrayList<>();
     List<Integer> places = new ArrayList<>();
     List<BankSearch.Hunt> hunts = new ArrayList<>();
@@ -230,7 +221,7 @@ final class LadderNominator implements Nominator {
                 .exact(
                     Lists.transform(hunts, hunt -> new Search.Query(hunt.point, hunt.square)),
                     k + 1)
-            : probeAll(hunts);
+            : probeAll(hunts, depths.foreign(depth));
     for (int h = 0; h < places.size(); h++) {
       lists.set(places.get(h), found.get(h));
     }
@@ -240,9 +231,9 @@ final class LadderNominator implements Nominator {
   }
 
   /** Stops early for a candidate that this bank's records alone put behind the cut-off. */
-  private List<double[]> probeAll(List<BankSearch.Hunt> hunts) {
+  private List<double[]> probeAll(List<BankSearch.Hunt> hunts, Search.Probe how) {
     for (List<BankSearch.Hunt> open = hunts; !open.isEmpty(); ) {
-      view.search().probe(open, k + 1, 16, cellsEach(FOREIGN_CELLS, 6));
+      view.search().probe(open, k + 1, 16, how);
       open =
           open.stream()
               .filter(

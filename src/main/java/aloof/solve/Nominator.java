@@ -17,7 +17,8 @@ interface Nominator {
   Nominees nominate(int wanted);
 
   /** For each candidate, its nearest squares in this bank within its radius, itself left out. */
-  List<double[]> measure(List<Candidate> candidates, List<Double> squares, boolean exhaustive);
+  List<double[]> measure(
+      List<Candidate> candidates, List<Double> squares, boolean exhaustive, int depth);
 
   /** Adds the counts of the rungs that the gateway holds. */
   void tally(Tallies tallies);

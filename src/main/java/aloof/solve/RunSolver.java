@@ -49,6 +49,7 @@ public final class RunSolver {
   private final Progress.Builder progress = Progress.newBuilder();
   private final Map<String, Long> phaseNanos = new LinkedHashMap<>();
   private int surveys;
+  private long scoredExactly;
 
   public RunSolver(Question question, Banks banks, RunKeeper keeper, Scheduler scheduler) {
     this.question = question;
@@ -175,13 +176,11 @@ public final class RunSolver {
       timed("exact scores", () -> scorer.scoreLazily(batch));
     } else {
       if (question.getMethod() == Question.Method.LADDER) {
-        timed("probes", () -> scorer.probe(batch));
+        timed("probes", () -> probe(batch));
       }
-      timed(
-          "exact scores",
-          () ->
-              scorer.scoreExactly(
-                  batch.stream().filter(pending -> !cutoff.settles(pending.entry())).toList()));
+      List<Scorer.Pending> open = open(batch);
+      scoredExactly += open.size();
+      timed("exact scores", () -> scorer.scoreExactly(open));
     }
     List<Entry> entered =
         batch.stream()
@@ -198,6 +197,20 @@ public final class RunSolver {
     exchange.verdicts.addAll(verdicts);
     batch.forEach(pending -> judged.add(pending.key));
     batches.scored(verdicts);
+  }
+
+  /** Once exact scores mostly miss the list, deeper probes settle the near misses for less. */
+  private void probe(List<Scorer.Pending> batch) {
+    scorer.probe(batch, 0);
+    boolean deep =
+        cutoff.score() > 0 && scoredExactly + open(batch).size() > 2L * question.getTop();
+    for (int depth = 1; deep && depth <= Depths.DEEPEST; depth++) {
+      scorer.probe(open(batch), depth);
+    }
+  }
+
+  private List<Scorer.Pending> open(List<Scorer.Pending> batch) {
+    return batch.stream().filter(pending -> !cutoff.settles(pending.entry())).toList();
   }
 
   private void admit(List<Entry> scored) {

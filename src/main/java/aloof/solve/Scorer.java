@@ -51,8 +51,9 @@ final class Scorer {
   }
 
   /** Tightens bounds and radii from each bank's nearest cells. Most false candidates end here. */
-  void probe(List<Pending> batch) {
-    List<List<double[]>> answers = measure(_ -> batch, false, k);
+  void probe(List<Pending> batch, int depth) {
+    List<List<double[]>> answers =
+        measure(_ -> batch, Measure.newBuilder().setLimit(k).setDepth(depth).build());
     for (int c = 0; c < batch.size(); c++) {
       double[] list = merge(answers, c);
       batch.get(c).square = Math.min(batch.get(c).square, Squares.radius(list, k));
@@ -61,7 +62,7 @@ final class Scorer {
   }
 
   void scoreExactly(List<Pending> batch) {
-    finish(batch, measure(_ -> batch, true, k));
+    finish(batch, measure(_ -> batch, exhaustive(k)));
   }
 
   /**
@@ -70,7 +71,7 @@ final class Scorer {
    */
   void scoreLazily(List<Pending> batch) {
     int share = Math.min(k, Math.ceilDiv(k, banks) + 1);
-    List<List<double[]>> answers = measure(_ -> batch, true, share);
+    List<List<double[]>> answers = measure(_ -> batch, exhaustive(share));
     for (int c = 0; c < batch.size(); c++) {
       batch.get(c).square = Squares.radius(merge(answers, c), k);
     }
@@ -86,7 +87,8 @@ final class Scorer {
                         .boxed()
                         .toList())
             .toList();
-    List<List<double[]>> fuller = measure(b -> Lists.transform(again.get(b), batch::get), true, k);
+    List<List<double[]>> fuller =
+        measure(b -> Lists.transform(again.get(b), batch::get), exhaustive(k));
     for (int b = 0; b < banks; b++) {
       for (int i = 0; i < again.get(b).size(); i++) {
         answers.get(b).set(again.get(b).get(i), fuller.get(b).get(i));
@@ -115,12 +117,15 @@ final class Scorer {
     return list;
   }
 
-  private List<List<double[]>> measure(
-      IntFunction<List<Pending>> batches, boolean exhaustive, int limit) {
+  private static Measure exhaustive(int limit) {
+    return Measure.newBuilder().setExhaustive(true).setLimit(limit).build();
+  }
+
+  private List<List<double[]>> measure(IntFunction<List<Pending>> batches, Measure kind) {
     List<BankReply> replies =
         exchange.ask(
             b -> {
-              var measure = Measure.newBuilder().setExhaustive(exhaustive).setLimit(limit);
+              var measure = kind.toBuilder();
               batches
                   .apply(b)
                   .forEach(
@@ -131,7 +136,9 @@ final class Scorer {
             });
     return IntStream.range(0, banks)
         .mapToObj(
-            b -> Codec.lists(replies.get(b).getMeasure(), batches.apply(b).size(), exhaustive))
+            b ->
+                Codec.lists(
+                    replies.get(b).getMeasure(), batches.apply(b).size(), kind.getExhaustive()))
         .toList();
   }
 }

@@ -100,7 +100,12 @@ final class ShardRun {
     if (look.getCells() > 0) {
       reply.setDistances(
           Codec.distances(
-              Arrays.asList(search.probe(queries, look.getNeighbors(), look.getCells())), false));
+              Arrays.asList(
+                  search.probe(
+                      queries,
+                      look.getNeighbors(),
+                      new Search.Probe(look.getCells(), look.getMeasured(), look.getOwn()))),
+              false));
       times.add("probes", 0, 0, scheduler.nanos() - start);
       return;
     }
@@ -108,6 +113,9 @@ final class ShardRun {
         look.hasAbsorb()
             ? classic().absorb(look.getAbsorb(), queries, look.getNeighbors())
             : search.exact(queries, look.getNeighbors());
+    if (look.getOwn()) {
+      search.remember(queries, look.getNeighbors(), found);
+    }
     reply.setDistances(
         Codec.distances(
             Lists.transform(

@@ -35,6 +35,9 @@ final class Suspect {
   /** The search of its own bank, for k + 1 neighbors since it finds the record itself. */
   final BankSearch.Hunt home;
 
+  /** How many deep probes it has had. */
+  int depth;
+
   boolean exact;
   double bound;
   Rung rung = Rung.NODE;
@@ -53,7 +56,7 @@ final class Suspect {
   static void searchExactly(List<Suspect> suspects, BankView view) {
     List<double[]> lists =
         view.search()
-            .exact(
+            .exactOwn(
                 Lists.transform(
                     suspects, suspect -> new Search.Query(suspect.point, suspect.home.square)),
                 view.k() + 1);

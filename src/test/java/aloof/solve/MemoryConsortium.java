@@ -42,6 +42,8 @@ final class MemoryConsortium implements Banks {
 
   final List<BankSolver> gateways = new ArrayList<>();
   long cap = -1;
+  final LongAdder nodeCalls = new LongAdder();
+  final LongAdder nodeBytes = new LongAdder();
   private final Scheduler scheduler;
   private final Map<String, Set<RecordId>> disclosed = new ConcurrentHashMap<>();
   private final LongAdder bytes = new LongAdder();
@@ -98,7 +100,14 @@ final class MemoryConsortium implements Banks {
 
       @Override
       public CompletableFuture<ShardReply> call(String node, ShardRequest request) {
-        return scheduler.fork("node", () -> solvers.get(Integer.parseInt(node)).handle(request));
+        return scheduler.fork(
+            "node",
+            () -> {
+              ShardReply reply = solvers.get(Integer.parseInt(node)).handle(request);
+              nodeCalls.increment();
+              nodeBytes.add(request.getSerializedSize() + reply.getSerializedSize());
+              return reply;
+            });
       }
     };
   }

@@ -87,6 +87,12 @@ public final class SolverProfile {
             + progress.getPhasesList().stream()
                 .map(phase -> String.format("%s %.2f", phase.getName(), phase.getSeconds()))
                 .toList());
+    System.out.printf(
+        "  %d calls a node, %.1f MB inside a bank%n",
+        consortium.nodeCalls.sumThenReset()
+            / consortium.data.size()
+            / consortium.data.getFirst().size(),
+        consortium.nodeBytes.sumThenReset() / 1e6 / consortium.data.size());
   }
 
   private static long cpuNanos() {

@@ -46,9 +46,11 @@ class SolverPropertiesTest {
     consortium.cap = Long.MAX_VALUE;
     Supplier<double[]> points = points(random, features);
     int most = random.nextInt(8) == 0 ? 2500 : 200;
-    for (int night = 0; night < 2; night++) {
+    int usualK = new int[] {1, 2, 5, 20, 50, 50, 130}[random.nextInt(7)];
+    for (int night = 0; night < 3; night++) {
       change(consortium, random, night, night == 0 ? most : most / 10, points);
-      int k = new int[] {1, 2, 5, 20, 50, 50, 130}[random.nextInt(7)];
+      // Mostly the same, so that what earlier nights found is used.
+      int k = random.nextInt(4) > 0 ? usualK : 1 + random.nextInt(130);
       int top = new int[] {1, 3, 10, 40, 300}[random.nextInt(5)];
       List<Entry> all = pooled(consortium, schema, k);
       for (Question.Method method : List.of(Question.Method.LADDER, Question.Method.CLASSIC)) {
@@ -94,7 +96,7 @@ class SolverPropertiesTest {
         int count = empty ? 0 : random.nextInt(most);
         long offset = node + 3L * night;
         long[] ids =
-            LongStream.range(0, count).map(i -> (i * 7919 % 10007 - 5000) * 6 + offset).toArray();
+            LongStream.range(0, count).map(i -> (i * 7919 % 10007 - 5000) * 9 + offset).toArray();
         double[] values =
             Stream.generate(points).limit(count).flatMapToDouble(Arrays::stream).toArray();
         if (count > 0) {

@@ -1,0 +1,44 @@
+package aloof.solve;
+
+import aloof.index.Index;
+import aloof.index.Search;
+
+/** How many cells a probe looks at on each of a bank's nodes. */
+final class Depths {
+  static final int DEEPEST = 2;
+
+  /** Cells for the whole bank. The nearest cells of many nodes beat the many cells of one. */
+  private static final int HOME_CELLS = 128;
+
+  private static final int FOREIGN_CELLS = 64;
+
+  /** The deepest probe takes one cell in this many, and each one before it as few again. */
+  private static final int STEP = 5;
+
+  private final BankView view;
+
+  Depths(BankView view) {
+    this.view = view;
+  }
+
+  /** For the bank's own records. */
+  Search.Probe home(int depth) {
+    return new Search.Probe(cells(HOME_CELLS, 24, depth), depth > 0, true);
+  }
+
+  /** For candidates. */
+  Search.Probe foreign(int depth) {
+    return new Search.Probe(cells(FOREIGN_CELLS, 6, depth), depth > 0, false);
+  }
+
+  private int cells(int inAll, int most, int depth) {
+    int groups = view.shards().groups();
+    int first = Math.clamp(inAll / groups, most / 5 + 1, most) * Math.ceilDiv(view.k(), 64);
+    if (depth == 0) {
+      return first;
+    }
+    double all = (double) view.shards().records() / groups / Index.CELL_RECORDS;
+    return Math.max(
+        first + depth, (int) (all / Math.pow(STEP, DEEPEST + 1 - Math.min(depth, DEEPEST))));
+  }
+}
