@@ -1,6 +1,7 @@
 package aloof.bank;
 
 import aloof.model.Refusal;
+import aloof.model.Rows;
 import aloof.model.Unavailable;
 import aloof.proto.NodeHeartbeat;
 import aloof.proto.NodeReport;
@@ -32,6 +33,8 @@ public final class BankNode {
   private final String address;
   private final Network network;
   private final Scheduler scheduler;
+  private final PieceStore store;
+  private final Pace pace;
   private final Follower follower;
   private final NodeHoldings holdings;
   private final Repairer repairer;
@@ -57,9 +60,9 @@ public final class BankNode {
     this.log = log;
     this.network = network;
     this.scheduler = scheduler;
-    var store = new PieceStore(disk);
+    store = new PieceStore(disk);
     var peers = new Peers(config.members(), network, scheduler);
-    var pace = new Pace(scheduler);
+    pace = new Pace(scheduler);
     follower = new Follower(config.schema(), peers);
     var copies = new Copies(name, store, follower, peers);
     holdings = new NodeHoldings(follower, copies, scheduler);
@@ -113,6 +116,16 @@ public final class BankNode {
 
   public NodeReport report() {
     return repairer.report();
+  }
+
+  /** Whether the node is serving a run, or has just done so. */
+  public boolean inRun() {
+    return pace.inRun();
+  }
+
+  /** See {@link PieceStore#sample}. */
+  public List<? extends Rows> sample(long records) {
+    return store.sample(records);
   }
 
   public Holdings holdings() {

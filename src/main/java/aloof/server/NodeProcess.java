@@ -107,19 +107,22 @@ public final class NodeProcess {
     chassis.require(config.getFoundersCount() > 0, "founders");
     SortedMap<String, String> founders = new TreeMap<>();
     config.getFoundersList().forEach(peer -> founders.put(peer.getName(), peer.getAddress()));
-    return new BankNode(
-        new BankConfig(
-            chassis.self.bank(),
-            chassis.schema,
-            founders,
-            Chassis.addresses(config.getMembersList())),
-        chassis.self.name(),
-        config.getAddress(),
-        new FileDisk(chassis.data.resolve("pieces")),
-        log,
-        chassis.network,
-        chassis.endpoint,
-        chassis.scheduler);
+    BankNode node =
+        new BankNode(
+            new BankConfig(
+                chassis.self.bank(),
+                chassis.schema,
+                founders,
+                Chassis.addresses(config.getMembersList())),
+            chassis.self.name(),
+            config.getAddress(),
+            new FileDisk(chassis.data.resolve("pieces")),
+            log,
+            chassis.network,
+            chassis.endpoint,
+            chassis.scheduler);
+    chassis.scheduler.start("warm up", () -> WarmUp.once(node, chassis.schema, chassis.scheduler));
+    return node;
   }
 
   private Gateway newGateway(RatisLog log, BankNode node) {

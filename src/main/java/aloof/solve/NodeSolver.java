@@ -111,9 +111,7 @@ public final class NodeSolver {
   private ShardRun open(Key key, Question question) {
     long start = scheduler.nanos();
     List<LiveRows> pieces = holdings.read(key.position, key.partitions);
-    Index index =
-        reuse(key, question.getCold(), pieces)
-            .orElseGet(() -> Index.build(schema.scales(), pieces, scheduler));
+    Index index = reuse(key, question.getCold(), pieces).orElseGet(() -> rebuild(key, pieces));
     synchronized (this) {
       indexes.merge(
           key.partitions,
@@ -141,14 +139,18 @@ public final class NodeSolver {
       }
       kept = indexes.get(key.partitions);
     }
-    Optional<Index> moved =
-        kept == null || cold ? Optional.empty() : kept.index.moveTo(pieces, scheduler);
-    if (moved.isEmpty()) {
-      // Let go of the old index first, so that memory never holds both.
-      synchronized (this) {
-        indexes.remove(key.partitions);
-      }
-    }
-    return moved;
+    return kept == null || cold ? Optional.empty() : kept.index.moveTo(pieces, scheduler);
+  }
+
+  /** Lets go of the old index first, so that memory never holds both. */
+  private Index rebuild(Key key, List<LiveRows> pieces) {
+    scheduler.released(drop(key) * schema.size());
+    return Index.build(schema.scales(), pieces, scheduler);
+  }
+
+  /** Returns how many records the index had. */
+  private synchronized long drop(Key key) {
+    Kept dropped = indexes.remove(key.partitions);
+    return dropped == null ? 0 : dropped.index.records();
   }
 }

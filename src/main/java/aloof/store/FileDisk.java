@@ -99,7 +99,9 @@ public final class FileDisk implements Disk {
         return MemorySegment.ofArray(readArray(name));
       }
       mappedBytes.put(name, size);
-      return file.map(FileChannel.MapMode.READ_ONLY, 0, size, Arena.ofAuto());
+      MemorySegment mapped = file.map(FileChannel.MapMode.READ_ONLY, 0, size, Arena.ofAuto());
+      Paging.onlyOnDemand(mapped);
+      return mapped;
     }
   }
 

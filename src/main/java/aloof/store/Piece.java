@@ -21,6 +21,7 @@ import java.util.function.Consumer;
  */
 public final class Piece implements Rows {
   private static final ThreadLocal<byte[]> SCRATCH = ThreadLocal.withInitial(() -> new byte[0]);
+  private static final int CHUNKS_AHEAD = 16;
 
   private final PieceName name;
   private final String label;
@@ -129,6 +130,9 @@ public final class Piece implements Rows {
     boolean wholeChunk = from % CHUNK == 0 && rows == Math.min(CHUNK, count() - from);
     // Asked for first, so that its cache miss overlaps that of the values.
     int firstCheck = wholeChunk ? 0 : intAt(rowChecksAt + 4L * from);
+    if (from % CHUNK == 0) {
+      readAhead(from);
+    }
     byte[] copy = copy(valuesAt + (long) from * rowBytes, rows * rowBytes);
     if (wholeChunk) {
       check(copy, rows * rowBytes, PieceShape.CHUNK_CHECKSUMS + 4 * (from / CHUNK));
@@ -141,6 +145,21 @@ public final class Piece implements Rows {
       }
     }
     return MemorySegment.ofArray(copy);
+  }
+
+  /** A read of a chunk's first row is taken for a scan, and the disk is kept some chunks ahead. */
+  private void readAhead(int from) {
+    expectChunk(from);
+    for (int ahead = from == 0 ? 1 : CHUNKS_AHEAD; ahead <= CHUNKS_AHEAD; ahead++) {
+      expectChunk(from + ahead * CHUNK);
+    }
+  }
+
+  private void expectChunk(int from) {
+    if (from < count()) {
+      long rowBytes = shape.rowBytes();
+      Paging.expect(file, valuesAt + from * rowBytes, Math.min(CHUNK, count() - from) * rowBytes);
+    }
   }
 
   @Override
@@ -256,6 +275,7 @@ public final class Piece implements Rows {
   }
 
   private void readLongs(long at, int checksumField, long[] into) {
+    Paging.expect(file, at, 8L * count());
     byte[] copy = copy(at, 8 * count());
     check(copy, 8 * count(), checksumField);
     MemorySegment.copy(MemorySegment.ofArray(copy), LONG, 0, into, 0, count());

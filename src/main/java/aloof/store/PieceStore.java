@@ -4,6 +4,7 @@ import aloof.proto.PieceFile;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -150,6 +151,27 @@ public final class PieceStore {
     } catch (Damage e) {
       throw report(name, e);
     }
+  }
+
+  /** Some sound pieces, committed or not, that hold this many records. None if there are fewer. */
+  public List<Piece> sample(long records) {
+    List<Piece> sample = new ArrayList<>();
+    long missing = records;
+    for (PieceName name : names()) {
+      try {
+        Piece piece = open(name);
+        if (!piece.tombstones()) {
+          sample.add(piece);
+          missing -= piece.count();
+        }
+      } catch (Damage _) {
+        // It has been reported, and another piece will do.
+      }
+      if (missing <= 0) {
+        return sample;
+      }
+    }
+    return List.of();
   }
 
   /**

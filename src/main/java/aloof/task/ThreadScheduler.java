@@ -22,6 +22,7 @@ import java.util.stream.IntStream;
  */
 public final class ThreadScheduler implements Scheduler, AutoCloseable {
   private static final System.Logger LOG = System.getLogger("aloof.task");
+  private static final long WORTH_COLLECTING_BYTES = 128 << 20;
 
   private final ExecutorService threads =
       Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("task-", 0).factory());
@@ -121,6 +122,14 @@ public final class ThreadScheduler implements Scheduler, AutoCloseable {
             .mapToObj(_ -> fork("compute", worker))
             .toArray(CompletableFuture<?>[]::new);
     join(CompletableFuture.allOf(workers));
+  }
+
+  /** A collection is at its cheapest now: later it would have to move what replaces the garbage. */
+  @Override
+  public void released(long bytes) {
+    if (bytes >= WORTH_COLLECTING_BYTES) {
+      System.gc();
+    }
   }
 
   @Override
