@@ -28,6 +28,16 @@ record Block(int[] data, int live, float reach, float error, int @Nullable [] @N
     return group == null ? new int[] {ref(layout, row)} : group;
   }
 
+  /** No row has a larger squared norm, since they are in falling order. */
+  float mostNorm(Layout layout) {
+    return layout.norm(data, 0);
+  }
+
+  /** No live row has a smaller squared norm. */
+  float leastNorm(Layout layout) {
+    return layout.norm(data, 31 - Integer.numberOfLeadingZeros(live));
+  }
+
   int copies(int row) {
     int[] group = twins == null ? null : twins[row];
     return group == null ? 1 : group.length;

@@ -77,7 +77,8 @@ final class CellBounds {
       double doubt = 0;
       double factor = 1;
       if (moments != null) {
-        Kernel.ACTIVE.scanOne(layout, block.data(), centered, 0, moments.meanNorm(), out);
+        Kernel.ACTIVE.scanOne(
+            layout, block.data(), block.live(), centered, 0, moments.meanNorm(), out);
         doubt = index.shape.margins().square(block.reach(), blocks[core].reach());
         factor = index.placeOf(slot) >= core ? moments.rows() / (moments.rows() - 1.0) : 1;
       }

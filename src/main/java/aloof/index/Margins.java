@@ -46,6 +46,11 @@ record Margins(double gamma, double perScale) {
     return gamma * (query + row) * (query + row);
   }
 
+  /** Whether a computed offset's true length may be within a distance. */
+  boolean reaches(double offset, double distance) {
+    return offset * (1 - gamma) <= distance;
+  }
+
   /** A float no smaller than the value. */
   static float up(double value) {
     return Math.nextUp((float) value);

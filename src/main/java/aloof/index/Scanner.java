@@ -5,11 +5,13 @@ import static aloof.kernel.Layout.WIDTH;
 
 import aloof.kernel.Kernel;
 import aloof.kernel.Layout;
+import aloof.kernel.Sieve;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Measures a batch of queries against one cell at a time, so that each block is fetched and decoded
- * once for all of them. For one thread.
+ * once for all of them. Every square that it reports is a float32 one. Where few rows are within
+ * the radii, a {@link Sieve} first picks out those worth measuring. For one thread.
  */
 final class Scanner {
   /** Sees the computed squares from one query to one block, whatever the query's radius. */
@@ -20,46 +22,49 @@ final class Scanner {
     void see(int cell, int block, int query, double offset, float[] squares, int at);
   }
 
+  /** A cell's scan passes through these at most once, in this order. */
+  private enum Stage {
+    BEFORE_SIEVE,
+    SIFTING,
+    WITHOUT_SIEVE
+  }
+
   private static final int TILE_BLOCKS = 4;
+
+  /** Decoding a tile doesn't pay for fewer queries. */
+  private static final int TILE_VISITORS = 3;
+
+  // The sieve starts when fewer blocks than this share hold a row to measure, and stops at this.
+  private static final double START_SIFTING = 0.4;
+  private static final double STOP_SIFTING = 0.6;
 
   private final Index index;
   private final Layout layout;
   private final Margins margins;
   private final int stride;
-  private final Queries queries;
   private final Nearest[] nearest;
+  private final Visitors visitors;
+  private final Sieve sieve;
   private final float[] tile;
   private final float[] out = new float[GROUP * TILE_BLOCKS * WIDTH];
   private final float[] limits = new float[GROUP];
-  // For each query still visiting the cell: its number, centered row, squared norm and norm.
-  private final int[] visitors;
-  private final float[] centered;
-  private final float[] norms;
-  private final double[] offsets;
-  private int visiting;
+  private Stage stage = Stage.BEFORE_SIEVE;
 
-  /** The queries' errors as the cell being scanned sees them. */
-  private double[] errors;
-
-  private final float[] gap;
+  /** Whether the scan is for upper bounds only, so that no row needs the benefit of the doubt. */
+  private boolean probing;
 
   /** Keeps the compiler from removing {@link #touch}. */
   int touched;
 
   Scanner(Index index, Queries queries, Nearest[] nearest) {
     this.index = index;
-    this.queries = queries;
     this.nearest = nearest;
     layout = index.layout;
     margins = index.shape.margins();
     stride = layout.stride();
     tile = new float[TILE_BLOCKS * layout.tileFloats()];
-    visitors = new int[queries.count];
-    errors = queries.errors;
-    gap = layout.newRows(1);
-    centered = layout.newRows(queries.count + GROUP);
-    norms = new float[queries.count + GROUP];
-    offsets = new double[queries.count];
+    visitors = new Visitors(index.shape, queries);
+    sieve = new Sieve(layout, queries.count);
   }
 
   /**
@@ -67,38 +72,12 @@ final class Scanner {
    * radius.
    */
   boolean reaches(int query, double offset, double error, double reach) {
-    return offset * (1 - margins.gamma()) <= nearest[query].radius + error + reach;
+    return margins.reaches(offset, nearest[query].radius + error + reach);
   }
 
   /** Adds a query to the next {@link #scan} of this cell. */
   void admit(int cell, int query) {
-    Shape shape = index.shape;
-    double[] anchor = shape.anchors()[cell];
-    if (anchor == null) {
-      norms[visiting] =
-          Kernel.ACTIVE.center(
-              stride,
-              queries.rows,
-              query * stride,
-              shape.tree().centers,
-              cell * stride,
-              centered,
-              visiting * stride);
-    } else {
-      Frame.offset(queries.points[query], anchor, gap);
-      norms[visiting] =
-          Kernel.ACTIVE.center(
-              stride,
-              gap,
-              0,
-              shape.tree().centers,
-              shape.wildCell() * stride,
-              centered,
-              visiting * stride);
-    }
-    errors = anchor == null ? queries.errors : queries.pointErrors;
-    offsets[visiting] = Math.sqrt(norms[visiting]);
-    visitors[visiting++] = query;
+    visitors.add(cell, query, nearest[query].radius);
   }
 
   /**
@@ -107,43 +86,69 @@ final class Scanner {
    */
   void scan(int cell, @Nullable Watcher watcher) {
     Block[] blocks = index.cells[cell];
-    for (int b = 0, count; b < blocks.length && visiting > 0; b += count) {
+    probing = false;
+    stage = watcher == null ? Stage.BEFORE_SIEVE : Stage.WITHOUT_SIEVE;
+    for (int b = 0, count; b < blocks.length && visitors.count > 0; b += count) {
       if (watcher == null) {
-        dismiss(blocks[b].reach());
+        visitors.dismiss(blocks[b].reach(), stage == Stage.SIFTING ? sieve : null);
       }
-      count = Math.min(Math.clamp(b, 1, TILE_BLOCKS), blocks.length - b);
+      count = stepSize(b, blocks.length);
       step(cell, b, count, watcher);
     }
-    visiting = 0;
+    visitors.count = 0;
   }
 
   /**
    * Scans a whole cell from the inside out. The inner rows tend to be the nearest, so a loose
-   * radius shrinks at once and few rows are offered.
+   * radius shrinks at once and few rows are offered. This is for upper bounds only: it may pass
+   * over a row at the very edge of the radius.
    */
   void scanOutward(int cell) {
     Block[] blocks = index.cells[cell];
+    probing = true;
+    stage = Stage.BEFORE_SIEVE;
     if (blocks.length > 0) {
-      dismiss(blocks[0].reach());
+      visitors.dismiss(blocks[0].reach(), null);
     }
-    for (int end = blocks.length, count; end > 0 && visiting > 0; end -= count) {
-      count = Math.min(Math.clamp(blocks.length - end, 1, TILE_BLOCKS), end);
+    for (int end = blocks.length, count; end > 0 && visitors.count > 0; end -= count) {
+      count = stepSize(blocks.length - end, blocks.length);
       step(cell, end - count, count, null);
     }
-    visiting = 0;
+    visitors.count = 0;
+  }
+
+  /** Steps start small, since radii shrink and visitors leave fastest at first. */
+  private int stepSize(int done, int blocks) {
+    return Math.min(
+        Math.clamp(done, 1, stage == Stage.SIFTING ? Sieve.BLOCKS : TILE_BLOCKS), blocks - done);
   }
 
   private void step(int cell, int first, int count, @Nullable Watcher watcher) {
-    touch(index.cells[cell], first, count);
-    if (watcher != null || visiting > 2) {
-      scanTile(cell, first, count, watcher);
+    if (visitors.count == 0) {
       return;
     }
-    for (int b = first; b < first + count; b++) {
-      for (int v = 0; v < visiting; v++) {
-        scanAlone(cell, index.cells[cell][b], v);
+    touch(index.cells[cell], first, count);
+    double pairs = count * visitors.count;
+    if (watcher == null && visitors.count < TILE_VISITORS) {
+      scanAlone(cell, first, count);
+    } else if (stage == Stage.SIFTING) {
+      if (sift(cell, first, count) > STOP_SIFTING * pairs) {
+        stage = Stage.WITHOUT_SIEVE;
       }
+    } else if (scanTile(cell, first, count, watcher) < START_SIFTING * pairs
+        && stage == Stage.BEFORE_SIEVE
+        && worthSifting(index.cells[cell], first, count)) {
+      stage = Stage.SIFTING;
+      sieve.setQueries(visitors.centered, visitors.offsets, visitors.count);
     }
+  }
+
+  /** Rounding the queries pays only if they have lasted two blocks, and more are left. */
+  private boolean worthSifting(Block[] blocks, int first, int count) {
+    int left = probing ? first : blocks.length - first - count;
+    return blocks.length - left >= 2
+        && left >= TILE_BLOCKS
+        && layout.features() <= Sieve.MAX_FEATURES;
   }
 
   /**
@@ -161,24 +166,17 @@ final class Scanner {
     touched += sum;
   }
 
-  private void dismiss(double reach) {
-    for (int v = visiting - 1; v >= 0; v--) {
-      if (!reaches(visitors[v], offsets[v], errors[visitors[v]], reach)) {
-        visiting--;
-        visitors[v] = visitors[visiting];
-        norms[v] = norms[visiting];
-        offsets[v] = offsets[visiting];
-        System.arraycopy(centered, visiting * stride, centered, v * stride, stride);
+  private void scanAlone(int cell, int first, int count) {
+    for (int b = first; b < first + count; b++) {
+      Block block = index.cells[cell][b];
+      for (int v = 0; v < visitors.count; v++) {
+        measure(cell, block, block.live(), v, limit(v, block.reach(), block.error()));
       }
     }
   }
 
-  private void scanAlone(int cell, Block block, int v) {
-    Kernel.ACTIVE.scanOne(layout, block.data(), centered, v * stride, norms[v], out);
-    collect(cell, block, v, 0, limit(v, block.reach(), block.error()));
-  }
-
-  private void scanTile(int cell, int first, int count, @Nullable Watcher watcher) {
+  /** Returns how many pairs of a block and a visitor had a row to offer. */
+  private int scanTile(int cell, int first, int count, @Nullable Watcher watcher) {
     Block[] blocks = index.cells[cell];
     double error = 0;
     int watched = 0;
@@ -189,50 +187,109 @@ final class Scanner {
       watched |= watcher != null && watcher.watches(cell, first + b) ? 1 << b : 0;
     }
     double reach = blocks[first].reach();
-    for (int v = 0; v < visiting; v += GROUP) {
-      int members = Math.min(GROUP, visiting - v);
+    int found = 0;
+    for (int v = 0; v < visitors.count; v += GROUP) {
+      int members = Math.min(GROUP, visitors.count - v);
       for (int j = 0; j < GROUP; j++) {
         limits[j] = j < members ? limit(v + j, reach, error) : Float.NEGATIVE_INFINITY;
       }
-      for (int hits = Kernel.ACTIVE.scan(stride, tile, count, centered, norms, v, limits, out);
-          hits != 0;
-          hits &= hits - 1) {
+      int hits =
+          Kernel.ACTIVE.scan(
+              stride, tile, count, visitors.centered, visitors.norms, v, limits, out);
+      found += Integer.bitCount(hits);
+      for (; hits != 0; hits &= hits - 1) {
         int b = Integer.numberOfTrailingZeros(hits) / GROUP;
         int j = Integer.numberOfTrailingZeros(hits) % GROUP;
-        collect(cell, blocks[first + b], v + j, (j * count + b) * WIDTH, limits[j]);
+        int at = (j * count + b) * WIDTH;
+        collect(cell, blocks[first + b], v + j, at, Kernel.ACTIVE.under(out, at, limits[j]));
       }
       for (int bits = watched; watcher != null && bits != 0; bits &= bits - 1) {
         int b = Integer.numberOfTrailingZeros(bits);
         for (int j = 0; j < members; j++) {
           watcher.see(
-              cell, first + b, visitors[v + j], offsets[v + j], out, (j * count + b) * WIDTH);
+              cell,
+              first + b,
+              visitors.numbers[v + j],
+              visitors.offsets[v + j],
+              out,
+              (j * count + b) * WIDTH);
         }
       }
     }
+    return found;
   }
 
-  /** A computed square at or over this belongs to a record beyond the radius. */
+  /** Returns how many pairs of a block and a visitor had a row that passed the sieve. */
+  private int sift(int cell, int first, int count) {
+    Block[] blocks = index.cells[cell];
+    double error = 0;
+    float least = Float.POSITIVE_INFINITY;
+    float most = 0;
+    for (int b = first; b < first + count; b++) {
+      error = Math.max(error, blocks[b].error());
+      least = Math.min(least, blocks[b].leastNorm(layout));
+      most = Math.max(most, blocks[b].mostNorm(layout));
+    }
+    sieve.startTile(least, most);
+    for (int b = first; b < first + count; b++) {
+      sieve.addBlock(blocks[b].data());
+    }
+    double reach = blocks[first].reach();
+    int found = 0;
+    for (int v = 0; v < visitors.count; v += GROUP) {
+      int members = Math.min(GROUP, visitors.count - v);
+      for (int j = 0; j < members; j++) {
+        limits[j] = limit(v + j, reach, error);
+        sieve.limit(v + j, (double) limits[j] - visitors.norms[v + j], !probing);
+      }
+      int hits = sieve.sift(v, members);
+      found += Integer.bitCount(hits);
+      for (; hits != 0; hits &= hits - 1) {
+        int hit = Integer.numberOfTrailingZeros(hits);
+        int j = hit % GROUP;
+        measure(cell, blocks[first + hit / GROUP], sieve.halves(hit), v + j, limits[j]);
+      }
+    }
+    return found;
+  }
+
+  private void measure(int cell, Block block, int rows, int v, float limit) {
+    Kernel.ACTIVE.scanOne(
+        layout, block.data(), rows, visitors.centered, v * stride, visitors.norms[v], out);
+    collect(cell, block, v, 0, rows & Kernel.ACTIVE.under(out, 0, limit));
+  }
+
+  /**
+   * A computed square at or over this belongs to a record beyond the radius or, in a probe, to one
+   * whose upper bound is.
+   */
   private float limit(int v, double reach, double error) {
-    double far = nearest[visitors[v]].radius + errors[visitors[v]] + error;
-    return (float) ((far * far + margins.square(offsets[v], reach)) * (1 + 0x1p-22));
+    if (probing) {
+      return (float) (visitors.radii[v] * visitors.radii[v]);
+    }
+    double far = visitors.radii[v] + visitors.errors[v] + error;
+    return (float) ((far * far + margins.square(visitors.offsets[v], reach)) * (1 + 0x1p-22));
   }
 
-  private void collect(int cell, Block block, int v, int at, float limit) {
-    Nearest best = nearest[visitors[v]];
-    double slack = errors[visitors[v]] + index.shape.error(cell, 0);
+  /** Offers the live ones of some rows, whose squares are in {@code out} from {@code at}. */
+  private void collect(int cell, Block block, int v, int at, int rows) {
+    if (rows == 0) {
+      return;
+    }
+    Nearest best = nearest[visitors.numbers[v]];
+    double slack = visitors.errors[v] + index.shape.error(cell, 0);
     float twoGammas = (float) (2 * margins.gamma());
-    for (int rows = Kernel.ACTIVE.under(out, at, limit) & block.live();
-        rows != 0;
-        rows &= rows - 1) {
-      int row = Integer.numberOfTrailingZeros(rows);
+    for (int bits = rows & block.live(); bits != 0; bits &= bits - 1) {
+      int row = Integer.numberOfTrailingZeros(bits);
       float error = (float) (slack + margins.perScale() * layout.coarseness(block.data(), row));
       // (a + b)² ≤ 2 (a² + b²) spares a root.
       best.offer(
           block,
           row,
           out[at + row],
-          twoGammas * (norms[v] + layout.norm(block.data(), row)),
+          twoGammas * (visitors.norms[v] + layout.norm(block.data(), row)),
           error);
     }
+    visitors.radii[v] = best.radius;
   }
 }

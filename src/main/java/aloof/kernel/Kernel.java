@@ -73,9 +73,33 @@ public interface Kernel {
       float[] out);
 
   /**
-   * Squared distances from one centered query to a block, dead rows included, without decoding it.
+   * Squared distances from one centered query to a block, without decoding it. Each half of the
+   * block is measured, dead rows included, if it has a bit in {@code rows}.
    */
-  void scanOne(Layout layout, int[] block, float[] queries, int query, float norm, float[] out);
+  void scanOne(
+      Layout layout, int[] block, int rows, float[] queries, int query, float norm, float[] out);
+
+  /** Rounds a row times {@code factor} to 16-bit codes, each in both halves of an int. */
+  void round(int stride, float[] rows, int row, float factor, int[] codes, int at);
+
+  /**
+   * Rounds a block's decoded offsets times {@code factor} to 16-bit codes: a vector for each
+   * feature, in which int {@code i} holds row {@code i} and, above it, row {@code LANES + i}. A
+   * last vector holds each row's bias, {@code (norm - least) * weight} rounded and kept from 0 to
+   * 16,383.
+   */
+  void narrow(
+      Layout layout, int[] block, float factor, float least, float weight, int[] tile, int at);
+
+  /**
+   * Compares {@code bias + row · query}, in 16 bits that wrap around, with each query's limit, for
+   * two narrowed blocks and the {@link #GROUP} rounded queries from {@code first}. Limits are held
+   * as codes are. {@code passed[GROUP * b + j]} gets a bit for each row of block {@code b} that is
+   * at or under query {@code j}'s limit, in the tile's order.
+   *
+   * @param block the first of the two blocks
+   */
+  void sift(int stride, int[] tile, int block, int[] codes, int first, int[] limits, int[] passed);
 
   /** Squared distances from a row to {@code count} points, held column-major in blocks. */
   void squares(int stride, float[] columns, int count, float[] rows, int row, float[] out);
@@ -85,6 +109,9 @@ public interface Kernel {
 
   /** A bit for each of the {@code WIDTH} values from {@code at} that is under its own limit. */
   int under(float[] values, int at, float[] limits, int limitsAt);
+
+  /** A bit for each of the {@code WIDTH} values from {@code at} that is not zero. */
+  int nonZero(int[] values, int at);
 
   /** How many of {@code count} values, a multiple of {@code WIDTH}, are under the limit. */
   int countUnder(float[] values, int at, int count, float limit);

@@ -125,13 +125,55 @@ final class PlainKernel implements Kernel {
 
   @Override
   public void scanOne(
-      Layout layout, int[] block, float[] queries, int query, float norm, float[] out) {
+      Layout layout, int[] block, int rows, float[] queries, int query, float norm, float[] out) {
     for (int r = 0; r < WIDTH; r++) {
+      if ((rows & Layout.LOW_HALF << (r & LANES)) == 0) {
+        continue;
+      }
       float sum = layout.norm(block, r);
       for (int f = 0; f < layout.stride(); f++) {
         sum += code(layout, block, r, f) * layout.scale(block, r) * queries[query + f];
       }
       out[r] = sum + norm;
+    }
+  }
+
+  @Override
+  public void round(int stride, float[] rows, int row, float factor, int[] codes, int at) {
+    for (int f = 0; f < stride; f++) {
+      codes[at + f] = Sieve.twice((int) Math.rint((double) rows[row + f] * factor));
+    }
+  }
+
+  @Override
+  public void narrow(
+      Layout layout, int[] block, float factor, float least, float weight, int[] tile, int at) {
+    Arrays.fill(tile, at, at + (layout.stride() + 1) * LANES, 0);
+    for (int r = 0; r < WIDTH; r++) {
+      for (int f = 0; f <= layout.stride(); f++) {
+        double value =
+            f < layout.stride()
+                ? (double) code(layout, block, r, f) * (layout.scale(block, r) * factor)
+                : Math.clamp((layout.norm(block, r) - least) * weight, 0, Sieve.MAX_BIAS);
+        tile[at + f * LANES + r % LANES] |= ((int) Math.rint(value) & 0xffff) << (r / LANES * 16);
+      }
+    }
+  }
+
+  @Override
+  public void sift(
+      int stride, int[] tile, int block, int[] codes, int first, int[] limits, int[] passed) {
+    for (int i = GROUP * block; i < GROUP * (block + 2); i++) {
+      passed[i] = 0;
+      for (int r = 0; r < WIDTH; r++) {
+        int at = i / GROUP * (stride + 1) * LANES + r / 2;
+        int shift = r % 2 * 16;
+        int sum = tile[at + stride * LANES] >> shift;
+        for (int f = 0; f < stride; f++) {
+          sum += (tile[at + f * LANES] >> shift) * codes[(first + i % GROUP) * stride + f];
+        }
+        passed[i] |= (short) sum <= (short) limits[i % GROUP] ? 1 << r : 0;
+      }
     }
   }
 
@@ -162,6 +204,11 @@ final class PlainKernel implements Kernel {
       bits |= values[at + r] < limits[limitsAt + r] ? 1 << r : 0;
     }
     return bits;
+  }
+
+  @Override
+  public int nonZero(int[] values, int at) {
+    return IntStream.range(0, WIDTH).map(r -> values[at + r] == 0 ? 0 : 1 << r).sum();
   }
 
   @Override

@@ -7,6 +7,7 @@ import java.util.stream.IntStream;
 import jdk.incubator.vector.DoubleVector;
 import jdk.incubator.vector.FloatVector;
 import jdk.incubator.vector.IntVector;
+import jdk.incubator.vector.ShortVector;
 import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorShuffle;
 import jdk.incubator.vector.VectorSpecies;
@@ -19,6 +20,8 @@ final class VectorKernel implements Kernel {
 
   /** Adding this rounds a small float to an integer, which is then the low byte of its bits. */
   private static final float ROUNDER = 0x1.8p23f;
+
+  private static final int ALL_ROWS = -1 >>> (32 - WIDTH);
 
   /** From index {@code LANES - n}, a vector that keeps its first n lanes. */
   private static final int[] KEEP =
@@ -47,6 +50,10 @@ final class VectorKernel implements Kernel {
 
   private static FloatVector scales(int[] block, int at) {
     return IntVector.fromArray(I, block, at).and(~Layout.GRADE).reinterpretAsFloats();
+  }
+
+  private static FloatVector norms(int[] block, int at) {
+    return IntVector.fromArray(I, block, at).reinterpretAsFloats();
   }
 
   /** The signed byte that starts {@code 24 - shift} bits up each word. */
@@ -217,7 +224,7 @@ final class VectorKernel implements Kernel {
           .reinterpretAsFloats()
           .intoArray(tile, at + 4 * column + half);
     }
-    for (int dead = ~live & (-1 >>> (32 - WIDTH)); dead != 0; dead &= dead - 1) {
+    for (int dead = ~live & ALL_ROWS; dead != 0; dead &= dead - 1) {
       tile[at + 4 * column + Integer.numberOfTrailingZeros(dead)] = Float.POSITIVE_INFINITY;
     }
   }
@@ -328,9 +335,12 @@ final class VectorKernel implements Kernel {
 
   @Override
   public void scanOne(
-      Layout layout, int[] block, float[] queries, int query, float norm, float[] out) {
+      Layout layout, int[] block, int rows, float[] queries, int query, float norm, float[] out) {
     int words = layout.words();
     for (int half = 0; half < WIDTH; half += LANES) {
+      if ((rows & Layout.LOW_HALF << half) == 0) {
+        continue;
+      }
       FloatVector s0 = FloatVector.zero(F), s1 = s0, s2 = s0, s3 = s0;
       for (int g = 0; g < words; g++) {
         IntVector packed = IntVector.fromArray(I, block, g * WIDTH + half);
@@ -340,10 +350,99 @@ final class VectorKernel implements Kernel {
         s3 = code(packed, 0).fma(all(queries[query + 3 * words + g]), s3);
       }
       FloatVector scale = scales(block, words * WIDTH + half);
-      FloatVector norms =
-          IntVector.fromArray(I, block, (words + 1) * WIDTH + half).reinterpretAsFloats();
+      FloatVector norms = norms(block, (words + 1) * WIDTH + half);
       s0.add(s1).add(s2.add(s3)).fma(scale, norms).add(norm).intoArray(out, half);
     }
+  }
+
+  @Override
+  public void round(int stride, float[] rows, int row, float factor, int[] codes, int at) {
+    for (int f = 0; f < stride; f += LANES) {
+      IntVector code = load(rows, row + f).fma(all(factor), all(ROUNDER)).reinterpretAsInts();
+      both(code, code).intoArray(codes, at + f);
+    }
+  }
+
+  /** The low 16 bits of each. */
+  private static IntVector both(IntVector low, IntVector high) {
+    return low.and(0xffff).or(high.lanewise(VectorOperators.LSHL, 16));
+  }
+
+  @Override
+  public void narrow(
+      Layout layout, int[] block, float factor, float least, float weight, int[] tile, int at) {
+    int words = layout.words();
+    narrowCodes(words, block, factor, tile, at);
+    int norms = layout.normField() * WIDTH;
+    both(bias(block, norms, least, weight), bias(block, norms + LANES, least, weight))
+        .intoArray(tile, at + 4 * words * LANES);
+  }
+
+  private static void narrowCodes(int words, int[] block, float factor, int[] tile, int at) {
+    FloatVector low = scales(block, words * WIDTH).mul(factor);
+    FloatVector high = scales(block, words * WIDTH + LANES).mul(factor);
+    for (int b = 0; b < 4; b++) {
+      for (int g = 0; g < words; g++) {
+        FloatVector x0 = code(IntVector.fromArray(I, block, g * WIDTH), 24 - 8 * b);
+        FloatVector x1 = code(IntVector.fromArray(I, block, g * WIDTH + LANES), 24 - 8 * b);
+        both(
+                x0.fma(low, all(ROUNDER)).reinterpretAsInts(),
+                x1.fma(high, all(ROUNDER)).reinterpretAsInts())
+            .intoArray(tile, at + (b * words + g) * LANES);
+      }
+    }
+  }
+
+  /** Floats that aren't negative order as ints, whose minimum is one instruction. */
+  private static IntVector bias(int[] block, int at, float least, float weight) {
+    IntVector bits = norms(block, at).sub(least).mul(weight).reinterpretAsInts();
+    return bits.max(0)
+        .min(Float.floatToRawIntBits(Sieve.MAX_BIAS))
+        .reinterpretAsFloats()
+        .add(ROUNDER)
+        .reinterpretAsInts();
+  }
+
+  // No helper methods: this is past the size at which the compiler stops inlining them, and a
+  // vector that crosses a call is boxed.
+  @Override
+  public void sift(
+      int stride, int[] tile, int block, int[] codes, int first, int[] limits, int[] passed) {
+    int q0 = first * stride, q1 = q0 + stride, q2 = q1 + stride, q3 = q2 + stride;
+    int t0 = block * (stride + 1) * LANES, t1 = t0 + (stride + 1) * LANES;
+    ShortVector a0 = IntVector.fromArray(I, tile, t0 + stride * LANES).reinterpretAsShorts();
+    ShortVector a1 = IntVector.fromArray(I, tile, t1 + stride * LANES).reinterpretAsShorts();
+    ShortVector b0 = a0, c0 = a0, d0 = a0, b1 = a1, c1 = a1, d1 = a1;
+    for (int f = 0; f < stride; f++) {
+      ShortVector x0 = IntVector.fromArray(I, tile, t0 + f * LANES).reinterpretAsShorts();
+      ShortVector x1 = IntVector.fromArray(I, tile, t1 + f * LANES).reinterpretAsShorts();
+      ShortVector q = IntVector.broadcast(I, codes[q0 + f]).reinterpretAsShorts();
+      a0 = a0.add(x0.mul(q));
+      a1 = a1.add(x1.mul(q));
+      q = IntVector.broadcast(I, codes[q1 + f]).reinterpretAsShorts();
+      b0 = b0.add(x0.mul(q));
+      b1 = b1.add(x1.mul(q));
+      q = IntVector.broadcast(I, codes[q2 + f]).reinterpretAsShorts();
+      c0 = c0.add(x0.mul(q));
+      c1 = c1.add(x1.mul(q));
+      q = IntVector.broadcast(I, codes[q3 + f]).reinterpretAsShorts();
+      d0 = d0.add(x0.mul(q));
+      d1 = d1.add(x1.mul(q));
+    }
+    int at = GROUP * block;
+    // AVX2 has no "at most" for shorts, and its stand-in pushes the sums out of the registers.
+    ShortVector limit = IntVector.broadcast(I, limits[0]).reinterpretAsShorts();
+    passed[at] = (int) limit.lt(a0).toLong() ^ ALL_ROWS;
+    passed[at + GROUP] = (int) limit.lt(a1).toLong() ^ ALL_ROWS;
+    limit = IntVector.broadcast(I, limits[1]).reinterpretAsShorts();
+    passed[at + 1] = (int) limit.lt(b0).toLong() ^ ALL_ROWS;
+    passed[at + GROUP + 1] = (int) limit.lt(b1).toLong() ^ ALL_ROWS;
+    limit = IntVector.broadcast(I, limits[2]).reinterpretAsShorts();
+    passed[at + 2] = (int) limit.lt(c0).toLong() ^ ALL_ROWS;
+    passed[at + GROUP + 2] = (int) limit.lt(c1).toLong() ^ ALL_ROWS;
+    limit = IntVector.broadcast(I, limits[3]).reinterpretAsShorts();
+    passed[at + 3] = (int) limit.lt(d0).toLong() ^ ALL_ROWS;
+    passed[at + GROUP + 3] = (int) limit.lt(d1).toLong() ^ ALL_ROWS;
   }
 
   @Override
@@ -380,6 +479,14 @@ final class VectorKernel implements Kernel {
     return (int)
         (load(values, at).lt(load(limits, limitsAt)).toLong()
             | load(values, at + LANES).lt(load(limits, limitsAt + LANES)).toLong() << LANES);
+  }
+
+  @Override
+  public int nonZero(int[] values, int at) {
+    long zeros =
+        IntVector.fromArray(I, values, at).eq(0).toLong()
+            | IntVector.fromArray(I, values, at + LANES).eq(0).toLong() << LANES;
+    return (int) zeros ^ ALL_ROWS;
   }
 
   @Override

@@ -81,6 +81,43 @@ public class KernelBenchmark {
     return scan();
   }
 
+  @Benchmark
+  @Fork(value = 1, jvmArgsAppend = "--add-modules=jdk.incubator.vector")
+  public int sieveWidest() {
+    return sift();
+  }
+
+  @Benchmark
+  @Fork(
+      value = 1,
+      jvmArgsAppend = {
+        "--add-modules=jdk.incubator.vector",
+        "-XX:+IgnoreUnrecognizedVMOptions",
+        "-XX:UseAVX=2"
+      })
+  public int sieveAvx2() {
+    return sift();
+  }
+
+  private int sift() {
+    Sieve sieve = new Sieve(layout, QUERIES);
+    double[] offsets = new double[QUERIES];
+    Arrays.setAll(offsets, q -> layout.length(queries, q) / 2);
+    sieve.setQueries(queries, offsets, QUERIES);
+    int hits = 0;
+    for (int first = 0; first < blocks.size(); first += Sieve.BLOCKS) {
+      sieve.startTile(0, 200);
+      blocks.subList(first, first + Sieve.BLOCKS).forEach(sieve::addBlock);
+      for (int q = 0; q < QUERIES; q += Kernel.GROUP) {
+        for (int j = 0; j < Kernel.GROUP; j++) {
+          sieve.limit(q + j, -1000, true);
+        }
+        hits += sieve.sift(q, Kernel.GROUP);
+      }
+    }
+    return hits;
+  }
+
   private int scan() {
     float[] tile = new float[BLOCKS * layout.tileFloats()];
     float[] out = new float[Kernel.GROUP * BLOCKS * Layout.WIDTH];

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -115,7 +116,7 @@ class KernelTest {
         same(
             WIDTH,
             tolerance,
-            (kernel, out) -> kernel.scanOne(layout, block, centered, 0, norms[0], out))[0],
+            (kernel, out) -> kernel.scanOne(layout, block, -1, centered, 0, norms[0], out))[0],
         tolerance);
     assertEquals(
         squares[0],
@@ -140,6 +141,35 @@ class KernelTest {
                 0));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3, 16, 37, 40, 67, 128})
+  void siftsAsThePlainTwinDoes(int features) {
+    Layout layout = new Layout(features);
+    int stride = layout.stride();
+    List<int[]> blocks =
+        Stream.generate(() -> SieveTest.encode(layout, rows(layout, WIDTH))).limit(4).toList();
+    float[] queries = rows(layout, 2 * GROUP);
+    int[] limits = IntStream.of(-32768, -900, 4000, 32767).map(Sieve::twice).toArray();
+    List<List<int[]>> results = new ArrayList<>();
+    for (Kernel kernel : List.of(plain, vector)) {
+      int[] tile = new int[4 * (stride + 1) * LANES];
+      int[] codes = new int[2 * GROUP * stride + LANES];
+      int[] passed = new int[4 * GROUP];
+      for (int b = 0; b < 4; b++) {
+        kernel.narrow(
+            layout, blocks.get(b), 30, 0.7f * features, 900, tile, b * (stride + 1) * LANES);
+      }
+      for (int q = 0; q < 2 * GROUP; q++) {
+        kernel.round(stride, queries, q * stride, 40, codes, q * stride);
+      }
+      kernel.sift(stride, tile, 2, codes, GROUP, limits, passed);
+      results.add(List.of(tile, Arrays.copyOf(codes, 2 * GROUP * stride), passed));
+    }
+    for (int i = 0; i < 3; i++) {
+      assertArrayEquals(results.get(0).get(i), results.get(1).get(i));
+    }
+  }
+
   @Test
   void comparesAndRoutesAsThePlainTwinDoes() {
     Layout layout = new Layout(40);
@@ -153,6 +183,8 @@ class KernelTest {
         plain.sumUnder(values, 5, 4 * WIDTH, 0.2f),
         vector.sumUnder(values, 5, 4 * WIDTH, 0.2f),
         1e-3);
+    int[] flags = random.ints(2L * WIDTH, -1, 2).toArray();
+    assertEquals(plain.nonZero(flags, 3), vector.nonZero(flags, 3));
     float[] table = rows(layout, LANES + 1);
     int[] offsets = IntStream.range(0, Kernel.ROUTED).map(r -> 40 * r).toArray();
     List<int[]> picks =

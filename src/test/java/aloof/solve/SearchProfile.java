@@ -1,0 +1,82 @@
+package aloof.solve;
+
+import aloof.index.Index;
+import aloof.index.Search;
+import aloof.ingest.Generator;
+import aloof.ingest.Workload;
+import aloof.task.Scheduler;
+import aloof.task.ThreadScheduler;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.DoubleSupplier;
+import java.util.stream.IntStream;
+
+/**
+ * Times one node's index on one thread, best of several tries. Arguments: workload and records. The
+ * figure after each time is the mean distance found, which shows what a change does to the bounds.
+ */
+public final class SearchProfile {
+  private static final int K = 51;
+
+  private SearchProfile() {}
+
+  public static void main(String[] args) {
+    int records = Integer.parseInt(args[1]);
+    Scheduler scheduler = new ThreadScheduler(1);
+    MemoryConsortium consortium = new MemoryConsortium(Generator.SCHEMA, 1, 1, scheduler);
+    consortium.generate(new Generator(Workload.named(args[0]), 1, records, 1, false), false);
+    double[] scales = new double[Generator.FEATURES];
+    Arrays.fill(scales, 1);
+    Index[] index = new Index[1];
+    time(
+        "build",
+        () -> {
+          index[0] = Index.build(scales, consortium.data.getFirst().getFirst(), scheduler);
+          return 0;
+        });
+    Search search = new Search(index[0], scheduler);
+    List<Search.Query> sample =
+        IntStream.range(0, 80_000)
+            .mapToObj(ref -> new Search.Query(index[0].point(ref), Double.POSITIVE_INFINITY))
+            .toList();
+    double[][] first = search.probe(sample, K, cells(4));
+    List<Search.Query> isolated =
+        IntStream.range(0, first.length)
+            .boxed()
+            .sorted(Comparator.comparingDouble(q -> -first[q][K - 1]))
+            .limit(16_000)
+            .map(sample::get)
+            .toList();
+    time("16,000 probes of 4 cells", () -> mean(search.probe(isolated, K, cells(4))));
+    time("4,000 of 32", () -> mean(search.probe(isolated.subList(0, 4000), K, cells(32))));
+    time("300 of 8", () -> mean(search.probe(isolated.subList(0, 300), K, cells(8))));
+    double[][] near = search.probe(isolated.subList(0, 512), K, cells(32));
+    List<Search.Query> bounded =
+        IntStream.range(0, near.length)
+            .mapToObj(q -> new Search.Query(isolated.get(q).point(), near[q][K / 4]))
+            .toList();
+    time("512 exact", () -> search.exact(bounded, K).stream().mapToInt(List::size).sum());
+    System.out.println();
+  }
+
+  private static Search.Probe cells(int count) {
+    return new Search.Probe(count, false, false);
+  }
+
+  private static double mean(double[][] squares) {
+    return Arrays.stream(squares).mapToDouble(row -> Math.sqrt(row[K - 1])).sum() / squares.length;
+  }
+
+  private static void time(String name, DoubleSupplier work) {
+    long best = Long.MAX_VALUE;
+    double result = 0;
+    long end = System.nanoTime() + 3_000_000_000L;
+    for (int tries = 0; tries < 5 || System.nanoTime() < end; tries++) {
+      long start = System.nanoTime();
+      result = work.getAsDouble();
+      best = Math.min(best, System.nanoTime() - start);
+    }
+    System.out.printf("%s: %.1f ms (%.4f); ", name, best / 1e6, result);
+  }
+}
