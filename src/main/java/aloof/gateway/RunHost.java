@@ -96,7 +96,7 @@ final class RunHost {
 
   private void solve(long call, BankRequest request, Border border) {
     Question question = request.getQuestion();
-    Optional<Question> registered = registered(question);
+    Optional<RunRecord> registered = registered(question);
     if (registered.isEmpty()) {
       LOG.log(Level.INFO, "Run " + question.getRun() + " is unknown here, ended or overdue.");
       border.fault(call, BankFault.RUN_NOT_REGISTERED);
@@ -105,7 +105,11 @@ final class RunHost {
     BankReply reply;
     hold(question.getRun());
     try {
-      reply = solver.handle(request.toBuilder().setQuestion(registered.get()).build());
+      RunRecord run = registered.get();
+      reply =
+          solver.handle(
+              request.toBuilder().setQuestion(run.getQuestion()).build(),
+              Duration.ofMillis(run.getDeadline() - run.getRequestedAt()));
     } finally {
       // If the run was forgotten meanwhile, this call may have brought its state back.
       hold(question.getRun());
@@ -117,13 +121,12 @@ final class RunHost {
     }
   }
 
-  /** The whole question, if this is the brief one of an open run. */
-  private Optional<Question> registered(Question brief) {
+  /** The open run whose question this is in brief. */
+  private Optional<RunRecord> registered(Question brief) {
     return history
         .run(brief.getRun())
         .filter(this::isOpen)
-        .map(RunRecord::getQuestion)
-        .filter(whole -> History.brief(whole).equals(brief));
+        .filter(run -> History.brief(run.getQuestion()).equals(brief));
   }
 
   private boolean isOpen(RunRecord run) {

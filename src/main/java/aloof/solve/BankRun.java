@@ -23,6 +23,7 @@ import aloof.proto.SurveyReply;
 import aloof.task.Turns;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -53,11 +54,11 @@ final class BankRun {
   private final Turns turns;
   private final Map<Long, Attempt> attempts = new HashMap<>();
 
-  BankRun(Question question, BankView view, DisclosureLog log) {
+  BankRun(Question question, BankView view, DisclosureLog log, Duration allowed) {
     this.question = question;
     this.view = view;
     this.log = log;
-    forecast = new Forecast(view, log);
+    forecast = new Forecast(view, log, allowed);
     nominator =
         switch (question.getMethod()) {
           case LADDER -> new LadderNominator(view, forecast);
@@ -133,11 +134,12 @@ final class BankRun {
             .setMore(nominees.more())
             .setAgain(again)
             .addAllRungs(tallies());
-    nominees.best().forEach(nominee -> reply.addBounds(nominee.record().bound()));
     // The classic method settles most records late and all at once, so its early pace says nothing.
     if (!again && nominees.more() && nominator instanceof LadderNominator) {
       forecast.check().ifPresent(reply::setHopeless);
+      attempt.offered = forecast.withSpotCheck(attempt.offered, survey.getWanted());
     }
+    attempt.offered.forEach(nominee -> reply.addBounds(nominee.record().bound()));
     return reply.build();
   }
 

@@ -7,6 +7,7 @@ import aloof.proto.BankRequest;
 import aloof.proto.Explanation;
 import aloof.proto.Question;
 import aloof.task.Scheduler;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,15 +31,15 @@ public final class BankSolver {
     this.scheduler = scheduler;
   }
 
-  /** Blocks until the answer is ready. Safe to repeat. */
-  public BankReply handle(BankRequest request) {
+  /** Blocks until the answer is ready. Safe to repeat. The run has {@code allowed} time in all. */
+  public BankReply handle(BankRequest request, Duration allowed) {
     Question question = request.getQuestion();
     BankRun run;
     synchronized (this) {
       run = runs.get(question.getRun());
     }
     if (run == null) {
-      BankRun fresh = new BankRun(question, view(question), log);
+      BankRun fresh = new BankRun(question, view(question), log, allowed);
       synchronized (this) {
         ended.check(question.getRun());
         run = runs.computeIfAbsent(question.getRun(), _ -> fresh);

@@ -1,33 +1,48 @@
 package aloof.solve;
 
+import aloof.model.RecordId;
 import aloof.model.Schema;
+import aloof.proto.RungCount;
 import com.google.common.collect.Lists;
 import com.google.common.math.Stats;
 import com.google.common.primitives.Doubles;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Tells from a sample whether a bank's open records can be settled within its disclosure cap. Each
- * disclosure settles some of them, by raising the cut-off or as a neighbor. The forecast watches
- * how fast, and gives up only if a generous reading of that pace still misses the cap by far.
+ * Tells from a sample whether a bank's open records can be settled within its disclosure cap and
+ * the run's time. Whenever the candidates have grown by half, it asks an {@link Outlook} what more
+ * of the same would do, and has a bad outlook confirmed by a {@link SpotCheck}. Giving up wrongly
+ * is much worse than giving up late.
  */
 final class Forecast {
   private static final int SAMPLE = 3000;
 
+  /** The most that a bank discloses before it draws the sample. */
+  private static final int ORDINARY = 2500;
+
   private final BankView view;
   private final DisclosureLog log;
+  private final Duration allowed;
   private final List<Suspect> sample = new ArrayList<>();
-  private long disclosedAtStart = -1;
-  private long openAtStart;
+  private final ScoringPace pace = new ScoringPace();
+  private Outlook.@Nullable Start start;
+  private @Nullable SpotCheck spotCheck;
 
-  Forecast(BankView view, DisclosureLog log) {
+  /** {@code allowed} is the time from the run's request to its deadline. */
+  Forecast(BankView view, DisclosureLog log, Duration allowed) {
     this.view = view;
     this.log = log;
+    this.allowed = allowed;
   }
 
   /**
@@ -39,56 +54,84 @@ final class Forecast {
     long cap = log.cap(records);
     return cap < records
         && view.cutoff().score() > 0
-        && low(open()) * records > (double) cap * sample.size();
+        && Outlook.low(open().size()) * records > (double) cap * sample.size();
   }
 
-  /** A count less three standard deviations. */
-  private static double low(long count) {
-    return count - 3 * Math.sqrt((double) count);
-  }
-
-  /** The reason to give up, if there is one. */
+  /** The reason to give up, if there is one. Called once a round. */
   Optional<String> check() {
+    pace.observe(
+        view.judged().candidates.size(),
+        view.shards().tallies().list().stream().mapToDouble(RungCount::getSeconds).sum()
+            / view.shards().groups());
+    if (spotCheck != null && spotCheck.finished()) {
+      if (spotCheck.confirms()) {
+        return Optional.of(spotCheck.reason);
+      }
+      spotCheck = null;
+    }
+    if (spotCheck == null) {
+      lookAhead();
+    }
+    return Optional.empty();
+  }
+
+  /** Starts a spot check if the cap or the deadline looks out of reach. */
+  private void lookAhead() {
     long records = view.shards().records();
     long cap = log.cap(records);
     long disclosed = view.judged().own.size();
+    int judged = view.judged().candidates.size();
     // An ordinary run ends before this, and so never pays for the sample.
-    if (cap >= records
-        || view.cutoff().score() == 0
-        || (sample.isEmpty() && disclosed < Math.min(cap / 16, 2500))) {
-      return Optional.empty();
+    boolean early = disclosed < Math.min(ORDINARY, cap < records ? cap / 16 : ORDINARY);
+    Outlook.Start last = start;
+    if (view.cutoff().score() == 0
+        || (sample.isEmpty() && early)
+        || (last != null && 2L * judged <= 3L * last.judged())) {
+      return;
     }
-    long open = open();
-    if (disclosedAtStart < 0 || open > openAtStart) {
-      disclosedAtStart = disclosed;
-      openAtStart = open;
+    List<Suspect> open = open();
+    start =
+        new Outlook.Start(
+            open.stream()
+                .map(one -> new Outlook.Open(one.point, one.bound, one.neighbors(view.k())))
+                .toList(),
+            (double) records / Math.max(1, sample.size()),
+            judged);
+    if (last == null || open.isEmpty()) {
+      return;
     }
-    long spent = disclosed - disclosedAtStart;
-    if (2 * spent <= disclosedAtStart) {
-      return Optional.empty();
-    }
-    // Three standard deviations of each count, in the run's favor. Each disclosure settles itself
-    // at least.
-    long gone = openAtStart - open;
-    double pace =
-        Math.max(
-            (gone + 3 * Math.sqrt((double) gone) + 3) / spent, (double) sample.size() / records);
-    if (low(open) / pace > 2.0 * (cap - disclosed)) {
-      return Optional.of(
+    Outlook outlook = new Outlook(last, view);
+    // All of the run's time counts as still to come, so that an outage can't tip the balance.
+    double inTime = disclosed * (1 + pace.mostIn(allowed.toMillis() / 1e3) / judged);
+    boolean capped = outlook.needsMoreThan((double) cap);
+    if (capped || (inTime < cap && outlook.needsMoreThan(inTime))) {
+      double budget = capped ? (double) cap : inTime;
+      String reason =
           String.format(
               Locale.ROOT,
-              "About %d%% of the records of %s still look as isolated as the list's last, and its cap of %,d can't settle them. %s",
-              Math.ceilDiv(100 * open, sample.size()),
+              "About %d%% of the records of %s still look as isolated as the list's last, and %s. %s",
+              Math.ceilDiv(100 * open.size(), sample.size()),
               view.bank(),
-              cap,
-              cause()));
+              capped
+                  ? String.format(Locale.ROOT, "its cap of %,d can't settle them", cap)
+                  : "they can't be settled before the deadline",
+              cause());
+      spotCheck =
+          new SpotCheck(
+              view, open, (budget - disclosed) / last.weight(), outlook.cutoffAt(budget), reason);
     }
-    if (spent >= disclosedAtStart) {
-      // The pace falls as the cut-off settles, so only its recent value tells.
-      disclosedAtStart = disclosed;
-      openAtStart = open;
+  }
+
+  /** Puts the records of a spot check, if one is under way, ahead of a survey's offers. */
+  List<Nominator.Nominee> withSpotCheck(List<Nominator.Nominee> offers, int wanted) {
+    if (spotCheck == null) {
+      return offers;
     }
-    return Optional.empty();
+    Set<RecordId> seen = new HashSet<>();
+    return Stream.concat(spotCheck.nominees().stream(), offers.stream())
+        .filter(nominee -> seen.add(nominee.record().id()))
+        .limit(wanted)
+        .toList();
   }
 
   /**
@@ -137,10 +180,10 @@ final class Forecast {
     sample.addAll(drawn);
   }
 
-  private long open() {
+  private List<Suspect> open() {
     draw();
     Suspect.learn(
         sample.stream().filter(suspect -> !view.settled(suspect.id, suspect.bound)).toList(), view);
-    return sample.stream().filter(suspect -> !view.settled(suspect.id, suspect.bound)).count();
+    return sample.stream().filter(suspect -> !view.settled(suspect.id, suspect.bound)).toList();
   }
 }

@@ -12,6 +12,7 @@ import aloof.proto.Question;
 import aloof.proto.ShardReply;
 import aloof.proto.ShardRequest;
 import aloof.task.Scheduler;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashSet;
@@ -104,7 +105,8 @@ public final class Rehearsal {
 
     @Override
     public CompletableFuture<BankReply> call(String bank, BankRequest request) {
-      return scheduler.fork("rehearse", () -> gateways.get(BANKS.indexOf(bank)).handle(request));
+      return scheduler.fork(
+          "rehearse", () -> gateways.get(BANKS.indexOf(bank)).handle(request, Duration.ofDays(1)));
     }
   }
 

@@ -13,6 +13,7 @@ import aloof.proto.Question;
 import aloof.proto.ShardReply;
 import aloof.proto.ShardRequest;
 import aloof.task.Scheduler;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashSet;
@@ -44,6 +45,10 @@ final class MemoryConsortium implements Banks {
   long cap = -1;
   final LongAdder nodeCalls = new LongAdder();
   final LongAdder nodeBytes = new LongAdder();
+
+  /** Only the forecast heeds it. */
+  Duration allowed = Duration.ofHours(6);
+
   private final Scheduler scheduler;
   private final Map<String, Set<RecordId>> disclosed = new ConcurrentHashMap<>();
   private final LongAdder bytes = new LongAdder();
@@ -151,7 +156,7 @@ final class MemoryConsortium implements Banks {
     return scheduler.fork(
         "bank",
         () -> {
-          BankReply reply = gateways.get(names().indexOf(bank)).handle(request);
+          BankReply reply = gateways.get(names().indexOf(bank)).handle(request, allowed);
           bytes.add(request.getSerializedSize() + reply.getSerializedSize());
           return reply;
         });
@@ -181,6 +186,11 @@ final class MemoryConsortium implements Banks {
                               "rows from " + from, Generator.FEATURES, ids, values, null),
                           new BitSet()));
             });
+  }
+
+  /** The most records that one bank disclosed in the last run. */
+  int mostDisclosed() {
+    return disclosed.values().stream().mapToInt(Set::size).max().orElse(0);
   }
 
   Result run(Question.Builder question) {

@@ -1,0 +1,33 @@
+package aloof.solve;
+
+/**
+ * The least time that a bank's nodes have computed for each candidate, in any round. Waiting for a
+ * bank or a leader is not computing, and work repeated after a failure spoils only its own round.
+ */
+final class ScoringPace {
+  /** The first rounds also build indexes and compile code, and their batches are small. */
+  private static final int LEAST_ROUNDS = 6;
+
+  /** Nodes may have been busy with other work in every round so far. */
+  private static final double SPEEDUP = 4;
+
+  private int rounds;
+  private long lastJudged;
+  private double lastSeconds;
+  private double least = Double.POSITIVE_INFINITY;
+
+  /** Takes the run's totals so far: its candidates, and the mean node's seconds of computing. */
+  void observe(long judged, double seconds) {
+    if (judged > lastJudged && lastJudged > 0 && seconds > lastSeconds) {
+      rounds++;
+      least = Math.min(least, (seconds - lastSeconds) / (judged - lastJudged));
+    }
+    lastJudged = judged;
+    lastSeconds = seconds;
+  }
+
+  /** The most candidates that could be scored in that time. */
+  double mostIn(double seconds) {
+    return rounds < LEAST_ROUNDS ? Double.POSITIVE_INFINITY : SPEEDUP * seconds / least;
+  }
+}

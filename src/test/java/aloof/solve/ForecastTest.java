@@ -1,0 +1,121 @@
+package aloof.solve;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import aloof.ingest.Generator;
+import aloof.ingest.Workload;
+import aloof.model.LiveRows;
+import aloof.model.Schema;
+import aloof.proto.Question;
+import aloof.task.ThreadScheduler;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ForecastTest {
+  private static final int BANKS = 6;
+
+  private static MemoryConsortium generated(String workload, int records, boolean uneven) {
+    var consortium = new MemoryConsortium(Generator.SCHEMA, BANKS, 1, new ThreadScheduler(2));
+    consortium.generate(new Generator(Workload.named(workload), 11, records, BANKS, uneven), false);
+    return consortium;
+  }
+
+  private static MemoryConsortium.Result run(MemoryConsortium consortium) {
+    return consortium.run(Question.newBuilder().setTop(100).setNeighbors(50).setCold(true));
+  }
+
+  private static String reason(MemoryConsortium.Result result) {
+    return assertInstanceOf(Outcome.OutOfReach.class, result.outcome()).reason();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "uniform, false",
+    "uniform, true",
+    "timestamp, true",
+    "one-hot, false",
+    "tiny-bank, false"
+  })
+  void commitsUnderACapThatJustSuffices(String workload, boolean uneven) {
+    MemoryConsortium consortium = generated(workload, 24_000, uneven);
+    consortium.cap = Long.MAX_VALUE;
+    var unlimited = run(consortium);
+    consortium.cap = consortium.mostDisclosed() * 102L / 100;
+    assertEquals(unlimited.list(), run(consortium).list());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"uniform", "timestamp"})
+  void givesUpBeforeHalfTheCapHasLeft(String workload) {
+    MemoryConsortium consortium = generated(workload, 60_000, false);
+    consortium.cap = workload.equals("uniform") ? 600 : 1200;
+    var result = run(consortium);
+    assertTrue(reason(result).contains("can't settle them"), reason(result));
+    assertTrue(result.disclosed() < BANKS * consortium.cap / 2, "disclosed " + result.disclosed());
+  }
+
+  /**
+   * Each bank has its own cluster and 45 visitors in each other's. The visitors go first and score
+   * like any record, so the cut-off stays far too low until they are through.
+   */
+  @Test
+  void outlastsRecordsThatAreIsolatedOnlyAtHome() {
+    int records = 30_000;
+    int features = 16;
+    var consortium =
+        new MemoryConsortium(Schema.numbered(features, false), BANKS, 1, new ThreadScheduler(2));
+    SplittableRandom random = new SplittableRandom(3);
+    for (int bank = 0; bank < BANKS; bank++) {
+      double[] values = new double[records * features];
+      Arrays.setAll(values, _ -> random.nextGaussian());
+      for (int row = 0; row < records; row++) {
+        values[row * features + (row < 45 * BANKS ? row % BANKS : bank)] += 100;
+      }
+      var rows = MemoryRows.of("all", features, LongStream.range(0, records).toArray(), values);
+      consortium.data.get(bank).getFirst().add(new LiveRows(rows, new BitSet()));
+    }
+    consortium.cap = Long.MAX_VALUE;
+    var unlimited = run(consortium);
+    consortium.cap = consortium.mostDisclosed() * 3L / 2;
+    assertEquals(unlimited.list(), run(consortium).list());
+  }
+
+  @Test
+  void givesUpWhenTheTimeCannotSuffice() {
+    MemoryConsortium consortium = generated("timestamp", 24_000, false);
+    consortium.cap = 3999;
+    consortium.allowed = Duration.ZERO;
+    String reason = reason(run(consortium));
+    assertTrue(reason.contains("before the deadline. The feature 'f0'"), reason);
+  }
+
+  @Test
+  void slowRoundsDoNotLowerThePace() {
+    ScoringPace pace = new ScoringPace();
+    pace.observe(1000, 50);
+    pace.observe(2000, 51);
+    for (int round = 3; round < 8; round++) {
+      assertEquals(Double.POSITIVE_INFINITY, pace.mostIn(10));
+      pace.observe(1000L * round, 3600.0 * round);
+    }
+    assertEquals(40_000, pace.mostIn(10), 1e-6);
+  }
+
+  @Test
+  void aNodeThatForgetsItsTimesSpoilsOnlyOneRound() {
+    ScoringPace pace = new ScoringPace();
+    for (int round = 1; round <= 10; round++) {
+      pace.observe(1000L * round, round < 5 ? round : round - 4);
+    }
+    assertEquals(40_000, pace.mostIn(10), 1e-6);
+  }
+}
