@@ -23,9 +23,18 @@ final class NodeHoldings implements Holdings {
   private static final int ATTEMPTS = 3;
 
   /** All that the live rows of one partition depend on. Pieces are compared by identity. */
-  private record Inputs(List<Piece> newestFirst, List<Long> expiredBefore) {}
+  private record Inputs(List<Piece> newestFirst, List<Long> expiredBefore) {
+    /** Whether these are the older ones with some newer pieces in front. */
+    boolean extend(Inputs older) {
+      int size = newestFirst.size();
+      int added = size - older.newestFirst.size();
+      return added >= 0
+          && older.equals(
+              new Inputs(newestFirst.subList(added, size), expiredBefore.subList(added, size)));
+    }
+  }
 
-  private record Answer(Inputs inputs, List<LiveRows> rows) {}
+  private record Answer(Inputs inputs, List<BitSet> dead, List<LiveRows> rows) {}
 
   private final Follower follower;
   private final Copies copies;
@@ -77,16 +86,21 @@ final class NodeHoldings implements Holdings {
   }
 
   private Answer answer(int partition, Inputs inputs) {
+    inputs.newestFirst().forEach(Piece::checkResidence);
     Answer last = lastAnswers.get(partition);
     if (last != null && last.inputs().equals(inputs)) {
       return last;
     }
     List<Piece> pieces = inputs.newestFirst();
+    // After a load, only its ids can have hidden more rows.
+    List<BitSet> known = last != null && inputs.extend(last.inputs()) ? last.dead() : List.of();
+    int added = pieces.size() - known.size();
     List<BitSet> dead = new ArrayList<>();
-    for (int i = 0; i < pieces.size(); i++) {
+    for (int i = 0; i < added; i++) {
       dead.add(pieces.get(i).olderThan(inputs.expiredBefore().get(i)));
     }
-    IdJoin.run(pieces, pieces.size(), (_, _, older, row) -> dead.get(older).set(row));
+    known.forEach(rows -> dead.add((BitSet) rows.clone()));
+    IdJoin.run(pieces, added, (_, _, older, row) -> dead.get(older).set(row));
     List<LiveRows> rows = new ArrayList<>();
     for (int i = pieces.size() - 1; i >= 0; i--) {
       LiveRows live = new LiveRows(pieces.get(i), dead.get(i));
@@ -94,7 +108,7 @@ final class NodeHoldings implements Holdings {
         rows.add(live);
       }
     }
-    Answer answer = new Answer(inputs, rows);
+    Answer answer = new Answer(inputs, dead, rows);
     lastAnswers.put(partition, answer);
     return answer;
   }

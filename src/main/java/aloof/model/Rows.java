@@ -32,6 +32,12 @@ public interface Rows {
     return values;
   }
 
+  /**
+   * Says that this row's values are about to be read. A disk serves many such rows at once, in the
+   * time that one read takes. Nearly free for a piece that is in memory.
+   */
+  default void expect(int row) {}
+
   RecordId id(int row);
 
   /** The row with this id, or -1. */

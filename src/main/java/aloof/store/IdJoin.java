@@ -1,6 +1,7 @@
 package aloof.store;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -17,6 +18,19 @@ public final class IdJoin {
   }
 
   private static final long SPREAD = 0x9e3779b97f4a7c15L;
+
+  /** A filter this small stays in the cache, so it may be roomier than it has to be. */
+  private static final int CACHED_WORDS = 16 << 10;
+
+  /** The rows of a piece that a filter let through. */
+  private record Passed(int piece, long[] keys, int[] rows) {
+    void markIn(long[] filter, int shift) {
+      for (long key : keys) {
+        long hash = key * SPREAD;
+        filter[(int) (hash >>> shift)] |= bits(hash);
+      }
+    }
+  }
 
   private final List<Piece> pieces;
   private long[] tableKeys = new long[64];
@@ -45,41 +59,64 @@ public final class IdJoin {
     }
     long[] keys = new long[involved.stream().mapToInt(this::count).max().orElseThrow()];
     long leadingRows = involved.stream().filter(p -> p < leading).mapToLong(this::count).sum();
-    int shift = Long.numberOfLeadingZeros(Math.max(leadingRows / 5, 1024));
+    long words = Math.max(leadingRows / 5, Math.clamp(leadingRows, 1024, CACHED_WORDS));
+    int shift = Long.numberOfLeadingZeros(words);
     long[] seen = new long[1 << (64 - shift)];
     long[] twice = new long[seen.length];
+    int[] rows = new int[keys.length];
+    List<Passed> later = new ArrayList<>();
     for (int p : involved) {
       pieces.get(p).readKeys(keys);
-      sift(keys, count(p), p < leading, shift, seen, twice);
-    }
-    for (int p : involved) {
-      pieces.get(p).readKeys(keys);
-      for (int row = 0, rows = count(p); row < rows; row++) {
-        long hash = keys[row] * SPREAD;
-        long bits = bits(hash);
-        if ((twice[(int) (hash >>> shift)] & bits) == bits) {
-          enter(keys[row], p, row, matches);
-        }
+      if (p < leading) {
+        remember(keys, count(p), shift, seen, twice);
+      } else {
+        Passed passed = pass(p, keys, shift, seen, rows);
+        passed.markIn(twice, shift);
+        later.add(passed);
       }
     }
+    for (int p : involved) {
+      if (p < leading) {
+        pieces.get(p).readKeys(keys);
+        enter(pass(p, keys, shift, twice, rows), matches);
+      }
+    }
+    later.forEach(passed -> enter(passed, matches));
   }
 
   private int count(int piece) {
     return pieces.get(piece).count();
   }
 
-  private static void sift(
-      long[] keys, int rows, boolean remember, int shift, long[] seen, long[] twice) {
+  private static void remember(long[] keys, int rows, int shift, long[] seen, long[] twice) {
     for (int row = 0; row < rows; row++) {
       long hash = keys[row] * SPREAD;
       int word = (int) (hash >>> shift);
       long bits = bits(hash);
       if ((seen[word] & bits) == bits) {
         twice[word] |= bits;
-      } else if (remember) {
-        seen[word] |= bits;
+      }
+      seen[word] |= bits;
+    }
+  }
+
+  /** Uses {@code keys} and {@code rows} as scratch space. */
+  private Passed pass(int piece, long[] keys, int shift, long[] filter, int[] rows) {
+    int passed = sift(keys, count(piece), shift, filter, rows);
+    return new Passed(piece, Arrays.copyOf(keys, passed), Arrays.copyOf(rows, passed));
+  }
+
+  private static int sift(long[] keys, int count, int shift, long[] filter, int[] rows) {
+    int passed = 0;
+    for (int row = 0; row < count; row++) {
+      long hash = keys[row] * SPREAD;
+      long bits = bits(hash);
+      if ((filter[(int) (hash >>> shift)] & bits) == bits) {
+        keys[passed] = keys[row];
+        rows[passed++] = row;
       }
     }
+    return passed;
   }
 
   private static long bits(long hash) {
@@ -110,6 +147,12 @@ public final class IdJoin {
     }
     involved.sort(null);
     return involved;
+  }
+
+  private void enter(Passed passed, Matches matches) {
+    for (int i = 0; i < passed.keys.length; i++) {
+      enter(passed.keys[i], passed.piece, passed.rows[i], matches);
+    }
   }
 
   private void enter(long key, int piece, int row, Matches matches) {

@@ -35,6 +35,10 @@ final class Paging {
     }
   }
 
+  static boolean isResident(MemorySegment file, long at, long length) {
+    return !file.isMapped() || file.asSlice(at, length).isLoaded();
+  }
+
   /** Advice that is not taken costs only time, so the result is ignored. */
   private static void advise(MemorySegment part, int advice) {
     try {

@@ -22,6 +22,7 @@ import java.util.function.Consumer;
 public final class Piece implements Rows {
   private static final ThreadLocal<byte[]> SCRATCH = ThreadLocal.withInitial(() -> new byte[0]);
   private static final int CHUNKS_AHEAD = 16;
+  private static final int SAMPLE_BYTES = 64 << 10;
 
   private final PieceName name;
   private final String label;
@@ -34,6 +35,7 @@ public final class Piece implements Rows {
   private final long valuesAt;
   private final long rowChecksAt;
   private volatile MemorySegment file;
+  private volatile boolean resident = true;
 
   /** Checks only the header. */
   public Piece(PieceName name, MemorySegment file, Consumer<Damage> onDamage) {
@@ -160,6 +162,20 @@ public final class Piece implements Rows {
       long rowBytes = shape.rowBytes();
       Paging.expect(file, valuesAt + from * rowBytes, Math.min(CHUNK, count() - from) * rowBytes);
     }
+  }
+
+  @Override
+  public void expect(int row) {
+    if (!resident) {
+      Paging.expect(file, valuesAt + (long) row * shape.rowBytes(), shape.rowBytes());
+      Paging.expect(file, rowChecksAt + 4L * row, 4);
+    }
+  }
+
+  /** Looks whether the values are in memory now, judging by a few in the middle. */
+  public void checkResidence() {
+    long half = (long) count() * shape.rowBytes() / 2;
+    resident = Paging.isResident(file, valuesAt + half, Math.min(half, SAMPLE_BYTES));
   }
 
   @Override

@@ -23,6 +23,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
   static final Executor CALLS =
       Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("call-", 0).factory());
 
+  /** Fixed, since gRPC would otherwise tune it with a ping after nearly every small message. */
+  static final int WINDOW_BYTES = 8 << 20;
+
   private final Meter meter = new Meter();
   private final Traffic traffic;
   private volatile Caller peer = Traffic.STRANGER;

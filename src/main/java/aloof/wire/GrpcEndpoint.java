@@ -61,6 +61,7 @@ public final class GrpcEndpoint implements Endpoint, AutoCloseable {
             .executor(Connection.CALLS)
             .channelFactory(() -> listener(traffic))
             .withOption(ChannelOption.SO_REUSEADDR, true)
+            .flowControlWindow(Connection.WINDOW_BYTES)
             .maxInboundMessageSize(Network.MAX_MESSAGE_BYTES)
             .fallbackHandlerRegistry(
                 new HandlerRegistry() {

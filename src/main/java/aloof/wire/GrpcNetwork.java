@@ -186,6 +186,7 @@ public final class GrpcNetwork implements Network, AutoCloseable {
         .disableRetry()
         .disableServiceConfigLookUp()
         .idleTimeout(10, TimeUnit.MINUTES)
+        .flowControlWindow(Connection.WINDOW_BYTES)
         .maxInboundMessageSize(MAX_MESSAGE_BYTES)
         .intercept(MetadataUtils.newAttachHeadersInterceptor(version))
         .build();
