@@ -29,6 +29,9 @@ final class LadderNominator implements Nominator {
 
   private static final int MAX_BEAM = 1 << 16;
 
+  /** Groups that a record is first probed in. */
+  private static final int FIRST_WAVE = 4;
+
   /** What a group last said of the records that it still holds. */
   private static final class Source {
     double rest = Double.POSITIVE_INFINITY;
@@ -143,12 +146,16 @@ final class LadderNominator implements Nominator {
                                 .toBuilder()
                                 .setFloor(floor)
                                 .setBeam(beam)));
+    List<Suspect> fresh = new ArrayList<>();
     for (int group = 0; group < replies.size(); group++) {
       Source source = sources.get(group);
       for (Shards.Reply reply : replies.get(group)) {
         ShardReply message = reply.message();
         for (Bounded record : Bounded.from(message.getItems())) {
-          suspects.putIfAbsent(record.id(), new Suspect(record, group));
+          Suspect suspect = new Suspect(record, group);
+          if (suspects.putIfAbsent(record.id(), suspect) == null) {
+            fresh.add(suspect);
+          }
         }
         source.cursors.put(
             reply.shard(),
@@ -162,6 +169,9 @@ final class LadderNominator implements Nominator {
           .mapToDouble(reply -> reply.message().getRest())
           .max()
           .ifPresent(rest -> source.rest = Math.min(source.rest, rest));
+    }
+    if (sources.size() > FIRST_WAVE) {
+      Peers.bound(fresh, view);
     }
   }
 
@@ -189,7 +199,8 @@ final class LadderNominator implements Nominator {
 
   private void probe(List<Suspect> chosen, Predicate<Suspect> unfinished) {
     for (List<Suspect> open = chosen; !open.isEmpty(); ) {
-      view.search().probe(Lists.transform(open, suspect -> suspect.home), k + 1, 4, depths.home(0));
+      view.search()
+          .probe(Lists.transform(open, suspect -> suspect.home), k + 1, FIRST_WAVE, depths.home(0));
       open.forEach(suspect -> suspect.rescore(k));
       Suspect.learn(open.stream().filter(unfinished).toList(), view);
       open =

@@ -17,6 +17,7 @@ final class Suspect {
   /** The rung that gave the bound. */
   enum Rung {
     NODE("own node"),
+    PEERS("other suspects"),
     BANK("own bank"),
     EXACT("own bank, exact"),
     FOREIGN("foreign candidates"),
@@ -89,6 +90,14 @@ final class Suspect {
    */
   double[] neighbors(int k) {
     return Squares.merge(Squares.withoutSelf(home.list), foreign, k);
+  }
+
+  /**
+   * Takes in k + 1 records of its bank. They may be in its home list too, so the two never merge.
+   */
+  void boundByPeers(double[] list, int k) {
+    lower(Score.of(Squares.withoutSelf(list), k), Rung.PEERS);
+    home.square = Math.min(home.square, Squares.radius(list, k + 1));
   }
 
   /** Takes in a change to its home list. */
