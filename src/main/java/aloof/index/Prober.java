@@ -1,15 +1,19 @@
 package aloof.index;
 
-import static aloof.kernel.Layout.WIDTH;
-
 import aloof.kernel.Kernel;
 import java.util.Arrays;
 import java.util.List;
 
-/** Looks for neighbors in each query's nearest cells only. It reads no stored value. */
+/**
+ * Looks for neighbors only in the {@link Stretches} chosen for each query. It reads no stored
+ * value.
+ */
 final class Prober {
   /** A probe visits few cells, so it takes many queries to find some that share one. */
   private static final int BATCH_FLOATS = 16_384 * 40;
+
+  /** Deep probes are scanned in parts, so that their lists of visits stay a few megabytes. */
+  private static final int MAX_VISITS = 1 << 19;
 
   private Prober() {}
 
@@ -23,72 +27,64 @@ final class Prober {
     Queries queries = Queries.of(index, points);
     Nearest[] nearest = new Nearest[queries.count];
     Arrays.setAll(nearest, q -> new Nearest(index.layout, k, radii[q]));
-    Tree tree = index.shape.tree();
-    int stride = index.layout.stride();
-    float[] squares = new float[Math.ceilDiv(tree.leaves, WIDTH) * WIDTH];
-    // The nearest cell goes first, since it shrinks the radius most.
-    Visits first = new Visits(tree.leaves);
-    Visits rest = new Visits(tree.leaves);
-    float limit = 1;
-    for (int q = 0; q < queries.count; q++) {
-      if (queries.errors[q] == Double.POSITIVE_INFINITY) {
-        continue;
-      }
-      Kernel.ACTIVE.squares(stride, tree.columns, tree.leaves, queries.rows, q * stride, squares);
-      Arrays.fill(squares, tree.leaves, squares.length, Float.POSITIVE_INFINITY);
-      limit =
-          cells >= tree.leaves
-              ? Float.MAX_VALUE
-              : Math.min(Float.MAX_VALUE, Threshold.find(squares, 0, squares.length, cells, limit));
-      int best = -1;
-      for (int at = 0; at < squares.length; at += WIDTH) {
-        for (int bits = Kernel.ACTIVE.under(squares, at, limit); bits != 0; bits &= bits - 1) {
-          int cell = at + Integer.numberOfTrailingZeros(bits);
-          int farther = cell;
-          if (best < 0 || squares[cell] < squares[best]) {
-            farther = best;
-            best = cell;
-          }
-          if (farther >= 0) {
-            rest.add(farther, q);
-          }
-        }
-      }
-      first.add(best, q);
-    }
+    Stretches stretches = new Stretches(index);
     Scanner scanner = new Scanner(index, queries, nearest);
-    first.scan(scanner);
-    rest.scan(scanner);
+    // The nearest cell goes first, since it shrinks the radius most.
+    Visits first = new Visits(stretches);
+    Visits rest = new Visits(stretches);
+    Stretches.Sink sink = (query, stretch, early) -> (early ? first : rest).add(stretch, query);
+    for (int q = 0; q < queries.count; q += Kernel.GROUP) {
+      stretches.choose(queries, q, cells, sink);
+      if (q + Kernel.GROUP >= queries.count || rest.size >= MAX_VISITS) {
+        first.scan(scanner);
+        rest.scan(scanner);
+      }
+    }
     return Arrays.stream(nearest).map(Nearest::witnesses).toArray(Witnesses[]::new);
   }
 
-  /** For each cell, a linked list of the queries that visit it. */
+  /** The queries that visit each stretch. */
   private static final class Visits {
-    private final int[] heads;
-    private int[] links = new int[256];
-    private int size = 2;
+    private final Stretches stretches;
+    private int[] places = new int[256];
+    private int[] queries = new int[256];
+    private int size;
 
-    Visits(int cells) {
-      heads = new int[cells];
+    Visits(Stretches stretches) {
+      this.stretches = stretches;
     }
 
-    void add(int cell, int query) {
-      if (size == links.length) {
-        links = Arrays.copyOf(links, 2 * size);
+    void add(int stretch, int query) {
+      if (size == places.length) {
+        places = Arrays.copyOf(places, 2 * size);
+        queries = Arrays.copyOf(queries, 2 * size);
       }
-      links[size] = query;
-      links[size + 1] = heads[cell];
-      heads[cell] = size;
-      size += 2;
+      places[size] = stretch;
+      queries[size++] = query;
     }
 
+    /** Sorts the visits by counting, makes them and forgets them. */
     void scan(Scanner scanner) {
-      for (int cell = 0; cell < heads.length; cell++) {
-        for (int at = heads[cell]; at != 0; at = links[at + 1]) {
-          scanner.admit(cell, links[at]);
-        }
-        scanner.scanOutward(cell);
+      int[] ends = new int[stretches.count() + 1];
+      for (int i = 0; i < size; i++) {
+        ends[places[i] + 1]++;
       }
+      for (int stretch = 1; stretch < ends.length; stretch++) {
+        ends[stretch] += ends[stretch - 1];
+      }
+      int[] sorted = new int[size];
+      for (int i = 0; i < size; i++) {
+        sorted[ends[places[i]]++] = queries[i];
+      }
+      for (int stretch = 0, i = 0; i < size; stretch++) {
+        if (i < ends[stretch]) {
+          for (; i < ends[stretch]; i++) {
+            scanner.admit(stretches.cell(stretch), sorted[i]);
+          }
+          scanner.probe(stretches.cell(stretch), stretches.from(stretch), stretches.to(stretch));
+        }
+      }
+      size = 0;
     }
   }
 }

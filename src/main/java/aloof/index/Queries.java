@@ -1,5 +1,6 @@
 package aloof.index;
 
+import aloof.kernel.Kernel;
 import aloof.kernel.Layout;
 import java.util.Arrays;
 import java.util.List;
@@ -19,7 +20,7 @@ final class Queries {
   private Queries(Layout layout, int count) {
     this.count = count;
     points = new double[count][];
-    rows = layout.newRows(count);
+    rows = layout.newRows(count + Kernel.GROUP);
     pointErrors = new double[count];
     errors = new double[count];
   }

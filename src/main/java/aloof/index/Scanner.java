@@ -22,21 +22,13 @@ final class Scanner {
     void see(int cell, int block, int query, double offset, float[] squares, int at);
   }
 
-  /** A cell's scan passes through these at most once, in this order. */
-  private enum Stage {
-    BEFORE_SIEVE,
-    SIFTING,
-    WITHOUT_SIEVE
-  }
-
   private static final int TILE_BLOCKS = 4;
 
   /** Decoding a tile doesn't pay for fewer queries. */
   private static final int TILE_VISITORS = 3;
 
-  // The sieve starts when fewer blocks than this share hold a row to measure, and stops at this.
-  private static final double START_SIFTING = 0.4;
-  private static final double STOP_SIFTING = 0.6;
+  /** The sieve pays while {@link #busy} is under this. */
+  private static final double QUIET = 0.4;
 
   private final Index index;
   private final Layout layout;
@@ -48,7 +40,12 @@ final class Scanner {
   private final float[] tile;
   private final float[] out = new float[GROUP * TILE_BLOCKS * WIDTH];
   private final float[] limits = new float[GROUP];
-  private Stage stage = Stage.BEFORE_SIEVE;
+
+  /** Whether the sieve holds the visitors. */
+  private boolean rounded;
+
+  /** The share of recent pairs of a block and a visitor that had a row worth measuring. */
+  private double busy = 1;
 
   /** Whether the scan is for upper bounds only, so that no row needs the benefit of the doubt. */
   private boolean probing;
@@ -87,68 +84,56 @@ final class Scanner {
   void scan(int cell, @Nullable Watcher watcher) {
     Block[] blocks = index.cells[cell];
     probing = false;
-    stage = watcher == null ? Stage.BEFORE_SIEVE : Stage.WITHOUT_SIEVE;
     for (int b = 0, count; b < blocks.length && visitors.count > 0; b += count) {
       if (watcher == null) {
-        visitors.dismiss(blocks[b].reach(), stage == Stage.SIFTING ? sieve : null);
+        visitors.dismiss(blocks[b].reach(), rounded ? sieve : null);
       }
-      count = stepSize(b, blocks.length);
-      step(cell, b, count, watcher);
+      // Steps start small, and in float32, since visitors leave fastest at first.
+      boolean sifting = watcher == null && b >= 2 && worthSifting();
+      count = Math.min(Math.clamp(b, 1, sifting ? Sieve.BLOCKS : TILE_BLOCKS), blocks.length - b);
+      step(cell, b, count, sifting, watcher);
     }
-    visitors.count = 0;
+    leave();
   }
 
   /**
-   * Scans a whole cell from the inside out. The inner rows tend to be the nearest, so a loose
-   * radius shrinks at once and few rows are offered. This is for upper bounds only: it may pass
-   * over a row at the very edge of the radius.
+   * Scans some of a cell's blocks from the inside out, for upper bounds only: it may pass over a
+   * row at the very edge of the radius.
    */
-  void scanOutward(int cell) {
-    Block[] blocks = index.cells[cell];
+  void probe(int cell, int from, int to) {
     probing = true;
-    stage = Stage.BEFORE_SIEVE;
-    if (blocks.length > 0) {
-      visitors.dismiss(blocks[0].reach(), null);
+    visitors.dismiss(index.cells[cell][from].reach(), null);
+    for (int end = to, count; end > from && visitors.count > 0; end -= count) {
+      boolean sifting = worthSifting();
+      count = Math.min(sifting ? Sieve.BLOCKS : TILE_BLOCKS, end - from);
+      step(cell, end - count, count, sifting, null);
     }
-    for (int end = blocks.length, count; end > 0 && visitors.count > 0; end -= count) {
-      count = stepSize(blocks.length - end, blocks.length);
-      step(cell, end - count, count, null);
-    }
+    leave();
+  }
+
+  private void leave() {
     visitors.count = 0;
+    rounded = false;
   }
 
-  /** Steps start small, since radii shrink and visitors leave fastest at first. */
-  private int stepSize(int done, int blocks) {
-    return Math.min(
-        Math.clamp(done, 1, stage == Stage.SIFTING ? Sieve.BLOCKS : TILE_BLOCKS), blocks - done);
+  private boolean worthSifting() {
+    return busy < QUIET
+        && visitors.count >= TILE_VISITORS
+        && layout.features() <= Sieve.MAX_FEATURES;
   }
 
-  private void step(int cell, int first, int count, @Nullable Watcher watcher) {
+  private void step(int cell, int first, int count, boolean sifting, @Nullable Watcher watcher) {
     if (visitors.count == 0) {
       return;
     }
     touch(index.cells[cell], first, count);
-    double pairs = count * visitors.count;
     if (watcher == null && visitors.count < TILE_VISITORS) {
       scanAlone(cell, first, count);
-    } else if (stage == Stage.SIFTING) {
-      if (sift(cell, first, count) > STOP_SIFTING * pairs) {
-        stage = Stage.WITHOUT_SIEVE;
-      }
-    } else if (scanTile(cell, first, count, watcher) < START_SIFTING * pairs
-        && stage == Stage.BEFORE_SIEVE
-        && worthSifting(index.cells[cell], first, count)) {
-      stage = Stage.SIFTING;
-      sieve.setQueries(visitors.centered, visitors.offsets, visitors.count);
+      return;
     }
-  }
-
-  /** Rounding the queries pays only if they have lasted two blocks, and more are left. */
-  private boolean worthSifting(Block[] blocks, int first, int count) {
-    int left = probing ? first : blocks.length - first - count;
-    return blocks.length - left >= 2
-        && left >= TILE_BLOCKS
-        && layout.features() <= Sieve.MAX_FEATURES;
+    int found = sifting ? sift(cell, first, count) : scanTile(cell, first, count, watcher);
+    // A small step says little, so the past counts as 64 more pairs.
+    busy = (64 * busy + found) / (64 + count * visitors.count);
   }
 
   /**
@@ -229,6 +214,10 @@ final class Scanner {
       error = Math.max(error, blocks[b].error());
       least = Math.min(least, blocks[b].leastNorm(layout));
       most = Math.max(most, blocks[b].mostNorm(layout));
+    }
+    if (!rounded) {
+      sieve.setQueries(visitors.centered, visitors.offsets, visitors.count);
+      rounded = true;
     }
     sieve.startTile(least, most);
     for (int b = first; b < first + count; b++) {

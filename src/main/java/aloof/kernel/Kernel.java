@@ -104,6 +104,12 @@ public interface Kernel {
   /** Squared distances from a row to {@code count} points, held column-major in blocks. */
   void squares(int stride, float[] columns, int count, float[] rows, int row, float[] out);
 
+  /**
+   * The same for the {@link #GROUP} rows from number {@code first}, which share each load of the
+   * points. Each row's results take whole blocks.
+   */
+  void groupSquares(int stride, float[] columns, int count, float[] rows, int first, float[] out);
+
   /** A bit for each of the {@code WIDTH} values from {@code at} that is under the limit. */
   int under(float[] values, int at, float limit);
 

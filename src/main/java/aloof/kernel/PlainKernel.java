@@ -189,6 +189,16 @@ final class PlainKernel implements Kernel {
   }
 
   @Override
+  public void groupSquares(
+      int stride, float[] columns, int count, float[] rows, int first, float[] out) {
+    float[] one = new float[Math.ceilDiv(count, WIDTH) * WIDTH];
+    for (int j = 0; j < GROUP; j++) {
+      squares(stride, columns, count, rows, (first + j) * stride, one);
+      System.arraycopy(one, 0, out, j * one.length, one.length);
+    }
+  }
+
+  @Override
   public int under(float[] values, int at, float limit) {
     int bits = 0;
     for (int r = 0; r < WIDTH; r++) {

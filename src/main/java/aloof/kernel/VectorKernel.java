@@ -468,6 +468,54 @@ final class VectorKernel implements Kernel {
   }
 
   @Override
+  public void groupSquares(
+      int stride, float[] columns, int count, float[] rows, int first, float[] out) {
+    int padded = Math.ceilDiv(count, WIDTH) * WIDTH;
+    for (int i = 0; i < padded; i += WIDTH) {
+      blockSquares(stride, columns, i, rows, first * stride, out, padded);
+    }
+  }
+
+  private static void blockSquares(
+      int stride, float[] columns, int i, float[] rows, int q0, float[] out, int step) {
+    int q1 = q0 + stride, q2 = q1 + stride, q3 = q2 + stride;
+    FloatVector a0 = FloatVector.zero(F), b0 = a0, c0 = a0, d0 = a0;
+    FloatVector a1 = a0, b1 = a0, c1 = a0, d1 = a0;
+    for (int f = 0; f < stride; f++) {
+      FloatVector x0 = load(columns, i * stride + f * WIDTH);
+      FloatVector x1 = load(columns, i * stride + f * WIDTH + LANES);
+      FloatVector q = all(rows[q0 + f]);
+      FloatVector gap = x0.sub(q);
+      a0 = gap.fma(gap, a0);
+      gap = x1.sub(q);
+      a1 = gap.fma(gap, a1);
+      q = all(rows[q1 + f]);
+      gap = x0.sub(q);
+      b0 = gap.fma(gap, b0);
+      gap = x1.sub(q);
+      b1 = gap.fma(gap, b1);
+      q = all(rows[q2 + f]);
+      gap = x0.sub(q);
+      c0 = gap.fma(gap, c0);
+      gap = x1.sub(q);
+      c1 = gap.fma(gap, c1);
+      q = all(rows[q3 + f]);
+      gap = x0.sub(q);
+      d0 = gap.fma(gap, d0);
+      gap = x1.sub(q);
+      d1 = gap.fma(gap, d1);
+    }
+    a0.intoArray(out, i);
+    a1.intoArray(out, i + LANES);
+    b0.intoArray(out, i + step);
+    b1.intoArray(out, i + step + LANES);
+    c0.intoArray(out, i + 2 * step);
+    c1.intoArray(out, i + 2 * step + LANES);
+    d0.intoArray(out, i + 3 * step);
+    d1.intoArray(out, i + 3 * step + LANES);
+  }
+
+  @Override
   public int under(float[] values, int at, float limit) {
     return (int)
         (load(values, at).lt(limit).toLong()

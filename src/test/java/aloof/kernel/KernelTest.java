@@ -126,6 +126,10 @@ class KernelTest {
             (kernel, out) ->
                 kernel.squares(stride, layout.columns(rows, WIDTH), WIDTH, queries, 0, out))[0],
         0.05 * (squares[0] + 1));
+    same(
+        GROUP * WIDTH,
+        tolerance,
+        (kernel, out) -> kernel.groupSquares(stride, layout.columns(rows, 5), 5, rows, 2, out));
     same(stride, 0, (kernel, out) -> kernel.addGap(stride, rows, stride, 0, out));
     same(
         3 * stride,

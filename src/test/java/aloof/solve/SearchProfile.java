@@ -4,6 +4,7 @@ import aloof.index.Index;
 import aloof.index.Search;
 import aloof.ingest.Generator;
 import aloof.ingest.Workload;
+import aloof.model.Score;
 import aloof.task.Scheduler;
 import aloof.task.ThreadScheduler;
 import java.util.Arrays;
@@ -40,21 +41,33 @@ public final class SearchProfile {
         IntStream.range(0, 80_000)
             .mapToObj(ref -> new Search.Query(index[0].point(ref), Double.POSITIVE_INFINITY))
             .toList();
-    double[][] first = search.probe(sample, K, cells(4));
+    // Chosen without the index, so that every build gets the same queries.
+    List<Search.Query> marks = sample.subList(0, 400);
+    double[] gaps =
+        sample.stream()
+            .mapToDouble(
+                query ->
+                    marks.stream()
+                        .mapToDouble(mark -> Score.squaredDistance(mark.point(), query.point()))
+                        .min()
+                        .orElseThrow())
+            .toArray();
     List<Search.Query> isolated =
-        IntStream.range(0, first.length)
+        IntStream.range(0, gaps.length)
             .boxed()
-            .sorted(Comparator.comparingDouble(q -> -first[q][K - 1]))
+            .sorted(Comparator.comparingDouble(q -> -gaps[q]))
             .limit(16_000)
             .map(sample::get)
             .toList();
     time("16,000 probes of 4 cells", () -> mean(search.probe(isolated, K, cells(4))));
     time("4,000 of 32", () -> mean(search.probe(isolated.subList(0, 4000), K, cells(32))));
     time("300 of 8", () -> mean(search.probe(isolated.subList(0, 300), K, cells(8))));
-    double[][] near = search.probe(isolated.subList(0, 512), K, cells(32));
+    time("1,000 of 200", () -> mean(search.probe(isolated.subList(0, 1000), K, cells(200))));
+    var near = search.exact(isolated.subList(0, 512), K);
     List<Search.Query> bounded =
-        IntStream.range(0, near.length)
-            .mapToObj(q -> new Search.Query(isolated.get(q).point(), near[q][K / 4]))
+        IntStream.range(0, near.size())
+            .mapToObj(
+                q -> new Search.Query(isolated.get(q).point(), near.get(q).get(K / 2).square()))
             .toList();
     time("512 exact", () -> search.exact(bounded, K).stream().mapToInt(List::size).sum());
     System.out.println();
