@@ -210,11 +210,13 @@ final class BankRun {
 
   private Distances measure(Measure measure, Attempt attempt) {
     List<double[]> lists =
-        nominator.measure(
-            measure.getCandidatesList().stream().map(attempt.candidates::get).toList(),
-            measure.getSquaresList(),
-            measure.getExhaustive(),
-            measure.getDepth());
+        forecast.scoring(
+            () ->
+                nominator.measure(
+                    measure.getCandidatesList().stream().map(attempt.candidates::get).toList(),
+                    measure.getSquaresList(),
+                    measure.getExhaustive(),
+                    measure.getDepth()));
     return Codec.distances(
         IntStream.range(0, lists.size())
             .mapToObj(c -> Squares.within(lists.get(c), measure.getSquares(c), measure.getLimit()))

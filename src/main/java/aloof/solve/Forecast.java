@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +38,7 @@ final class Forecast {
   private final ScoringPace pace = new ScoringPace();
   private Outlook.@Nullable Start start;
   private @Nullable SpotCheck spotCheck;
+  private double scoringSeconds;
 
   /** {@code allowed} is the time from the run's request to its deadline. */
   Forecast(BankView view, DisclosureLog log, Duration allowed) {
@@ -57,12 +59,25 @@ final class Forecast {
         && Outlook.low(open().size()) * records > (double) cap * sample.size();
   }
 
+  /**
+   * Measures candidates, and notes how long the nodes computed. Their work at home is left out,
+   * since most of it comes early and would make the pace look slow.
+   */
+  List<double[]> scoring(Supplier<List<double[]>> measure) {
+    double before = nodeSeconds();
+    List<double[]> lists = measure.get();
+    scoringSeconds += nodeSeconds() - before;
+    return lists;
+  }
+
+  private double nodeSeconds() {
+    return view.shards().tallies().list().stream().mapToDouble(RungCount::getSeconds).sum()
+        / view.shards().groups();
+  }
+
   /** The reason to give up, if there is one. Called once a round. */
   Optional<String> check() {
-    pace.observe(
-        view.judged().candidates.size(),
-        view.shards().tallies().list().stream().mapToDouble(RungCount::getSeconds).sum()
-            / view.shards().groups());
+    pace.observe(view.judged().candidates.size(), scoringSeconds);
     if (spotCheck != null && spotCheck.finished()) {
       if (spotCheck.confirms()) {
         return Optional.of(spotCheck.reason);

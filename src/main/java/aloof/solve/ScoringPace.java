@@ -1,22 +1,22 @@
 package aloof.solve;
 
 /**
- * The least time that a bank's nodes have computed for each candidate, in any round. Waiting for a
- * bank or a leader is not computing, and work repeated after a failure spoils only its own round.
+ * The least time that a bank's nodes have spent measuring a candidate, in any round. Waiting for a
+ * bank or a leader doesn't count, and work repeated after a failure spoils only its own round.
  */
 final class ScoringPace {
-  /** The first rounds also build indexes and compile code, and their batches are small. */
+  /** The first rounds run on uncompiled code, and their batches are small. */
   private static final int LEAST_ROUNDS = 6;
 
-  /** Nodes may have been busy with other work in every round so far. */
-  private static final double SPEEDUP = 4;
+  /** Later candidates are cheaper to dismiss, and the nodes may have been busy with other work. */
+  private static final double SPEEDUP = 10;
 
   private int rounds;
   private long lastJudged;
   private double lastSeconds;
   private double least = Double.POSITIVE_INFINITY;
 
-  /** Takes the run's totals so far: its candidates, and the mean node's seconds of computing. */
+  /** Takes the run's totals so far: its candidates, and the mean node's seconds of measuring. */
   void observe(long judged, double seconds) {
     if (judged > lastJudged && lastJudged > 0 && seconds > lastSeconds) {
       rounds++;

@@ -107,7 +107,7 @@ class ForecastTest {
       assertEquals(Double.POSITIVE_INFINITY, pace.mostIn(10));
       pace.observe(1000L * round, 3600.0 * round);
     }
-    assertEquals(40_000, pace.mostIn(10), 1e-6);
+    assertEquals(100_000, pace.mostIn(10), 1e-6);
   }
 
   @Test
@@ -116,6 +116,6 @@ class ForecastTest {
     for (int round = 1; round <= 10; round++) {
       pace.observe(1000L * round, round < 5 ? round : round - 4);
     }
-    assertEquals(40_000, pace.mostIn(10), 1e-6);
+    assertEquals(100_000, pace.mostIn(10), 1e-6);
   }
 }
