@@ -16,6 +16,9 @@ final class Encoder {
   /** Rows routed together: enough to share each fork's table, few enough to stay in the cache. */
   private static final int BATCH_FLOATS = 4096 * 40;
 
+  /** With fewer, a large tree's lowest forks would fetch their tables for one row each. */
+  private static final int BATCH_ROWS_PER_CELL = 4;
+
   /** Each worker keeps a part-filled block for every cell, so it needs this much work to pay. */
   private static final int RECORDS_PER_WORKER = 100_000;
 
@@ -81,8 +84,9 @@ final class Encoder {
 
     final int[] counts = new int[shape.cells()];
     private final int[][] open = new int[shape.cells()][];
-    private final int capacity =
-        Math.max(Rows.CHUNK, Math.min(pieces.size() + Rows.CHUNK, BATCH_FLOATS / layout.stride()));
+    private final int batch =
+        Math.max(BATCH_FLOATS / layout.stride(), BATCH_ROWS_PER_CELL * shape.cells());
+    private final int capacity = Math.max(Rows.CHUNK, Math.min(pieces.size() + Rows.CHUNK, batch));
     private final float[] rows = layout.newRows(capacity);
     private final int[] refs = new int[capacity];
     private final float[] gap = layout.newRows(1);

@@ -45,6 +45,11 @@ final class ExactNearest extends Nearest {
     double limit = found.size() == k ? Math.nextDown(found.getLast().square()) : query.square();
     for (Suspect suspect : suspects) {
       if (suspect.lower <= radius) {
+        index.pieces.expect(suspect.ref);
+      }
+    }
+    for (Suspect suspect : suspects) {
+      if (suspect.lower <= radius) {
         double square = Score.squaredDistance(index.point(suspect.ref), query.point());
         if (square <= limit) {
           found.addAll(

@@ -103,6 +103,12 @@ final class Pieces {
     return rows(piece).scaled(ref - starts[piece], scales);
   }
 
+  /** See {@link Rows#expect}. */
+  void expect(int ref) {
+    int piece = pieceOf(ref);
+    rows(piece).expect(ref - starts[piece]);
+  }
+
   RecordId id(int ref) {
     int piece = pieceOf(ref);
     return rows(piece).id(ref - starts[piece]);

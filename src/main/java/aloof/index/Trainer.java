@@ -21,6 +21,7 @@ final class Trainer {
 
   private static final int SAMPLES_PER_CELL = 24;
   private static final int SAMPLES_PER_CENTER = 48;
+  private static final int SAMPLES_AHEAD = 64;
   private static final int ITERATIONS = 4;
   private static final int MAX_DEPTH = 12;
   private static final int MAX_SAMPLE_FLOATS = 16 << 20;
@@ -55,6 +56,9 @@ final class Trainer {
           for (int i = (int) ((long) count * part / parts);
               i < (long) count * (part + 1) / parts;
               i++) {
+            if (i + SAMPLES_AHEAD < count) {
+              pieces.expect(refs[i + SAMPLES_AHEAD]);
+            }
             frame.place(pieces.point(refs[i], scales), rows, i * layout.stride());
           }
         });

@@ -49,6 +49,9 @@ final class Witnesses {
 
   /** The same records without the index's margins, at one stored read each. */
   Witnesses measured(Index index, double[] point) {
+    for (long item : items) {
+      index.pieces.expect((int) item);
+    }
     long[] exact = new long[items.length];
     for (int i = 0; i < exact.length; i++) {
       int ref = (int) items[i];
