@@ -231,6 +231,7 @@ public final class Climber {
 
   private void probe(long[] items, int cells, Ranking into) {
     int[] refs = Arrays.stream(items).mapToInt(item -> index.ref(Ranking.number(item))).toArray();
+    Arrays.stream(refs).forEach(index.pieces::expect);
     List<double[]> points = Arrays.stream(refs).mapToObj(index::point).toList();
     double[] radii = new double[items.length];
     Arrays.fill(radii, Double.POSITIVE_INFINITY);

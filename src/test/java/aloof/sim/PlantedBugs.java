@@ -85,6 +85,9 @@ public final class PlantedBugs {
               "a bound without its margin: for the triangle bound",
               new Edit("solve/Suspect.java", "* (1 + 1e-12) + 1e-150", "")),
           new Variant(
+              "a deleted record kept as a remembered neighbor",
+              new Edit("index/Memory.java", "old.witnesses.without(dead)", "old.witnesses")),
+          new Variant(
               "exact scores that are not saved in the ledger",
               new Edit(
                   "solve/RunSolver.java",

@@ -23,6 +23,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -43,6 +44,10 @@ final class MemoryConsortium implements Banks {
 
   final List<BankSolver> gateways = new ArrayList<>();
   long cap = -1;
+
+  /** Sees each request to a node, with the number of its bank. */
+  BiConsumer<Integer, ShardRequest> watcher = (_, _) -> {};
+
   final LongAdder nodeCalls = new LongAdder();
   final LongAdder nodeBytes = new LongAdder();
 
@@ -73,13 +78,13 @@ final class MemoryConsortium implements Banks {
           new BankSolver(
               Generator.bankName(b),
               schema,
-              machines(solvers),
+              machines(b, solvers),
               log(Generator.bankName(b)),
               scheduler));
     }
   }
 
-  private Machines machines(List<NodeSolver> solvers) {
+  private Machines machines(int bank, List<NodeSolver> solvers) {
     return new Machines() {
       @Override
       public long position(long snapshot) {
@@ -105,6 +110,7 @@ final class MemoryConsortium implements Banks {
 
       @Override
       public CompletableFuture<ShardReply> call(String node, ShardRequest request) {
+        watcher.accept(bank, request);
         return scheduler.fork(
             "node",
             () -> {

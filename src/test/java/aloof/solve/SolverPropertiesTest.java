@@ -42,10 +42,11 @@ class SolverPropertiesTest {
                 .toList(),
             false);
     MemoryConsortium consortium =
-        new MemoryConsortium(schema, 1 + random.nextInt(4), 1 + random.nextInt(3), SCHEDULER);
+        new MemoryConsortium(
+            schema, 1 + random.nextInt(4), new int[] {1, 2, 2, 3, 6}[random.nextInt(5)], SCHEDULER);
     consortium.cap = Long.MAX_VALUE;
     Supplier<double[]> points = points(random, features);
-    int most = random.nextInt(8) == 0 ? 2500 : 200;
+    int most = random.nextInt(8) == 0 ? 3600 / consortium.data.getFirst().size() : 200;
     int usualK = new int[] {1, 2, 5, 20, 50, 50, 130}[random.nextInt(7)];
     for (int night = 0; night < 3; night++) {
       change(consortium, random, night, night == 0 ? most : most / 10, points);
@@ -94,9 +95,9 @@ class SolverPropertiesTest {
                   return new LiveRows(piece.rows(), dead);
                 });
         int count = empty ? 0 : random.nextInt(most);
-        long offset = node + 3L * night;
+        long offset = node + 6L * night;
         long[] ids =
-            LongStream.range(0, count).map(i -> (i * 7919 % 10007 - 5000) * 9 + offset).toArray();
+            LongStream.range(0, count).map(i -> (i * 7919 % 10007 - 5000) * 18 + offset).toArray();
         double[] values =
             Stream.generate(points).limit(count).flatMapToDouble(Arrays::stream).toArray();
         if (count > 0) {

@@ -1,0 +1,113 @@
+package aloof.solve;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import aloof.ingest.Generator;
+import aloof.ingest.Workload;
+import aloof.model.Entry;
+import aloof.model.LiveRows;
+import aloof.model.Score;
+import aloof.proto.Question;
+import aloof.proto.RungCount;
+import aloof.task.ThreadScheduler;
+import com.google.common.primitives.Doubles;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** What nodes remember between runs, and what a large bank's gateway settles by itself. */
+class SolverNightsTest {
+  private static final int K = 20;
+  private static final int TOP = 30;
+
+  private static MemoryConsortium consortium(String workload, int records, int banks, int nodes) {
+    MemoryConsortium consortium =
+        new MemoryConsortium(Generator.SCHEMA, banks, nodes, new ThreadScheduler(2));
+    consortium.cap = Long.MAX_VALUE;
+    consortium.generate(new Generator(Workload.named(workload), 9, records, banks, false), false);
+    return consortium;
+  }
+
+  private static MemoryConsortium.Result run(MemoryConsortium consortium) {
+    return consortium.run(Question.newBuilder().setTop(TOP).setNeighbors(K));
+  }
+
+  private static double[] point(LiveRows piece, int row) {
+    return piece.rows().scaled(row, Generator.SCHEMA.scales());
+  }
+
+  @Test
+  void listsNearMissesWhoseRememberedNeighborsWereDeleted() {
+    MemoryConsortium consortium = consortium("gauss", 6000, 1, 2);
+    List<List<LiveRows>> bank = consortium.data.getFirst();
+    for (int night = 0; night < 4; night++) {
+      List<Entry> all = SolverPropertiesTest.pooled(consortium, Generator.SCHEMA, K);
+      assertEquals(all.subList(0, TOP), run(consortium).list(), "night " + night);
+      // Few enough that spare witnesses remain, and the nearest, so that the scores rise most.
+      for (Entry miss : all.subList(TOP, TOP + 40)) {
+        double[] point =
+            bank.stream()
+                .map(List::getFirst)
+                .filter(piece -> piece.rows().find(miss.id()) >= 0)
+                .map(piece -> point(piece, piece.rows().find(miss.id())))
+                .findFirst()
+                .orElseThrow();
+        for (List<LiveRows> node : bank) {
+          LiveRows piece = node.getFirst();
+          BitSet dead = (BitSet) piece.dead().clone();
+          IntStream.range(0, piece.rows().count())
+              .filter(row -> !dead.get(row) && !piece.rows().id(row).equals(miss.id()))
+              .boxed()
+              .sorted(Comparator.comparing(row -> Score.squaredDistance(point, point(piece, row))))
+              .limit(3)
+              .toList()
+              .forEach(dead::set);
+          node.set(0, new LiveRows(piece.rows(), dead));
+        }
+      }
+    }
+  }
+
+  @Test
+  void letsNodesRememberOnlyTheirOwnBanksRecords() {
+    MemoryConsortium consortium = consortium("gauss", 6000, 3, 2);
+    Set<List<Double>> own = ConcurrentHashMap.newKeySet();
+    Set<List<Double>> remembered = ConcurrentHashMap.newKeySet();
+    for (List<LiveRows> node : consortium.data.getFirst()) {
+      for (int row = 0; row < node.getFirst().count(); row++) {
+        own.add(Doubles.asList(point(node.getFirst(), row)));
+      }
+    }
+    consortium.watcher =
+        (bank, request) -> {
+          if (bank == 0 && request.getLook().getOwn()) {
+            Codec.queries(request.getLook())
+                .forEach(query -> remembered.add(Doubles.asList(query.point())));
+          }
+        };
+    run(consortium);
+    assertFalse(remembered.isEmpty());
+    assertTrue(own.containsAll(remembered));
+  }
+
+  @Test
+  void settlesThinlySpreadRecordsAtTheGateway() {
+    MemoryConsortium consortium = consortium("planted", 9000, 1, 40);
+    var result = run(consortium);
+    assertEquals(
+        SolverPropertiesTest.pooled(consortium, Generator.SCHEMA, K).subList(0, TOP),
+        result.list());
+    assertTrue(
+        result.progress().getRungsList().stream()
+                .filter(rung -> rung.getName().equals(Suspect.Rung.PEERS.label))
+                .mapToLong(RungCount::getSettled)
+                .sum()
+            > 0);
+  }
+}
