@@ -64,7 +64,9 @@ class SolverNightsTest {
           IntStream.range(0, piece.rows().count())
               .filter(row -> !dead.get(row) && !piece.rows().id(row).equals(miss.id()))
               .boxed()
-              .sorted(Comparator.comparing(row -> Score.squaredDistance(point, point(piece, row))))
+              .sorted(
+                  Comparator.comparingDouble(
+                      row -> Score.squaredDistance(point, point(piece, row))))
               .limit(3)
               .toList()
               .forEach(dead::set);
