@@ -70,7 +70,7 @@ final class BankRun {
   }
 
   BankReply handle(BankRequest request) {
-    return turns.take(() -> answer(request));
+    return turns.take(() -> forecast.timed(() -> answer(request)));
   }
 
   void close() {
@@ -210,13 +210,11 @@ final class BankRun {
 
   private Distances measure(Measure measure, Attempt attempt) {
     List<double[]> lists =
-        forecast.scoring(
-            () ->
-                nominator.measure(
-                    measure.getCandidatesList().stream().map(attempt.candidates::get).toList(),
-                    measure.getSquaresList(),
-                    measure.getExhaustive(),
-                    measure.getDepth()));
+        nominator.measure(
+            measure.getCandidatesList().stream().map(attempt.candidates::get).toList(),
+            measure.getSquaresList(),
+            measure.getExhaustive(),
+            measure.getDepth());
     return Codec.distances(
         IntStream.range(0, lists.size())
             .mapToObj(c -> Squares.within(lists.get(c), measure.getSquares(c), measure.getLimit()))

@@ -2,7 +2,6 @@ package aloof.solve;
 
 import aloof.model.RecordId;
 import aloof.model.Schema;
-import aloof.proto.RungCount;
 import com.google.common.collect.Lists;
 import com.google.common.math.Stats;
 import com.google.common.primitives.Doubles;
@@ -35,10 +34,10 @@ final class Forecast {
   private final DisclosureLog log;
   private final Duration allowed;
   private final List<Suspect> sample = new ArrayList<>();
-  private final ScoringPace pace = new ScoringPace();
+  private final Pace pace = new Pace();
   private Outlook.@Nullable Start start;
   private @Nullable SpotCheck spotCheck;
-  private double scoringSeconds;
+  private long busyNanos;
 
   /** {@code allowed} is the time from the run's request to its deadline. */
   Forecast(BankView view, DisclosureLog log, Duration allowed) {
@@ -59,25 +58,17 @@ final class Forecast {
         && Outlook.low(open().size()) * records > (double) cap * sample.size();
   }
 
-  /**
-   * Measures candidates, and notes how long the nodes computed. Their work at home is left out,
-   * since most of it comes early and would make the pace look slow.
-   */
-  List<double[]> scoring(Supplier<List<double[]>> measure) {
-    double before = nodeSeconds();
-    List<double[]> lists = measure.get();
-    scoringSeconds += nodeSeconds() - before;
-    return lists;
-  }
-
-  private double nodeSeconds() {
-    return view.shards().tallies().list().stream().mapToDouble(RungCount::getSeconds).sum()
-        / view.shards().groups();
+  /** Does one of the bank's steps, and notes how long it took. */
+  <T> T timed(Supplier<T> step) {
+    long before = view.scheduler().nanos();
+    T result = step.get();
+    busyNanos += view.scheduler().nanos() - before;
+    return result;
   }
 
   /** The reason to give up, if there is one. Called once a round. */
   Optional<String> check() {
-    pace.observe(view.judged().candidates.size(), scoringSeconds);
+    pace.observe(view.judged().candidates.size(), busyNanos / 1e9);
     if (spotCheck != null && spotCheck.finished()) {
       if (spotCheck.confirms()) {
         return Optional.of(spotCheck.reason);
@@ -117,9 +108,10 @@ final class Forecast {
     }
     Outlook outlook = new Outlook(last, view);
     // All of the run's time counts as still to come, so that an outage can't tip the balance.
+    // An early pace is not trusted, since much of the work at home comes first.
     double inTime = disclosed * (1 + pace.mostIn(allowed.toMillis() / 1e3) / judged);
     boolean capped = outlook.needsMoreThan((double) cap);
-    if (capped || (inTime < cap && outlook.needsMoreThan(inTime))) {
+    if (capped || (!early && inTime < cap && outlook.needsMoreThan(inTime))) {
       double budget = capped ? (double) cap : inTime;
       String reason =
           String.format(

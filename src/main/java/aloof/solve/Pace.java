@@ -1,10 +1,10 @@
 package aloof.solve;
 
 /**
- * The least time that a bank's nodes have spent measuring a candidate, in any round. Waiting for a
- * bank or a leader doesn't count, and work repeated after a failure spoils only its own round.
+ * The least time that a bank has worked for each candidate, in any round. Its waits for another
+ * bank or a leader are not work, and a failure inside the bank spoils only the round that it hits.
  */
-final class ScoringPace {
+final class Pace {
   /** The first rounds run on uncompiled code, and their batches are small. */
   private static final int LEAST_ROUNDS = 6;
 
@@ -16,9 +16,9 @@ final class ScoringPace {
   private double lastSeconds;
   private double least = Double.POSITIVE_INFINITY;
 
-  /** Takes the run's totals so far: its candidates, and the mean node's seconds of measuring. */
+  /** Takes the run's totals so far: its candidates, and this bank's seconds of work. */
   void observe(long judged, double seconds) {
-    if (judged > lastJudged && lastJudged > 0 && seconds > lastSeconds) {
+    if (judged > lastJudged && lastJudged > 0) {
       rounds++;
       least = Math.min(least, (seconds - lastSeconds) / (judged - lastJudged));
     }
