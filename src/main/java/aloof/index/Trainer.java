@@ -20,7 +20,7 @@ final class Trainer {
   static final int CELL_RECORDS = 1024;
 
   private static final int SAMPLES_PER_CELL = 24;
-  private static final int SAMPLES_PER_CENTER = 48;
+  private static final int SAMPLES_PER_CENTER = 192;
   private static final int SAMPLES_AHEAD = 64;
   private static final int ITERATIONS = 4;
   private static final int MAX_DEPTH = 12;

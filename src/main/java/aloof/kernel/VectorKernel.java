@@ -1,5 +1,19 @@
 package aloof.kernel;
 
+import static aloof.kernel.Lanes.F;
+import static aloof.kernel.Lanes.I;
+import static aloof.kernel.Lanes.ROUNDER;
+import static aloof.kernel.Lanes.all;
+import static aloof.kernel.Lanes.bias;
+import static aloof.kernel.Lanes.both;
+import static aloof.kernel.Lanes.code;
+import static aloof.kernel.Lanes.gap;
+import static aloof.kernel.Lanes.keep;
+import static aloof.kernel.Lanes.load;
+import static aloof.kernel.Lanes.norms;
+import static aloof.kernel.Lanes.report;
+import static aloof.kernel.Lanes.scales;
+import static aloof.kernel.Lanes.total;
 import static aloof.kernel.Layout.LANES;
 import static aloof.kernel.Layout.WIDTH;
 
@@ -9,61 +23,18 @@ import jdk.incubator.vector.FloatVector;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.ShortVector;
 import jdk.incubator.vector.VectorOperators;
-import jdk.incubator.vector.VectorShuffle;
 import jdk.incubator.vector.VectorSpecies;
 
-/** The kernel on the Vector API. Loops are unrolled by hand so that sums stay in registers. */
+/**
+ * The kernel on the Vector API. Loops are unrolled by hand so that sums stay in registers.
+ *
+ * <p>The launcher forbids inlining these methods. Otherwise a caller can use up the compiler's
+ * budget for inlining before it reaches the {@link Lanes}, and the loop then boxes its vectors.
+ */
 final class VectorKernel implements Kernel {
-  private static final VectorSpecies<Float> F = FloatVector.SPECIES_PREFERRED;
-  private static final VectorSpecies<Integer> I = IntVector.SPECIES_PREFERRED;
   private static final VectorSpecies<Double> D = DoubleVector.SPECIES_PREFERRED;
 
-  /** Adding this rounds a small float to an integer, which is then the low byte of its bits. */
-  private static final float ROUNDER = 0x1.8p23f;
-
   private static final int ALL_ROWS = -1 >>> (32 - WIDTH);
-
-  /** From index {@code LANES - n}, a vector that keeps its first n lanes. */
-  private static final int[] KEEP =
-      IntStream.range(0, 2 * LANES).map(i -> i < LANES ? -1 : 0).toArray();
-
-  private static FloatVector load(float[] array, int at) {
-    return FloatVector.fromArray(F, array, at);
-  }
-
-  private static FloatVector all(float value) {
-    return FloatVector.broadcast(F, value);
-  }
-
-  private static IntVector keep(int lanes) {
-    return IntVector.fromArray(I, KEEP, LANES - Math.min(lanes, LANES));
-  }
-
-  private static FloatVector gap(
-      float[] rows, int row, float[] centers, int center, IntVector keep) {
-    return load(rows, row)
-        .sub(load(centers, center))
-        .reinterpretAsInts()
-        .and(keep)
-        .reinterpretAsFloats();
-  }
-
-  private static FloatVector scales(int[] block, int at) {
-    return IntVector.fromArray(I, block, at).and(~Layout.GRADE).reinterpretAsFloats();
-  }
-
-  private static FloatVector norms(int[] block, int at) {
-    return IntVector.fromArray(I, block, at).reinterpretAsFloats();
-  }
-
-  /** The signed byte that starts {@code 24 - shift} bits up each word. */
-  private static FloatVector code(IntVector words, int shift) {
-    return (FloatVector)
-        words
-            .lanewise(VectorOperators.LSHL, shift)
-            .lanewise(VectorOperators.ASHR, 24)
-            .convert(VectorOperators.I2F, 0);
-  }
 
   @Override
   public void shift(
@@ -229,23 +200,6 @@ final class VectorKernel implements Kernel {
     }
   }
 
-  private static final VectorShuffle<Float> SWAP_8 = swap(8);
-  private static final VectorShuffle<Float> SWAP_4 = swap(4);
-  private static final VectorShuffle<Float> SWAP_2 = swap(2);
-  private static final VectorShuffle<Float> SWAP_1 = swap(1);
-
-  private static VectorShuffle<Float> swap(int gap) {
-    return VectorShuffle.fromOp(F, lane -> (lane ^ gap) % LANES);
-  }
-
-  /** Adds the lanes in a fixed order. That of reduceLanes changes once the code is compiled. */
-  private static float total(FloatVector lanes) {
-    FloatVector sums = LANES > 8 ? lanes.add(lanes.rearrange(SWAP_8)) : lanes;
-    sums = LANES > 4 ? sums.add(sums.rearrange(SWAP_4)) : sums;
-    sums = sums.add(sums.rearrange(SWAP_2));
-    return sums.add(sums.rearrange(SWAP_1)).lane(0);
-  }
-
   @Override
   public float center(
       int stride, float[] rows, int row, float[] centers, int center, float[] into, int at) {
@@ -327,12 +281,6 @@ final class VectorKernel implements Kernel {
         | report(d0.add(n3), d1.add(n3), limits[3], out, outAt + 3 * outStep) << 3;
   }
 
-  private static int report(FloatVector low, FloatVector high, float limit, float[] out, int at) {
-    low.intoArray(out, at);
-    high.intoArray(out, at + LANES);
-    return low.lt(limit).or(high.lt(limit)).anyTrue() ? 1 : 0;
-  }
-
   @Override
   public void scanOne(
       Layout layout, int[] block, int rows, float[] queries, int query, float norm, float[] out) {
@@ -363,11 +311,6 @@ final class VectorKernel implements Kernel {
     }
   }
 
-  /** The low 16 bits of each. */
-  private static IntVector both(IntVector low, IntVector high) {
-    return low.and(0xffff).or(high.lanewise(VectorOperators.LSHL, 16));
-  }
-
   @Override
   public void narrow(
       Layout layout, int[] block, float factor, float least, float weight, int[] tile, int at) {
@@ -393,18 +336,7 @@ final class VectorKernel implements Kernel {
     }
   }
 
-  /** Floats that aren't negative order as ints, whose minimum is one instruction. */
-  private static IntVector bias(int[] block, int at, float least, float weight) {
-    IntVector bits = norms(block, at).sub(least).mul(weight).reinterpretAsInts();
-    return bits.max(0)
-        .min(Float.floatToRawIntBits(Sieve.MAX_BIAS))
-        .reinterpretAsFloats()
-        .add(ROUNDER)
-        .reinterpretAsInts();
-  }
-
-  // No helper methods: this is past the size at which the compiler stops inlining them, and a
-  // vector that crosses a call is boxed.
+  // Without Lanes: this alone is past the size at which the compiler stops inlining.
   @Override
   public void sift(
       int stride, int[] tile, int block, int[] codes, int first, int[] limits, int[] passed) {

@@ -1,0 +1,103 @@
+package aloof.kernel;
+
+import static aloof.kernel.Layout.LANES;
+
+import java.util.stream.IntStream;
+import jdk.incubator.vector.FloatVector;
+import jdk.incubator.vector.IntVector;
+import jdk.incubator.vector.VectorOperators;
+import jdk.incubator.vector.VectorShuffle;
+import jdk.incubator.vector.VectorSpecies;
+
+/**
+ * The parts of {@link VectorKernel} that take or return a vector. They must be inlined, since a
+ * vector that crosses a call is boxed.
+ */
+final class Lanes {
+  static final VectorSpecies<Float> F = FloatVector.SPECIES_PREFERRED;
+  static final VectorSpecies<Integer> I = IntVector.SPECIES_PREFERRED;
+
+  /** Adding this rounds a small float to an integer, which is then the low byte of its bits. */
+  static final float ROUNDER = 0x1.8p23f;
+
+  /** From index {@code LANES - n}, a vector that keeps its first n lanes. */
+  private static final int[] KEEP =
+      IntStream.range(0, 2 * LANES).map(i -> i < LANES ? -1 : 0).toArray();
+
+  private static final VectorShuffle<Float> SWAP_8 = swap(8);
+  private static final VectorShuffle<Float> SWAP_4 = swap(4);
+  private static final VectorShuffle<Float> SWAP_2 = swap(2);
+  private static final VectorShuffle<Float> SWAP_1 = swap(1);
+
+  private Lanes() {}
+
+  private static VectorShuffle<Float> swap(int gap) {
+    return VectorShuffle.fromOp(F, lane -> (lane ^ gap) % LANES);
+  }
+
+  static FloatVector load(float[] array, int at) {
+    return FloatVector.fromArray(F, array, at);
+  }
+
+  static FloatVector all(float value) {
+    return FloatVector.broadcast(F, value);
+  }
+
+  static IntVector keep(int lanes) {
+    return IntVector.fromArray(I, KEEP, LANES - Math.min(lanes, LANES));
+  }
+
+  static FloatVector gap(float[] rows, int row, float[] centers, int center, IntVector keep) {
+    return load(rows, row)
+        .sub(load(centers, center))
+        .reinterpretAsInts()
+        .and(keep)
+        .reinterpretAsFloats();
+  }
+
+  static FloatVector scales(int[] block, int at) {
+    return IntVector.fromArray(I, block, at).and(~Layout.GRADE).reinterpretAsFloats();
+  }
+
+  static FloatVector norms(int[] block, int at) {
+    return IntVector.fromArray(I, block, at).reinterpretAsFloats();
+  }
+
+  /** The signed byte that starts {@code 24 - shift} bits up each word. */
+  static FloatVector code(IntVector words, int shift) {
+    return (FloatVector)
+        words
+            .lanewise(VectorOperators.LSHL, shift)
+            .lanewise(VectorOperators.ASHR, 24)
+            .convert(VectorOperators.I2F, 0);
+  }
+
+  /** The low 16 bits of each. */
+  static IntVector both(IntVector low, IntVector high) {
+    return low.and(0xffff).or(high.lanewise(VectorOperators.LSHL, 16));
+  }
+
+  /** Floats that aren't negative order as ints, whose minimum is one instruction. */
+  static IntVector bias(int[] block, int at, float least, float weight) {
+    IntVector bits = norms(block, at).sub(least).mul(weight).reinterpretAsInts();
+    return bits.max(0)
+        .min(Float.floatToRawIntBits(Sieve.MAX_BIAS))
+        .reinterpretAsFloats()
+        .add(ROUNDER)
+        .reinterpretAsInts();
+  }
+
+  /** Adds the lanes in a fixed order. That of reduceLanes changes once the code is compiled. */
+  static float total(FloatVector lanes) {
+    FloatVector sums = LANES > 8 ? lanes.add(lanes.rearrange(SWAP_8)) : lanes;
+    sums = LANES > 4 ? sums.add(sums.rearrange(SWAP_4)) : sums;
+    sums = sums.add(sums.rearrange(SWAP_2));
+    return sums.add(sums.rearrange(SWAP_1)).lane(0);
+  }
+
+  static int report(FloatVector low, FloatVector high, float limit, float[] out, int at) {
+    low.intoArray(out, at);
+    high.intoArray(out, at + LANES);
+    return low.lt(limit).or(high.lt(limit)).anyTrue() ? 1 : 0;
+  }
+}
