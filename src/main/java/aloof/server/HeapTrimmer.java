@@ -4,13 +4,12 @@ import aloof.task.Scheduler;
 import java.time.Duration;
 
 /**
- * Keeps the heap near its live size. Left alone, the serial collector grows its old generation to
- * the maximum before it collects there, and dead indexes would push the pieces out of the page
- * cache.
+ * Keeps the heap near its live size. Left alone, a collector grows its old generation far before it
+ * collects there, and dead indexes would push the pieces out of the page cache.
  */
 final class HeapTrimmer {
   private static final Duration PAUSE = Duration.ofMillis(100);
-  private static final long LEAST_SLACK_BYTES = 320 << 20;
+  private static final long LEAST_SLACK_BYTES = 224 << 20;
 
   private HeapTrimmer() {}
 
@@ -19,7 +18,9 @@ final class HeapTrimmer {
     long live = 0;
     while (true) {
       scheduler.sleep(PAUSE);
-      if (usedBytes() > live + Math.max(LEAST_SLACK_BYTES, live / 2)) {
+      // G1 frees part of what it has found dead only in its next few pauses.
+      live = Math.min(live, usedBytes());
+      if (usedBytes() > live + Math.max(LEAST_SLACK_BYTES, live / 4)) {
         System.gc();
         live = usedBytes();
       }
