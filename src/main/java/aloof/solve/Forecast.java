@@ -38,6 +38,7 @@ final class Forecast {
   private Outlook.@Nullable Start start;
   private @Nullable SpotCheck spotCheck;
   private long busyNanos;
+  private long lastCap;
 
   /** {@code allowed} is the time from the run's request to its deadline. */
   Forecast(BankView view, DisclosureLog log, Duration allowed) {
@@ -69,6 +70,12 @@ final class Forecast {
   /** The reason to give up, if there is one. Called once a round. */
   Optional<String> check() {
     pace.observe(view.judged().candidates.size(), busyNanos / 1e9);
+    // An operator may raise the cap in mid-run, and a forecast for the old one is then void.
+    long cap = log.cap(view.shards().records());
+    if (cap != lastCap) {
+      spotCheck = null;
+      lastCap = cap;
+    }
     if (spotCheck != null && spotCheck.finished()) {
       if (spotCheck.confirms()) {
         return Optional.of(spotCheck.reason);
@@ -76,15 +83,14 @@ final class Forecast {
       spotCheck = null;
     }
     if (spotCheck == null) {
-      lookAhead();
+      lookAhead(cap);
     }
     return Optional.empty();
   }
 
   /** Starts a spot check if the cap or the deadline looks out of reach. */
-  private void lookAhead() {
+  private void lookAhead(long cap) {
     long records = view.shards().records();
-    long cap = log.cap(records);
     long disclosed = view.judged().own.size();
     int judged = view.judged().candidates.size();
     // An ordinary run ends before this, and so never pays for the sample.
