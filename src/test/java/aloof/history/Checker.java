@@ -1,6 +1,7 @@
 package aloof.history;
 
 import aloof.gateway.TrafficRecord;
+import aloof.proto.BankReply;
 import aloof.proto.Crossing;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -38,12 +39,27 @@ final class Checker {
     RunRules.check(history, findings);
     TrafficRules.check(history, traffic, findings);
     ByteRules.check(history, findings);
+    traffic.forEach(crossing -> countPaths(crossing, findings));
     history.all(Event.Note.class).forEach(note -> findings.count(note.kind(), 1));
     for (Event.Fault fault : history.all(Event.Fault.class).toList()) {
       findings.count("faults", 1);
       findings.count("faults: " + fault.kind().toLowerCase(Locale.ROOT).replace('_', ' '), 1);
     }
     return findings;
+  }
+
+  /** Counts the solver's rarer paths, to show that a check has taken them. */
+  private static void countPaths(Crossing crossing, Findings findings) {
+    BankReply reply = crossing.getSent().getSolved();
+    if (crossing.getReceived().getSolve().getMeasure().getDepth() > 0) {
+      findings.count("deep probes", 1);
+    }
+    if (!reply.getSurvey().getHopeless().isEmpty()) {
+      findings.count("forecasts that ended a run", 1);
+    }
+    reply.getCertify().getRungsList().stream()
+        .filter(rung -> rung.getSettled() > 0)
+        .forEach(rung -> findings.count("records settled: " + rung.getName(), rung.getSettled()));
   }
 
   /** No coordinator and no other bank may store a bank's values. */

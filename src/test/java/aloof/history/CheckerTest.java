@@ -218,6 +218,30 @@ class CheckerTest {
   }
 
   @Test
+  void aRunMayEndEarlyOnlyForALowCapThatItMet() {
+    Event.Ask ask = ask(0);
+    pin(ask, 1, 2);
+    show(ask, incomplete(ask, null, "b has reached its disclosure cap of 1 records."));
+    events.add(new Event.Capped(0, 0, clock, clock, "b", 1));
+    assertPasses();
+    events.set(events.size() - 1, new Event.Capped(0, 0, 1, 1, "b", 1));
+    assertBreaks(PROGRESS);
+  }
+
+  @Test
+  void moreCandidatesThanTheCapFailAlsoInARunWithoutAList() {
+    acknowledge(load("b", 2, 4), 2, 0);
+    Event.Ask ask = ask(1);
+    disclose(ask.key(), 1, 3);
+    clock += ask.deadlineMillis();
+    show(ask, incomplete(ask, null));
+    events.add(new Event.Capped(0, 0, clock, clock, "b", 1));
+    assertPasses();
+    disclose(ask.key(), 2, 4);
+    assertBreaks(DISCLOSURE);
+  }
+
+  @Test
   void aRefusedValidRequestFails() {
     events.add(new Event.Failure(++clock, load("a", 3, 10).key(), true, "No."));
     assertBreaks(PROGRESS);
@@ -237,6 +261,25 @@ class CheckerTest {
     assertBreaks(DISCLOSURE);
     traffic.removeLast();
     disclose(run, 1, 3.5);
+    assertBreaks(DISCLOSURE);
+  }
+
+  @Test
+  void aLogMayPassTheReportOnlyByWhatAStalledGatewayWasAskedFor() {
+    String run = run(1, 2, HONEST);
+    disclose(run, 1, 3);
+    events.add(new Event.Logged(++clock, "b", run, List.of("1", "2")));
+    assertBreaks(DISCLOSURE);
+    Crossing.Builder stalled = traffic.getFirst().toBuilder();
+    stalled.getReceivedBuilder().setCall(7).getSolveBuilder().getDiscloseBuilder().setCount(1);
+    traffic.add(stalled.build());
+    assertPasses();
+    events.add(new Event.Logged(++clock, "b", run, List.of("1", "2", "3")));
+    assertBreaks(DISCLOSURE);
+    events.removeLast();
+    Crossing.Builder answer = traffic.get(1).toBuilder();
+    answer.getSentBuilder().setCall(7);
+    traffic.add(answer.build());
     assertBreaks(DISCLOSURE);
   }
 
@@ -357,6 +400,10 @@ class CheckerTest {
   }
 
   private static Run incomplete(Event.Ask ask, List<Run.Outlier> list) {
+    return incomplete(ask, list, "Late.");
+  }
+
+  private static Run incomplete(Event.Ask ask, List<Run.Outlier> list, String reason) {
     return new Run(
         ask.key(),
         "incomplete",
@@ -370,7 +417,7 @@ class CheckerTest {
         0,
         List.of(),
         list,
-        "Late.",
+        reason,
         List.of("b"));
   }
 

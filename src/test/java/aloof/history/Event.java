@@ -61,6 +61,13 @@ sealed interface Event {
   /** The relays' counts around a run that met no fault and no other client. */
   record Metered(long at, String key, Bytes before, Bytes after) implements Event {}
 
+  /**
+   * A bank had a low disclosure cap: perhaps between {@code from} and {@code at}, and surely
+   * between {@code set} and {@code kept}. Written once it is lifted.
+   */
+  record Capped(long from, long set, long kept, long at, String bank, long records)
+      implements Event {}
+
   /** Work that must change no answer, such as a compaction or a killed client. */
   record Note(long at, String kind, String detail) implements Event {}
 

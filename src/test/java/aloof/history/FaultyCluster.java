@@ -105,6 +105,10 @@ final class FaultyCluster implements AutoCloseable {
     return machines.stream().filter(other -> !other.equals(machine)).toList();
   }
 
+  void cap(String bank, String change) {
+    succeed(Aloof.run("cap", "--cluster", folder().dir(), "--bank", bank, change));
+  }
+
   boolean running(Machine machine) {
     return processes.local().running(machine.name()).isPresent();
   }

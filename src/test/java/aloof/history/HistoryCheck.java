@@ -32,7 +32,7 @@ public final class HistoryCheck {
       @Option(names = "--faults", defaultValue = "210") int faults,
       @Option(names = "--long-pauses", defaultValue = "2") int longPauses,
       @Option(names = "--banks", defaultValue = "3") int banks,
-      @Option(names = "--nodes", defaultValue = "4") int nodes,
+      @Option(names = "--nodes", defaultValue = "5") int nodes,
       @Option(names = "--features", defaultValue = "8") int features,
       @Option(names = "--text-ids") boolean textIds,
       @Option(names = "--records", defaultValue = "3000") int records,

@@ -3,6 +3,7 @@ package aloof.history;
 import aloof.server.Plan;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.function.Supplier;
 
 /** Records a history on a new local cluster, with faults in rounds and a recovery after each. */
@@ -20,8 +21,13 @@ record LocalTrial(Path out, Plan plan, int faults, int longPauses, int records, 
         boolean recovered = true;
         for (int round = 0; recovered && round * FAULTS_A_ROUND < faults; round++) {
           int count = Math.min(FAULTS_A_ROUND, faults - round * FAULTS_A_ROUND);
-          nemesis.strike(count, round < longPauses);
-          recovered = nemesis.awaitRecovery();
+          boolean longPause = round < longPauses;
+          Callable<Boolean> storm =
+              () -> {
+                nemesis.strike(count, longPause);
+                return nemesis.awaitRecovery();
+              };
+          recovered = round % 3 == 2 ? capped(cluster, session, storm) : storm.call();
           runner.mustCommit(0, true, "ladder");
           System.err.printf("%d of %d faults done%n", round * FAULTS_A_ROUND + count, faults);
         }
@@ -32,6 +38,22 @@ record LocalTrial(Path out, Plan plan, int faults, int longPauses, int records, 
         workload.finish();
       }
     }
+  }
+
+  /** Plays a round in which the first bank may disclose only a twentieth of its records. */
+  private boolean capped(FaultyCluster cluster, Session session, Callable<Boolean> storm)
+      throws Exception {
+    Recorder history = session.history;
+    String bank = session.setup.banks().getFirst();
+    long cap = Math.ceilDiv(records, 20 * session.setup.banks().size());
+    long from = history.now();
+    cluster.cap(bank, Long.toString(cap));
+    long set = history.now();
+    boolean recovered = storm.call();
+    long kept = history.now();
+    cluster.cap(bank, "--reset");
+    history.add(new Event.Capped(from, set, kept, history.now(), bank, cap));
+    return recovered;
   }
 
   /** Counts the bytes of a run that has the network to itself. */

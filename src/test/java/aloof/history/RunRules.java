@@ -6,6 +6,7 @@ import static aloof.history.Findings.Rule.POOLED_LIST;
 import static aloof.history.Findings.Rule.PROGRESS;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /** Checks how runs and other requests end, whatever their lists hold. */
@@ -18,6 +19,7 @@ final class RunRules {
   private final Map<String, Event.Ask> asks;
   private final Map<String, Event.Cancel> cancels;
   private final Map<Long, Event.Retire> retirements;
+  private final List<Event.Capped> caps;
   private final Map<String, Run> outcomes = new HashMap<>();
   private final Map<String, String> runOfKey = new HashMap<>();
   private final Map<String, String> keyOfRun = new HashMap<>();
@@ -28,6 +30,7 @@ final class RunRules {
     asks = history.firstBy(Event.Ask.class, Event.Ask::key);
     cancels = history.firstBy(Event.Cancel.class, Event.Cancel::key);
     retirements = history.firstBy(Event.Retire.class, Event.Retire::snapshot);
+    caps = history.all(Event.Capped.class).toList();
   }
 
   static void check(History history, Findings findings) {
@@ -99,7 +102,8 @@ final class RunRules {
     boolean allowed =
         switch (run.status()) {
           case "committed", "running" -> true;
-          case "incomplete" -> at >= ask.at() + ask.deadlineMillis() - CLOCK_SLACK_MILLIS;
+          case "incomplete" ->
+              at >= ask.at() + ask.deadlineMillis() - CLOCK_SLACK_MILLIS || capped(ask, run, at);
           case "cancelled" -> cancels.containsKey(ask.key());
           default -> retired(run.snapshot(), at);
         };
@@ -136,6 +140,16 @@ final class RunRules {
         PROGRESS,
         "a valid request was refused: %s",
         failure);
+  }
+
+  /** Whether the run blames the cap of a bank that had a low one during its life. */
+  private boolean capped(Event.Ask ask, Run run, long by) {
+    return run.reason() != null
+        && run.reason().contains(" cap of ")
+        && caps.stream()
+            .anyMatch(
+                cap ->
+                    run.reason().contains(cap.bank()) && cap.from() <= by && ask.at() <= cap.at());
   }
 
   private boolean retired(long snapshot, long by) {

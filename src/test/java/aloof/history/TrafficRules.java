@@ -9,9 +9,11 @@ import aloof.proto.Crossing;
 import aloof.proto.FromBank;
 import aloof.proto.Points;
 import aloof.proto.Question;
+import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
+import com.google.common.collect.Table;
 import com.google.common.primitives.Doubles;
 import com.google.protobuf.ByteString;
 import java.util.HashMap;
@@ -37,6 +39,9 @@ final class TrafficRules {
   private final Map<Call, Question> questions = new HashMap<>();
   private final SetMultimap<Part, String> left = HashMultimap.create();
 
+  /** The requests for candidates that got no reply, by their bank and their number on the link. */
+  private final Table<String, Long, BankRequest> unanswered = HashBasedTable.create();
+
   private TrafficRules(History history, Findings findings) {
     this.history = history;
     this.findings = findings;
@@ -61,9 +66,13 @@ final class TrafficRules {
         rules.questions.put(
             new Call(crossing.getBank(), request.getNews().getAttempt(), request.getSerial()),
             request.getQuestion());
+        if (request.hasDisclose()) {
+          rules.unanswered.put(crossing.getBank(), crossing.getReceived().getCall(), request);
+        }
       }
     }
     rules.checkAccounts(!traffic.isEmpty());
+    history.all(Event.Capped.class).forEach(rules::checkCap);
   }
 
   private void checkSent(String bank, FromBank message) {
@@ -81,6 +90,7 @@ final class TrafficRules {
         bank,
         message.getCall());
     if (message.hasSolved()) {
+      unanswered.remove(bank, message.getCall());
       checkReply(bank, message.getSolved());
     }
   }
@@ -151,9 +161,9 @@ final class TrafficRules {
     for (Event.Logged logged : history.all(Event.Logged.class).toList()) {
       Part part = new Part(logged.bank(), logged.run());
       Set<String> ids = Set.copyOf(logged.ids());
+      long unreported = ids.size() - reported.getOrDefault(part, (long) ids.size());
       findings.require(
-          ids.containsAll(left.get(part))
-              && ids.size() == reported.getOrDefault(part, (long) ids.size()),
+          ids.containsAll(left.get(part)) && unreported >= 0 && unreported <= neverSent(part),
           DISCLOSURE,
           "%s logged %d records and reports %d; left without being logged: %s",
           part,
@@ -161,6 +171,42 @@ final class TrafficRules {
           reported.get(part),
           Sets.difference(left.get(part), ids));
       findings.count("disclosure logs compared", 1);
+    }
+  }
+
+  /** A gateway that stalls on such a request may log its records after the run has ended. */
+  private long neverSent(Part part) {
+    return unanswered.row(part.bank()).values().stream()
+        .filter(request -> Long.toString(request.getQuestion().getRun()).equals(part.run()))
+        .mapToLong(request -> request.getDisclose().getCount())
+        .sum();
+  }
+
+  /** Holds each run that began and ended under a cap to it, however the run ended. */
+  private void checkCap(Event.Capped cap) {
+    Map<String, Event.Ask> asks = history.firstBy(Event.Ask.class, Event.Ask::key);
+    List<Run> runs =
+        history
+            .shown()
+            .filter(shown -> shown.run().ended() && shown.at() <= cap.kept())
+            .filter(s -> asks.containsKey(s.key()) && asks.get(s.key()).at() >= cap.set())
+            .map(Event.Shown::run)
+            .distinct()
+            .toList();
+    for (Run run : runs) {
+      long most =
+          run.banks().stream()
+              .filter(bank -> bank.bank().equals(cap.bank()))
+              .mapToLong(Run.Bank::disclosedRecords)
+              .reduce(left.get(new Part(cap.bank(), run.run())).size(), Math::max);
+      findings.require(
+          most <= cap.records(),
+          DISCLOSURE,
+          "run %s took %d records under %s",
+          run.run(),
+          most,
+          cap);
+      findings.count("runs under a low cap, " + run.status(), 1);
     }
   }
 

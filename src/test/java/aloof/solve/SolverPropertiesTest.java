@@ -111,7 +111,7 @@ class SolverPropertiesTest {
     }
   }
 
-  private static Supplier<double[]> points(SplittableRandom random, int features) {
+  static Supplier<double[]> points(SplittableRandom random, int features) {
     int shape = random.nextInt(6);
     double size =
         new double[] {1, 1, 1, 1e-3, 1e-20, 1e-42, 1e-160, 1e-310, 1e12, 1e26}[random.nextInt(10)];
