@@ -15,6 +15,9 @@ final class CellBounds {
   /** Covers the rounding of a float32 sum of a few thousand squares. */
   private static final double SUM_MARGIN = 1.001;
 
+  /** The squares from this share of a limit up to it mostly outnumber the rows found beyond k. */
+  private static final float RIM = 0.975f;
+
   private final Index index;
   private final Layout layout;
   private final int k;
@@ -25,6 +28,7 @@ final class CellBounds {
   private final float[] norms = new float[GROUP];
   private final float[] noLimits = new float[GROUP];
   private float[] tile = {};
+  private float[] coarseness = {};
   private float[] out = new float[WIDTH];
 
   CellBounds(Index index, int k) {
@@ -65,12 +69,12 @@ final class CellBounds {
    * Bounds for the rows of some blocks from the core's moments, at one distance a row. If the
    * core's m rows have mean μ and mean squared norm s, their mean squared distance from p is |p -
    * μ|² + s - |μ|². The k nearest are on average no farther than all, and a mean is at most the
-   * root mean square. If p is one of the m, the others' mean is m / (m - 1) times as large.
+   * root mean square. If p is one of the m, the others' mean is m / (m - 1) times as large. The same goes for their mean error.
    */
   void byMoments(int cell, long[] items, int from, int to, Ranking into) {
     Block[] blocks = index.cells[cell];
     int core = cell == index.shape.wildCell() ? -1 : inner(blocks, k + 1);
-    Moments moments = core < 0 ? null : moments(blocks, core);
+    Moments moments = core < 0 ? null : moments(cell, core);
     for (int i = from; i < to; i++) {
       int slot = Ranking.number(items[i]);
       Block block = index.blockOf(slot);
@@ -90,7 +94,7 @@ final class CellBounds {
         } else if (moments != null) {
           bound =
               Math.min(
-                  bound, score((out[row] + doubt) * factor, cell, block, row, moments.error()));
+                  bound, score((out[row] + doubt) * factor, cell, block, row, moments.error() * factor));
         }
         into.add(bound, slot + row);
       }
@@ -100,10 +104,11 @@ final class CellBounds {
   private record Moments(int rows, float meanNorm, double error) {}
 
   /** Also leaves the core's mean in {@code centered}, as a query. */
-  private Moments moments(Block[] blocks, int core) {
+  private Moments moments(int cell, int core) {
+    Block[] blocks = index.cells[cell];
     double[] sums = new double[stride + 1];
     int rows = 0;
-    double error = 0;
+    double errors = 0;
     for (int b = core; b < blocks.length; b++) {
       Kernel.ACTIVE.decode(layout, blocks[b].data(), blocks[b].live(), own, 0);
       for (int bits = blocks[b].live(); bits != 0; bits &= bits - 1) {
@@ -111,19 +116,19 @@ final class CellBounds {
         for (int f = 0; f <= stride; f++) {
           sums[f] += own[f * WIDTH + row];
         }
+        errors += index.shape.error(cell, blocks[b], row);
         rows++;
       }
-      error = Math.max(error, blocks[b].error());
     }
     for (int f = 0; f < stride; f++) {
       centered[f] = (float) (-2 * sums[f] / rows);
     }
-    return new Moments(rows, (float) (sums[stride] / rows), error);
+    return new Moments(rows, (float) (sums[stride] / rows), errors / rows);
   }
 
   /**
    * Bounds from the nearest of the cell's innermost rows. If c of them lie within some radius, p
-   * aside, and c is at least k, the score is at most k times their root mean square distance.
+   * aside, and c is at least k, the score is at most k times their root mean square distance and mean error.
    */
   void byInnerRows(int cell, int rows, long[] items, int from, int to, Ranking into) {
     Block[] blocks = index.cells[cell];
@@ -132,8 +137,8 @@ final class CellBounds {
     if (tile.length < count * layout.tileFloats()) {
       tile = new float[count * layout.tileFloats()];
       out = new float[GROUP * count * WIDTH];
+      coarseness = new float[count * WIDTH];
     }
-    double error = 0;
     for (int b = 0; b < count; b++) {
       Kernel.ACTIVE.decode(
           layout,
@@ -141,7 +146,9 @@ final class CellBounds {
           blocks[first + b].live(),
           tile,
           b * layout.tileFloats());
-      error = Math.max(error, blocks[first + b].error());
+      for (int row = 0; row < WIDTH; row++) {
+        coarseness[b * WIDTH + row] = layout.coarseness(blocks[first + b].data(), row);
+      }
     }
     int decoded = -1;
     for (int i = from; i < to; i += GROUP) {
@@ -152,7 +159,7 @@ final class CellBounds {
       Kernel.ACTIVE.scan(stride, tile, count, centered, norms, 0, noLimits, out);
       for (int j = 0; j < members; j++) {
         into.add(
-            fromSquares(cell, first, items[i + j], j * count * WIDTH, count * WIDTH, error),
+            fromSquares(cell, first, items[i + j], j * count * WIDTH, count * WIDTH),
             Ranking.number(items[i + j]));
       }
     }
@@ -171,7 +178,7 @@ final class CellBounds {
     return slot / WIDTH;
   }
 
-  private double fromSquares(int cell, int first, long item, int at, int count, double error) {
+  private double fromSquares(int cell, int first, long item, int at, int count) {
     int slot = Ranking.number(item);
     Block block = index.blockOf(slot);
     double reach = index.cells[cell][first].reach();
@@ -179,15 +186,22 @@ final class CellBounds {
     double guess = Math.min(Ranking.bound(item) * unit / k, block.reach() + reach);
     float limit = Threshold.find(out, at, count, k + self, (float) (guess * guess));
     int others = Kernel.ACTIVE.countUnder(out, at, count, limit) - self;
-    if (others < k || error == Double.POSITIVE_INFINITY) {
+    if (others < k || cell == index.shape.wildCell()) {
       return Ranking.bound(item);
     }
     // Each computed square plus its doubt is at least zero, p's own too, so keeping that one is
     // safe.
     double doubt = index.shape.margins().square(block.reach(), reach) * SUM_MARGIN;
     double sum =
-        (Kernel.ACTIVE.sumUnder(out, at, count, limit) + doubt * (others + self)) * SUM_MARGIN;
-    return Math.min(Ranking.bound(item), score(sum / others, cell, block, slot % WIDTH, error));
+        (Kernel.ACTIVE.sumUnder(out, at, count, limit, out, at) + doubt * (others + self)) * SUM_MARGIN;
+    // Rows beyond k can be left out. Those in the rim each take at least its square with them.
+    float rim = Math.min(limit * RIM, Float.MAX_VALUE);
+    int inRim = others + self - Kernel.ACTIVE.countUnder(out, at, count, rim);
+    int kept = Math.max(k, others - inRim);
+    sum -= (double) (others - kept) * rim;
+    float coarse = Kernel.ACTIVE.sumUnder(out, at, count, limit, coarseness, 0);
+    double error = index.shape.error(cell, Margins.up(coarse * SUM_MARGIN / kept));
+    return Math.min(Ranking.bound(item), score(sum / kept, cell, block, slot % WIDTH, error));
   }
 
   /** The bound from a mean square between decoded positions, in the records' own units. */

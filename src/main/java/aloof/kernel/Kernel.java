@@ -122,7 +122,8 @@ public interface Kernel {
   /** How many of {@code count} values, a multiple of {@code WIDTH}, are under the limit. */
   int countUnder(float[] values, int at, int count, float limit);
 
-  float sumUnder(float[] values, int at, int count, float limit);
+  /** The sum of the terms from {@code from} whose values from {@code at} are under the limit. */
+  float sumUnder(float[] values, int at, int count, float limit, float[] terms, int from);
 
   /**
    * The defining float64 squared distances, bit for bit, from a point to {@link #EXACT_WIDTH}

@@ -227,11 +227,11 @@ final class PlainKernel implements Kernel {
   }
 
   @Override
-  public float sumUnder(float[] values, int at, int count, float limit) {
+  public float sumUnder(float[] values, int at, int count, float limit, float[] terms, int from) {
     return (float)
         IntStream.range(at, at + count)
             .filter(i -> values[i] < limit)
-            .mapToDouble(i -> values[i])
+            .mapToDouble(i -> terms[from + i - at])
             .sum();
   }
 

@@ -479,11 +479,10 @@ final class VectorKernel implements Kernel {
   }
 
   @Override
-  public float sumUnder(float[] values, int at, int count, float limit) {
+  public float sumUnder(float[] values, int at, int count, float limit, float[] terms, int from) {
     FloatVector sum = FloatVector.zero(F);
     for (int i = 0; i < count; i += LANES) {
-      FloatVector value = load(values, at + i);
-      sum = sum.add(value, value.lt(limit));
+      sum = sum.add(load(terms, from + i), load(values, at + i).lt(limit));
     }
     return total(sum);
   }

@@ -184,8 +184,8 @@ class KernelTest {
         plain.countUnder(values, 5, 4 * WIDTH, 0.2f),
         vector.countUnder(values, 5, 4 * WIDTH, 0.2f));
     assertEquals(
-        plain.sumUnder(values, 5, 4 * WIDTH, 0.2f),
-        vector.sumUnder(values, 5, 4 * WIDTH, 0.2f),
+        plain.sumUnder(values, 5, 4 * WIDTH, 0.2f, values, 9),
+        vector.sumUnder(values, 5, 4 * WIDTH, 0.2f, values, 9),
         1e-3);
     int[] flags = random.ints(2L * WIDTH, -1, 2).toArray();
     assertEquals(plain.nonZero(flags, 3), vector.nonZero(flags, 3));
