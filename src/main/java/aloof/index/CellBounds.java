@@ -69,7 +69,8 @@ final class CellBounds {
    * Bounds for the rows of some blocks from the core's moments, at one distance a row. If the
    * core's m rows have mean μ and mean squared norm s, their mean squared distance from p is |p -
    * μ|² + s - |μ|². The k nearest are on average no farther than all, and a mean is at most the
-   * root mean square. If p is one of the m, the others' mean is m / (m - 1) times as large. The same goes for their mean error.
+   * root mean square. If p is one of the m, the others' mean is m / (m - 1) times as large. The
+   * same goes for their mean error.
    */
   void byMoments(int cell, long[] items, int from, int to, Ranking into) {
     Block[] blocks = index.cells[cell];
@@ -94,7 +95,8 @@ final class CellBounds {
         } else if (moments != null) {
           bound =
               Math.min(
-                  bound, score((out[row] + doubt) * factor, cell, block, row, moments.error() * factor));
+                  bound,
+                  score((out[row] + doubt) * factor, cell, block, row, moments.error() * factor));
         }
         into.add(bound, slot + row);
       }
@@ -128,7 +130,8 @@ final class CellBounds {
 
   /**
    * Bounds from the nearest of the cell's innermost rows. If c of them lie within some radius, p
-   * aside, and c is at least k, the score is at most k times their root mean square distance and mean error.
+   * aside, and c is at least k, the score is at most k times their root mean square distance and
+   * mean error.
    */
   void byInnerRows(int cell, int rows, long[] items, int from, int to, Ranking into) {
     Block[] blocks = index.cells[cell];
@@ -193,7 +196,8 @@ final class CellBounds {
     // safe.
     double doubt = index.shape.margins().square(block.reach(), reach) * SUM_MARGIN;
     double sum =
-        (Kernel.ACTIVE.sumUnder(out, at, count, limit, out, at) + doubt * (others + self)) * SUM_MARGIN;
+        (Kernel.ACTIVE.sumUnder(out, at, count, limit, out, at) + doubt * (others + self))
+            * SUM_MARGIN;
     // Rows beyond k can be left out. Those in the rim each take at least its square with them.
     float rim = Math.min(limit * RIM, Float.MAX_VALUE);
     int inRim = others + self - Kernel.ACTIVE.countUnder(out, at, count, rim);

@@ -41,7 +41,6 @@ final class Stretches {
   private final float cosine;
 
   private final float[] squares;
-  private final int padded;
   private final float[] scores;
   private final int[] scored;
   private float cellLimit = 1;
@@ -60,8 +59,7 @@ final class Stretches {
     }
     radii = new float[count()];
     cosine = (float) Math.min(0.9, DEVIATIONS / Math.sqrt(index.layout.features()));
-    padded = Math.ceilDiv(tree.leaves, WIDTH) * WIDTH;
-    squares = new float[GROUP * padded];
+    squares = new float[GROUP * Math.ceilDiv(tree.leaves, WIDTH) * WIDTH];
     scores = new float[count() + WIDTH];
     scored = new int[count()];
   }
@@ -85,27 +83,36 @@ final class Stretches {
 
   /** Chooses about as many rows as {@code cells} cells hold, for a group of queries. */
   void choose(Queries queries, int first, int cells, Sink sink) {
+    int[] blocks = tree.branches.near(queries, first, (long) BREADTH * cells, squares);
     Kernel.ACTIVE.groupSquares(
-        index.layout.stride(), tree.columns, tree.leaves, queries.rows, first, squares);
+        index.layout.stride(), tree.columns, blocks, queries.rows, first, squares);
     for (int q = first; q < Math.min(first + GROUP, queries.count); q++) {
       if (queries.errors[q] < Double.POSITIVE_INFINITY) {
-        choose(q, (q - first) * padded, cells, sink);
+        choose(q, blocks, (q - first) * blocks.length * WIDTH, cells, sink);
       }
     }
   }
 
-  private void choose(int query, int at, int cells, Sink sink) {
-    Arrays.fill(squares, at + tree.leaves, at + padded, Float.POSITIVE_INFINITY);
-    cellLimit = limit(squares, at, tree.leaves, (long) BREADTH * cells, cellLimit);
+  /** The query's squares to the cells of these blocks start at {@code at}. */
+  private void choose(int query, int[] blocks, int at, int cells, Sink sink) {
+    int padded = blocks.length * WIDTH;
+    int ranked = padded - Math.max(0, (blocks[blocks.length - 1] + 1) * WIDTH - tree.leaves);
+    Arrays.fill(squares, at + ranked, at + padded, Float.POSITIVE_INFINITY);
+    cellLimit = limit(squares, at, ranked, (long) BREADTH * cells, cellLimit);
     int count = 0;
     int nearest = -1;
-    for (int base = 0; base < padded; base += WIDTH) {
-      for (int bits = Kernel.ACTIVE.under(squares, at + base, cellLimit);
+    float least = Float.POSITIVE_INFINITY;
+    for (int b = 0; b < blocks.length; b++) {
+      for (int bits = Kernel.ACTIVE.under(squares, at + b * WIDTH, cellLimit);
           bits != 0;
           bits &= bits - 1) {
-        int cell = base + Integer.numberOfTrailingZeros(bits);
-        nearest = nearest < 0 || squares[at + cell] < squares[at + nearest] ? cell : nearest;
-        count = score(cell, squares[at + cell], count);
+        int place = Integer.numberOfTrailingZeros(bits);
+        float square = squares[at + b * WIDTH + place];
+        if (square < least) {
+          least = square;
+          nearest = blocks[b] * WIDTH + place;
+        }
+        count = score(blocks[b] * WIDTH + place, square, count);
       }
     }
     Arrays.fill(scores, count, count + WIDTH, Float.POSITIVE_INFINITY);
@@ -137,7 +144,7 @@ final class Stretches {
   }
 
   /** A finite limit with about the wanted number of values under it. They are padded to a block. */
-  private static float limit(float[] values, int at, int count, long wanted, float last) {
+  static float limit(float[] values, int at, int count, long wanted, float last) {
     return wanted >= count
         ? Float.MAX_VALUE
         : Math.min(

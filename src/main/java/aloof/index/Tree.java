@@ -39,6 +39,7 @@ final class Tree {
   /** The leaves' centers, column-major. */
   final float[] columns;
 
+  final Branches branches;
   final List<Node> leafNodes = new ArrayList<>();
   private final Node root;
 
@@ -53,6 +54,7 @@ final class Tree {
           leafNodes.get(leaf).center, 0, centers, leaf * layout.stride(), layout.stride());
     }
     columns = layout.columns(centers, leaves);
+    branches = new Branches(layout, root, centers, leaves);
   }
 
   private static void collect(Node node, List<Node> found) {

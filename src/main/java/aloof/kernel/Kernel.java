@@ -105,10 +105,12 @@ public interface Kernel {
   void squares(int stride, float[] columns, int count, float[] rows, int row, float[] out);
 
   /**
-   * The same for the {@link #GROUP} rows from number {@code first}, which share each load of the
-   * points. Each row's results take whole blocks.
+   * The same for the {@link #GROUP} rows from number {@code first}, which share each load, and some
+   * blocks of the points. Row {@code j} has its results from {@code out[j * blocks.length *
+   * WIDTH]}.
    */
-  void groupSquares(int stride, float[] columns, int count, float[] rows, int first, float[] out);
+  void groupSquares(
+      int stride, float[] columns, int[] blocks, float[] rows, int first, float[] out);
 
   /** A bit for each of the {@code WIDTH} values from {@code at} that is under the limit. */
   int under(float[] values, int at, float limit);

@@ -190,11 +190,13 @@ final class PlainKernel implements Kernel {
 
   @Override
   public void groupSquares(
-      int stride, float[] columns, int count, float[] rows, int first, float[] out) {
-    float[] one = new float[Math.ceilDiv(count, WIDTH) * WIDTH];
+      int stride, float[] columns, int[] blocks, float[] rows, int first, float[] out) {
+    float[] all = new float[columns.length / stride];
     for (int j = 0; j < GROUP; j++) {
-      squares(stride, columns, count, rows, (first + j) * stride, one);
-      System.arraycopy(one, 0, out, j * one.length, one.length);
+      squares(stride, columns, all.length, rows, (first + j) * stride, all);
+      for (int b = 0; b < blocks.length; b++) {
+        System.arraycopy(all, blocks[b] * WIDTH, out, (j * blocks.length + b) * WIDTH, WIDTH);
+      }
     }
   }
 

@@ -401,21 +401,28 @@ final class VectorKernel implements Kernel {
 
   @Override
   public void groupSquares(
-      int stride, float[] columns, int count, float[] rows, int first, float[] out) {
-    int padded = Math.ceilDiv(count, WIDTH) * WIDTH;
-    for (int i = 0; i < padded; i += WIDTH) {
-      blockSquares(stride, columns, i, rows, first * stride, out, padded);
+      int stride, float[] columns, int[] blocks, float[] rows, int first, float[] out) {
+    for (int b = 0; b < blocks.length; b++) {
+      blockSquares(
+          stride,
+          columns,
+          blocks[b] * WIDTH * stride,
+          rows,
+          first * stride,
+          out,
+          b * WIDTH,
+          blocks.length * WIDTH);
     }
   }
 
   private static void blockSquares(
-      int stride, float[] columns, int i, float[] rows, int q0, float[] out, int step) {
+      int stride, float[] columns, int at, float[] rows, int q0, float[] out, int i, int step) {
     int q1 = q0 + stride, q2 = q1 + stride, q3 = q2 + stride;
     FloatVector a0 = FloatVector.zero(F), b0 = a0, c0 = a0, d0 = a0;
     FloatVector a1 = a0, b1 = a0, c1 = a0, d1 = a0;
     for (int f = 0; f < stride; f++) {
-      FloatVector x0 = load(columns, i * stride + f * WIDTH);
-      FloatVector x1 = load(columns, i * stride + f * WIDTH + LANES);
+      FloatVector x0 = load(columns, at + f * WIDTH);
+      FloatVector x1 = load(columns, at + f * WIDTH + LANES);
       FloatVector q = all(rows[q0 + f]);
       FloatVector gap = x0.sub(q);
       a0 = gap.fma(gap, a0);

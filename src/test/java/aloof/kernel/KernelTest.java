@@ -126,10 +126,13 @@ class KernelTest {
             (kernel, out) ->
                 kernel.squares(stride, layout.columns(rows, WIDTH), WIDTH, queries, 0, out))[0],
         0.05 * (squares[0] + 1));
+    float[] wide = rows(layout, 3 * WIDTH);
     same(
-        GROUP * WIDTH,
+        2 * GROUP * WIDTH,
         tolerance,
-        (kernel, out) -> kernel.groupSquares(stride, layout.columns(rows, 5), 5, rows, 2, out));
+        (kernel, out) ->
+            kernel.groupSquares(
+                stride, layout.columns(wide, 3 * WIDTH), new int[] {0, 2}, rows, 2, out));
     same(stride, 0, (kernel, out) -> kernel.addGap(stride, rows, stride, 0, out));
     same(
         3 * stride,
