@@ -21,9 +21,51 @@ The wrong guess was that the serial collector collects its old generation before
 machine the dead indexes would evict the pieces from the page cache, and in a local cluster each
 node would head for 32 GB.
 
-`HeapTrimmer` asks for a full collection when the heap is 320 MB, or half, above its last live size.
-The index is primitive arrays, so these took 50 to 190 ms. With an index of 3 GB they will take
-seconds, which was not measured, and a pause of 5 s makes peers take the node for down.
+`HeapTrimmer` asks for a collection when the heap is 224 MB, or a quarter, above its last live size (at first
+320 MB, or half). The index is primitive arrays, so these took 50 to 190 ms, and at most 0.7 s with an index of
+3 GB. A node that drops a large index collects at once, while there is little to move.
+
+## Where a node's CPU goes
+
+Nodes used 3.3 to 4.3 CPU-seconds for a million records where the solver alone used 1.35, and we suspected the
+collector, page faults, checksums and TLS. A profile of a node's sixth run, with 5 million records on one core,
+acquitted them: 86% of the CPU was in the solver's threads, 7% in the collector, and copying and checking stored
+rows took 3%. On fresh processes the difference is [code that is not yet compiled](first-run.md).
+
+## Two collectors
+
+Readers' 99th percentile during runs missed 100 ms. `ReadersBenchmark` with 2 banks of 3 nodes and 6 million
+records, on 10 vCPUs, one run each:
+
+| Setting | The list, p99 | The page's rows, p99 |
+|---|---|---|
+| Serial | 127 ms | 181 ms |
+| Serial, computing threads at niceness 10 | 109 ms | 240 ms |
+| Parallel, 4 threads | 104 ms | 161 ms |
+| G1, as now set | 57 ms | 160 ms |
+
+The serial and parallel collectors stop for 100 to 200 ms at each full collection. A young generation of 24 MB made
+it worse (288 against 130 ms, on 6 vCPUs).
+
+But G1 as first tried was slow and large. Each pair of rows below is two banks of one cluster in the same runs, with
+5 million records a node, so both suffer the same noise.
+
+| Collector | CPU/M, runs 2 to 4 | Of that, the solver's threads | Peak MiB |
+|---|---|---|---|
+| Serial | 1.48, 1.53, 1.39 | 1.22, 1.33, 1.20 | 1,673 |
+| G1, young generation of 64 MB | 1.79, 1.91, 1.69 | 1.49, 1.66, 1.45 | 2,207 |
+| Serial, a later build | 1.57, 1.49, 1.34 | 1.25, 1.22, 1.13 | 1,619 |
+| G1 without loop safepoints, growing only on need | 1.58, 1.59, 1.45 | 1.24, 1.27, 1.16 | 1,678 |
+
+We had rejected G1 on the first pair. The clue was that the solver's own threads were slower, although they store
+almost no references. Choosing G1 also turns on safepoint checks in counted loops, and the kernel's loops are short.
+
+On one core G1 still collected for 0.2 to 0.4 CPU/M against 0.08, and ZGC for 0.3 to 0.4. A node with Shenandoah
+gave no result, and we did not look for the cause. So the launcher names no collector, and the JVM picks serial on one core and G1 on more.
+
+With G1 the peak crept up to 1,979 MiB in four runs while the heap could stay 70% free. At 30% it stayed at 1,806 for eight runs,
+and trimming the native heap took off another 100. On `gauss` a node peaks at 1,852 MiB on one core, but at 2,310 on
+ten (2,230 with the serial collector), where every worker has its own scratch space and promotes it.
 
 ## Start-up
 

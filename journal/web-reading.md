@@ -57,5 +57,4 @@ On quiet machines the list's 99th percentile during back-to-back cold runs was 1
 of 100. We blamed the shared cores. The collector's log says otherwise: about 300 pauses over 50 ms, the longest 349 ms,
 as the serial collector copies a new index. With `-XX:+UseG1GC -XX:MaxGCPauseMillis=25 -XX:+ExplicitGCInvokesConcurrent`
 in place of `-XX:+UseSerialGC -Xmn64m`, one trial gave 52 ms (94 ms for the page's rows), and the runs took about 1.3 s
-instead of 1.6. It is not the default yet, because the memory limits and every one-core figure were measured with the
-serial collector, and G1 has not been tried on either.
+instead of 1.6. G1 is now [the default on several cores](jvm-settings.md#two-collectors).
