@@ -48,10 +48,17 @@ final class BankSearch {
         .toList();
   }
 
+  /** The bank's records. A gateway that has just taken over must ask, and any answer tells. */
+  long records() {
+    if (!shards.counted()) {
+      var _ = fetch(ShardFetch.newBuilder());
+    }
+    return shards.records();
+  }
+
   /** About this many random records, or as many as fit a message. */
   List<Bounded> sample(int count, long seed) {
-    // Any answer tells the number of records.
-    var _ = fetch(ShardFetch.newBuilder());
+
     return fetch(
         ShardFetch.newBuilder()
             .setSeed(seed)
@@ -59,7 +66,7 @@ final class BankSearch {
                 Math.min(
                     1,
                     (double) Math.min(count, Codec.batchLimit(features, 0))
-                        / Math.max(1, shards.records()))));
+                        / Math.max(1, records()))));
   }
 
   /** Each query's nearest squares within its radius, exactly. */

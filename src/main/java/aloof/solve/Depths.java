@@ -37,7 +37,7 @@ final class Depths {
     if (depth == 0) {
       return first;
     }
-    double all = (double) view.shards().records() / groups / Index.CELL_RECORDS;
+    double all = (double) view.search().records() / groups / Index.CELL_RECORDS;
     return Math.max(
         first + depth, (int) (all / Math.pow(STEP, DEEPEST + 1 - Math.min(depth, DEEPEST))));
   }

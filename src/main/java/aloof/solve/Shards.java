@@ -85,9 +85,14 @@ final class Shards {
     return groups.size();
   }
 
-  /** The bank's records. Every group must have answered once. */
+  /** Whether every group has answered once. */
+  boolean counted() {
+    return groups.stream().allMatch(group -> group.records >= 0);
+  }
+
+  /** The bank's records, once they are {@link #counted}. */
   long records() {
-    if (groups.stream().anyMatch(group -> group.records < 0)) {
+    if (!counted()) {
       throw new IllegalStateException("a partition is not counted");
     }
     return groups.stream().mapToLong(group -> group.records).sum();
