@@ -32,7 +32,8 @@ next night and another cold run. `WarmUp` starts it once the store holds 400,000
 
 - **It uses the node's own records**, through the real pieces. The compiler drops branches that it has not seen,
   so we expected synthetic rows to be compiled for twice. That was not tried.
-- **It takes uncommitted pieces too**, so it overlaps the first load and is usually over before the first run.
+- **It takes uncommitted pieces too**, so it overlaps the first load. When a run follows a short load at once, it is
+  cut short: `aloof bench` at 4 × 2 then took 5.1 s for the first run instead of 7.8, and 11.3 s for the load instead of 8.3.
 - **It has no network, ledger or disclosure log of the bank's.** Nothing can leave, and its indexes are dropped.
 - **Small clusters never reach it.** It costs about 10 CPU-seconds, where the first run above wasted about 6 on each
   node. That pays only because it happens while nobody waits.
@@ -47,7 +48,7 @@ of the samples, and the compilers a fifth.
 
 Three banks of one cluster each got other compiler settings for gRPC's code: thresholds ten times lower, the first
 compiler without profiling, and earlier first-tier compiles. The threads that serve calls used 0.25, 0.20 and 0.23
-CPU-seconds a run, against 0.28. Other threads used more, and the totals were 0.71, 0.75 and 0.67 against 0.76. None was kept.
+CPU-seconds a run, against 0.28. The totals were 0.71, 0.75 and 0.67 against 0.76. None was kept.
 A fixed flow-control window, which spares gRPC's tuning pings, was kept on reasoning alone: no gain showed above the noise.
 
 On the next night, finding the dead rows was 8% of the nodes' samples, because all keys were hashed twice. Now the last

@@ -15,10 +15,11 @@ figures are single cold runs of `cards` on a busy machine, whose speed varied by
 | Plain mapped files | Stopped after 90, still building | | 25.7 GB by then |
 | Pieces advised as random, scans announce 16 chunks ahead, and the sample and exact searches announce rows | 150 | 97 | 11.4 GB |
 | The index routes four rows for each cell at a time, and probes announce their rows | 90, 90 | 46, 49 | 11.1 GB |
-| With the solver's other changes of that day | 76, 83 | 45, 52 | 11.0 GB |
-| 5 million records, for that last build | 7.4 from the disk, then 4.5 to 5.0 | 3.9, then 1.9 to 2.2 | 0.8 GB, then none |
+| Other changes to the solver | 76, 83 | 45, 52 | 11.0 GB |
+| A probe ranks only the cells of the nearest branches | 71, 64 | 48, 43 | |
+| 5 million records, with that last build | 8.5 from the disk, then 5.0 to 5.2 | 4.4, then 2.1 | |
 
-So the ratio is 10 when both read from the disk, and 16 to 18 against a small node that has everything in memory.
+So the ratio is 8 when both read from the disk, and 12 to 14 against a small node that has everything in memory.
 
 **Read-around.** This disk's read-ahead is 8 MB, and Linux applies it to every fault in a mapped file. Sampling rows for
 the index's tree read whole pieces and threw them away. Advising the pieces as random ends that, but then each row waits
@@ -26,7 +27,7 @@ for the disk alone, and a scan would too. So `Piece` announces chunks ahead of a
 announce them first (`Rows.expect`). An announcement is two system calls, so it is skipped for a piece that was in
 memory when the run opened it.
 
-**The index was slow for another reason.** We took its 97 s for the disk. The profile showed 6% in the kernel and
+**The index was slow for another reason.** We took its 97 s for the disk. The profile showed 6% in the system and
 most of the rest in routing: with 4,096 rows in a batch, each of a large tree's lowest forks fetched its table for one row.
 From memory, at 20 million records, in CPU-seconds a million:
 
