@@ -73,7 +73,8 @@ noise, but caps are per bank, and one bank's sample was enough.
 | `one-hot`, 28 million | 55,341 | 1,400,000 | | commits |
 | Covertype | 27,697 | 70,000 | commits | commits |
 
-`cards` and `planted` never draw the sample, at either size.
+`cards` and `planted` never draw the sample, at either size. With caps of 11,000, 5% over the mean need,
+`uniform` at a million records commits.
 
 `ForecastTrial` (test sources) runs without a cap, and again with the cap at exactly the most that a bank
 disclosed. All 15 trials on fresh seeds committed. They covered eight workloads, 2 to 14 banks, 1 to 200
