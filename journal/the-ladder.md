@@ -52,33 +52,34 @@ On one bank of 24 nodes of a million `planted` records, probing 24, 8, 4 and 2 c
 0.76, 0.75 and 0.98 core-seconds per million in a warm run. The nearest cells of many nodes beat the many
 cells of one, so the count is 128 for the whole bank, between 5 and 24 a node.
 
-## `gauss` is where the byte index loses
+## `gauss`: near misses
 
 On `gauss` no cell can be skipped and scores have a steep tail: a bound that is 1% looser leaves about half
 as many records again on each rung. At 4 banks of 2 nodes of 500,000, on a busy machine, we used 33 core-seconds
 per million against the cost model's 24, and 270,000 records reached the last node rung against its 100,000.
-Two changes brought that to 27 and 210,000: probes read the record's stored values instead of decoding it,
-which halves the margin, and a deep probe comes before the exact search when many records get that far. The
-next steps would be a measured error for each row instead of the worst case (about 0.55% against 0.95%), and
-the 16-bit pass of [exact-rung.md](exact-rung.md). Neither is built.
+Reading a probed record's stored values instead of decoding it, and one deep probe before large batches of
+exact searches, brought that to 27 and 210,000.
 
-## The next night is not a third of the cold time
+That deep probe was tied to the size of a pass, and later rounds have small passes. So at 14 banks of one node of
+a million, 70,000 records were searched exactly at home only to be settled, and candidates went from a probe of 6
+cells straight to the exact score. Now both get two deeper probes, of a 25th and a fifth of the cells,
+whose finds are measured from the stored values and so carry no margin. They start once exact searches have
+clearly outnumbered the records wanted. The rule is a count, not a time, so that a simulation replays.
 
-The target assumed that building is most of a run. With the one-pass index it is about 40% of the CPU, and
-the next night takes 76% of the cold time on `cards` and 86% on `planted`. Moving the index to the new
-snapshot costs almost nothing; the rest is the same work again:
+| Nodes' seconds per million records | Before | After |
+|---|---|---|
+| Probes | 1.5 | 4.5 |
+| Exact searches | 17.2 | 6.2 |
+| Records settled by an exact search at home | 69,982 | 4,526 |
 
-| Part of a warm `cards` run | Core-seconds per million |
-|---|---|
-| Climbing on the nodes | 0.41 |
-| Probes | 0.21 |
-| Exact searches | 0.33 |
+The second column also has the measured row errors of [byte-index.md](byte-index.md). The list and the 21,064 records
+disclosed were the same. A node's own probes measure their finds only when the bound is within 1.2% of the cut-off.
 
-We considered three ways to cut it and built none:
+We first blamed a fifth of a profile on offering rows to the neighbor lists. With inlining off, offers were 3% and the
+fifth moved to another method, so it is most likely the cache misses of probes with one or two visitors a cell.
 
-- **Nominating last night's ids first.** With 2% deleted, 980 ids make no cut-off, and the survey's bar is
-  already near the final one, so it could save a round but no climbing.
-- **Keeping each climbed record's neighbors** and rechecking which still live. This is sound, and could
-  remove most of the first row. That leaves 0.54 of a cold 1.35, plus the same round trips: still a miss.
-- **Keeping the answers about last night's candidates.** This would reach the target. But 50 exact distances
-  to a bank's own records locate another bank's record, so it would keep foreign candidates past their run.
+**A bug that this brought.** A deep probe is sized from the bank's count of records, which a gateway that has
+taken over in mid-round doesn't have yet. It failed the same step until the deadline. The solver's own tests
+passed, and 3% of the simulation's seeds failed.
+
+The next night has [its own entry](next-night.md).
