@@ -17,14 +17,26 @@ target: 50 million records are 8 GB, and the node has 4 GiB.
 | Bytes with a scale for each record | 52 | one | yes |
 
 We chose the last. The tree is trained on a 2.3% sample first, so each record is read once, routed through
-16-way forks, and stored as its offset from its cell's center. A scale for each record means that one far
+16-way forks (8-way with AVX2), and stored as its offset from its cell's center. A scale for each record means that one far
 record costs its cell nothing. Centering also makes the dot-product form safe, which halves the arithmetic.
 
-A decoded position is within about 1% of the record's distance from the center. We guessed that this would
+A decoded position is within about 0.55% of the record's distance from the center. We guessed that this would
 raise disclosure. It can't: a record's last rung at home is exact, so the looseness only costs work.
 
 Building takes 0.19 to 0.55 core-seconds per million records with compiled code on an idle core, by
 processor and neighbor noise. Exact distances come from the stored rows, so each row has its own checksum.
+
+## A measured error for each row
+
+At first each row was charged the worst case, half a step in every feature, which is 1.7 times the usual error.
+On `gauss` the looseness decides how many records climb. The encoder now sums the squared errors in the same
+reduction as the norm, and keeps the result in the low byte of the scale, so a record still takes 52 bytes. Building
+took no longer that we could measure (296 ms for a million `cards` records, against 295). On 3 million `gauss`
+records, those that needed a probe fell from 611,000 to 513,000.
+
+A cell's bounds also charged every neighbor the largest error among hundreds of rows, and averaged in the few rows
+found beyond k. They now take the mean error of the rows used, and subtract the surplus rows at the rim. That took
+another 15% off the records that need a probe (110,000 to 94,000, for the top 100 of 3 million).
 
 ## Sorting rows by radius replaced the bounding boxes
 
@@ -34,13 +46,53 @@ one block. The same order gives the two cheapest bounds, from the innermost rows
 are everyone's nearest on average. We did not build boxes; a sum on paper said that for 32 rows of 40
 features a box is looser than the shell.
 
+## Probes take stretches of many cells
+
+A probe used to scan its nearest cells whole. On paper, the inner quarter of a `gauss` cell holds about 60% of a
+query's neighbors in it, while a `cards` outlier's neighbors are outer rows. One rule covers both. A stretch of 256
+rows at radius r, in a cell at distance o, is ranked by o² + r² - 2 c o r: the squared distance to a row at a
+neighbor's usual cosine c. A probe takes the best stretches of three times as many cells.
+
+The table gives the mean bound on the 51st distance, for 16,000 isolated queries on a million records and four
+cells' worth of rows (`SearchProfile`). The cosine is in deviations of a random one, 1 / sqrt(features).
+
+| Choice | `gauss` | `cards` | `planted` |
+|---|---|---|---|
+| Whole cells | 6.851 | 3.077 | 2.856 |
+| Stretches, cosine 3 | 6.688 | 3.126 | 2.915 |
+| Cosine 4 | 6.692 | 3.085 | 2.885 |
+| Cosine 4.4 (chosen) | 6.700 | 3.073 | 2.875 |
+| Cosine 5 | 6.741 | 3.060 | 2.862 |
+| Cosine 4, among six times the cells | 6.687 | 3.087 | 2.888 |
+
+We had set the cosine at 3 from the `gauss` arithmetic, which made the other two worse. Such a probe takes up to a
+quarter longer on `gauss`, but on 6 million records 36% fewer climbed past it. Whole `cards` runs took the same CPU, and
+`planted` runs about 5% less. Stretches of 128 rows were no tighter, and slower for deep probes.
+
+Ranking the centers was the other cost: 13 µs a query at 5 million records, and growing with the node. Four queries
+now share each load of the centers. From 8,192 cells on, only the cells of the nearest small subtrees are ranked. At
+25 million `cards` records that took the first probing rung from 0.14 to 0.08 core-seconds per million, and 1% more
+records climbed past it.
+
+## The build did not get cheaper
+
+Routing is about 40% of it. At 5 million records a row passes 4.3 forks, the last often with two children.
+
+| Tried | Result |
+|---|---|
+| Touch the rows, the forks' tables or the open blocks ahead of use | No gain from any |
+| Forks twice as wide, with 4 rows at once for 8 | 5 to 10% slower; bounds 0.3 to 0.8% tighter. Not kept |
+| No split under 2.5 cells' worth, for 1.5 | About 20% faster in one noisy pair. Not kept: with wide forks, even 2 loosened `planted` bounds by 1% |
+| Twice the samples for each cell | About 20% slower; `gauss` bounds 0.1% tighter. Not kept |
+| 192 samples for each center of a fork, for 48 | Cost within the noise; `planted` bounds 1% tighter, `gauss` 0.1%. Kept |
+
 ## What the profile showed
 
 | Change | Before | After |
 |---|---|---|
 | Touch each cache line of a tile before decoding it (1 query) | 0.09 G distances/s | 0.13 |
 | The same, 8 queries | 0.40 | 0.64 |
-| 64-byte object alignment, no range checks, no inlining of kernels, no tiered compilation | 1.0 to 1.7 with 1,000 queries | within that noise; none kept |
+| 64-byte object alignment, no range checks, no inlining of kernels, no tiered compilation | 1.0 to 1.7 with 1,000 queries | within that noise; only the ban on inlining came back, for [another reason](exact-rung.md) |
 | Cells of 512 or 256 records, on `planted` | 2.54 core-s per million | 2.62, 2.74; not kept |
 
 Our first guess for the slow scans was unaligned loads. It was memory latency: a scan for few queries chases
