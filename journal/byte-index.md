@@ -66,7 +66,7 @@ cells' worth of rows (`SearchProfile`). The cosine is in deviations of a random 
 | Cosine 4, among six times the cells | 6.687 | 3.087 | 2.888 |
 
 We had set the cosine at 3 from the `gauss` arithmetic, which made the other two worse. Such a probe takes up to a
-quarter longer on `gauss`, but on 6 million records 36% fewer climbed past it. Whole `cards` runs took the same CPU, and
+third longer on `gauss`, but on 6 million records 38% fewer climbed past it. Whole `cards` runs took the same CPU, and
 `planted` runs about 5% less. Stretches of 128 rows were no tighter, and slower for deep probes.
 
 Ranking the centers was the other cost: 13 µs a query at 5 million records, and growing with the node. Four queries

@@ -70,7 +70,7 @@ before, so no bound gets looser.
 Figures are billions of distances a second for 256 queries, decoding included: the best of 150 alternating passes on
 a busy Zen 4. `KernelBenchmark` has the first and last loops.
 
-We expected the fused sieve to win, since it decodes nothing and adds no error to the rows. Its machine code showed
+We expected the fused sieve to win, since it decodes nothing and adds no error to the rows. Its machine code suggests
 why it lost. C2 shifts shorts by a count held in a vector register, a separate one for each of the six shifts. Its
 loop also runs only ten times, between a long row of range checks and a float32 ending.
 
