@@ -74,7 +74,9 @@ noise, but caps are per bank, and one bank's sample was enough.
 | Covertype | 27,697 | 70,000 | commits | commits |
 
 `cards` and `planted` never draw the sample, at either size. With caps of 11,000, 5% over the mean need,
-`uniform` at a million records commits.
+`uniform` at a million records commits. `timestamp` with caps of 19,000 was not given up, but then reached
+them: its need had grown since the traces. On 50,000 records with no cap it rose from 20,330 to 23,290,
+in runs too short for any forecast. We have not found the change that did it.
 
 `ForecastTrial` (test sources) runs without a cap, and again with the cap at exactly the most that a bank
 disclosed. All 15 trials on fresh seeds committed. They covered eight workloads, 2 to 14 banks, 1 to 200
