@@ -45,6 +45,9 @@ public final class Climber {
   /** The steps of one climb, as multiples of each rung's share. */
   private static final double[] WIDTHS = {0.35, 0.65};
 
+  /** Items lifted at once, so that those that settle are never all held. */
+  private static final int SLICE = 1 << 17;
+
   private final Index index;
   private final int k;
   private final Scheduler scheduler;
@@ -128,6 +131,16 @@ public final class Climber {
     long[] taken = rungs.get(r - 1).waiting.take(floor, most);
     Ranking.sortByNumber(taken);
     long[] items = r == FIRST_SCAN && index.memory.inherited() ? recall(taken) : taken;
+    // The first rung's items are whole blocks.
+    int slice = r == 1 ? SLICE / WIDTH : SLICE;
+    for (int from = 0; from < items.length; from += slice) {
+      step(r, Arrays.copyOfRange(items, from, Math.min(items.length, from + slice)));
+    }
+    rung.nanos += scheduler.nanos() - start;
+  }
+
+  private void step(int r, long[] items) {
+    Rung rung = rungs.get(r);
     Ranking[] results = new Ranking[Math.min(Math.ceilDiv(items.length, 64), scheduler.cores())];
     scheduler.parallel(
         results.length,
@@ -143,7 +156,6 @@ public final class Climber {
       result.drop(cutoff, item -> rung.settled += records(r, item));
       rung.waiting.addAll(result);
     }
-    rung.nanos += scheduler.nanos() - start;
   }
 
   /** Lifts the items that earlier runs probed straight to their rung, and returns the others. */
@@ -221,7 +233,7 @@ public final class Climber {
   }
 
   private Step byProbe(int cells) {
-    int size = Prober.batch(index, k);
+    int size = Prober.batch(index, k, scheduler.cores());
     return (items, from, to, into) -> {
       for (int first = from; first < to; first += size) {
         probe(Arrays.copyOfRange(items, first, Math.min(to, first + size)), cells, into);

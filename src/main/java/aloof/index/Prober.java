@@ -17,9 +17,12 @@ final class Prober {
 
   private Prober() {}
 
-  /** The most queries at once. Each also holds about 4k floats of neighbors. */
-  static int batch(Index index, int k) {
-    return BATCH_FLOATS / Math.max(index.layout.stride(), k / 2);
+  /**
+   * The most queries at once on each of some threads. Each also holds about 4k floats of neighbors,
+   * so many threads share the room of two.
+   */
+  static int batch(Index index, int k, int threads) {
+    return BATCH_FLOATS / Math.max(index.layout.stride(), k / 2) / Math.clamp(threads / 2, 1, 8);
   }
 
   /** For each point, about the k nearest that it finds within its radius, in the frame's units. */

@@ -110,7 +110,7 @@ public final class Ranking {
       start = moveToEnd(start, item -> item >= least);
     }
     long[] taken = Arrays.copyOfRange(items, start, size);
-    size = start;
+    cut(start);
     return taken;
   }
 
@@ -120,7 +120,14 @@ public final class Ranking {
     for (int i = start; i < size; i++) {
       dropped.accept(items[i]);
     }
-    size = start;
+    cut(start);
+  }
+
+  private void cut(int kept) {
+    size = kept;
+    if (items.length > 4 * size + 4096) {
+      items = Arrays.copyOf(items, 2 * size + 16);
+    }
   }
 
   private int moveToEnd(int from, LongPredicate chosen) {

@@ -107,7 +107,9 @@ public final class Search {
 
   /** Splits queries over the cores. */
   private void inBatches(int count, int k, Range range) {
-    int size = Math.clamp(Math.ceilDiv(count, scheduler.cores()), 64, Prober.batch(index, k));
+    int size =
+        Math.clamp(
+            Math.ceilDiv(count, scheduler.cores()), 64, Prober.batch(index, k, scheduler.cores()));
     scheduler.parallel(
         Math.ceilDiv(count, size),
         part -> range.run(part * size, Math.min(count, (part + 1) * size)));
