@@ -78,6 +78,11 @@ disclosed were the same. A node's own probes measure their finds only when the b
 We first blamed a fifth of a profile on offering rows to the neighbor lists. With inlining off, offers were 3% and the
 fifth moved to another method, so it is most likely the cache misses of probes with one or two visitors a cell.
 
+**Looser verdicts cost disclosures.** After the probes were made cheaper, a small `timestamp` run disclosed 23,290
+records instead of 20,330. A candidate that a probe dismisses keeps the probe's bound, and the triangle bound builds on it.
+We suspected the deep probes, but turning them off changed nothing. Measuring the first probe's finds too gave 20,529,
+and cost nothing that we could see on `planted`.
+
 **A bug that this brought.** A deep probe is sized from the bank's count of records, which a gateway that has
 taken over in mid-round doesn't have yet. It failed the same step until the deadline. The solver's own tests
 passed, and 3% of the simulation's seeds failed.

@@ -26,9 +26,12 @@ final class Depths {
     return new Search.Probe(cells(HOME_CELLS, 24, depth), depth > 0, true);
   }
 
-  /** For candidates. */
+  /**
+   * For candidates. Always measured, since a tighter verdict settles more records by the triangle
+   * bound.
+   */
   Search.Probe foreign(int depth) {
-    return new Search.Probe(cells(FOREIGN_CELLS, 6, depth), depth > 0, false);
+    return new Search.Probe(cells(FOREIGN_CELLS, 6, depth), true, false);
   }
 
   private int cells(int inAll, int most, int depth) {
