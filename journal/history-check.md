@@ -88,3 +88,17 @@ entries compared. The cross-site traffic was not recorded in that run, so promis
 
 After the last fixes (bf2b169) the local check was repeated with seed 5: 210 faults, 352 committed runs and 150,995 list
 entries, and it passed.
+
+## A rule that was stricter than the product
+
+The check required a bank's disclosure log to hold exactly as many records as a committed run reports. In a
+trial with 90 faults one log held 262 against 258. The traffic record showed why: the bank's gateway had been
+paused for 8 s just after it was asked for 114 candidates. Another gateway finished the run, and the first
+never answered, so it must have logged its batch on waking. Four of those records were new to the log, and
+none of the four left. `docs/privacy.md` allows for this, so the rule was wrong.
+
+We reasoned about two other ways out, and built neither. The log could refuse a batch for a run that has
+ended, but members of different versions would then apply one entry differently, and a batch could still slip
+in before the bank hears of the end. The check could excuse every run that met a fault, which is most of
+them. Instead, a log may pass the report by no more than the candidates that the bank was asked for in
+requests that it never answered.
