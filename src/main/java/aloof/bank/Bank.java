@@ -108,6 +108,11 @@ public final class Bank implements Machines {
   }
 
   @Override
+  public boolean leads() {
+    return log.leaderTerm() != 0;
+  }
+
+  @Override
   public CompletableFuture<ShardReply> call(String node, ShardRequest request) {
     Optional<BankMachine> machine = placement().machine(node);
     return machine.isEmpty()

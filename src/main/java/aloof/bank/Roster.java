@@ -18,37 +18,45 @@ import java.util.concurrent.ConcurrentHashMap;
 final class Roster {
   private static final Duration DOWN_AFTER = Duration.ofMillis(3500);
 
-  private record Heard(long nanos, NodeHeartbeat beat) {}
+  /** Ticks come every second. The rest of a longer gap was a pause of this process. */
+  private static final Duration LONGEST_TICK = Duration.ofMillis(1250);
+
+  private record Heard(long nanos, long listened, NodeHeartbeat beat) {}
 
   private final Scheduler scheduler;
   private final Map<String, Heard> heard = new ConcurrentHashMap<>();
-  private volatile long listeningSince;
-  private volatile long lastTick;
+  private long listeningSince;
+  private long listenedAtTick;
+  private long lastTick;
 
   Roster(Scheduler scheduler) {
     this.scheduler = scheduler;
-    this.listeningSince = scheduler.nanos();
-    this.lastTick = listeningSince;
+    this.lastTick = scheduler.nanos();
   }
 
-  /** Called often. Silence doesn't count against others while this process was itself paused. */
-  void tick() {
+  /** Called every second. After a long pause of this process, others need time to reconnect. */
+  synchronized void tick() {
     long now = scheduler.nanos();
+    listenedAtTick = listened();
     if (now - lastTick > DOWN_AFTER.toNanos()) {
-      listeningSince = now;
+      listeningSince = listenedAtTick;
     }
     lastTick = now;
   }
 
-  void hear(String node, NodeHeartbeat beat) {
-    heard.put(node, new Heard(scheduler.nanos(), beat));
+  /** A clock that stands still while this process is paused and can hear no one. */
+  private synchronized long listened() {
+    return listenedAtTick + Math.min(scheduler.nanos() - lastTick, LONGEST_TICK.toNanos());
   }
 
-  Duration silence(String node) {
+  void hear(String node, NodeHeartbeat beat) {
+    heard.put(node, new Heard(scheduler.nanos(), listened(), beat));
+  }
+
+  synchronized Duration silence(String node) {
     Heard last = heard.get(node);
-    long now = scheduler.nanos();
     return Duration.ofNanos(
-        Math.min(now - listeningSince, last == null ? Long.MAX_VALUE : now - last.nanos()));
+        listened() - Math.max(listeningSince, last == null ? 0 : last.listened()));
   }
 
   /** Gives the benefit of the doubt just after this member's own start. */

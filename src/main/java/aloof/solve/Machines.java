@@ -23,6 +23,11 @@ public interface Machines {
   /** False once a node has missed its heartbeats for about three seconds. Never blocks. */
   boolean isUp(String node);
 
+  /** Whether this member is the bank's active gateway. Never blocks. */
+  default boolean leads() {
+    return true;
+  }
+
   /** Calls {@link NodeSolver#handle} on a node. The timeout is long: a call may build an index. */
   CompletableFuture<ShardReply> call(String node, ShardRequest request);
 }

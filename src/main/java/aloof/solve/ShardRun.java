@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One run's work on one shard. */
 final class ShardRun {
+  /** The tally of the time that the index took. */
+  static final String INDEX = "index";
+
   private final Question question;
   private final Schema schema;
   private final List<LiveRows> pieces;
@@ -45,7 +48,7 @@ final class ShardRun {
     this.scheduler = scheduler;
     search = new Search(index, scheduler);
     turns = new Turns(scheduler);
-    times.add("index", 0, 0, buildNanos);
+    times.add(INDEX, 0, 0, buildNanos);
   }
 
   ShardReply handle(ShardRequest request) {

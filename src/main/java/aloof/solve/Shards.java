@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  * one for each first-choice node. A group's answer is either that node's, or one from a stand-in
  * for each partition, never a mix, so every partition is covered exactly once whoever fails or
  * lags.
+ *
+ * <p>Silence and lateness also come from overload, which a new stand-in's index would add to. So a
+ * node only becomes a stand-in while it has nothing else to do and the trouble lasts.
  */
 final class Shards {
   /** Some partitions on one node. */
@@ -44,6 +47,9 @@ final class Shards {
    * A stand-in must first build an index, so it only pays for a node that lags by more than this.
    */
   private static final Duration MIN_LAG = Duration.ofSeconds(5);
+
+  /** How many of a partition's holders should have a copy. */
+  private static final int COPIES = 3;
 
   private static final class Group {
     /** The first choice, until stand-ins have beaten it. */
@@ -120,9 +126,10 @@ final class Shards {
     long start = scheduler.nanos();
     List<List<Reply>> replies = new ArrayList<>(Collections.nCopies(groups.size(), List.of()));
     List<Asking> open = new ArrayList<>();
+    Workload workload = new Workload();
     IntStream.range(0, groups.size())
         .filter(chosen)
-        .forEach(group -> open.add(new Asking(group, step)));
+        .forEach(group -> open.add(new Asking(group, step, workload)));
     int asked = open.size();
     long patience = Long.MAX_VALUE;
     while (true) {
@@ -131,13 +138,17 @@ final class Shards {
       }
       CompletableFuture<Boolean> wake = new CompletableFuture<>();
       news = wake;
-      for (Iterator<Asking> each = open.iterator(); each.hasNext(); ) {
-        Asking asking = each.next();
-        List<Reply> answer = asking.poll(patience);
-        if (!answer.isEmpty()) {
-          replies.set(asking.number, answer);
-          note(asking.group, answer);
-          each.remove();
+      // A node whose call has just failed looks idle until its own share is sent again.
+      for (boolean dealt : List.of(false, true)) {
+        workload.recruiting = dealt && (question.getRun() == 0 || machines.leads());
+        for (Iterator<Asking> each = open.iterator(); each.hasNext(); ) {
+          Asking asking = each.next();
+          List<Reply> answer = asking.poll(patience);
+          if (!answer.isEmpty()) {
+            replies.set(asking.number, answer);
+            note(asking.group, answer);
+            each.remove();
+          }
         }
       }
       if (open.isEmpty()) {
@@ -147,10 +158,25 @@ final class Shards {
         // Judged against the bank's own median, so that a bank of slow machines doesn't double its
         // work.
         long median = scheduler.nanos() - start;
-        patience = Math.max(3 * median, median + MIN_LAG.toNanos());
+        patience = Math.max(3 * median, median + Math.max(MIN_LAG.toNanos(), indexNanos()));
       }
       scheduler.await(wake, POLL);
     }
+  }
+
+  /**
+   * The median time that the nodes say they took for their indexes. It shows how slow the machines
+   * are, even to a gateway that took over and got its first answers at once.
+   */
+  private long indexNanos() {
+    long[] times =
+        groups.stream()
+            .flatMap(group -> group.tallies.stream())
+            .filter(rung -> rung.getName().equals(ShardRun.INDEX))
+            .mapToLong(rung -> (long) (rung.getSeconds() * 1e9))
+            .sorted()
+            .toArray();
+    return times.length == 0 ? 0 : times[(times.length - 1) / 2];
   }
 
   private void note(Group group, List<Reply> answer) {
@@ -176,20 +202,42 @@ final class Shards {
     }
   }
 
+  /** Which nodes are working on one {@link #ask}. */
+  private static final class Workload {
+    private final Map<String, List<CompletableFuture<?>>> calls = new HashMap<>();
+
+    /** Not before every node has its own share, nor at a gateway that has been replaced. */
+    boolean recruiting;
+
+    void add(String node, CompletableFuture<?> reply) {
+      List<CompletableFuture<?>> open = calls.computeIfAbsent(node, _ -> new ArrayList<>());
+      open.removeIf(CompletableFuture::isDone);
+      open.add(reply);
+    }
+
+    boolean canStandIn(String node) {
+      return recruiting
+          && calls.getOrDefault(node, List.of()).stream().allMatch(CompletableFuture::isDone);
+    }
+  }
+
   /** One group's part of one {@link #ask}. */
   private final class Asking {
     final int number;
     final Group group;
     private final Step step;
+    private final Workload workload;
     private final @Nullable Calls whole;
     private final List<Calls> parts = new ArrayList<>();
 
-    Asking(int number, Step step) {
+    Asking(int number, Step step, Workload workload) {
+      this.workload = workload;
       this.number = number;
       this.step = step;
       group = groups.get(number);
       Shard first = group.whole;
-      whole = first == null ? null : new Calls(first.partitions, () -> List.of(first.node));
+      whole =
+          first == null ? null : new Calls(first.partitions, () -> List.of(first.node), first.node);
     }
 
     /** The replies that cover the group, or none yet. */
@@ -199,13 +247,18 @@ final class Shards {
         if (reply != null) {
           return List.of(reply);
         }
-        if (parts.isEmpty() && !whole.troubled(patience)) {
+        if (!whole.troubled(patience)) {
           return List.of();
         }
       }
       if (parts.isEmpty()) {
         group.partitions.forEach(
-            partition -> parts.add(new Calls(List.of(partition), () -> standIns(partition))));
+            partition ->
+                parts.add(
+                    new Calls(
+                        List.of(partition),
+                        () -> standIns(partition),
+                        group.standIns.get(partition))));
       }
       List<Reply> replies =
           parts.stream().map(part -> part.poll(patience)).filter(Objects::nonNull).toList();
@@ -243,12 +296,18 @@ final class Shards {
 
       private final List<Integer> partitions;
       private final Supplier<List<String>> nodes;
+
+      /** The node that has the index, or is meant to build it. */
+      private final @Nullable String usual;
+
       private final List<Call> calls = new ArrayList<>();
       private final long startedAt = scheduler.nanos();
       private long sentAt;
       private int sent;
+      private long wellAt = startedAt;
 
-      Calls(List<Integer> partitions, Supplier<List<String>> nodes) {
+      Calls(List<Integer> partitions, Supplier<List<String>> nodes, @Nullable String usual) {
+        this.usual = usual;
         this.partitions = partitions;
         this.nodes = nodes;
       }
@@ -276,25 +335,42 @@ final class Shards {
       }
 
       boolean troubled(long patience) {
-        return sent > 2
-            || nodes.get().stream().noneMatch(machines::isUp)
-            || scheduler.nanos() - startedAt > patience;
+        long now = scheduler.nanos();
+        boolean failing = sent > 2 && now - sentAt < MIN_LAG.toNanos();
+        if (!failing && nodes.get().stream().anyMatch(machines::isUp)) {
+          wellAt = now;
+          return now - startedAt > patience;
+        }
+        // Slow machines have long pauses. This waits half as long as a stand-in's index would take.
+        return now - wellAt >= indexNanos() / 8 || now - startedAt > patience;
+      }
+
+      /** The nodes that could be asked now, best first. */
+      private List<String> free() {
+        List<String> holders = machines.holders(partitions.getFirst());
+        List<String> copies = holders.subList(0, Math.min(COPIES, holders.size()));
+        // Fetching a copy burdens the holders too, so it is for when they fail or are away.
+        boolean fetch =
+            sent - calls.size() >= COPIES
+                || nodes.get().stream().filter(copies::contains).noneMatch(machines::isUp);
+        return nodes.get().stream()
+            .filter(machines::isUp)
+            .filter(
+                node ->
+                    node.equals(usual)
+                        || (workload.canStandIn(node) && (fetch || copies.contains(node))))
+            .filter(node -> calls.stream().noneMatch(call -> call.shard.node.equals(node)))
+            .toList();
       }
 
       private void send() {
-        List<String> free =
-            nodes.get().stream()
-                .filter(
-                    node ->
-                        machines.isUp(node)
-                            && calls.stream().noneMatch(call -> call.shard.node.equals(node)))
-                .toList();
+        List<String> free = free();
         if (free.isEmpty()) {
           return;
         }
         // After a failure try the next holder, but come back: a node without a copy must fetch one.
         Shard shard =
-            new Shard(free.get((sent - calls.size()) % Math.min(3, free.size())), partitions);
+            new Shard(free.get((sent - calls.size()) % Math.min(COPIES, free.size())), partitions);
         ShardRequest request =
             step.make(number, shard)
                 .setQuestion(question)
@@ -304,6 +380,7 @@ final class Shards {
                 .build();
         CompletableFuture<ShardReply> reply = machines.call(shard.node, request);
         calls.add(new Call(shard, reply));
+        workload.add(shard.node, reply);
         var _ = reply.whenComplete((_, _) -> news.complete(true));
         sentAt = scheduler.nanos();
         sent++;
