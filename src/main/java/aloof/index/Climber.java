@@ -13,6 +13,9 @@ import java.util.stream.IntStream;
  * calls at once.
  */
 public final class Climber {
+  /** The name of the lowest rung. */
+  public static final String CELL_REACH = "cell reach";
+
   /** A rung's name, its records so far, and the time spent on reaching it. */
   public record Tally(String name, long settled, long open, long nanos) {}
 
@@ -72,7 +75,7 @@ public final class Climber {
     nodeCells = 32 * times;
     rungs =
         List.of(
-            new Rung("cell reach", 0, (_, _, _, _) -> {}),
+            new Rung(CELL_REACH, 0, (_, _, _, _) -> {}),
             new Rung("cell moments", 512.0 / WIDTH, byCell(CellBounds::byMoments)),
             new Rung(
                 "inner rows",

@@ -1,5 +1,6 @@
 package aloof.solve;
 
+import aloof.index.Climber;
 import aloof.index.Index;
 import aloof.index.Search;
 
@@ -19,6 +20,17 @@ final class Depths {
 
   Depths(BankView view) {
     this.view = view;
+  }
+
+  /**
+   * Whether deep probes cost less than exact searches. Where the cells' reach alone settles most
+   * records, it also spares an exact search most rows.
+   */
+  boolean pay() {
+    return view.cutoff().score() > 0
+        && view.shards().tallies().list().stream()
+            .filter(rung -> rung.getName().equals(Climber.CELL_REACH))
+            .allMatch(rung -> 2 * rung.getSettled() < view.search().records());
   }
 
   /** For the bank's own records. */

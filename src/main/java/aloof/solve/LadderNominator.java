@@ -32,6 +32,9 @@ final class LadderNominator implements Nominator {
   /** Groups that a record is first probed in. */
   private static final int FIRST_WAVE = 4;
 
+  /** This many probes cost less than waiting for the nodes once more. */
+  private static final int SMALL_WAVE = 20_000;
+
   /** What a group last said of the records that it still holds. */
   private static final class Source {
     double rest = Double.POSITIVE_INFINITY;
@@ -65,7 +68,9 @@ final class LadderNominator implements Nominator {
   public Nominees nominate(int wanted) {
     Suspect.learn(
         suspects.values().stream().filter(suspect -> suspect.home.probed > 0).toList(), view);
-    int firstBeam = Math.max(4, Math.ceilDiv(2 * wanted, sources.size()));
+    // Each pass waits for the bank's slowest node, so a large bank starts wide.
+    int firstBeam =
+        Math.max(Math.clamp(sources.size(), 4, 64), Math.ceilDiv(2 * wanted, sources.size()));
     for (long width = 1; ; width = Math.min(4 * width, 4L * MAX_BEAM)) {
       int beam = (int) Math.min(MAX_BEAM, firstBeam * width);
       sweep();
@@ -180,7 +185,7 @@ final class LadderNominator implements Nominator {
    * settles them for a fraction of an exact search.
    */
   private void finish(List<Suspect> chosen, int wanted, Predicate<Suspect> unfinished) {
-    boolean deep = searchedExactly + chosen.size() > 4L * wanted;
+    boolean deep = searchedExactly + chosen.size() > 4L * wanted && depths.pay();
     for (int depth = 1; deep && depth <= Depths.DEEPEST; depth++) {
       int level = depth;
       List<Suspect> open =
@@ -200,7 +205,11 @@ final class LadderNominator implements Nominator {
   private void probe(List<Suspect> chosen, Predicate<Suspect> unfinished) {
     for (List<Suspect> open = chosen; !open.isEmpty(); ) {
       view.search()
-          .probe(Lists.transform(open, suspect -> suspect.home), k + 1, FIRST_WAVE, depths.home(0));
+          .probe(
+              Lists.transform(open, suspect -> suspect.home),
+              k + 1,
+              Math.max(FIRST_WAVE, SMALL_WAVE / open.size()),
+              depths.home(0));
       open.forEach(suspect -> suspect.rescore(k));
       Suspect.learn(open.stream().filter(unfinished).toList(), view);
       open =
