@@ -70,3 +70,9 @@ once, on 8 vCPUs, against the earlier figures from 16:
 Raft's timeouts are fixed, so in the 391 s run a leader lost its majority 13 times. The nodes work on
 through an election, and a new gateway repeats only its own part. But the bank shows as unreachable
 in between, and its loads would wait.
+
+## On real machines again
+
+We repeated the first trial with the fix: the same throttle on a bank of 8 one-core machines, beside 13 banks of 3.
+The run took 110.7 s against 9.9, with the same list and disclosure. That is one run, on other machines than
+the failure, so it supports the inference and doesn't prove it.

@@ -64,7 +64,8 @@ That deep probe was tied to the size of a pass, and later rounds have small pass
 a million, 70,000 records were searched exactly at home only to be settled, and candidates went from a probe of 6
 cells straight to the exact score. Now both get two deeper probes, of a 25th and a fifth of the cells,
 whose finds are measured from the stored values and so carry no margin. They start once exact searches have
-clearly outnumbered the records wanted. The rule is a count, not a time, so that a simulation replays.
+clearly outnumbered the records wanted and, at home, only where cells can't be skipped
+([many-machines.md](many-machines.md)). The rule is a count, not a time, so that a simulation replays.
 
 | Nodes' seconds per million records | Before | After |
 |---|---|---|
