@@ -1,8 +1,6 @@
 package aloof.solve;
 
-import aloof.index.Search;
 import aloof.model.RecordId;
-import aloof.model.Score;
 import aloof.model.Squares;
 import aloof.proto.ShardReply;
 import aloof.proto.ShardRequest;
@@ -15,7 +13,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -45,6 +42,7 @@ final class LadderNominator implements Nominator {
   private final int k;
   private final Forecast forecast;
   private final Depths depths;
+  private final Measurer measurer;
   private final List<Source> sources;
   private final Map<RecordId, Suspect> suspects = new LinkedHashMap<>();
   private final Tallies settled = new Tallies();
@@ -61,6 +59,7 @@ final class LadderNominator implements Nominator {
     this.view = view;
     k = view.k();
     depths = new Depths(view);
+    measurer = new Measurer(view, depths, suspects::get);
     sources = Stream.generate(Source::new).limit(view.shards().groups()).toList();
   }
 
@@ -223,46 +222,7 @@ final class LadderNominator implements Nominator {
   @Override
   public List<double[]> measure(
       List<Candidate> candidates, List<Double> squares, boolean exhaustive, int depth) {
-    List<double[]> lists = new ArrayList<>();
-    List<Integer> places = new ArrayList<>();
-    List<BankSearch.Hunt> hunts = new ArrayList<>();
-    for (int c = 0; c < candidates.size(); c++) {
-      Candidate candidate = candidates.get(c);
-      Suspect own = view.owns(candidate) ? suspects.get(candidate.key().id()) : null;
-      lists.add(own != null && own.exact ? own.home.list : Squares.NONE);
-      if (own == null || !own.exact) {
-        places.add(c);
-        hunts.add(new BankSearch.Hunt(candidate.point(), squares.get(c), c % sources.size()));
-      }
-    }
-    List<double[]> found =
-        exhaustive
-            ? view.search()
-                .exact(
-                    Lists.transform(hunts, hunt -> new Search.Query(hunt.point, hunt.square)),
-                    k + 1)
-            : probeAll(hunts, depths.foreign(depth));
-    for (int h = 0; h < places.size(); h++) {
-      lists.set(places.get(h), found.get(h));
-    }
-    return IntStream.range(0, lists.size())
-        .mapToObj(c -> view.others(candidates.get(c), lists.get(c)))
-        .toList();
-  }
-
-  /** Stops early for a candidate that this bank's records alone put behind the cut-off. */
-  private List<double[]> probeAll(List<BankSearch.Hunt> hunts, Search.Probe how) {
-    for (List<BankSearch.Hunt> open = hunts; !open.isEmpty(); ) {
-      view.search().probe(open, k + 1, 16, how);
-      open =
-          open.stream()
-              .filter(
-                  hunt ->
-                      !view.search().finished(hunt)
-                          && Score.of(hunt.list, k) >= view.cutoff().score())
-              .toList();
-    }
-    return Lists.transform(hunts, hunt -> hunt.list);
+    return measurer.measure(candidates, squares, exhaustive, depth);
   }
 
   @Override
