@@ -77,7 +77,7 @@ final class CellBounds {
     int core = cell == index.shape.wildCell() ? -1 : inner(blocks, k + 1);
     Moments moments = core < 0 ? null : moments(cell, core);
     for (int i = from; i < to; i++) {
-      int slot = Ranking.number(items[i]);
+      int slot = Ranked.number(items[i]);
       Block block = index.blockOf(slot);
       double doubt = 0;
       double factor = 1;
@@ -89,7 +89,7 @@ final class CellBounds {
       }
       for (int bits = block.live(); bits != 0; bits &= bits - 1) {
         int row = Integer.numberOfTrailingZeros(bits);
-        double bound = Ranking.bound(items[i]);
+        double bound = Ranked.bound(items[i]);
         if (block.copies(row) > k) {
           bound = 0;
         } else if (moments != null) {
@@ -157,13 +157,13 @@ final class CellBounds {
     for (int i = from; i < to; i += GROUP) {
       int members = Math.min(GROUP, to - i);
       for (int j = 0; j < members; j++) {
-        decoded = query(Ranking.number(items[i + j]), decoded, j);
+        decoded = query(Ranked.number(items[i + j]), decoded, j);
       }
       Kernel.ACTIVE.scan(stride, tile, count, centered, norms, 0, noLimits, out);
       for (int j = 0; j < members; j++) {
         into.add(
             fromSquares(cell, first, items[i + j], j * count * WIDTH, count * WIDTH),
-            Ranking.number(items[i + j]));
+            Ranked.number(items[i + j]));
       }
     }
   }
@@ -182,15 +182,15 @@ final class CellBounds {
   }
 
   private double fromSquares(int cell, int first, long item, int at, int count) {
-    int slot = Ranking.number(item);
+    int slot = Ranked.number(item);
     Block block = index.blockOf(slot);
     double reach = index.cells[cell][first].reach();
     int self = index.placeOf(slot) >= first ? 1 : 0;
-    double guess = Math.min(Ranking.bound(item) * unit / k, block.reach() + reach);
+    double guess = Math.min(Ranked.bound(item) * unit / k, block.reach() + reach);
     float limit = Threshold.find(out, at, count, k + self, (float) (guess * guess));
     int others = Kernel.ACTIVE.countUnder(out, at, count, limit) - self;
     if (others < k || cell == index.shape.wildCell()) {
-      return Ranking.bound(item);
+      return Ranked.bound(item);
     }
     // Each computed square plus its doubt is at least zero, p's own too, so keeping that one is
     // safe.
@@ -205,7 +205,7 @@ final class CellBounds {
     sum -= (double) (others - kept) * rim;
     float coarse = Kernel.ACTIVE.sumUnder(out, at, count, limit, coarseness, 0);
     double error = index.shape.error(cell, Margins.up(coarse * SUM_MARGIN / kept));
-    return Math.min(Ranking.bound(item), score(sum / kept, cell, block, slot % WIDTH, error));
+    return Math.min(Ranked.bound(item), score(sum / kept, cell, block, slot % WIDTH, error));
   }
 
   /** The bound from a mean square between decoded positions, in the records' own units. */

@@ -69,8 +69,7 @@ public final class Climber {
     this.scheduler = scheduler;
     unit = index.shape.frame().unit;
 
-    // Larger k needs proportionally more rows to choose from.
-    int times = Math.ceilDiv(k, 64);
+    int times = breadth(k);
     nearCells = 4 * times;
     nodeCells = 32 * times;
     rungs =
@@ -99,9 +98,14 @@ public final class Climber {
     rungs.getFirst().nanos = scheduler.nanos() - start;
   }
 
+  /** A larger k needs this many times the rows to choose its neighbors from. */
+  public static int breadth(int k) {
+    return Math.ceilDiv(k, 64);
+  }
+
   /**
    * Settles what is under the cut-off, moves records at or over the floor up the rungs, best bound
-   * first, and returns about {@code beam} from the top as {@link Ranking} items that number slots.
+   * first, and returns about {@code beam} from the top as {@link Ranked} items that number slots.
    */
   public long[] climb(double cutoff, double floor, int beam) {
     this.cutoff = cutoff;
@@ -122,7 +126,7 @@ public final class Climber {
     settle(rungs.size() - 1);
     long[] best = top.take(floor, beam);
     for (long item : best) {
-      handOver(Ranking.number(item));
+      handOver(Ranked.number(item));
     }
     return best;
   }
@@ -132,7 +136,7 @@ public final class Climber {
     Rung rung = rungs.get(r);
     long start = scheduler.nanos();
     long[] taken = rungs.get(r - 1).waiting.take(floor, most);
-    Ranking.sortByNumber(taken);
+    Ranked.sortByNumber(taken);
     long[] items = r == FIRST_SCAN && index.memory.inherited() ? recall(taken) : taken;
     // The first rung's items are whole blocks.
     int slice = r == 1 ? SLICE / WIDTH : SLICE;
@@ -165,7 +169,7 @@ public final class Climber {
   private long[] recall(long[] items) {
     int kept = 0;
     for (long item : items) {
-      int slot = Ranking.number(item);
+      int slot = Ranked.number(item);
       Memory.Entry known = index.memory.recall(new Memory.Ref(index.ref(slot)), k + 1, nearCells);
       if (known == null) {
         items[kept++] = item;
@@ -173,7 +177,7 @@ public final class Climber {
         rungs
             .get(rungs.size() - (known.cells() < nodeCells ? 2 : 1))
             .waiting
-            .add(Math.min(Ranking.bound(item), known.witnesses().score(k, unit)), slot);
+            .add(Math.min(Ranked.bound(item), known.witnesses().score(k, unit)), slot);
       }
     }
     return Arrays.copyOf(items, kept);
@@ -194,8 +198,8 @@ public final class Climber {
   }
 
   private long records(int r, long item) {
-    Block block = index.blockOf(Ranking.number(item));
-    return r == 0 ? block.records() : block.copies(Ranking.number(item) % WIDTH);
+    Block block = index.blockOf(Ranked.number(item));
+    return r == 0 ? block.records() : block.copies(Ranked.number(item) % WIDTH);
   }
 
   /** The highest bound that still waits here, or -1. */
@@ -225,9 +229,9 @@ public final class Climber {
     return (items, from, to, into) -> {
       CellBounds bounds = new CellBounds(index, k);
       for (int first = from, end; first < to; first = end) {
-        int cell = index.cellOf(Ranking.number(items[first]));
+        int cell = index.cellOf(Ranked.number(items[first]));
         end = first + 1;
-        while (end < to && index.cellOf(Ranking.number(items[end])) == cell) {
+        while (end < to && index.cellOf(Ranked.number(items[end])) == cell) {
           end++;
         }
         step.run(bounds, cell, items, first, end, into);
@@ -245,7 +249,7 @@ public final class Climber {
   }
 
   private void probe(long[] items, int cells, Ranking into) {
-    int[] refs = Arrays.stream(items).mapToInt(item -> index.ref(Ranking.number(item))).toArray();
+    int[] refs = Arrays.stream(items).mapToInt(item -> index.ref(Ranked.number(item))).toArray();
     Arrays.stream(refs).forEach(index.pieces::expect);
     List<double[]> points = Arrays.stream(refs).mapToObj(index::point).toList();
     double[] radii = new double[items.length];
@@ -259,7 +263,7 @@ public final class Climber {
         near = near.measured(index, points.get(q));
       }
       near = index.memory.add(new Memory.Ref(refs[q]), near, k + 1, cells);
-      into.add(Math.min(Ranking.bound(items[q]), near.score(k, unit)), Ranking.number(items[q]));
+      into.add(Math.min(Ranked.bound(items[q]), near.score(k, unit)), Ranked.number(items[q]));
     }
   }
 }

@@ -84,8 +84,8 @@ class Nearest {
     Arrays.sort(items);
     size = Math.min(size, k);
     for (int i = 0; i < size; i++) {
-      uppers[i] = Witnesses.upper(items[i]);
-      refs[i] = (int) items[i];
+      uppers[i] = (float) Ranked.bound(items[i]);
+      refs[i] = Ranked.number(items[i]);
     }
     if (size == k) {
       radius = Math.min(radius, uppers[k - 1]);
@@ -95,7 +95,7 @@ class Nearest {
   private long[] thinned() {
     thin();
     long[] items = new long[size];
-    Arrays.setAll(items, i -> Witnesses.item(uppers[i], refs[i]));
+    Arrays.setAll(items, i -> Ranked.item(uppers[i], refs[i]));
     return items;
   }
 

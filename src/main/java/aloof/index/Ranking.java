@@ -1,5 +1,7 @@
 package aloof.index;
 
+import static aloof.index.Ranked.bound;
+
 import aloof.model.RecordId;
 import com.google.common.hash.Hashing;
 import java.util.Arrays;
@@ -9,18 +11,13 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /**
- * Numbers with bounds, from which the highest can be taken in bulk. Bounds are rounded up to
+ * {@link Ranked} items, from which the highest can be taken in bulk. Bounds are rounded up to
  * float32.
  */
 public final class Ranking {
-  /** The bound's bits, which order as the bound does, above the number. */
   private long[] items = new long[16];
 
   private int size;
-
-  public static double bound(long item) {
-    return Float.intBitsToFloat((int) (item >> 32));
-  }
 
   /**
    * A float32 above any possible score (at most 6.4e34), in an order that looks random and depends
@@ -34,15 +31,9 @@ public final class Ranking {
                     * 0x1p-32));
   }
 
-  public static int number(long item) {
-    return (int) item;
-  }
-
   void add(double bound, int number) {
     float rounded = (float) bound;
-    add(
-        (long) Float.floatToRawIntBits(rounded < bound ? Math.nextUp(rounded) : rounded) << 32
-            | number);
+    add(Ranked.item(rounded < bound ? Math.nextUp(rounded) : rounded, number));
   }
 
   private void add(long item) {
@@ -60,12 +51,6 @@ public final class Ranking {
 
   LongStream stream() {
     return Arrays.stream(items, 0, size);
-  }
-
-  static void sortByNumber(long[] items) {
-    Arrays.setAll(items, i -> Long.rotateLeft(items[i], 32));
-    Arrays.sort(items);
-    Arrays.setAll(items, i -> Long.rotateLeft(items[i], 32));
   }
 
   public int size() {

@@ -2,6 +2,7 @@ package aloof.solve;
 
 import aloof.index.CandidateBounds;
 import aloof.index.Index;
+import aloof.index.Ranked;
 import aloof.index.Ranking;
 import aloof.index.Search;
 import aloof.kernel.ExactPoints;
@@ -62,7 +63,7 @@ final class ClassicShard {
         open.size() < peek.getWanted() && waiting.size() > 0;
         most *= 2) {
       for (long item : waiting.take(0, most)) {
-        int slot = Ranking.number(item);
+        int slot = Ranked.number(item);
         if (!done.get(slot)) {
           List<Bounded> records = records(slot, peek.getBank(), judged);
           open.addAll(records);

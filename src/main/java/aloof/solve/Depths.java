@@ -48,7 +48,7 @@ final class Depths {
 
   private int cells(int inAll, int most, int depth) {
     int groups = view.shards().groups();
-    int first = Math.clamp(inAll / groups, most / 5 + 1, most) * Math.ceilDiv(view.k(), 64);
+    int first = Math.clamp(inAll / groups, most / 5 + 1, most) * Climber.breadth(view.k());
     if (depth == 0) {
       return first;
     }

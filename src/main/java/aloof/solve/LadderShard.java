@@ -2,7 +2,7 @@ package aloof.solve;
 
 import aloof.index.Climber;
 import aloof.index.Index;
-import aloof.index.Ranking;
+import aloof.index.Ranked;
 import aloof.model.RecordId;
 import aloof.proto.Question;
 import aloof.proto.RungCount;
@@ -66,8 +66,8 @@ final class LadderShard {
   private void climb(ShardTake take) {
     for (long item :
         climber.climb(cutoff.score(), Math.max(take.getFloor(), cutoff.score()), take.getBeam())) {
-      double bound = Ranking.bound(item);
-      int[] refs = index.refs(Ranking.number(item));
+      double bound = Ranked.bound(item);
+      int[] refs = index.refs(Ranked.number(item));
       // Equal records have equal scores, so all but the `top` smallest ids have that many ahead of
       // them.
       List<Handed> open =

@@ -1,5 +1,6 @@
 package aloof.solve;
 
+import aloof.index.Climber;
 import aloof.index.Index;
 import aloof.index.Search;
 import aloof.model.LiveRows;
@@ -78,7 +79,7 @@ final class Peers {
                 Lists.transform(
                     suspects, suspect -> new Search.Query(suspect.point, Double.POSITIVE_INFINITY)),
                 k + 1,
-                new Search.Probe(CELLS * Math.ceilDiv(k, 64), false, false));
+                new Search.Probe(CELLS * Climber.breadth(k), false, false));
     for (int s = 0; s < found.length; s++) {
       suspects.get(s).boundByPeers(found[s], k);
     }

@@ -6,7 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import aloof.index.Climber;
 import aloof.index.Index;
-import aloof.index.Ranking;
+import aloof.index.Ranked;
 import aloof.index.Search;
 import aloof.model.LiveRows;
 import aloof.model.RecordId;
@@ -123,8 +123,8 @@ class IndexPropertiesTest {
     Climber climber = new Climber(index, k, SCHEDULER);
     while (climber.rest() >= 0) {
       for (long item : climber.climb(0, 0, 4096)) {
-        for (int ref : index.refs(Ranking.number(item))) {
-          bounds.put(index.id(ref), Ranking.bound(item));
+        for (int ref : index.refs(Ranked.number(item))) {
+          bounds.put(index.id(ref), Ranked.bound(item));
         }
       }
     }
