@@ -2,7 +2,6 @@ package aloof.index;
 
 import aloof.model.Score;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 
 /**
@@ -10,7 +9,7 @@ import java.util.List;
  * those that still might at the end.
  */
 final class ExactNearest extends Nearest {
-  private record Suspect(double lower, int ref, int copies) {}
+  private record Suspect(double lower, int[] refs) {}
 
   private final Index index;
   private final Search.Query query;
@@ -30,7 +29,7 @@ final class ExactNearest extends Nearest {
       return;
     }
     super.offer(block, row, square, doubt, error);
-    suspects.add(new Suspect(lower, block.ref(index.layout, row), block.copies(row)));
+    suspects.add(new Suspect(lower, block.refs(index.layout, row)));
     // Float32 can't rank the neighbors of a very distant query, so their number must be bounded.
     if (suspects.size() >= 8 * k + 256) {
       suspects.removeIf(suspect -> suspect.lower > radius);
@@ -45,16 +44,14 @@ final class ExactNearest extends Nearest {
     double limit = found.size() == k ? Math.nextDown(found.getLast().square()) : query.square();
     for (Suspect suspect : suspects) {
       if (suspect.lower <= radius) {
-        index.pieces.expect(suspect.ref);
+        index.pieces.expect(suspect.refs[0]);
       }
     }
     for (Suspect suspect : suspects) {
       if (suspect.lower <= radius) {
-        double square = Score.squaredDistance(index.point(suspect.ref), query.point());
-        if (square <= limit) {
-          found.addAll(
-              Collections.nCopies(
-                  Math.min(k, suspect.copies), new Search.Neighbor(square, suspect.ref)));
+        double square = Score.squaredDistance(index.point(suspect.refs[0]), query.point());
+        for (int copy = 0; square <= limit && copy < Math.min(k, suspect.refs.length); copy++) {
+          found.add(new Search.Neighbor(square, suspect.refs[copy]));
         }
       }
     }

@@ -3,11 +3,15 @@ package aloof.index;
 import aloof.kernel.Layout;
 import aloof.model.LiveRows;
 import aloof.model.RecordId;
+import aloof.model.Score;
 import aloof.task.Scheduler;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Some partitions' records at one snapshot, clustered into cells and held at a byte a feature. It
@@ -38,6 +42,7 @@ public final class Index {
   private final int[] cellOfBlock;
   private final long builtBlocks;
   private final long records;
+  private final Map<Integer, Index> arrivals = new ConcurrentHashMap<>();
 
   private Index(
       Shape shape,
@@ -58,12 +63,60 @@ public final class Index {
         dead.isEmpty()
             ? stored
             : Arrays.stream(stored).map(cell -> without(cell, dead)).toArray(Block[][]::new);
-    firstBlocks = new int[cells.length + 1];
-    cellOfBlock = new int[(int) blocks(cells)];
+    firstBlocks = firstBlocks(cells);
+    cellOfBlock = cellOfBlock(firstBlocks);
+  }
+
+  private Index(Index whole, Block[][] cells) {
+    shape = whole.shape;
+    layout = whole.layout;
+    pieces = whole.pieces;
+    memory = whole.memory;
+    builtBlocks = whole.builtBlocks;
+    this.cells = cells;
+    stored = cells;
+    records = Arrays.stream(cells).flatMap(Arrays::stream).mapToLong(Block::records).sum();
+    firstBlocks = firstBlocks(cells);
+    cellOfBlock = cellOfBlock(firstBlocks);
+  }
+
+  private static int[] firstBlocks(Block[][] cells) {
+    int[] firsts = new int[cells.length + 1];
     for (int cell = 0; cell < cells.length; cell++) {
-      firstBlocks[cell + 1] = firstBlocks[cell] + cells[cell].length;
-      Arrays.fill(cellOfBlock, firstBlocks[cell], firstBlocks[cell + 1], cell);
+      firsts[cell + 1] = firsts[cell] + cells[cell].length;
     }
+    return firsts;
+  }
+
+  private static int[] cellOfBlock(int[] firsts) {
+    int[] cells = new int[firsts[firsts.length - 1]];
+    for (int cell = 0; cell + 1 < firsts.length; cell++) {
+      Arrays.fill(cells, firsts[cell], firsts[cell + 1], cell);
+    }
+    return cells;
+  }
+
+  /**
+   * The records that came after an earlier index of this size, for searching. No block holds
+   * records of two moves.
+   */
+  Index from(int size) {
+    return arrivals.computeIfAbsent(size, this::cutFrom);
+  }
+
+  private Index cutFrom(int size) {
+    return new Index(
+        this,
+        Arrays.stream(cells)
+            .map(
+                cell ->
+                    Arrays.stream(cell)
+                        .filter(
+                            block ->
+                                block.ref(layout, Integer.numberOfTrailingZeros(block.live()))
+                                    >= size)
+                        .toArray(Block[]::new))
+            .toArray(Block[][]::new));
   }
 
   private Block[] without(Block[] cell, BitSet dead) {
@@ -151,6 +204,18 @@ public final class Index {
   /** A live record's scaled values. */
   public double[] point(int ref) {
     return pieces.point(ref, shape.scales());
+  }
+
+  /** Some live records' defining squared distances from a point, in a list that may be changed. */
+  List<Search.Neighbor> measure(int[] refs, double[] point) {
+    for (int ref : refs) {
+      pieces.expect(ref);
+    }
+    List<Search.Neighbor> measured = new ArrayList<>(refs.length);
+    for (int ref : refs) {
+      measured.add(new Search.Neighbor(Score.squaredDistance(point(ref), point), ref));
+    }
+    return measured;
   }
 
   public RecordId id(int ref) {

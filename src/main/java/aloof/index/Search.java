@@ -16,12 +16,26 @@ import org.jspecify.annotations.Nullable;
 
 /** Nearest neighbors in an index, for many queries at once. A query's own record counts as one. */
 public final class Search {
-  /** A scaled point, and the squared radius at or under which its neighbors are wanted. */
-  public record Query(double[] point, double square) {}
+  /**
+   * A scaled point, and the squared radius at or under which its neighbors are wanted.
+   *
+   * @param salt hides a candidate in the {@link Memory}; otherwise 0
+   */
+  public record Query(double[] point, double square, long salt) {
+    public Query(double[] point, double square) {
+      this(point, square, 0);
+    }
+  }
 
   /** A record and its defining squared distance. */
   public record Neighbor(double square, int ref) {
-    static final Comparator<Neighbor> NEAREST_FIRST = Comparator.comparingDouble(Neighbor::square);
+    static final Comparator<Neighbor> NEAREST_FIRST = (a, b) -> Double.compare(a.square, b.square);
+
+    public static double[] squares(List<Neighbor> neighbors) {
+      double[] squares = new double[neighbors.size()];
+      Arrays.setAll(squares, i -> neighbors.get(i).square);
+      return squares;
+    }
   }
 
   /**
@@ -68,15 +82,7 @@ public final class Search {
         k,
         (from, to) -> {
           List<Query> part = Arrays.stream(open, from, to).mapToObj(queries::get).toList();
-          Witnesses[] near =
-              Prober.probe(
-                  index,
-                  Lists.transform(part, Query::point),
-                  part.stream()
-                      .mapToDouble(query -> radius(query) * (how.measured ? LOOSENESS : 1))
-                      .toArray(),
-                  how.own ? Memory.withSpare(k) : k,
-                  how.cells);
+          Witnesses[] near = probePart(part, how.own ? Memory.withSpare(k) : k, how);
           for (int i = 0; i < near.length; i++) {
             int q = open[from + i];
             Witnesses best = how.measured ? near[i].measured(index, part.get(i).point) : near[i];
@@ -88,6 +94,33 @@ public final class Search {
     return squares;
   }
 
+  /** What a probe finds, to be measured by the caller. */
+  Witnesses[] witnesses(List<Query> queries, int k, int cells) {
+    Witnesses[] found = new Witnesses[queries.size()];
+    inBatches(
+        found.length,
+        k,
+        (from, to) ->
+            System.arraycopy(
+                probePart(queries.subList(from, to), k, new Probe(cells, true, false)),
+                0,
+                found,
+                from,
+                to - from));
+    return found;
+  }
+
+  private Witnesses[] probePart(List<Query> part, int k, Probe how) {
+    return Prober.probe(
+        index,
+        Lists.transform(part, Query::point),
+        part.stream()
+            .mapToDouble(query -> radius(query) * (how.measured ? LOOSENESS : 1))
+            .toArray(),
+        k,
+        how.cells);
+  }
+
   /** Keeps what an exact search for the bank's own records found, for later probes. */
   public void remember(List<Query> queries, int k, List<List<Neighbor>> found) {
     for (int q = 0; q < queries.size(); q++) {
@@ -96,17 +129,17 @@ public final class Search {
               new Memory.Point(queries.get(q).point),
               Witnesses.of(found.get(q), unit),
               k,
-              Integer.MAX_VALUE);
+              Ball.ALL_CELLS);
     }
   }
 
   /** A range of a list. */
-  private interface Range {
+  interface Range {
     void run(int from, int to);
   }
 
   /** Splits queries over the cores. */
-  private void inBatches(int count, int k, Range range) {
+  void inBatches(int count, int k, Range range) {
     int size =
         Math.clamp(
             Math.ceilDiv(count, scheduler.cores()), 64, Prober.batch(index, k, scheduler.cores()));

@@ -1,6 +1,6 @@
 package aloof.index;
 
-import aloof.model.Score;
+import com.google.common.primitives.Longs;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -13,7 +13,7 @@ import java.util.List;
 final class Witnesses {
   static final Witnesses NONE = new Witnesses(new long[0]);
 
-  /** A distance's bits, which order as the distance does, above a reference. */
+  /** {@link Ranked} items of a distance and a reference. */
   private final long[] items;
 
   /** Takes over the items, which must be about different records. */
@@ -22,24 +22,14 @@ final class Witnesses {
     this.items = items;
   }
 
-  static long item(float upper, int ref) {
-    return (long) Float.floatToRawIntBits(upper) << 32 | ref;
-  }
-
-  static float upper(long item) {
-    return Float.intBitsToFloat((int) (item >> 32));
-  }
-
   private static long measuredItem(double square, int ref, double unit) {
-    return item(Margins.up(Math.sqrt(square) * unit + Margins.TINY), ref);
+    return Ranked.item(Margins.up(Math.sqrt(square) * unit + Margins.TINY), ref);
   }
 
-  /** A neighbor that stands for several equal records counts once. */
   static Witnesses of(List<Search.Neighbor> neighbors, double unit) {
     return new Witnesses(
         neighbors.stream()
             .mapToLong(neighbor -> measuredItem(neighbor.square(), neighbor.ref(), unit))
-            .distinct()
             .toArray());
   }
 
@@ -49,24 +39,20 @@ final class Witnesses {
 
   /** The same records without the index's margins, at one stored read each. */
   Witnesses measured(Index index, double[] point) {
-    for (long item : items) {
-      index.pieces.expect((int) item);
-    }
-    long[] exact = new long[items.length];
-    for (int i = 0; i < exact.length; i++) {
-      int ref = (int) items[i];
-      exact[i] =
-          measuredItem(
-              Score.squaredDistance(index.point(ref), point), ref, index.shape.frame().unit);
-    }
-    return new Witnesses(exact);
+    return of(neighbors(index, point), index.shape.frame().unit);
+  }
+
+  List<Search.Neighbor> neighbors(Index index, double[] point) {
+    int[] refs = new int[items.length];
+    Arrays.setAll(refs, i -> Ranked.number(items[i]));
+    return index.measure(refs, point);
   }
 
   Witnesses without(BitSet dead) {
     long[] alive = new long[items.length];
     int count = 0;
     for (long item : items) {
-      if (!dead.get((int) item)) {
+      if (!dead.get(Ranked.number(item))) {
         alive[count++] = item;
       }
     }
@@ -75,16 +61,12 @@ final class Witnesses {
 
   /** The nearest of both, each record once, at the lower of its two bounds. */
   Witnesses union(Witnesses other, int most) {
-    long[] byRef = new long[items.length + other.items.length];
-    Arrays.setAll(
-        byRef,
-        i -> Long.rotateLeft(i < items.length ? items[i] : other.items[i - items.length], 32));
-    Arrays.sort(byRef);
-    long[] once = new long[byRef.length];
+    long[] once = Longs.concat(items, other.items);
+    Ranked.sortByNumber(once);
     int count = 0;
-    for (int i = 0; i < byRef.length; i++) {
-      if (i == 0 || byRef[i] >> 32 != byRef[i - 1] >> 32) {
-        once[count++] = Long.rotateLeft(byRef[i], 32);
+    for (long item : once) {
+      if (count == 0 || Ranked.number(item) != Ranked.number(once[count - 1])) {
+        once[count++] = item;
       }
     }
     Arrays.sort(once, 0, count);
@@ -101,7 +83,7 @@ final class Witnesses {
     }
     double sum = 0;
     for (int i = 1; i <= k; i++) {
-      sum += upper(items[i]);
+      sum += Ranked.bound(items[i]);
     }
     return sum / unit;
   }
@@ -110,7 +92,7 @@ final class Witnesses {
   double[] squares(int most, double limit, double unit) {
     double[] squares = new double[Math.min(most, items.length)];
     for (int i = 0; i < squares.length; i++) {
-      squares[i] = upper(items[i]) / unit * (upper(items[i]) / unit);
+      squares[i] = Ranked.bound(items[i]) / unit * (Ranked.bound(items[i]) / unit);
       if (squares[i] > limit) {
         return Arrays.copyOf(squares, i);
       }

@@ -6,6 +6,7 @@ import aloof.model.Score;
 import aloof.model.Squares;
 import aloof.proto.AuditPlan;
 import aloof.proto.EntryMessage;
+import aloof.proto.Measure;
 import aloof.proto.ShardFetch;
 import com.google.common.collect.Lists;
 import java.util.Comparator;
@@ -77,13 +78,13 @@ final class AuditNominator implements Nominator {
   }
 
   @Override
-  public List<double[]> measure(
-      List<Candidate> candidates, List<Double> squares, boolean exhaustive, int depth) {
+  public List<double[]> measure(List<Candidate> candidates, Measure measure) {
     List<double[]> lists =
         view.search()
             .exact(
                 IntStream.range(0, candidates.size())
-                    .mapToObj(c -> new Search.Query(candidates.get(c).point(), squares.get(c)))
+                    .mapToObj(
+                        c -> new Search.Query(candidates.get(c).point(), measure.getSquares(c)))
                     .toList(),
                 view.k() + 1);
     return IntStream.range(0, lists.size())

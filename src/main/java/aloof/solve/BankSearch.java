@@ -23,14 +23,26 @@ final class BankSearch {
     /** Groups are probed in turn from this one. */
     final int firstGroup;
 
+    /** See {@link Search.Query}. */
+    final long salt;
+
     double square;
     double[] list = Squares.NONE;
     int probed;
 
     Hunt(double[] point, double square, int firstGroup) {
-      this.point = point;
-      this.square = square;
+      this(new Search.Query(point, square), firstGroup);
+    }
+
+    Hunt(Search.Query query, int firstGroup) {
+      point = query.point();
+      square = query.square();
+      salt = query.salt();
       this.firstGroup = firstGroup;
+    }
+
+    Search.Query query() {
+      return new Search.Query(point, square, salt);
     }
   }
 
@@ -135,9 +147,7 @@ final class BankSearch {
                   ShardRequest.newBuilder()
                       .setLook(
                           Codec.look(
-                                  byGroup.get(group).stream()
-                                      .map(hunt -> new Search.Query(hunt.point, hunt.square))
-                                      .toList(),
+                                  byGroup.get(group).stream().map(Hunt::query).toList(),
                                   neighbors,
                                   how.cells())
                               .setMeasured(how.measured())
@@ -161,7 +171,7 @@ final class BankSearch {
    * its first, so a hunt keeps the better of its two lists.
    */
   void probeAgain(List<Hunt> hunts, int neighbors, Search.Probe how) {
-    List<Hunt> again = hunts.stream().map(hunt -> new Hunt(hunt.point, hunt.square, 0)).toList();
+    List<Hunt> again = hunts.stream().map(hunt -> new Hunt(hunt.query(), 0)).toList();
     probe(again, neighbors, shards.groups(), how);
     for (int h = 0; h < hunts.size(); h++) {
       Hunt hunt = hunts.get(h);

@@ -2,6 +2,7 @@ package aloof.solve;
 
 import aloof.index.Search;
 import aloof.model.RecordId;
+import aloof.proto.Measure;
 import aloof.proto.ShardPeek;
 import aloof.proto.ShardReply;
 import aloof.proto.ShardRequest;
@@ -66,8 +67,7 @@ final class ClassicNominator implements Nominator {
   }
 
   @Override
-  public List<double[]> measure(
-      List<Candidate> candidates, List<Double> squares, boolean exhaustive, int depth) {
+  public List<double[]> measure(List<Candidate> candidates, Measure measure) {
     if (!candidates.stream().allMatch(candidate -> lists.containsKey(candidate.key()))) {
       lists.clear();
       List<double[]> found =

@@ -110,13 +110,21 @@ final class Codec {
             .setNeighbors(neighbors)
             .setCells(cells);
     queries.forEach(query -> look.addSquares(query.square()));
+    if (queries.stream().allMatch(query -> query.salt() != 0)) {
+      queries.forEach(query -> look.addSalts(query.salt()));
+    }
     return look;
   }
 
   static List<Search.Query> queries(ShardLook look) {
     List<double[]> points = points(look.getPoints(), look.getSquaresCount());
     return IntStream.range(0, points.size())
-        .mapToObj(q -> new Search.Query(points.get(q), look.getSquares(q)))
+        .mapToObj(
+            q ->
+                new Search.Query(
+                    points.get(q),
+                    look.getSquares(q),
+                    look.getSaltsCount() == 0 ? 0 : look.getSalts(q)))
         .toList();
   }
 }

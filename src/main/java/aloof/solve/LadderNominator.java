@@ -2,6 +2,7 @@ package aloof.solve;
 
 import aloof.model.RecordId;
 import aloof.model.Squares;
+import aloof.proto.Measure;
 import aloof.proto.ShardReply;
 import aloof.proto.ShardRequest;
 import aloof.proto.ShardTake;
@@ -220,9 +221,8 @@ final class LadderNominator implements Nominator {
   }
 
   @Override
-  public List<double[]> measure(
-      List<Candidate> candidates, List<Double> squares, boolean exhaustive, int depth) {
-    return measurer.measure(candidates, squares, exhaustive, depth);
+  public List<double[]> measure(List<Candidate> candidates, Measure measure) {
+    return measurer.measure(candidates, measure);
   }
 
   @Override

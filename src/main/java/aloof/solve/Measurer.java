@@ -4,6 +4,7 @@ import aloof.index.Search;
 import aloof.model.RecordId;
 import aloof.model.Score;
 import aloof.model.Squares;
+import aloof.proto.Measure;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,8 +27,7 @@ final class Measurer {
   }
 
   /** See {@link Nominator#measure}. */
-  List<double[]> measure(
-      List<Candidate> candidates, List<Double> squares, boolean exhaustive, int depth) {
+  List<double[]> measure(List<Candidate> candidates, Measure measure) {
     List<double[]> lists = new ArrayList<>();
     List<Integer> places = new ArrayList<>();
     List<BankSearch.Hunt> hunts = new ArrayList<>();
@@ -37,17 +37,18 @@ final class Measurer {
       lists.add(own != null && own.exact ? own.home.list : Squares.NONE);
       if (own == null || !own.exact) {
         places.add(c);
+        long salt = measure.getSaltsCount() == 0 ? 0 : measure.getSalts(c);
+        // By the salt, so that the same nodes are asked first each night.
+        int first = Math.floorMod(salt == 0 ? c : salt, view.shards().groups());
         hunts.add(
-            new BankSearch.Hunt(candidate.point(), squares.get(c), c % view.shards().groups()));
+            new BankSearch.Hunt(
+                new Search.Query(candidate.point(), measure.getSquares(c), salt), first));
       }
     }
     List<double[]> found =
-        exhaustive
-            ? view.search()
-                .exact(
-                    Lists.transform(hunts, hunt -> new Search.Query(hunt.point, hunt.square)),
-                    k + 1)
-            : probeAll(hunts, depths.foreign(depth));
+        measure.getExhaustive()
+            ? view.search().exact(Lists.transform(hunts, BankSearch.Hunt::query), k + 1)
+            : probeAll(hunts, depths.foreign(measure.getDepth()));
     for (int h = 0; h < places.size(); h++) {
       lists.set(places.get(h), found.get(h));
     }

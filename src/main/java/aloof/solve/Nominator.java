@@ -1,5 +1,6 @@
 package aloof.solve;
 
+import aloof.proto.Measure;
 import java.util.List;
 
 /** The part in which the two methods differ at a gateway. */
@@ -17,8 +18,7 @@ interface Nominator {
   Nominees nominate(int wanted);
 
   /** For each candidate, its nearest squares in this bank within its radius, itself left out. */
-  List<double[]> measure(
-      List<Candidate> candidates, List<Double> squares, boolean exhaustive, int depth);
+  List<double[]> measure(List<Candidate> candidates, Measure measure);
 
   /** Adds the counts of the rungs that the gateway holds. */
   void tally(Tallies tallies);

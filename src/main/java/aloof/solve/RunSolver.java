@@ -36,6 +36,7 @@ public final class RunSolver {
   private final Question question;
   private final List<String> names;
   private final RunKeeper keeper;
+  private final Salts salts;
   private final Scheduler scheduler;
   private final Exchange exchange;
   private final Scorer scorer;
@@ -51,7 +52,9 @@ public final class RunSolver {
   private int surveys;
   private long scoredExactly;
 
-  public RunSolver(Question question, Banks banks, RunKeeper keeper, Scheduler scheduler) {
+  public RunSolver(
+      Question question, Banks banks, RunKeeper keeper, Salts salts, Scheduler scheduler) {
+    this.salts = salts;
     this.question = question;
     this.keeper = keeper;
     this.scheduler = scheduler;
@@ -163,6 +166,9 @@ public final class RunSolver {
             new Scorer.Pending(
                 exchange.candidates.size(),
                 candidates.get(c).key(),
+                question.getMethod() == Question.Method.LADDER
+                    ? salts.of(candidates.get(c).point())
+                    : 0,
                 reply.getSquares(c),
                 reply.getBounds(c)));
         exchange.candidates.add(candidates.get(c));

@@ -20,6 +20,9 @@ final class Scorer {
 
     final Candidate.Key key;
 
+    /** From {@link Salts}, or 0 if nodes are to remember nothing. */
+    final long salt;
+
     /** It has k neighbors at or under this squared distance. */
     double square;
 
@@ -28,7 +31,8 @@ final class Scorer {
 
     boolean exact;
 
-    Pending(int place, Candidate.Key key, double square, double bound) {
+    Pending(int place, Candidate.Key key, long salt, double square, double bound) {
+      this.salt = salt;
       this.place = place;
       this.key = key;
       this.square = square;
@@ -126,10 +130,12 @@ final class Scorer {
         exchange.ask(
             b -> {
               var measure = kind.toBuilder();
-              batches
-                  .apply(b)
-                  .forEach(
-                      pending -> measure.addCandidates(pending.place).addSquares(pending.square));
+              for (Pending pending : batches.apply(b)) {
+                measure.addCandidates(pending.place).addSquares(pending.square);
+                if (pending.salt != 0) {
+                  measure.addSalts(pending.salt);
+                }
+              }
               return measure.getCandidatesCount() == 0
                   ? BankRequest.newBuilder()
                   : BankRequest.newBuilder().setMeasure(measure);

@@ -1,6 +1,7 @@
 package aloof.solve;
 
 import aloof.index.Index;
+import aloof.index.Revisits;
 import aloof.index.Search;
 import aloof.model.LiveRows;
 import aloof.model.Schema;
@@ -100,7 +101,8 @@ final class ShardRun {
   private void look(ShardLook look, ShardReply.Builder reply) {
     long start = scheduler.nanos();
     List<Search.Query> queries = Codec.queries(look);
-    if (look.getCells() > 0) {
+    boolean probing = look.getCells() > 0;
+    if (probing && look.getSaltsCount() == 0) {
       reply.setDistances(
           Codec.distances(
               Arrays.asList(
@@ -112,18 +114,11 @@ final class ShardRun {
       times.add("probes", 0, 0, scheduler.nanos() - start);
       return;
     }
-    List<List<Search.Neighbor>> found =
-        look.hasAbsorb()
-            ? classic().absorb(look.getAbsorb(), queries, look.getNeighbors())
-            : search.exact(queries, look.getNeighbors());
+    List<List<Search.Neighbor>> found = neighbors(look, queries);
     if (look.getOwn()) {
       search.remember(queries, look.getNeighbors(), found);
     }
-    reply.setDistances(
-        Codec.distances(
-            Lists.transform(
-                found, list -> list.stream().mapToDouble(Search.Neighbor::square).toArray()),
-            true));
+    reply.setDistances(Codec.distances(Lists.transform(found, Search.Neighbor::squares), !probing));
     if (look.getWithNeighbors()) {
       reply.setNeighbors(
           Codec.points(
@@ -132,6 +127,18 @@ final class ShardRun {
                   .map(neighbor -> index.point(neighbor.ref()))
                   .toList()));
     }
-    times.add("exact searches", 0, 0, scheduler.nanos() - start);
+    times.add(probing ? "probes" : "exact searches", 0, 0, scheduler.nanos() - start);
+  }
+
+  private List<List<Search.Neighbor>> neighbors(ShardLook look, List<Search.Query> queries) {
+    int k = look.getNeighbors();
+    if (look.hasAbsorb()) {
+      return classic().absorb(look.getAbsorb(), queries, k);
+    }
+    if (!look.getOwn() && look.getSaltsCount() == 0) {
+      return search.exact(queries, k);
+    }
+    Revisits revisits = new Revisits(index, queries, k, scheduler);
+    return look.getCells() > 0 ? revisits.probe(look.getCells()) : revisits.exact();
   }
 }

@@ -56,21 +56,21 @@ class IndexPropertiesTest {
     }
   }
 
-  private static LiveRows piece(int night, int count, Supplier<double[]> points) {
+  static LiveRows piece(int night, int count, Supplier<double[]> points) {
     double[] values =
         Stream.generate(points).limit(count).flatMapToDouble(Arrays::stream).toArray();
-    long[] ids = LongStream.range(0, count).map(row -> 10 * row + night).toArray();
+    long[] ids = LongStream.range(0, count).map(row -> 1000 * row + night).toArray();
     return new LiveRows(
         MemoryRows.of("night " + night, values.length / count, ids, values), new BitSet());
   }
 
-  private static LiveRows thinned(LiveRows piece, SplittableRandom random) {
+  static LiveRows thinned(LiveRows piece, SplittableRandom random) {
     BitSet dead = (BitSet) piece.dead().clone();
     random.ints(piece.rows().count() / 20, 0, piece.rows().count()).forEach(dead::set);
     return new LiveRows(piece.rows(), dead);
   }
 
-  private static Map<RecordId, double[]> live(List<LiveRows> pieces, double[] scales) {
+  static Map<RecordId, double[]> live(List<LiveRows> pieces, double[] scales) {
     Map<RecordId, double[]> live = new LinkedHashMap<>();
     for (LiveRows piece : pieces) {
       for (int row = 0; row < piece.rows().count(); row++) {

@@ -12,10 +12,12 @@ import aloof.model.Score;
 import aloof.proto.Question;
 import aloof.proto.RungCount;
 import aloof.task.ThreadScheduler;
+import com.google.common.collect.Maps;
 import com.google.common.primitives.Doubles;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
@@ -77,7 +79,7 @@ class SolverNightsTest {
   }
 
   @Test
-  void letsNodesRememberOnlyTheirOwnBanksRecords() {
+  void letsNodesRememberDistancesOnlyForTheirOwnBanksRecords() {
     MemoryConsortium consortium = consortium("gauss", 6000, 3, 2);
     Set<List<Double>> own = ConcurrentHashMap.newKeySet();
     Set<List<Double>> remembered = ConcurrentHashMap.newKeySet();
@@ -96,6 +98,30 @@ class SolverNightsTest {
     run(consortium);
     assertFalse(remembered.isEmpty());
     assertTrue(own.containsAll(remembered));
+  }
+
+  @Test
+  void saltsACandidateAlikeEachNightAndOtherwiseUnderAnotherCoordinator() {
+    MemoryConsortium consortium = consortium("gauss", 6000, 3, 2);
+    Map<List<Double>, Long> first = salts(consortium);
+    Map<List<Double>, Long> next = salts(consortium);
+    Map<List<Double>, Long> other = salts(consortium("gauss", 6000, 3, 2));
+    assertTrue(first.size() >= TOP);
+    assertEquals(first.size(), Set.copyOf(first.values()).size());
+    assertTrue(Maps.difference(first, next).entriesInCommon().size() >= TOP);
+    assertEquals(Map.of(), Maps.difference(first, next).entriesDiffering());
+    assertEquals(Map.of(), Maps.difference(first, other).entriesInCommon());
+  }
+
+  private static Map<List<Double>, Long> salts(MemoryConsortium consortium) {
+    Map<List<Double>, Long> salts = new ConcurrentHashMap<>();
+    consortium.watcher =
+        (_, request) ->
+            Codec.queries(request.getLook()).stream()
+                .filter(query -> query.salt() != 0)
+                .forEach(query -> salts.put(Doubles.asList(query.point()), query.salt()));
+    run(consortium);
+    return salts;
   }
 
   @Test

@@ -1,0 +1,71 @@
+package aloof.index;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
+
+/** A map of limited size, whose values last from run to run while they are used. */
+final class Shelf<K, V> {
+  /** How many runs may pass a value over. */
+  private static final int MAX_IDLE = 3;
+
+  /** What an item takes besides the numbers in its value. */
+  private static final int ITEM_BYTES = 160;
+
+  private record Item<V>(V value, int idle) {}
+
+  private final long maxBytes;
+  private final ToIntFunction<V> bytesOf;
+  private final Map<K, Item<V>> items = new HashMap<>();
+  private long bytes;
+  private boolean used;
+
+  Shelf(long maxBytes, ToIntFunction<V> bytesOf) {
+    this.maxBytes = maxBytes;
+    this.bytesOf = bytesOf;
+  }
+
+  /** The next run's shelf, with each value changed or, where that gives null, dropped. */
+  synchronized Shelf<K, V> next(Function<V, @Nullable V> change) {
+    Shelf<K, V> next = new Shelf<>(maxBytes, bytesOf);
+    items.forEach(
+        (key, item) -> {
+          int idle = item.idle + (used ? 1 : 0);
+          V value = idle > MAX_IDLE ? null : change.apply(item.value);
+          if (value != null) {
+            next.store(key, new Item<>(value, idle));
+          }
+        });
+    return next;
+  }
+
+  synchronized boolean isEmpty() {
+    return items.isEmpty();
+  }
+
+  synchronized @Nullable V get(K key) {
+    used = true;
+    Item<V> item = items.get(key);
+    if (item != null && item.idle > 0) {
+      items.put(key, new Item<>(item.value, 0));
+    }
+    return item == null ? null : item.value;
+  }
+
+  /** A full shelf takes no new keys. The best bounds come first, so it holds the dearest work. */
+  synchronized void put(K key, V value) {
+    used = true;
+    if (bytes < maxBytes || items.containsKey(key)) {
+      store(key, new Item<>(value, 0));
+    }
+  }
+
+  private void store(K key, Item<V> item) {
+    Item<V> old = items.put(key, item);
+    bytes +=
+        bytesOf.applyAsInt(item.value)
+            + (old == null ? ITEM_BYTES : -bytesOf.applyAsInt(old.value));
+  }
+}
