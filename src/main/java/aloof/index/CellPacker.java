@@ -4,7 +4,6 @@ import static aloof.kernel.Layout.WIDTH;
 
 import aloof.kernel.Layout;
 import java.nio.DoubleBuffer;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -22,7 +21,6 @@ final class CellPacker {
   private final Layout layout;
   private final Pieces pieces;
   private final int fields;
-  private final List<int[]> spare = new ArrayList<>();
   private final int[] buckets = new int[257];
   private int[] rows = {};
 
@@ -39,36 +37,30 @@ final class CellPacker {
     fields = layout.fields();
   }
 
-  void add(List<int[]> staged, int stagedRows) {
-    if (count + stagedRows > order.length) {
-      int capacity = (count + stagedRows) * 5 / 4;
-      rows = Arrays.copyOf(rows, Math.multiplyExact(capacity, fields));
-      order = new long[capacity];
-      moved = new long[capacity];
-    }
-    for (int r = 0; r < stagedRows; r += WIDTH) {
-      System.arraycopy(
-          staged.get(r / WIDTH),
-          0,
-          rows,
-          (count + r) * fields,
-          Math.min(WIDTH, stagedRows - r) * fields);
-    }
-    count += stagedRows;
-    spare.addAll(staged);
-  }
-
-  /** Packs all that was added, and starts afresh. */
-  Block[] pack(int cell) {
+  /** Packs a cell's staged rows, in blocks that are full but for the last. */
+  Block[] pack(int cell, List<int[]> staged, int stagedRows) {
+    gather(staged, stagedRows);
     sort();
     Map<Integer, int[]> twins = collapse();
     Block[] blocks = new Block[Math.ceilDiv(count, WIDTH)];
     for (int b = 0; b < blocks.length; b++) {
-      blocks[b] = block(cell, b * WIDTH, spare.get(b), twins);
+      blocks[b] = block(cell, b * WIDTH, staged.get(b), twins);
     }
-    spare.clear();
-    count = 0;
     return blocks;
+  }
+
+  private void gather(List<int[]> staged, int stagedRows) {
+    count = stagedRows;
+    if (count > order.length) {
+      int capacity = count + count / 4;
+      rows = new int[Math.multiplyExact(capacity, fields)];
+      order = new long[capacity];
+      moved = new long[capacity];
+    }
+    for (int r = 0; r < count; r += WIDTH) {
+      System.arraycopy(
+          staged.get(r / WIDTH), 0, rows, r * fields, Math.min(WIDTH, count - r) * fields);
+    }
   }
 
   /** A radix sort, four times quicker here than a comparison sort. Norms order as ints. */

@@ -1,60 +1,73 @@
 package aloof.index;
 
-import static aloof.kernel.Layout.WIDTH;
-
 import aloof.kernel.Kernel;
 import aloof.kernel.Layout;
 import aloof.model.Rows;
 import aloof.task.Scheduler;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 
-/** Reads records once, and turns them into the blocks of their cells. */
+/**
+ * Reads records once, and turns them into the blocks of their cells. Cache misses, not arithmetic,
+ * would set the pace, so rows wait at each of the tree's boughs until there are enough to share its
+ * tables. All workers fill the same blocks.
+ */
 final class Encoder {
-  /** Rows routed together: enough to share each fork's table, few enough to stay in the cache. */
-  private static final int BATCH_FLOATS = 4096 * 40;
+  private static final int WAITING_ROWS_PER_CELL = 4;
+  private static final int LEAST_WAITING_ROWS = 64;
 
-  /** With fewer, a large tree's lowest forks would fetch their tables for one row each. */
-  private static final int BATCH_ROWS_PER_CELL = 4;
-
-  /** Each worker keeps a part-filled block for every cell, so it needs this much work to pay. */
-  private static final int RECORDS_PER_WORKER = 100_000;
+  /** A worker needs this much work to pay for its waiting rows. */
+  private static final int RECORDS_PER_WORKER = 250_000;
 
   private final Shape shape;
   private final Layout layout;
+  private final int stride;
   private final Pieces pieces;
+  private final List<Router> boughs;
+  private final List<Staging> staged;
+  private final Staging wild;
 
   private Encoder(Shape shape, Pieces pieces) {
     this.shape = shape;
     this.layout = shape.layout();
+    this.stride = layout.stride();
     this.pieces = pieces;
+    boughs = shape.tree().boughs;
+    staged = boughs.stream().map(bough -> new Staging(layout, bough.ends.size())).toList();
+    wild = new Staging(layout, 1);
   }
 
   /** Each cell's blocks for the references from {@code first} on. */
   static Block[][] encode(Shape shape, Pieces pieces, int first, Scheduler scheduler) {
+    if (first == pieces.size()) {
+      return new Block[shape.cells()][0];
+    }
     Encoder encoder = new Encoder(shape, pieces);
     int count = Math.clamp((pieces.size() - first) / RECORDS_PER_WORKER, 1, scheduler.cores());
-    List<Worker> workers = Stream.generate(() -> encoder.new Worker()).limit(count).toList();
     Chunks chunks = new Chunks(pieces, first);
-    scheduler.parallel(count, w -> workers.get(w).run(chunks));
+    scheduler.parallel(count, _ -> encoder.new Worker().run(chunks));
     Block[][] cells = new Block[shape.cells()][];
     AtomicInteger next = new AtomicInteger();
-    scheduler.parallel(
-        count,
-        _ -> {
-          CellPacker packer = new CellPacker(shape, pieces);
-          for (int cell = next.getAndIncrement();
-              cell < cells.length;
-              cell = next.getAndIncrement()) {
-            for (Worker worker : workers) {
-              packer.add(worker.staged.set(cell, List.of()), worker.counts[cell]);
-            }
-            cells[cell] = packer.pack(cell);
-          }
-        });
+    scheduler.parallel(count, _ -> encoder.pack(next, cells));
     return cells;
+  }
+
+  private void pack(AtomicInteger next, Block[][] cells) {
+    CellPacker packer = new CellPacker(shape, pieces);
+    int bough = 0;
+    for (int cell = next.getAndIncrement(); cell < cells.length; cell = next.getAndIncrement()) {
+      while (bough + 1 < boughs.size() && firstCell(bough + 1) <= cell) {
+        bough++;
+      }
+      Staging staging = cell == shape.wildCell() ? wild : staged.get(bough);
+      int place = cell == shape.wildCell() ? 0 : cell - firstCell(bough);
+      cells[cell] = packer.pack(cell, staging.take(place), staging.count(place));
+    }
+  }
+
+  private int firstCell(int bough) {
+    return boughs.get(bough).ends.getFirst().leaf;
   }
 
   /** Deals out the references, a chunk of one piece at a time. */
@@ -77,78 +90,104 @@ final class Encoder {
     }
   }
 
-  private final class Worker {
-    /** Each cell's row-major blocks. */
-    final List<List<int[]>> staged =
-        new ArrayList<>(Stream.<List<int[]>>generate(ArrayList::new).limit(shape.cells()).toList());
+  /** The rows that wait at one bough, and their references. */
+  private final class Batch {
+    final float[] rows;
+    final int[] refs;
+    int count;
 
-    final int[] counts = new int[shape.cells()];
-    private final int[][] open = new int[shape.cells()][];
-    private final int batch =
-        Math.max(BATCH_FLOATS / layout.stride(), BATCH_ROWS_PER_CELL * shape.cells());
-    private final int capacity = Math.max(Rows.CHUNK, Math.min(pieces.size() + Rows.CHUNK, batch));
-    private final float[] rows = layout.newRows(capacity);
-    private final int[] refs = new int[capacity];
+    Batch(Router bough) {
+      refs = new int[Math.max(LEAST_WAITING_ROWS, WAITING_ROWS_PER_CELL * bough.ends.size())];
+      rows = layout.newRows(refs.length);
+    }
+  }
+
+  private final class Worker {
+    private final Batch[] waiting = boughs.stream().map(Batch::new).toArray(Batch[]::new);
+    private final int capacity =
+        Stream.of(waiting).mapToInt(batch -> batch.refs.length).max().orElseThrow();
+    private final Sorter sorter = new Sorter(stride, capacity);
     private final float[] gap = layout.newRows(1);
+
+    /** A batch's rows, encoded in the order of their cells. */
+    private final int[] encoded = new int[capacity * layout.fields() + Layout.LANES];
+
+    private int used;
 
     void run(Chunks chunks) {
       Frame.Reader reader = shape.frame().new Reader();
-      Tree.Sorter sorter = new Tree.Sorter(layout.stride(), capacity);
-      int held = 0;
-      for (boolean more = true; more; ) {
-        int[] chunk = chunks.take();
-        more = chunk[1] > 0;
-        if (more) {
-          int piece = pieces.pieceOf(chunk[0]);
-          reader.read(pieces.rows(piece), chunk[0] - pieces.start(piece), chunk[1], rows, held);
-          for (int r = 0; r < chunk[1]; r++) {
-            refs[held++] = chunk[0] + r;
-          }
-        }
-        if (!more || held + Rows.CHUNK > capacity) {
-          shape.tree().route(sorter, rows, held, this::stage);
-          held = 0;
-        }
+      float[] rows = layout.newRows(Rows.CHUNK);
+      Sorter trunkSorter = new Sorter(stride, Rows.CHUNK);
+      Router trunk = shape.tree().trunk;
+      for (int[] chunk = chunks.take(); chunk[1] > 0; chunk = chunks.take()) {
+        int first = chunk[0];
+        int piece = pieces.pieceOf(first);
+        reader.read(pieces.rows(piece), first - pieces.start(piece), chunk[1], rows);
+        trunk.route(
+            trunkSorter,
+            rows,
+            chunk[1],
+            (bough, offsets, from, to) -> hold(bough, rows, first, offsets, from, to));
+      }
+      for (int bough = 0; bough < waiting.length; bough++) {
+        stage(bough);
       }
     }
 
-    private void stage(int cell, int[] offsets, int from, int to) {
-      int stride = layout.stride();
-
+    private void hold(int bough, float[] rows, int firstRef, int[] offsets, int from, int to) {
+      Batch batch = waiting[bough];
       for (int i = from; i < to; i++) {
-        int at = room(cell);
-        int home = cell;
-        if (!(encode(cell, offsets[i], at) < Margins.WILD)) {
-          home = shape.wildCell();
-          at = room(home);
+        if (batch.count == batch.refs.length) {
+          stage(bough);
         }
-        open[home][at + layout.refField()] = refs[offsets[i] / stride];
-        counts[home]++;
+        System.arraycopy(rows, offsets[i], batch.rows, batch.count * stride, stride);
+        batch.refs[batch.count++] = firstRef + offsets[i] / stride;
       }
     }
 
-    private float encode(int cell, int offset, int at) {
+    private void stage(int bough) {
+      Batch batch = waiting[bough];
+      Router router = boughs.get(bough);
+      int firstCell = firstCell(bough);
+      int[] counts = new int[router.ends.size()];
+      used = 0;
+      router.route(
+          sorter,
+          batch.rows,
+          batch.count,
+          (end, offsets, from, to) ->
+              counts[end] = encode(firstCell + end, batch, offsets, from, to));
+      staged.get(bough).add(encoded, counts);
+      batch.count = 0;
+    }
+
+    /** Returns how many of the rows are not wild. */
+    private int encode(int cell, Batch batch, int[] offsets, int from, int to) {
+      int tame = 0;
+      for (int i = from; i < to; i++) {
+        int ref = batch.refs[offsets[i] / stride];
+        if (encode(cell, batch.rows, offsets[i], ref) < Margins.WILD) {
+          encoded[used + layout.refField()] = ref;
+          used += layout.fields();
+          tame++;
+        } else {
+          int[] row = new int[layout.fields()];
+          row[layout.refField()] = ref;
+          wild.add(row, new int[] {1});
+        }
+      }
+      return tame;
+    }
+
+    private float encode(int cell, float[] rows, int offset, int ref) {
+      float[] centers = shape.tree().centers;
       double[] anchor = shape.anchors()[cell];
       if (anchor == null) {
-        return Kernel.ACTIVE.encode(
-            layout, rows, offset, shape.tree().centers, cell * layout.stride(), open[cell], at);
+        return Kernel.ACTIVE.encode(layout, rows, offset, centers, cell * stride, encoded, used);
       }
-      Frame.offset(
-          shape.frame().precise(pieces.point(refs[offset / layout.stride()], shape.scales())),
-          anchor,
-          gap);
+      Frame.offset(shape.frame().precise(pieces.point(ref, shape.scales())), anchor, gap);
       return Kernel.ACTIVE.encode(
-          layout, gap, 0, shape.tree().centers, shape.wildCell() * layout.stride(), open[cell], at);
-    }
-
-    /** Where the cell's next row goes in its open block. */
-    private int room(int cell) {
-      int row = counts[cell] % WIDTH;
-      if (row == 0 && staged.get(cell).size() * WIDTH == counts[cell]) {
-        open[cell] = layout.newBlock();
-        staged.get(cell).add(open[cell]);
-      }
-      return row * layout.fields();
+          layout, gap, 0, centers, shape.wildCell() * stride, encoded, used);
     }
   }
 }

@@ -85,17 +85,17 @@ final class Frame {
     private final float[] floats = layout.newRows(Rows.CHUNK);
     private final double[] doubles = new double[Rows.CHUNK * scales.length];
 
-    /** Reads at most a chunk, to row {@code at} and on. */
-    void read(Rows source, int from, int count, float[] rows, int at) {
+    /** Reads at most a chunk. */
+    void read(Rows source, int from, int count, float[] rows) {
       if (narrow && !source.wide()) {
         source.read(from, count, floats);
-        Kernel.ACTIVE.shift(layout, floats, count, narrowOrigin, narrowUnit, rows, at);
+        Kernel.ACTIVE.shift(layout, floats, count, narrowOrigin, narrowUnit, rows, 0);
         return;
       }
       source.read(from, count, doubles);
       int features = scales.length;
       for (int r = 0; r < count; r++) {
-        int to = (at + r) * layout.stride();
+        int to = r * layout.stride();
         for (int f = 0; f < features; f++) {
           rows[to + f] = (float) shift(doubles[r * features + f] / scales[f], f);
         }

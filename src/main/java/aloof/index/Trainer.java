@@ -94,15 +94,15 @@ final class Trainer {
     }
     node.table = table(centers);
     node.children = Stream.generate(Tree.Node::new).limit(centers.size()).toArray(Tree.Node[]::new);
-    Tree.Sorter sorter = sorter(members);
-    int[] edges = sorter.split(node.table, centers.size(), rows, 0, members.length);
+    Sorter sorter = sorter(members);
+    int[] edges = sorter.split(node.table, 0, centers.size(), rows, 0, members.length);
     return IntStream.range(0, centers.size())
         .mapToObj(c -> Arrays.copyOfRange(sorter.offsets, edges[c], edges[c + 1]))
         .toArray(int[][]::new);
   }
 
-  private Tree.Sorter sorter(int[] members) {
-    Tree.Sorter sorter = new Tree.Sorter(stride, members.length);
+  private Sorter sorter(int[] members) {
+    Sorter sorter = new Sorter(stride, members.length);
     System.arraycopy(members, 0, sorter.offsets, 0, members.length);
     return sorter;
   }
@@ -123,9 +123,9 @@ final class Trainer {
         centers.add(seed);
       }
     }
-    Tree.Sorter sorter = sorter(some);
+    Sorter sorter = sorter(some);
     for (int step = 0; step < ITERATIONS && centers.size() > 1; step++) {
-      int[] edges = sorter.split(table(centers), centers.size(), rows, 0, some.length);
+      int[] edges = sorter.split(table(centers), 0, centers.size(), rows, 0, some.length);
       centers.clear();
       for (int c = 0; c + 1 < edges.length; c++) {
         if (edges[c] < edges[c + 1]) {
@@ -186,18 +186,19 @@ final class Trainer {
    * so that close centers far from the origin can still be told apart.
    */
   private float[] table(List<float[]> centers) {
-    float[] table = new float[(stride + 1) * LANES];
-    Arrays.fill(table, stride * LANES, table.length, Float.MAX_VALUE);
+    int fan = centers.size();
+    float[] table = new float[2 * LANES + (stride - 1) * fan];
+    Arrays.fill(table, 0, LANES, Float.MAX_VALUE);
     float[] first = centers.getFirst();
-    for (int lane = 0; lane < centers.size(); lane++) {
+    for (int lane = 0; lane < fan; lane++) {
       float[] center = centers.get(lane);
       double bias = 0;
       for (int f = 0; f < stride; f++) {
         float weight = first[f] - center[f];
-        table[f * LANES + lane] = weight;
+        table[LANES + f * fan + lane] = weight;
         bias -= weight * (first[f] - weight / 2.0);
       }
-      table[stride * LANES + lane] = (float) bias;
+      table[lane] = (float) bias;
     }
     return table;
   }

@@ -2,10 +2,8 @@ package aloof.index;
 
 import static aloof.kernel.Layout.LANES;
 
-import aloof.kernel.Kernel;
 import aloof.kernel.Layout;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -26,10 +24,8 @@ final class Tree {
     double spread;
   }
 
-  /** Receives the rows of one leaf, as offsets into the routed array. */
-  interface Sink {
-    void accept(int leaf, int[] offsets, int from, int to);
-  }
+  /** A bough's tables, centers and waiting rows should fit a core's own cache together. */
+  private static final int BOUGH_FLOATS = 512 * 40;
 
   final int leaves;
 
@@ -41,10 +37,14 @@ final class Tree {
 
   final Branches branches;
   final List<Node> leafNodes = new ArrayList<>();
-  private final Node root;
+
+  /** Leads to the boughs, the largest subtrees that are small enough. */
+  final Router trunk;
+
+  /** Each leads on to its leaves. */
+  final List<Router> boughs;
 
   Tree(Layout layout, Node root) {
-    this.root = root;
     collect(root, leafNodes);
     leaves = leafNodes.size();
     centers = layout.newRows(leaves + 1);
@@ -55,6 +55,18 @@ final class Tree {
     }
     columns = layout.columns(centers, leaves);
     branches = new Branches(layout, root, centers, leaves);
+    int most = Math.max(LANES, BOUGH_FLOATS / layout.stride());
+    trunk = new Router(root, node -> leaves(node) <= most);
+    boughs =
+        trunk.ends.stream().map(top -> new Router(top, node -> node.children.length == 0)).toList();
+  }
+
+  private static int leaves(Node node) {
+    int leaves = 0;
+    for (Node child : node.children) {
+      leaves += leaves(child);
+    }
+    return Math.max(1, leaves);
   }
 
   private static void collect(Node node, List<Node> found) {
@@ -63,69 +75,6 @@ final class Tree {
     }
     for (Node child : node.children) {
       collect(child, found);
-    }
-  }
-
-  /** Routes the first {@code count} rows. */
-  void route(Sorter sorter, float[] rows, int count, Sink sink) {
-    Arrays.setAll(sorter.offsets, i -> i < count ? i * sorter.stride : 0);
-    route(root, sorter, rows, 0, count, sink);
-  }
-
-  private static void route(Node node, Sorter sorter, float[] rows, int from, int to, Sink sink) {
-    if (node.children.length == 0) {
-      sink.accept(node.leaf, sorter.offsets, from, to);
-      return;
-    }
-    int[] edges = sorter.split(node.table, node.children.length, rows, from, to);
-    for (int child = 0; child < node.children.length; child++) {
-      if (edges[child] < edges[child + 1]) {
-        route(node.children[child], sorter, rows, edges[child], edges[child + 1], sink);
-      }
-    }
-  }
-
-  /** Reorders row offsets by their nearest center. For one thread. */
-  static final class Sorter {
-    final int stride;
-    final int[] offsets;
-    final int[] picks;
-    private final int[] moved;
-    private final int[] next = new int[LANES];
-
-    Sorter(int stride, int capacity) {
-      this.stride = stride;
-      offsets = new int[capacity + Kernel.ROUTED];
-      picks = new int[capacity + Kernel.ROUTED * (LANES + 1)];
-      moved = new int[capacity];
-    }
-
-    void pick(float[] table, float[] rows, int from, int to) {
-      for (int at = from; at < to; at += Kernel.ROUTED) {
-        Kernel.ACTIVE.route(stride, table, rows, offsets, at, picks);
-      }
-    }
-
-    /**
-     * Groups a range by child, and returns where each child's part starts and the last one ends.
-     */
-    int[] split(float[] table, int fan, float[] rows, int from, int to) {
-      pick(table, rows, from, to);
-      int[] edges = new int[fan + 1];
-      for (int i = from; i < to; i++) {
-        picks[i] = Math.min(picks[i], fan - 1);
-        edges[picks[i] + 1]++;
-      }
-      edges[0] = from;
-      for (int child = 0; child < fan; child++) {
-        next[child] = edges[child];
-        edges[child + 1] += edges[child];
-      }
-      for (int i = from; i < to; i++) {
-        moved[next[picks[i]]++] = offsets[i];
-      }
-      System.arraycopy(moved, from, offsets, from, to - from);
-      return edges;
     }
   }
 }

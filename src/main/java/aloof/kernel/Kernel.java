@@ -28,10 +28,19 @@ public interface Kernel {
   /**
    * For the {@link #ROUTED} rows whose offsets are {@code offsets[at]} and on, writes to {@code
    * picks[at]} and on the lane with the least {@code bias + row · weights}. The table has a vector
-   * of weights for each feature, then the biases. A row that isn't finite gets any lane. The last
-   * {@code ROUTED * LANES} ints of {@code picks} are scratch space.
+   * of biases, then {@code fan} weights for each feature, then room for a whole vector at the last.
+   * The lanes past {@code fan} need a bias that keeps them from winning. A row that isn't finite
+   * gets any lane. The last {@code ROUTED * LANES} ints of {@code picks} are scratch space.
    */
-  void route(int stride, float[] table, float[] rows, int[] offsets, int at, int[] picks);
+  void route(
+      int stride,
+      float[] tables,
+      int table,
+      int fan,
+      float[] rows,
+      int[] offsets,
+      int at,
+      int[] picks);
 
   /**
    * Writes a row's words, scale, grade and norm, row-major. Each feature is within 0.5001 scales of

@@ -21,14 +21,22 @@ final class PlainKernel implements Kernel {
   }
 
   @Override
-  public void route(int stride, float[] table, float[] rows, int[] offsets, int at, int[] picks) {
+  public void route(
+      int stride,
+      float[] tables,
+      int table,
+      int fan,
+      float[] rows,
+      int[] offsets,
+      int at,
+      int[] picks) {
     for (int r = at; r < at + ROUTED; r++) {
       float least = Float.POSITIVE_INFINITY;
       picks[r] = 0;
       for (int lane = 0; lane < LANES; lane++) {
-        float sum = table[stride * LANES + lane];
+        float sum = tables[table + lane];
         for (int f = 0; f < stride; f++) {
-          sum += table[f * LANES + lane] * rows[offsets[r] + f];
+          sum += tables[table + LANES + f * fan + lane] * rows[offsets[r] + f];
         }
         if (sum < least) {
           least = sum;

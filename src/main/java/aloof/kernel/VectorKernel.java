@@ -52,10 +52,18 @@ final class VectorKernel implements Kernel {
   }
 
   @Override
-  public void route(int stride, float[] table, float[] rows, int[] offsets, int at, int[] picks) {
+  public void route(
+      int stride,
+      float[] tables,
+      int table,
+      int fan,
+      float[] rows,
+      int[] offsets,
+      int at,
+      int[] picks) {
     int o0 = offsets[at], o1 = offsets[at + 1], o2 = offsets[at + 2], o3 = offsets[at + 3];
     int o4 = offsets[at + 4], o5 = offsets[at + 5], o6 = offsets[at + 6], o7 = offsets[at + 7];
-    FloatVector s0 = load(table, stride * LANES),
+    FloatVector s0 = load(tables, table),
         s1 = s0,
         s2 = s0,
         s3 = s0,
@@ -64,7 +72,7 @@ final class VectorKernel implements Kernel {
         s6 = s0,
         s7 = s0;
     for (int f = 0; f < stride; f++) {
-      FloatVector w = load(table, f * LANES);
+      FloatVector w = load(tables, table + LANES + f * fan);
       s0 = w.fma(all(rows[o0 + f]), s0);
       s1 = w.fma(all(rows[o1 + f]), s1);
       s2 = w.fma(all(rows[o2 + f]), s2);

@@ -199,7 +199,7 @@ class KernelTest {
             .map(
                 kernel -> {
                   int[] out = new int[Kernel.ROUTED * (LANES + 1)];
-                  kernel.route(40, table, values, offsets, 0, out);
+                  kernel.route(40, table, 3, LANES - 1, values, offsets, 0, out);
                   return Arrays.copyOf(out, Kernel.ROUTED);
                 })
             .toList();
