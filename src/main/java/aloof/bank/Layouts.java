@@ -1,5 +1,7 @@
 package aloof.bank;
 
+import static aloof.solve.Machines.COPIES;
+
 import aloof.model.Refusal;
 import aloof.proto.BankLayout;
 import aloof.proto.BankMachine;
@@ -22,7 +24,7 @@ final class Layouts {
   static BankLayout found(List<BankMachine> machines) {
     int count = machines.size();
     int partitions = PARTITIONS_PER_MACHINE * count;
-    int[] homes = new int[Math.min(Placement.COPIES, count) * partitions];
+    int[] homes = new int[Math.min(COPIES, count) * partitions];
     for (int i = 0; i < homes.length; i++) {
       int copy = i / partitions;
       int turn = i % partitions / count;
@@ -62,7 +64,7 @@ final class Layouts {
     if (layout.getMachines(index).getState() == State.RETIRED) {
       return layout;
     }
-    if (serving(layout.getMachinesList()).size() <= Placement.COPIES) {
+    if (serving(layout.getMachinesList()).size() <= COPIES) {
       throw new Refusal("Retiring " + name + " would leave fewer than three machines.");
     }
     return rebalance(withState(layout, index, State.RETIRED));
@@ -80,7 +82,7 @@ final class Layouts {
     List<Integer> serving = serving(layout.getMachinesList());
     int partitions = layout.getPartitions();
     int[] old = layout.getHomesList().stream().mapToInt(Integer::intValue).toArray();
-    int[] homes = new int[Math.min(Placement.COPIES, serving.size()) * partitions];
+    int[] homes = new int[Math.min(COPIES, serving.size()) * partitions];
     Arrays.fill(homes, -1);
     for (int start = 0; start < homes.length; start += partitions) {
       int[] load = new int[layout.getMachinesCount()];

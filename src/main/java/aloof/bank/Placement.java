@@ -13,8 +13,6 @@ import java.util.stream.IntStream;
 
 /** Which machines hold each partition, and which stand in for them. Immutable. */
 final class Placement {
-  static final int COPIES = 3;
-
   private final BankLayout layout;
   private final int copies;
   private final List<List<BankMachine>> ranked;

@@ -1,5 +1,7 @@
 package aloof.bank;
 
+import static aloof.solve.Machines.COPIES;
+
 import aloof.proto.BankHealth;
 import aloof.proto.BankMachine;
 import aloof.proto.CatalogHead;
@@ -152,7 +154,7 @@ final class Roster {
       return health.setSummary("Fewer than two machines are up, so loads fail.");
     }
     health.setReady(true);
-    if (copies < Placement.COPIES) {
+    if (copies < COPIES) {
       return health.setSummary(
           "A bank of fewer than three machines is for trials: it can't survive a lost machine.");
     }

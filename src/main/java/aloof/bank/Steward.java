@@ -1,5 +1,7 @@
 package aloof.bank;
 
+import static aloof.solve.Machines.COPIES;
+
 import aloof.proto.BankHealth;
 import aloof.proto.BankMachine;
 import aloof.proto.BankMachine.State;
@@ -60,13 +62,11 @@ final class Steward {
         placement.machines().stream().filter(m -> m.getState() == State.ACTIVE).toList();
     List<String> down = roster.down(active);
     // With many machines down the cause is likely the network, and copying would fill the rest.
-    if (down.isEmpty()
-        || active.size() <= Placement.COPIES
-        || 3 * down.size() > active.size() + 1) {
+    if (down.isEmpty() || active.size() <= COPIES || 3 * down.size() > active.size() + 1) {
       return;
     }
     BankHealth health = bank.health();
-    long share = health.getBytes() * Placement.COPIES / active.size();
+    long share = health.getBytes() * COPIES / active.size();
     Duration grace = LEAST_GRACE.plusSeconds(share / GRACE_BYTES_PER_SECOND);
     for (String node : down) {
       Duration silence = roster.silence(node);

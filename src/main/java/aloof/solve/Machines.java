@@ -7,6 +7,9 @@ import java.util.concurrent.CompletableFuture;
 
 /** A bank's nodes, as its gateway's solver sees them. */
 public interface Machines {
+  /** How many nodes should hold each partition. */
+  int COPIES = 3;
+
   /**
    * The position pinned for a snapshot. May block. Refuses a snapshot that is unknown or retired.
    */

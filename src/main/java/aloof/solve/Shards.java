@@ -1,5 +1,7 @@
 package aloof.solve;
 
+import static aloof.solve.Machines.COPIES;
+
 import aloof.model.Unavailable;
 import aloof.proto.Question;
 import aloof.proto.RungCount;
@@ -48,9 +50,6 @@ final class Shards {
    */
   private static final Duration MIN_LAG = Duration.ofSeconds(5);
 
-  /** How many of a partition's holders should have a copy. */
-  private static final int COPIES = 3;
-
   private static final class Group {
     /** The first choice, until stand-ins have beaten it. */
     @Nullable Shard whole;
@@ -58,6 +57,7 @@ final class Shards {
     final List<Integer> partitions = new ArrayList<>();
     final Map<Integer, String> standIns = new HashMap<>();
     long records = -1;
+    long indexNanos = -1;
     List<RungCount> tallies = List.of();
   }
 
@@ -171,9 +171,8 @@ final class Shards {
   private long indexNanos() {
     long[] times =
         groups.stream()
-            .flatMap(group -> group.tallies.stream())
-            .filter(rung -> rung.getName().equals(ShardRun.INDEX))
-            .mapToLong(rung -> (long) (rung.getSeconds() * 1e9))
+            .mapToLong(group -> group.indexNanos)
+            .filter(nanos -> nanos >= 0)
             .sorted()
             .toArray();
     return times.length == 0 ? 0 : times[(times.length - 1) / 2];
@@ -185,6 +184,7 @@ final class Shards {
       throw new IllegalStateException("two nodes count the same partitions differently");
     }
     group.records = records;
+    group.indexNanos = answer.stream().mapToLong(reply -> reply.message.getIndexNanos()).sum();
     Tallies all = new Tallies();
     for (Reply reply : answer) {
       all.addAll(reply.message.getRungsList());

@@ -5,7 +5,6 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import aloof.proto.Question;
-import aloof.proto.RungCount;
 import aloof.proto.ShardReply;
 import aloof.proto.ShardRequest;
 import aloof.sim.SimProcess;
@@ -76,10 +75,7 @@ class ShardsTest {
       }
       long work = partitions * A_PARTITION.toNanos();
       ShardReply answer =
-          ShardReply.newBuilder()
-              .setRecords(partitions)
-              .addRungs(RungCount.newBuilder().setName(ShardRun.INDEX).setSeconds(work / 1e9))
-              .build();
+          ShardReply.newBuilder().setRecords(partitions).setIndexNanos(work).build();
       var reply = new CompletableFuture<ShardReply>();
       if (partitions > 1 && ready.test(node)) {
         reply.complete(answer);
