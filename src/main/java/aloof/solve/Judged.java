@@ -1,6 +1,6 @@
 package aloof.solve;
 
-import aloof.kernel.ExactPoints;
+import aloof.kernel.FilteredPoints;
 import aloof.model.RecordId;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -11,7 +11,7 @@ import java.util.Set;
 
 /** The candidates of a run that have a verdict, each once however often it arrives. */
 final class Judged {
-  final ExactPoints points = new ExactPoints();
+  final FilteredPoints points = new FilteredPoints();
   final List<Candidate> candidates = new ArrayList<>();
 
   /** The bank's own records that need no more work, with their scores or bounds. */

@@ -1,5 +1,6 @@
 package aloof.solve;
 
+import aloof.kernel.FilteredPoints;
 import aloof.model.Score;
 import aloof.model.Squares;
 import com.google.common.collect.Lists;
@@ -25,7 +26,39 @@ final class Outlook {
   record Start(List<Open> open, double weight, int judged) {}
 
   /** What the window did for a record: its nearer foreign squares, and its triangle bounds. */
-  private record Helped(Open record, double[] nearer, double[] triangles) {}
+  private final class Helped implements FilteredPoints.Query {
+    final Open record;
+    final Squares.Smallest nearer = new Squares.Smallest(k, Squares.NONE);
+    final Squares.Smallest triangles = new Squares.Smallest(MOST_TRIANGLES, Squares.NONE);
+    private final Judged judged;
+
+    Helped(Open record, Judged judged) {
+      this.record = record;
+      this.judged = judged;
+    }
+
+    @Override
+    public double[] point() {
+      return record.point();
+    }
+
+    @Override
+    public double limit() {
+      double reach = record.bound() / k;
+      return Math.max(Squares.radius(record.neighbors(), k), reach * reach);
+    }
+
+    @Override
+    public void visit(int place, double square) {
+      if (judged.foreign(place) && square <= Squares.radius(record.neighbors(), k)) {
+        nearer.add(square);
+      }
+      // A record that was itself disclosed is paid for from the budget.
+      if (judged.foreign(place) || square > 0) {
+        triangles.add(judged.verdict(place) + k * Math.sqrt(square));
+      }
+    }
+  }
 
   /** Later candidates are more ordinary, so they lie nearer to the open records. */
   private static final double NEIGHBOR_GROWTH = 1.6;
@@ -60,12 +93,14 @@ final class Outlook {
     recent = verdicts(judged, from, view.cutoff().score());
     ownBefore = own(judged, 0, from);
     windowsPerRecord = windowsPerRecord(judged, from, end);
-    Helped[] each = new Helped[start.open().size()];
-    view.scheduler().parallel(each.length, i -> each[i] = help(start.open().get(i), judged, from));
     helped =
-        Arrays.stream(each)
-            .sorted(Comparator.comparingDouble(one -> one.record().bound()))
+        start.open().stream()
+            .sorted(Comparator.comparingDouble(Open::bound))
+            .map(record -> new Helped(record, judged))
             .toList();
+    List<List<Helped>> parts = Lists.partition(helped, 64);
+    view.scheduler()
+        .parallel(parts.size(), part -> judged.points.within(parts.get(part), from, end));
   }
 
   private static double[] verdicts(Judged judged, int from, double least) {
@@ -101,38 +136,17 @@ final class Outlook {
     return Math.max(1.0 / ownRecent, foreignPerOwn / (end - from - ownRecent));
   }
 
-  private Helped help(Open record, Judged judged, int from) {
-    double radius = Squares.radius(record.neighbors(), k);
-    double reach = record.bound() / k;
-    var nearer = new Squares.Smallest(k, Squares.NONE);
-    var triangles = new Squares.Smallest(MOST_TRIANGLES, Squares.NONE);
-    judged.points.within(
-        record.point(),
-        from,
-        Math.max(radius, reach * reach),
-        (place, square) -> {
-          if (judged.foreign(place) && square <= radius) {
-            nearer.add(square);
-          }
-          // A record that was itself disclosed is paid for from the budget.
-          if (judged.foreign(place) || square > 0) {
-            triangles.add(judged.verdict(place) + k * Math.sqrt(square));
-          }
-        });
-    return new Helped(record, nearer.list(), triangles.list());
-  }
-
   /** Whether the bank clearly has to disclose more than this many records in all. */
   boolean needsMoreThan(double budget) {
     double windows = left(budget) * windowsPerRecord;
     double cutoff = cutoffAt(budget);
-    List<Helped> open = helped.stream().filter(one -> one.record().bound() > cutoff).toList();
+    List<Helped> open = helped.stream().filter(one -> one.record.bound() > cutoff).toList();
     if (open.isEmpty()) {
       return false;
     }
     long covers =
         open.stream()
-            .flatMapToDouble(one -> Arrays.stream(one.triangles()))
+            .flatMapToDouble(one -> Arrays.stream(one.triangles.list()))
             .filter(bound -> bound <= cutoff)
             .count();
     // The share that no triangle bound reaches is smallest if they fall evenly.
@@ -165,7 +179,7 @@ final class Outlook {
 
   /** How many of the records that many windows of foreign neighbors leave over the cut-off. */
   private long stillOpen(List<Helped> open, double windows, double cutoff) {
-    long met = open.stream().mapToLong(one -> one.nearer().length).sum();
+    long met = open.stream().mapToLong(one -> one.nearer.list().length).sum();
     if (windows * high(met) >= (double) k * open.size() && met < FEW) {
       return 0;
     }
@@ -174,7 +188,7 @@ final class Outlook {
     int pools = Math.max(1, open.size() / POOL);
     for (List<Helped> pool : Lists.partition(open, Math.ceilDiv(open.size(), pools))) {
       double[] squares =
-          pool.stream().flatMapToDouble(one -> Arrays.stream(one.nearer())).sorted().toArray();
+          pool.stream().flatMapToDouble(one -> Arrays.stream(one.nearer.list())).sorted().toArray();
       double[] coming =
           IntStream.range(0, k)
               .mapToLong(rank -> (long) (rank * pool.size() / repeats))
@@ -183,7 +197,7 @@ final class Outlook {
               .toArray();
       count +=
           pool.stream()
-              .map(one -> Squares.merge(one.record().neighbors(), coming, k))
+              .map(one -> Squares.merge(one.record.neighbors(), coming, k))
               .filter(neighbors -> Score.of(neighbors, k) > cutoff)
               .count();
     }

@@ -1,10 +1,12 @@
 package aloof.solve;
 
 import aloof.index.Search;
+import aloof.kernel.FilteredPoints;
 import aloof.model.RecordId;
 import aloof.model.Score;
 import aloof.model.Squares;
 import com.google.common.collect.Lists;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -29,6 +31,9 @@ final class Suspect {
       this.label = label;
     }
   }
+
+  /** Candidates taken in before a record is asked whether it still needs more. */
+  private static final int LESSON = 8192;
 
   final RecordId id;
   final double[] point;
@@ -69,12 +74,37 @@ final class Suspect {
     }
   }
 
+  /** Takes in all the candidates that each has not seen, unless it is settled on the way. */
   static void learn(List<Suspect> suspects, BankView view) {
-    List<List<Suspect>> parts = Lists.partition(suspects, 256);
-    view.scheduler()
-        .parallel(
-            parts.size(),
-            part -> parts.get(part).forEach(suspect -> suspect.learn(view.judged(), view.k())));
+    List<Suspect> behind =
+        suspects.stream()
+            .filter(suspect -> suspect.behind(view))
+            .sorted(Comparator.comparingInt(suspect -> suspect.seen))
+            .toList();
+    List<List<Suspect>> parts = Lists.partition(behind, 256);
+    view.scheduler().parallel(parts.size(), part -> learnTogether(parts.get(part), view));
+  }
+
+  /** The one that has seen least comes first. */
+  private static void learnTogether(List<Suspect> part, BankView view) {
+    FilteredPoints points = view.judged().points;
+    List<Suspect> left = new ArrayList<>(part);
+    while (!left.isEmpty()) {
+      int from = left.getFirst().seen;
+      int to = Math.min(points.size(), from + LESSON);
+      List<Lesson> lessons =
+          left.stream()
+              .takeWhile(suspect -> suspect.seen < to)
+              .map(suspect -> suspect.new Lesson(view.judged(), view.k()))
+              .toList();
+      points.within(lessons, from, to);
+      lessons.forEach(lesson -> lesson.end(to));
+      left.removeIf(suspect -> !suspect.behind(view) || view.settled(suspect.id, suspect.bound));
+    }
+  }
+
+  private boolean behind(BankView view) {
+    return seen < view.judged().points.size();
   }
 
   private void lower(double value, Rung source) {
@@ -107,35 +137,58 @@ final class Suspect {
   }
 
   /**
-   * Takes in the candidates judged since the last call: as neighbors, and by the triangle bound.
-   * Each of q's k neighbors is within dist(p, q) more of p, and if p is one of them, q takes its
-   * place; so score(p) ≤ score(q) + k dist(p, q). Rounding moves each side by under (d + k + 3)
-   * 2^-53 of its size, and underflow by under k 2^-530. Equal records have the same score to the
-   * bit.
+   * Takes in some candidates: as neighbors, and by the triangle bound. Each of q's k neighbors is
+   * within dist(p, q) more of p, and if p is one of them, q takes its place; so score(p) ≤ score(q)
+   * + k dist(p, q). Rounding moves each side by under (d + k + 3) 2^-53 of its size, and underflow
+   * by under k 2^-530. Equal records have the same score to the bit.
    */
-  private void learn(Judged judged, int k) {
-    if (seen == judged.points.size()) {
-      return;
+  private final class Lesson implements FilteredPoints.Query {
+    private final Judged judged;
+    private final int k;
+    private final double radius;
+    private final Squares.Smallest nearest;
+    private boolean met;
+
+    Lesson(Judged judged, int k) {
+      this.judged = judged;
+      this.k = k;
+      radius = Squares.radius(neighbors(k), k);
+      nearest = new Squares.Smallest(k, foreign);
     }
-    Squares.Smallest nearest = new Squares.Smallest(k, foreign);
-    double limit = Math.max(Squares.radius(neighbors(k), k), bound / k * (bound / k));
-    judged.points.within(
-        point,
-        seen,
-        limit,
-        (place, square) -> {
-          if (judged.foreign(place)) {
-            nearest.add(square);
-          }
-          boolean equal = square == 0 && Arrays.equals(point, judged.candidates.get(place).point());
-          lower(
-              equal
-                  ? judged.verdict(place)
-                  : (judged.verdict(place) + k * Math.sqrt(square)) * (1 + 1e-12) + 1e-150,
-              Rung.TRIANGLE);
-        });
-    seen = judged.points.size();
-    foreign = nearest.list();
-    rescore(k);
+
+    @Override
+    public double[] point() {
+      return point;
+    }
+
+    @Override
+    public double limit() {
+      return Math.max(Math.min(radius, nearest.radius()), bound / k * (bound / k));
+    }
+
+    @Override
+    public void visit(int place, double square) {
+      if (place < seen) {
+        return;
+      }
+      if (judged.foreign(place)) {
+        nearest.add(square);
+        met = true;
+      }
+      boolean equal = square == 0 && Arrays.equals(point, judged.candidates.get(place).point());
+      lower(
+          equal
+              ? judged.verdict(place)
+              : (judged.verdict(place) + k * Math.sqrt(square)) * (1 + 1e-12) + 1e-150,
+          Rung.TRIANGLE);
+    }
+
+    void end(int place) {
+      seen = place;
+      if (met) {
+        foreign = nearest.list();
+        rescore(k);
+      }
+    }
   }
 }
