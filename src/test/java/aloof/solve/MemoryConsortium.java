@@ -6,6 +6,7 @@ import aloof.model.Limits;
 import aloof.model.LiveRows;
 import aloof.model.RecordId;
 import aloof.model.Schema;
+import aloof.model.Unavailable;
 import aloof.proto.BankReply;
 import aloof.proto.BankRequest;
 import aloof.proto.Progress;
@@ -24,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
+import java.util.function.ObjLongConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -42,11 +44,18 @@ final class MemoryConsortium implements Banks {
   /** By bank, then by node. Changing it makes the next snapshot. */
   final List<List<List<LiveRows>>> data = new ArrayList<>();
 
+  final Schema schema;
   final List<BankSolver> gateways = new ArrayList<>();
   long cap = -1;
 
   /** Sees each request to a node, with the number of its bank. */
   BiConsumer<Integer, ShardRequest> watcher = (_, _) -> {};
+
+  /** The numbers of the nodes that are dead in every bank. */
+  final Set<String> down = ConcurrentHashMap.newKeySet();
+
+  /** Sees the number of records disclosed so far after each round. */
+  ObjLongConsumer<Progress> afterRound = (_, _) -> {};
 
   final LongAdder nodeCalls = new LongAdder();
   final LongAdder nodeBytes = new LongAdder();
@@ -61,6 +70,7 @@ final class MemoryConsortium implements Banks {
   private long runs;
 
   MemoryConsortium(Schema schema, int banks, int nodes, Scheduler scheduler) {
+    this.schema = schema;
     this.scheduler = scheduler;
     salts = new Salts(scheduler);
     for (int b = 0; b < banks; b++) {
@@ -107,12 +117,15 @@ final class MemoryConsortium implements Banks {
 
       @Override
       public boolean isUp(String node) {
-        return true;
+        return !down.contains(node);
       }
 
       @Override
       public CompletableFuture<ShardReply> call(String node, ShardRequest request) {
         watcher.accept(bank, request);
+        if (!isUp(node)) {
+          return CompletableFuture.failedFuture(new Unavailable("The node is down."));
+        }
         return scheduler.fork(
             "node",
             () -> {
@@ -214,7 +227,9 @@ final class MemoryConsortium implements Banks {
           }
 
           @Override
-          public void save(int round, List<Entry> scored) {}
+          public void save(int round, List<Entry> scored) {
+            afterRound.accept(last[0], disclosed.values().stream().mapToLong(Set::size).sum());
+          }
 
           @Override
           public int round() {

@@ -6,6 +6,7 @@ import aloof.model.Entry;
 import aloof.model.LiveRows;
 import aloof.proto.Progress;
 import aloof.proto.Question;
+import aloof.proto.RungCount;
 import aloof.task.ThreadScheduler;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -14,7 +15,8 @@ import java.util.stream.IntStream;
 
 /**
  * Times the solver alone in one JVM, for profiling. Arguments: workload, banks, nodes, records a
- * node, then any of the steps ladder, classic, warm and night.
+ * node, then any of the steps ladder, classic, warm and night. With -Drounds=true it prints each
+ * round.
  */
 public final class SolverProfile {
   private SolverProfile() {}
@@ -60,6 +62,17 @@ public final class SolverProfile {
       String step, MemoryConsortium consortium, Question.Builder question, long records) {
     long cpu = cpuNanos();
     long start = System.nanoTime();
+    if (Boolean.getBoolean("rounds")) {
+      consortium.afterRound =
+          (progress, disclosed) ->
+              System.out.printf(
+                  "  %.1f s: round %d, %d disclosed, cut-off %s, %d open%n",
+                  (System.nanoTime() - start) / 1e9,
+                  progress.getRound() + 1,
+                  disclosed,
+                  progress.getCutoffsList().reversed().stream().findFirst().orElse(0.0),
+                  progress.getRungsList().stream().mapToLong(RungCount::getOpen).sum());
+    }
     var result = consortium.run(question);
     Progress progress = result.progress();
     System.out.printf(
