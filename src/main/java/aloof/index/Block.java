@@ -17,6 +17,32 @@ import org.jspecify.annotations.Nullable;
  *     block has no such row
  */
 record Block(int[] data, int live, float reach, float error, int @Nullable [] @Nullable [] twins) {
+  /** The first of a cell's innermost blocks that hold this many rows, or -1 if it has too few. */
+  static int inner(Block[] cell, int rows) {
+    for (int b = cell.length - 1, found = 0; b >= 0; b--) {
+      found += Integer.bitCount(cell[b].live);
+      if (found >= rows) {
+        return b;
+      }
+    }
+    return -1;
+  }
+
+  /**
+   * Sums a word of each cache line. Java has no prefetch, and this tight loop has many misses in
+   * flight at once, where the kernel's long loops have few.
+   */
+  static int touch(Block[] blocks, int from, int to) {
+    int sum = 0;
+    for (int b = from; b < to; b++) {
+      int[] data = blocks[b].data;
+      for (int at = 0; at < data.length; at += 16) {
+        sum += data[at];
+      }
+    }
+    return sum;
+  }
+
   int ref(Layout layout, int row) {
     int[] group = twins == null ? null : twins[row];
     return group == null ? data[layout.refField() * WIDTH + row] : group[0];

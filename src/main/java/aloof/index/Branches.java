@@ -1,13 +1,11 @@
 package aloof.index;
 
-import static aloof.kernel.Kernel.GROUP;
 import static aloof.kernel.Layout.WIDTH;
 
 import aloof.kernel.Kernel;
 import aloof.kernel.Layout;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -18,11 +16,8 @@ import java.util.stream.IntStream;
 final class Branches {
   private static final int MAX_LEAVES = 32;
 
-  /** With fewer cells than this, ranking them all is cheap and finds better ones. */
-  private static final int MIN_CELLS = 8192;
-
   /** A probe takes this many branches, and one more for each cell that it wants. */
-  private static final int LEAST_TAKEN = 32;
+  private static final int LEAST_TAKEN = 8;
 
   private final int stride;
 
@@ -69,33 +64,32 @@ final class Branches {
     return node.children.length == 0 ? node.leaf : firstLeaf(node.children[0]);
   }
 
-  /**
-   * The blocks of {@link Tree#columns} in which a group of queries should look for their nearest
-   * cells, in rising order.
-   *
-   * @param scratch has room for a group's squares to all leaves
-   */
-  int[] near(Queries queries, int first, long cells, float[] scratch) {
-    long wanted = LEAST_TAKEN + cells;
-    if (starts[count] < MIN_CELLS || wanted * GROUP >= count) {
-      return leafBlocks;
-    }
-    Kernel.ACTIVE.groupSquares(stride, columns, ownBlocks, queries.rows, first, scratch);
-    int padded = ownBlocks.length * WIDTH;
-    BitSet blocks = new BitSet();
-    float limit = 1;
-    for (int at = 0; at < Math.min(GROUP, queries.count - first) * padded; at += padded) {
-      Arrays.fill(scratch, at + count, at + padded, Float.POSITIVE_INFINITY);
-      limit = Stretches.limit(scratch, at, count, wanted, limit);
-      for (int base = 0; base < padded; base += WIDTH) {
-        for (int bits = Kernel.ACTIVE.under(scratch, at + base, limit);
-            bits != 0;
-            bits &= bits - 1) {
-          int branch = base + Integer.numberOfTrailingZeros(bits);
-          blocks.set(starts[branch] / WIDTH, Math.ceilDiv(starts[branch + 1], WIDTH));
+  /** For one thread. */
+  final class Finder {
+    private final Shortlist nearest = new Shortlist();
+    private final float[] squares = new float[ownBlocks.length * WIDTH];
+    private final int[] blocks = new int[leafBlocks.length];
+
+    /**
+     * The blocks of {@link Tree#columns} in which a row should look for its nearest cells, in
+     * rising order. There is at least one.
+     */
+    int[] near(float[] rows, int row, long cells) {
+      long wanted = LEAST_TAKEN + cells;
+      if (2 * wanted >= count) {
+        return leafBlocks;
+      }
+      Kernel.ACTIVE.blockSquares(stride, columns, ownBlocks, rows, row, squares);
+      int found = nearest.pick(squares, count, wanted);
+      int size = 0;
+      for (int i = 0, next = 0; i < found; i++) {
+        int branch = nearest.place(i);
+        next = Math.max(next, starts[branch] / WIDTH);
+        while (next * WIDTH < starts[branch + 1]) {
+          blocks[size++] = next++;
         }
       }
+      return size == 0 ? leafBlocks : Arrays.copyOf(blocks, size);
     }
-    return blocks.stream().toArray();
   }
 }

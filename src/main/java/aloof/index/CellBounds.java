@@ -27,8 +27,7 @@ final class CellBounds {
   private final float[] centered;
   private final float[] norms = new float[GROUP];
   private final float[] noLimits = new float[GROUP];
-  private float[] tile = {};
-  private float[] coarseness = {};
+  private final Pool pool;
   private float[] out = new float[WIDTH];
 
   CellBounds(Index index, int k) {
@@ -39,23 +38,13 @@ final class CellBounds {
     unit = index.shape.frame().unit;
     own = new float[layout.tileFloats()];
     centered = layout.newRows(GROUP);
-  }
-
-  /** The first of the innermost blocks that hold this many rows, or -1 if the cell has too few. */
-  private static int inner(Block[] blocks, int rows) {
-    for (int b = blocks.length - 1, found = 0; b >= 0; b--) {
-      found += Integer.bitCount(blocks[b].live());
-      if (found >= rows) {
-        return b;
-      }
-    }
-    return -1;
+    pool = new Pool(index);
   }
 
   /** A bound for each whole block: through the center, the core is within the two reaches. */
   void byReach(int cell, Ranking into) {
     Block[] blocks = index.cells[cell];
-    int core = inner(blocks, k + 1);
+    int core = Block.inner(blocks, k + 1);
     for (int b = 0; b < blocks.length; b++) {
       into.add(
           core < 0
@@ -74,7 +63,7 @@ final class CellBounds {
    */
   void byMoments(int cell, long[] items, int from, int to, Ranking into) {
     Block[] blocks = index.cells[cell];
-    int core = cell == index.shape.wildCell() ? -1 : inner(blocks, k + 1);
+    int core = cell == index.shape.wildCell() ? -1 : Block.inner(blocks, k + 1);
     Moments moments = core < 0 ? null : moments(cell, core);
     for (int i = from; i < to; i++) {
       int slot = Ranked.number(items[i]);
@@ -83,7 +72,7 @@ final class CellBounds {
       double factor = 1;
       if (moments != null) {
         Kernel.ACTIVE.scanOne(
-            layout, block.data(), block.live(), centered, 0, moments.meanNorm(), out);
+            layout, block.data(), block.live(), centered, 0, moments.meanNorm(), out, 0);
         doubt = index.shape.margins().square(block.reach(), blocks[core].reach());
         factor = index.placeOf(slot) >= core ? moments.rows() / (moments.rows() - 1.0) : 1;
       }
@@ -129,29 +118,17 @@ final class CellBounds {
   }
 
   /**
-   * Bounds from the nearest of the cell's innermost rows. If c of them lie within some radius, p
-   * aside, and c is at least k, the score is at most k times their root mean square distance and
-   * mean error.
+   * Bounds from the nearest of a {@link Pool}'s rows. If c of them lie within some radius, p aside,
+   * and c is at least k, the score is at most k times their root mean square distance and mean
+   * error.
    */
-  void byInnerRows(int cell, int rows, long[] items, int from, int to, Ranking into) {
-    Block[] blocks = index.cells[cell];
-    int first = Math.max(0, inner(blocks, rows));
-    int count = blocks.length - first;
-    if (tile.length < count * layout.tileFloats()) {
-      tile = new float[count * layout.tileFloats()];
-      out = new float[GROUP * count * WIDTH];
-      coarseness = new float[count * WIDTH];
-    }
-    for (int b = 0; b < count; b++) {
-      Kernel.ACTIVE.decode(
-          layout,
-          blocks[first + b].data(),
-          blocks[first + b].live(),
-          tile,
-          b * layout.tileFloats());
-      for (int row = 0; row < WIDTH; row++) {
-        coarseness[b * WIDTH + row] = layout.coarseness(blocks[first + b].data(), row);
-      }
+  void byPool(int cell, int rows, int lenders, long[] items, int from, int to, Ranking into) {
+    pool.fill(cell, rows);
+    // Fetching a lender's rows costs about what it saves one record.
+    pool.borrow(cell, Math.min(lenders, to - from));
+    int count = pool.blocks;
+    if (out.length < GROUP * count * WIDTH) {
+      out = new float[GROUP * pool.coarseness.length];
     }
     int decoded = -1;
     for (int i = from; i < to; i += GROUP) {
@@ -159,10 +136,10 @@ final class CellBounds {
       for (int j = 0; j < members; j++) {
         decoded = query(Ranked.number(items[i + j]), decoded, j);
       }
-      Kernel.ACTIVE.scan(stride, tile, count, centered, norms, 0, noLimits, out);
+      Kernel.ACTIVE.scan(stride, pool.tile, count, centered, norms, 0, noLimits, out);
       for (int j = 0; j < members; j++) {
         into.add(
-            fromSquares(cell, first, items[i + j], j * count * WIDTH, count * WIDTH),
+            fromSquares(cell, items[i + j], j * count * WIDTH, count * WIDTH),
             Ranked.number(items[i + j]));
       }
     }
@@ -181,11 +158,11 @@ final class CellBounds {
     return slot / WIDTH;
   }
 
-  private double fromSquares(int cell, int first, long item, int at, int count) {
+  private double fromSquares(int cell, long item, int at, int count) {
     int slot = Ranked.number(item);
     Block block = index.blockOf(slot);
-    double reach = index.cells[cell][first].reach();
-    int self = index.placeOf(slot) >= first ? 1 : 0;
+    double reach = pool.reach;
+    int self = index.placeOf(slot) >= pool.first ? 1 : 0;
     double guess = Math.min(Ranked.bound(item) * unit / k, block.reach() + reach);
     float limit = Threshold.find(out, at, count, k + self, (float) (guess * guess));
     int others = Kernel.ACTIVE.countUnder(out, at, count, limit) - self;
@@ -203,8 +180,8 @@ final class CellBounds {
     int inRim = others + self - Kernel.ACTIVE.countUnder(out, at, count, rim);
     int kept = Math.max(k, others - inRim);
     sum -= (double) (others - kept) * rim;
-    float coarse = Kernel.ACTIVE.sumUnder(out, at, count, limit, coarseness, 0);
-    double error = index.shape.error(cell, Margins.up(coarse * SUM_MARGIN / kept));
+    float coarse = Kernel.ACTIVE.sumUnder(out, at, count, limit, pool.coarseness, 0);
+    double error = index.shape.error(cell, Margins.up(coarse * SUM_MARGIN / kept)) + pool.slack;
     return Math.min(Ranked.bound(item), score(sum / kept, cell, block, slot % WIDTH, error));
   }
 

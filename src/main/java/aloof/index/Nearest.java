@@ -60,7 +60,7 @@ class Nearest {
   }
 
   /** Keeps the k smallest and few more, ties aside. */
-  private void thin() {
+  void thin() {
     if (uppers.length % WIDTH != 0 || size <= k) {
       return;
     }

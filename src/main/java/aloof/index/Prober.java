@@ -1,93 +1,167 @@
 package aloof.index;
 
-import aloof.kernel.Kernel;
+import aloof.task.Scheduler;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntConsumer;
+import java.util.function.Supplier;
 
 /**
- * Looks for neighbors only in the {@link Stretches} chosen for each query. It reads no stored
- * value.
+ * Looks for neighbors only in the {@link Stretches} chosen for each query, in waves from the most
+ * promising. It reads no stored value.
+ *
+ * <p>Fetching a stretch costs as much as measuring ten queries against it. So all cores work on one
+ * large batch of queries, and deal out the stretches.
  */
 final class Prober {
-  /** A probe visits few cells, so it takes many queries to find some that share one. */
+  /** Takes what was found for a query. It is called from several threads. */
+  interface Receiver {
+    void accept(int query, Witnesses found);
+  }
+
+  /** Each query also holds about 4k floats of neighbors. */
   private static final int BATCH_FLOATS = 16_384 * 40;
 
-  /** Deep probes are scanned in parts, so that their lists of visits stay a few megabytes. */
-  private static final int MAX_VISITS = 1 << 19;
+  /** Deep probes take smaller batches, so that their lists of visits stay a few megabytes. */
+  private static final int BATCH_VISITS = 1 << 21;
 
-  private Prober() {}
+  /** The queries, and the visits, that a core takes at once. */
+  private static final int QUERIES = 64;
+
+  private static final int VISITS = 512;
+
+  /** A further core is woken for each this many such portions. */
+  private static final int PORTIONS_PER_CORE = 2;
+
+  private final Index index;
+  private final Scheduler scheduler;
+  private final Stretches stretches;
+
+  Prober(Index index, Scheduler scheduler) {
+    this.index = index;
+    this.scheduler = scheduler;
+    stretches = new Stretches(index);
+  }
 
   /**
-   * The most queries at once on each of some threads. Each also holds about 4k floats of neighbors,
-   * so many threads share the room of two.
+   * For each point, finds about the k nearest within its radius, in the frame's units.
+   *
+   * @param cells about how many cells' worth of rows to look at
    */
-  static int batch(Index index, int k, int threads) {
-    return BATCH_FLOATS / Math.max(index.layout.stride(), k / 2) / Math.clamp(threads / 2, 1, 8);
+  void probe(List<double[]> points, double[] radii, int k, int cells, Receiver receiver) {
+    int most =
+        Math.min(
+            BATCH_FLOATS / Math.max(index.layout.stride(), k / 2),
+            Math.max(QUERIES, BATCH_VISITS / stretches.wanted(cells)));
+    for (int left = Math.ceilDiv(radii.length, most), from = 0, to; left > 0; left--, from = to) {
+      int first = from;
+      to = from + (radii.length - from) / left;
+      new Batch(points.subList(from, to), Arrays.copyOfRange(radii, from, to), k, cells)
+          .run((query, found) -> receiver.accept(first + query, found));
+    }
   }
 
-  /** For each point, about the k nearest that it finds within its radius, in the frame's units. */
-  static Witnesses[] probe(Index index, List<double[]> points, double[] radii, int k, int cells) {
-    Queries queries = Queries.of(index, points);
-    Nearest[] nearest = new Nearest[queries.count];
-    Arrays.setAll(nearest, q -> new Nearest(index.layout, k, radii[q]));
-    Stretches stretches = new Stretches(index);
-    Scanner scanner = new Scanner(index, queries, nearest);
-    // The nearest cell goes first, since it shrinks the radius most.
-    Visits first = new Visits(stretches);
-    Visits rest = new Visits(stretches);
-    Stretches.Sink sink = (query, stretch, early) -> (early ? first : rest).add(stretch, query);
-    for (int q = 0; q < queries.count; q += Kernel.GROUP) {
-      stretches.choose(queries, q, cells, sink);
-      if (q + Kernel.GROUP >= queries.count || rest.size >= MAX_VISITS) {
-        first.scan(scanner);
-        rest.scan(scanner);
-      }
-    }
-    return Arrays.stream(nearest).map(Nearest::witnesses).toArray(Witnesses[]::new);
-  }
-
-  /** The queries that visit each stretch. */
-  private static final class Visits {
-    private final Stretches stretches;
-    private int[] places = new int[256];
-    private int[] queries = new int[256];
-    private int size;
-
-    Visits(Stretches stretches) {
-      this.stretches = stretches;
-    }
-
-    void add(int stretch, int query) {
-      if (size == places.length) {
-        places = Arrays.copyOf(places, 2 * size);
-        queries = Arrays.copyOf(queries, 2 * size);
-      }
-      places[size] = stretch;
-      queries[size++] = query;
-    }
-
-    /** Sorts the visits by counting, makes them and forgets them. */
-    void scan(Scanner scanner) {
-      int[] ends = new int[stretches.count() + 1];
-      for (int i = 0; i < size; i++) {
-        ends[places[i] + 1]++;
-      }
-      for (int stretch = 1; stretch < ends.length; stretch++) {
-        ends[stretch] += ends[stretch - 1];
-      }
-      int[] sorted = new int[size];
-      for (int i = 0; i < size; i++) {
-        sorted[ends[places[i]]++] = queries[i];
-      }
-      for (int stretch = 0, i = 0; i < size; stretch++) {
-        if (i < ends[stretch]) {
-          for (; i < ends[stretch]; i++) {
-            scanner.admit(stretches.cell(stretch), sorted[i]);
+  /** Deals out the numbers under {@code count} in portions. Each core makes its own task. */
+  private void deal(int count, int portion, Supplier<IntConsumer> tasks) {
+    AtomicInteger next = new AtomicInteger();
+    IntConsumer core =
+        _ -> {
+          IntConsumer task = tasks.get();
+          for (int from; (from = next.getAndAdd(portion)) < count; ) {
+            for (int i = from; i < Math.min(count, from + portion); i++) {
+              task.accept(i);
+            }
           }
+        };
+    int cores = Math.min(scheduler.cores(), count / portion / PORTIONS_PER_CORE);
+    if (cores > 1) {
+      scheduler.parallel(cores, core);
+    } else if (count > 0) {
+      core.accept(0);
+    }
+  }
+
+  private final class Batch {
+    private final Queries queries;
+    private final Nearest[] nearest;
+    private final int waves;
+
+    /** Each query's stretches by wave. */
+    private final int[][][] routes;
+
+    Batch(List<double[]> points, double[] radii, int k, int cells) {
+      queries = new Queries(index, radii.length);
+      nearest = new Nearest[radii.length];
+      routes = new int[radii.length][][];
+      int[] sizes = stretches.waves(cells);
+      waves = sizes.length;
+      deal(
+          radii.length,
+          QUERIES,
+          () -> {
+            Chooser chooser = new Chooser(index, stretches, cells, sizes);
+            return q -> {
+              queries.set(q, points.get(q));
+              nearest[q] = new Nearest(index.layout, k, radii[q]);
+              routes[q] = chooser.choose(queries, q);
+            };
+          });
+    }
+
+    void run(Receiver receiver) {
+      for (int wave = 0; wave < waves; wave++) {
+        scan(visits(wave));
+        IntConsumer after =
+            wave + 1 < waves
+                ? q -> nearest[q].thin()
+                : q -> receiver.accept(q, nearest[q].witnesses());
+        deal(queries.count, QUERIES, () -> after);
+      }
+    }
+
+    /** Each is a stretch above a query. They are sorted by counting. */
+    private long[] visits(int wave) {
+      int[] starts = new int[stretches.count() + 1];
+      for (int[][] route : routes) {
+        for (int stretch : route[wave]) {
+          starts[stretch + 1]++;
+        }
+      }
+      for (int stretch = 1; stretch < starts.length; stretch++) {
+        starts[stretch] += starts[stretch - 1];
+      }
+      long[] visits = new long[starts[stretches.count()]];
+      for (int q = 0; q < routes.length; q++) {
+        for (int stretch : routes[q][wave]) {
+          visits[starts[stretch]++] = (long) stretch << 32 | q;
+        }
+      }
+      return visits;
+    }
+
+    private void scan(long[] visits) {
+      deal(
+          Math.ceilDiv(visits.length, VISITS),
+          1,
+          () -> {
+            Scanner scanner = new Scanner(index, queries, nearest, VISITS);
+            return part ->
+                scan(scanner, visits, part * VISITS, Math.min(visits.length, (part + 1) * VISITS));
+          });
+    }
+
+    private void scan(Scanner scanner, long[] visits, int from, int to) {
+      for (int i = from; i < to; i++) {
+        scanner.expect((int) visits[i]);
+      }
+      for (int i = from; i < to; i++) {
+        int stretch = (int) (visits[i] >> 32);
+        scanner.admit(stretches.cell(stretch), (int) visits[i]);
+        if (i + 1 == to || visits[i + 1] >> 32 != stretch) {
           scanner.probe(stretches.cell(stretch), stretches.from(stretch), stretches.to(stretch));
         }
       }
-      size = 0;
     }
   }
 }

@@ -1,6 +1,5 @@
 package aloof.index;
 
-import aloof.kernel.Kernel;
 import aloof.kernel.Layout;
 import java.util.Arrays;
 import java.util.List;
@@ -17,23 +16,30 @@ final class Queries {
   final double[] pointErrors;
   final double[] errors;
 
-  private Queries(Layout layout, int count) {
+  private final Frame frame;
+  private final Layout layout;
+
+  /** Each must then be set, which different threads may do. */
+  Queries(Index index, int count) {
+    frame = index.shape.frame();
+    layout = index.layout;
     this.count = count;
     points = new double[count][];
-    rows = layout.newRows(count + Kernel.GROUP);
+    rows = layout.newRows(count);
     pointErrors = new double[count];
     errors = new double[count];
   }
 
   static Queries of(Index index, List<double[]> points) {
-    Queries queries = new Queries(index.layout, points.size());
+    Queries queries = new Queries(index, points.size());
     for (int q = 0; q < points.size(); q++) {
-      queries.set(index.layout, q, index.shape.frame().precise(points.get(q)));
+      queries.set(q, points.get(q));
     }
     return queries;
   }
 
-  private void set(Layout layout, int q, double[] point) {
+  void set(int q, double[] scaled) {
+    double[] point = frame.precise(scaled);
     int at = q * layout.stride();
     for (int f = 0; f < point.length; f++) {
       rows[at + f] = (float) point[f];

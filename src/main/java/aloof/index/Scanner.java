@@ -25,7 +25,7 @@ final class Scanner {
   private static final int TILE_BLOCKS = 4;
 
   /** Decoding a tile doesn't pay for fewer queries. */
-  private static final int TILE_VISITORS = 3;
+  static final int TILE_VISITORS = 3;
 
   /** The sieve pays while {@link #busy} is under this. */
   private static final double QUIET = 0.4;
@@ -34,7 +34,9 @@ final class Scanner {
   private final Layout layout;
   private final Margins margins;
   private final int stride;
+  private final Queries queries;
   private final Nearest[] nearest;
+  private final Harvester harvester;
   private final Visitors visitors;
   private final Sieve sieve;
   private final float[] tile;
@@ -50,18 +52,25 @@ final class Scanner {
   /** Whether the scan is for upper bounds only, so that no row needs the benefit of the doubt. */
   private boolean probing;
 
-  /** Keeps the compiler from removing {@link #touch}. */
+  /** Keeps the compiler from removing {@link Block#touch}. */
   int touched;
 
   Scanner(Index index, Queries queries, Nearest[] nearest) {
+    this(index, queries, nearest, queries.count);
+  }
+
+  /** For at most this many visitors at once. Other scanners may share the {@code nearest}. */
+  Scanner(Index index, Queries queries, Nearest[] nearest, int capacity) {
+    this.queries = queries;
     this.index = index;
     this.nearest = nearest;
     layout = index.layout;
     margins = index.shape.margins();
     stride = layout.stride();
     tile = new float[TILE_BLOCKS * layout.tileFloats()];
-    visitors = new Visitors(index.shape, queries);
-    sieve = new Sieve(layout, queries.count);
+    visitors = new Visitors(index.shape, queries, nearest, capacity);
+    harvester = new Harvester(layout, visitors);
+    sieve = new Sieve(layout, capacity);
   }
 
   /**
@@ -72,9 +81,18 @@ final class Scanner {
     return margins.reaches(offset, nearest[query].radius + error + reach);
   }
 
+  /** Fetches a query that will soon be admitted. See {@link Block#touch}. */
+  void expect(int query) {
+    float sum = (float) (nearest[query].radius + queries.errors[query]);
+    for (int f = 0; f < stride + 15; f += 16) {
+      sum += queries.rows[query * stride + Math.min(f, stride - 1)];
+    }
+    touched += Float.floatToRawIntBits(sum);
+  }
+
   /** Adds a query to the next {@link #scan} of this cell. */
   void admit(int cell, int query) {
-    visitors.add(cell, query, nearest[query].radius);
+    visitors.add(cell, query);
   }
 
   /**
@@ -97,16 +115,19 @@ final class Scanner {
   }
 
   /**
-   * Scans some of a cell's blocks from the inside out, for upper bounds only: it may pass over a
-   * row at the very edge of the radius.
+   * Scans a stretch for upper bounds only: it may pass over a row at the very edge of the radius.
    */
   void probe(int cell, int from, int to) {
+    Block[] blocks = index.cells[cell];
     probing = true;
-    visitors.dismiss(index.cells[cell][from].reach(), null);
-    for (int end = to, count; end > from && visitors.count > 0; end -= count) {
-      boolean sifting = worthSifting();
-      count = Math.min(sifting ? Sieve.BLOCKS : TILE_BLOCKS, end - from);
-      step(cell, end - count, count, sifting, null);
+    visitors.dismiss(blocks[from].reach(), null);
+    if (worthSifting()) {
+      for (int b = from; b < to; b += Sieve.BLOCKS) {
+        step(cell, b, Math.min(Sieve.BLOCKS, to - b), true, null);
+      }
+    } else if (visitors.count > 0) {
+      touched += Block.touch(blocks, from, to);
+      observe(harvester.harvest(cell, blocks, from, to - from), to - from);
     }
     leave();
   }
@@ -126,29 +147,17 @@ final class Scanner {
     if (visitors.count == 0) {
       return;
     }
-    touch(index.cells[cell], first, count);
+    touched += Block.touch(index.cells[cell], first, first + count);
     if (watcher == null && visitors.count < TILE_VISITORS) {
       scanAlone(cell, first, count);
       return;
     }
-    int found = sifting ? sift(cell, first, count) : scanTile(cell, first, count, watcher);
-    // A small step says little, so the past counts as 64 more pairs.
-    busy = (64 * busy + found) / (64 + count * visitors.count);
+    observe(sifting ? sift(cell, first, count) : scanTile(cell, first, count, watcher), count);
   }
 
-  /**
-   * Reads a word of each cache line. Java has no prefetch, and this tight loop has many misses in
-   * flight at once, where the kernel's long loops have few.
-   */
-  private void touch(Block[] blocks, int first, int count) {
-    int sum = 0;
-    for (int b = first; b < first + count; b++) {
-      int[] data = blocks[b].data();
-      for (int at = 0; at < data.length; at += 16) {
-        sum += data[at];
-      }
-    }
-    touched += sum;
+  private void observe(int found, int count) {
+    // A small step says little, so the past counts as 64 more pairs.
+    busy = (64 * busy + found) / (64 + count * visitors.count);
   }
 
   private void scanAlone(int cell, int first, int count) {
@@ -244,7 +253,7 @@ final class Scanner {
 
   private void measure(int cell, Block block, int rows, int v, float limit) {
     Kernel.ACTIVE.scanOne(
-        layout, block.data(), rows, visitors.centered, v * stride, visitors.norms[v], out);
+        layout, block.data(), rows, visitors.centered, v * stride, visitors.norms[v], out, 0);
     collect(cell, block, v, 0, rows & Kernel.ACTIVE.under(out, 0, limit));
   }
 
@@ -265,20 +274,13 @@ final class Scanner {
     if (rows == 0) {
       return;
     }
-    Nearest best = nearest[visitors.numbers[v]];
-    double slack = visitors.errors[v] + index.shape.error(cell, 0);
-    float twoGammas = (float) (2 * margins.gamma());
-    for (int bits = rows & block.live(); bits != 0; bits &= bits - 1) {
-      int row = Integer.numberOfTrailingZeros(bits);
-      float error = (float) (slack + margins.perScale() * layout.coarseness(block.data(), row));
-      // (a + b)² ≤ 2 (a² + b²) spares a root.
-      best.offer(
-          block,
-          row,
-          out[at + row],
-          twoGammas * (visitors.norms[v] + layout.norm(block.data(), row)),
-          error);
+    Nearest best = visitors.nearest(v);
+    synchronized (best) {
+      for (int bits = rows & block.live(); bits != 0; bits &= bits - 1) {
+        int row = Integer.numberOfTrailingZeros(bits);
+        visitors.offer(v, best, cell, block, row, out[at + row]);
+      }
+      visitors.radii[v] = best.radius;
     }
-    visitors.radii[v] = best.radius;
   }
 }

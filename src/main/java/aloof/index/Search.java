@@ -77,17 +77,14 @@ public final class Search {
       }
     }
     int[] open = IntStream.range(0, found.length).filter(q -> found[q] == null).toArray();
-    inBatches(
-        open.length,
-        k,
-        (from, to) -> {
-          List<Query> part = Arrays.stream(open, from, to).mapToObj(queries::get).toList();
-          Witnesses[] near = probePart(part, how.own ? Memory.withSpare(k) : k, how);
-          for (int i = 0; i < near.length; i++) {
-            int q = open[from + i];
-            Witnesses best = how.measured ? near[i].measured(index, part.get(i).point) : near[i];
-            found[q] = how.own ? index.memory.add(keys[q], best, k, how.cells) : best;
-          }
+    probe(
+        Arrays.stream(open).mapToObj(queries::get).toList(),
+        how.own ? Memory.withSpare(k) : k,
+        how,
+        (i, near) -> {
+          int q = open[i];
+          Witnesses best = how.measured ? near.measured(index, queries.get(q).point) : near;
+          found[q] = how.own ? index.memory.add(keys[q], best, k, how.cells) : best;
         });
     double[][] squares = new double[found.length][];
     Arrays.setAll(squares, q -> found[q].squares(k, queries.get(q).square, unit));
@@ -97,28 +94,20 @@ public final class Search {
   /** What a probe finds, to be measured by the caller. */
   Witnesses[] witnesses(List<Query> queries, int k, int cells) {
     Witnesses[] found = new Witnesses[queries.size()];
-    inBatches(
-        found.length,
-        k,
-        (from, to) ->
-            System.arraycopy(
-                probePart(queries.subList(from, to), k, new Probe(cells, true, false)),
-                0,
-                found,
-                from,
-                to - from));
+    probe(queries, k, new Probe(cells, true, false), (q, near) -> found[q] = near);
     return found;
   }
 
-  private Witnesses[] probePart(List<Query> part, int k, Probe how) {
-    return Prober.probe(
-        index,
-        Lists.transform(part, Query::point),
-        part.stream()
-            .mapToDouble(query -> radius(query) * (how.measured ? LOOSENESS : 1))
-            .toArray(),
-        k,
-        how.cells);
+  private void probe(List<Query> queries, int k, Probe how, Prober.Receiver receiver) {
+    new Prober(index, scheduler)
+        .probe(
+            Lists.transform(queries, Query::point),
+            queries.stream()
+                .mapToDouble(query -> radius(query) * (how.measured ? LOOSENESS : 1))
+                .toArray(),
+            k,
+            how.cells,
+            receiver);
   }
 
   /** Keeps what an exact search for the bank's own records found, for later probes. */
@@ -140,9 +129,7 @@ public final class Search {
 
   /** Splits queries over the cores. */
   void inBatches(int count, int k, Range range) {
-    int size =
-        Math.clamp(
-            Math.ceilDiv(count, scheduler.cores()), 64, Prober.batch(index, k, scheduler.cores()));
+    int size = Math.max(64, Math.ceilDiv(count, scheduler.cores()));
     scheduler.parallel(
         Math.ceilDiv(count, size),
         part -> range.run(part * size, Math.min(count, (part + 1) * size)));

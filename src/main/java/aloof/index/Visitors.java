@@ -1,6 +1,7 @@
 package aloof.index;
 
 import aloof.kernel.Kernel;
+import aloof.kernel.Layout;
 import aloof.kernel.Sieve;
 import org.jspecify.annotations.Nullable;
 
@@ -25,20 +26,27 @@ final class Visitors {
   private final int stride;
   private final float[] gap;
 
-  Visitors(Shape shape, Queries queries) {
+  private final Nearest[] nearest;
+  private final Layout layout;
+  private final float twoGammas;
+
+  Visitors(Shape shape, Queries queries, Nearest[] nearest, int capacity) {
+    this.nearest = nearest;
+    layout = shape.layout();
+    twoGammas = (float) (2 * shape.margins().gamma());
     this.shape = shape;
     this.queries = queries;
     stride = shape.layout().stride();
     gap = shape.layout().newRows(1);
-    numbers = new int[queries.count];
-    centered = shape.layout().newRows(queries.count + Kernel.GROUP);
-    norms = new float[queries.count + Kernel.GROUP];
-    offsets = new double[queries.count];
-    errors = new double[queries.count];
-    radii = new double[queries.count];
+    numbers = new int[capacity];
+    centered = shape.layout().newRows(capacity + Kernel.GROUP);
+    norms = new float[capacity + Kernel.GROUP];
+    offsets = new double[capacity];
+    errors = new double[capacity];
+    radii = new double[capacity];
   }
 
-  void add(int cell, int query, double radius) {
+  void add(int cell, int query) {
     double[] anchor = shape.anchors()[cell];
     float[] centers = shape.tree().centers;
     if (anchor == null) {
@@ -60,8 +68,23 @@ final class Visitors {
       errors[count] = queries.pointErrors[query];
     }
     offsets[count] = Math.sqrt(norms[count]);
-    radii[count] = radius;
+    radii[count] = nearest[query].radius;
     numbers[count++] = query;
+  }
+
+  Nearest nearest(int v) {
+    return nearest[numbers[v]];
+  }
+
+  /** Offers a row to a visitor's {@link #nearest}, whose lock the caller holds. */
+  void offer(int v, Nearest best, int cell, Block block, int row, float square) {
+    // (a + b)² ≤ 2 (a² + b²) spares a root.
+    best.offer(
+        block,
+        row,
+        square,
+        twoGammas * (norms[v] + layout.norm(block.data(), row)),
+        (float) (errors[v] + shape.error(cell, block, row)));
   }
 
   /** Drops those that can't reach a row this near the center, from the sieve too if it has them. */

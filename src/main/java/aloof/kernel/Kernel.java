@@ -59,6 +59,15 @@ public interface Kernel {
   /** Decodes a block. Rows whose bit in {@code live} is clear get an infinite norm. */
   void decode(Layout layout, int[] block, int live, float[] tile, int at);
 
+  /** Writes each row's {@link Layout#coarseness}. */
+  void coarseness(Layout layout, int[] block, float[] out, int at);
+
+  /**
+   * Adds a gap, as {@link #center} writes it, to each row of a decoded block, and sums their norms
+   * afresh. An infinite norm stays so.
+   */
+  void move(int stride, float[] tile, int at, float[] gap);
+
   /** Writes {@code -2 (row - center)} and returns {@code |row - center|²}. */
   float center(
       int stride, float[] rows, int row, float[] centers, int center, float[] into, int at);
@@ -86,7 +95,14 @@ public interface Kernel {
    * block is measured, dead rows included, if it has a bit in {@code rows}.
    */
   void scanOne(
-      Layout layout, int[] block, int rows, float[] queries, int query, float norm, float[] out);
+      Layout layout,
+      int[] block,
+      int rows,
+      float[] queries,
+      int query,
+      float norm,
+      float[] out,
+      int at);
 
   /** Rounds a row times {@code factor} to 16-bit codes, each in both halves of an int. */
   void round(int stride, float[] rows, int row, float factor, int[] codes, int at);
@@ -113,6 +129,9 @@ public interface Kernel {
   /** Squared distances from a row to {@code count} points, held column-major in blocks. */
   void squares(int stride, float[] columns, int count, float[] rows, int row, float[] out);
 
+  /** The same for some blocks of the points, whose results follow each other. */
+  void blockSquares(int stride, float[] columns, int[] blocks, float[] rows, int row, float[] out);
+
   /**
    * The same for the {@link #GROUP} rows from number {@code first}, which share each load, and some
    * blocks of the points. Row {@code j} has its results from {@code out[j * blocks.length *
@@ -132,6 +151,9 @@ public interface Kernel {
 
   /** How many of {@code count} values, a multiple of {@code WIDTH}, are under the limit. */
   int countUnder(float[] values, int at, int count, float limit);
+
+  /** The same, and writes their places, counted from {@code at}. There must be room for all. */
+  int placesUnder(float[] values, int at, int count, float limit, int[] places);
 
   /** The sum of the terms from {@code from} whose values from {@code at} are under the limit. */
   float sumUnder(float[] values, int at, int count, float limit, float[] terms, int from);

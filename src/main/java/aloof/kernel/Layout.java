@@ -18,6 +18,9 @@ public record Layout(int features) {
 
   public static final int WIDTH = 2 * LANES;
 
+  /** A bit for each row of a block. */
+  public static final int ALL_ROWS = -1 >>> (32 - WIDTH);
+
   /** A bit for each row in the first half of a block. */
   static final int LOW_HALF = (1 << LANES) - 1;
 

@@ -94,6 +94,27 @@ final class PlainKernel implements Kernel {
   }
 
   @Override
+  public void coarseness(Layout layout, int[] block, float[] out, int at) {
+    for (int r = 0; r < WIDTH; r++) {
+      out[at + r] = layout.coarseness(block, r);
+    }
+  }
+
+  @Override
+  public void move(int stride, float[] tile, int at, float[] gap) {
+    for (int r = at; r < at + WIDTH; r++) {
+      float norm = 0;
+      for (int f = 0; f < stride; f++) {
+        tile[r + f * WIDTH] -= 0.5f * gap[f];
+        norm += tile[r + f * WIDTH] * tile[r + f * WIDTH];
+      }
+      if (tile[r + stride * WIDTH] < Float.POSITIVE_INFINITY) {
+        tile[r + stride * WIDTH] = norm;
+      }
+    }
+  }
+
+  @Override
   public float center(
       int stride, float[] rows, int row, float[] centers, int center, float[] into, int at) {
     float sum = 0;
@@ -133,7 +154,14 @@ final class PlainKernel implements Kernel {
 
   @Override
   public void scanOne(
-      Layout layout, int[] block, int rows, float[] queries, int query, float norm, float[] out) {
+      Layout layout,
+      int[] block,
+      int rows,
+      float[] queries,
+      int query,
+      float norm,
+      float[] out,
+      int at) {
     for (int r = 0; r < WIDTH; r++) {
       if ((rows & Layout.LOW_HALF << (r & LANES)) == 0) {
         continue;
@@ -142,7 +170,7 @@ final class PlainKernel implements Kernel {
       for (int f = 0; f < layout.stride(); f++) {
         sum += code(layout, block, r, f) * layout.scale(block, r) * queries[query + f];
       }
-      out[r] = sum + norm;
+      out[at + r] = sum + norm;
     }
   }
 
@@ -197,6 +225,16 @@ final class PlainKernel implements Kernel {
   }
 
   @Override
+  public void blockSquares(
+      int stride, float[] columns, int[] blocks, float[] rows, int row, float[] out) {
+    float[] all = new float[columns.length / stride];
+    squares(stride, columns, all.length, rows, row, all);
+    for (int b = 0; b < blocks.length; b++) {
+      System.arraycopy(all, blocks[b] * WIDTH, out, b * WIDTH, WIDTH);
+    }
+  }
+
+  @Override
   public void groupSquares(
       int stride, float[] columns, int[] blocks, float[] rows, int first, float[] out) {
     float[] all = new float[columns.length / stride];
@@ -234,6 +272,17 @@ final class PlainKernel implements Kernel {
   @Override
   public int countUnder(float[] values, int at, int count, float limit) {
     return (int) IntStream.range(at, at + count).filter(i -> values[i] < limit).count();
+  }
+
+  @Override
+  public int placesUnder(float[] values, int at, int count, float limit, int[] places) {
+    int found = 0;
+    for (int i = 0; i < count; i++) {
+      if (values[at + i] < limit) {
+        places[found++] = i;
+      }
+    }
+    return found;
   }
 
   @Override

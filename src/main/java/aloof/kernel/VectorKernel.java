@@ -14,6 +14,7 @@ import static aloof.kernel.Lanes.norms;
 import static aloof.kernel.Lanes.report;
 import static aloof.kernel.Lanes.scales;
 import static aloof.kernel.Lanes.total;
+import static aloof.kernel.Layout.ALL_ROWS;
 import static aloof.kernel.Layout.LANES;
 import static aloof.kernel.Layout.WIDTH;
 
@@ -33,8 +34,6 @@ import jdk.incubator.vector.VectorSpecies;
  */
 final class VectorKernel implements Kernel {
   private static final VectorSpecies<Double> D = DoubleVector.SPECIES_PREFERRED;
-
-  private static final int ALL_ROWS = -1 >>> (32 - WIDTH);
 
   @Override
   public void shift(
@@ -209,6 +208,39 @@ final class VectorKernel implements Kernel {
   }
 
   @Override
+  public void coarseness(Layout layout, int[] block, float[] out, int at) {
+    for (int half = 0; half < WIDTH; half += LANES) {
+      int field = layout.scaleField() * WIDTH + half;
+      FloatVector grade =
+          (FloatVector)
+              IntVector.fromArray(I, block, field)
+                  .and(Layout.GRADE)
+                  .add(1)
+                  .convert(VectorOperators.I2F, 0);
+      scales(block, field).mul(grade.mul(0x1p-8f)).intoArray(out, at + half);
+    }
+  }
+
+  @Override
+  public void move(int stride, float[] tile, int at, float[] gap) {
+    FloatVector low = FloatVector.zero(F), high = low;
+    for (int f = 0; f < stride; f++) {
+      FloatVector step = all(-0.5f * gap[f]);
+      FloatVector x0 = load(tile, at + f * WIDTH).add(step);
+      FloatVector x1 = load(tile, at + f * WIDTH + LANES).add(step);
+      x0.intoArray(tile, at + f * WIDTH);
+      x1.intoArray(tile, at + f * WIDTH + LANES);
+      low = x0.fma(x0, low);
+      high = x1.fma(x1, high);
+    }
+    int norms = at + stride * WIDTH;
+    FloatVector old = load(tile, norms);
+    old.blend(low, old.lt(Float.POSITIVE_INFINITY)).intoArray(tile, norms);
+    old = load(tile, norms + LANES);
+    old.blend(high, old.lt(Float.POSITIVE_INFINITY)).intoArray(tile, norms + LANES);
+  }
+
+  @Override
   public float center(
       int stride, float[] rows, int row, float[] centers, int center, float[] into, int at) {
     FloatVector sum = FloatVector.zero(F);
@@ -291,7 +323,14 @@ final class VectorKernel implements Kernel {
 
   @Override
   public void scanOne(
-      Layout layout, int[] block, int rows, float[] queries, int query, float norm, float[] out) {
+      Layout layout,
+      int[] block,
+      int rows,
+      float[] queries,
+      int query,
+      float norm,
+      float[] out,
+      int at) {
     int words = layout.words();
     for (int half = 0; half < WIDTH; half += LANES) {
       if ((rows & Layout.LOW_HALF << half) == 0) {
@@ -307,7 +346,7 @@ final class VectorKernel implements Kernel {
       }
       FloatVector scale = scales(block, words * WIDTH + half);
       FloatVector norms = norms(block, (words + 1) * WIDTH + half);
-      s0.add(s1).add(s2.add(s3)).fma(scale, norms).add(norm).intoArray(out, half);
+      s0.add(s1).add(s2.add(s3)).fma(scale, norms).add(norm).intoArray(out, at + half);
     }
   }
 
@@ -388,30 +427,42 @@ final class VectorKernel implements Kernel {
   @Override
   public void squares(int stride, float[] columns, int count, float[] rows, int row, float[] out) {
     for (int i = 0; i < count; i += WIDTH) {
-      int at = i * stride;
-      FloatVector s0 = FloatVector.zero(F), s1 = s0, s2 = s0, s3 = s0;
-      for (int f = 0; f < stride; f += 2) {
-        FloatVector q = all(rows[row + f]);
-        FloatVector gap = load(columns, at + f * WIDTH).sub(q);
-        s0 = gap.fma(gap, s0);
-        gap = load(columns, at + f * WIDTH + LANES).sub(q);
-        s1 = gap.fma(gap, s1);
-        q = all(rows[row + f + 1]);
-        gap = load(columns, at + f * WIDTH + WIDTH).sub(q);
-        s2 = gap.fma(gap, s2);
-        gap = load(columns, at + f * WIDTH + WIDTH + LANES).sub(q);
-        s3 = gap.fma(gap, s3);
-      }
-      s0.add(s2).intoArray(out, i);
-      s1.add(s3).intoArray(out, i + LANES);
+      squaresOfBlock(stride, columns, i * stride, rows, row, out, i);
     }
+  }
+
+  @Override
+  public void blockSquares(
+      int stride, float[] columns, int[] blocks, float[] rows, int row, float[] out) {
+    for (int b = 0; b < blocks.length; b++) {
+      squaresOfBlock(stride, columns, blocks[b] * WIDTH * stride, rows, row, out, b * WIDTH);
+    }
+  }
+
+  private static void squaresOfBlock(
+      int stride, float[] columns, int at, float[] rows, int row, float[] out, int outAt) {
+    FloatVector s0 = FloatVector.zero(F), s1 = s0, s2 = s0, s3 = s0;
+    for (int f = 0; f < stride; f += 2) {
+      FloatVector q = all(rows[row + f]);
+      FloatVector gap = load(columns, at + f * WIDTH).sub(q);
+      s0 = gap.fma(gap, s0);
+      gap = load(columns, at + f * WIDTH + LANES).sub(q);
+      s1 = gap.fma(gap, s1);
+      q = all(rows[row + f + 1]);
+      gap = load(columns, at + f * WIDTH + WIDTH).sub(q);
+      s2 = gap.fma(gap, s2);
+      gap = load(columns, at + f * WIDTH + WIDTH + LANES).sub(q);
+      s3 = gap.fma(gap, s3);
+    }
+    s0.add(s2).intoArray(out, outAt);
+    s1.add(s3).intoArray(out, outAt + LANES);
   }
 
   @Override
   public void groupSquares(
       int stride, float[] columns, int[] blocks, float[] rows, int first, float[] out) {
     for (int b = 0; b < blocks.length; b++) {
-      blockSquares(
+      groupSquaresOfBlock(
           stride,
           columns,
           blocks[b] * WIDTH * stride,
@@ -423,7 +474,7 @@ final class VectorKernel implements Kernel {
     }
   }
 
-  private static void blockSquares(
+  private static void groupSquaresOfBlock(
       int stride, float[] columns, int at, float[] rows, int q0, float[] out, int i, int step) {
     int q1 = q0 + stride, q2 = q1 + stride, q3 = q2 + stride;
     FloatVector a0 = FloatVector.zero(F), b0 = a0, c0 = a0, d0 = a0;
@@ -489,6 +540,23 @@ final class VectorKernel implements Kernel {
     int found = 0;
     for (int i = 0; i < count; i += LANES) {
       found += load(values, at + i).lt(limit).trueCount();
+    }
+    return found;
+  }
+
+  @Override
+  public int placesUnder(float[] values, int at, int count, float limit, int[] places) {
+    int found = 0;
+    // A word of bits at a time, since the end of each word's loop is a branch that is hard to
+    // guess.
+    for (int base = 0; base < count; base += Long.SIZE) {
+      long bits = 0;
+      for (int i = base; i < Math.min(count, base + Long.SIZE); i += LANES) {
+        bits |= load(values, at + i).lt(limit).toLong() << (i - base);
+      }
+      for (; bits != 0; bits &= bits - 1) {
+        places[found++] = base + Long.numberOfTrailingZeros(bits);
+      }
     }
     return found;
   }

@@ -25,12 +25,11 @@ final class Depths {
   /**
    * Whether deep probes cost less than exact searches. Where the cells' reach alone settles most
    * records, it also spares an exact search most rows.
+   *
+   * @param lifted how many records have needed more than their cell's reach
    */
-  boolean pay() {
-    return view.cutoff().score() > 0
-        && view.shards().tallies().list().stream()
-            .filter(rung -> rung.getName().equals(Climber.CELL_REACH))
-            .allMatch(rung -> 2 * rung.getSettled() < view.search().records());
+  boolean pay(long lifted) {
+    return 2 * lifted > view.search().records();
   }
 
   /** For the bank's own records. */

@@ -36,6 +36,7 @@ final class LadderNominator implements Nominator {
   /** What a group last said of the records that it still holds. */
   private static final class Source {
     double rest = Double.POSITIVE_INFINITY;
+    long lifted;
     final Map<Shards.Shard, ShardTake> cursors = new HashMap<>();
   }
 
@@ -174,6 +175,10 @@ final class LadderNominator implements Nominator {
           .mapToDouble(reply -> reply.message().getRest())
           .max()
           .ifPresent(rest -> source.rest = Math.min(source.rest, rest));
+      source.lifted =
+          Math.max(
+              source.lifted,
+              replies.get(group).stream().mapToLong(reply -> reply.message().getLifted()).sum());
     }
     if (sources.size() > FIRST_WAVE) {
       Peers.bound(fresh, view);
@@ -185,7 +190,8 @@ final class LadderNominator implements Nominator {
    * settles them for a fraction of an exact search.
    */
   private void finish(List<Suspect> chosen, int wanted, Predicate<Suspect> unfinished) {
-    boolean deep = searchedExactly + chosen.size() > 4L * wanted && depths.pay();
+    long lifted = sources.stream().mapToLong(source -> source.lifted).sum();
+    boolean deep = searchedExactly + chosen.size() > 4L * wanted && depths.pay(lifted);
     for (int depth = 1; deep && depth <= Depths.DEEPEST; depth++) {
       int level = depth;
       List<Suspect> open =

@@ -116,7 +116,7 @@ class KernelTest {
         same(
             WIDTH,
             tolerance,
-            (kernel, out) -> kernel.scanOne(layout, block, -1, centered, 0, norms[0], out))[0],
+            (kernel, out) -> kernel.scanOne(layout, block, -1, centered, 0, norms[0], out, 0))[0],
         tolerance);
     assertEquals(
         squares[0],
@@ -128,11 +128,27 @@ class KernelTest {
         0.05 * (squares[0] + 1));
     float[] wide = rows(layout, 3 * WIDTH);
     same(
+        2 * WIDTH,
+        tolerance,
+        (kernel, out) ->
+            kernel.blockSquares(
+                stride, layout.columns(wide, 3 * WIDTH), new int[] {0, 2}, rows, 2 * stride, out));
+    same(
         2 * GROUP * WIDTH,
         tolerance,
         (kernel, out) ->
             kernel.groupSquares(
                 stride, layout.columns(wide, 3 * WIDTH), new int[] {0, 2}, rows, 2, out));
+    same(WIDTH, 0, (kernel, out) -> kernel.coarseness(layout, block, out, 0));
+    float[] moved =
+        same(
+            layout.tileFloats(),
+            tolerance,
+            (kernel, out) -> {
+              System.arraycopy(tile, 0, out, 0, layout.tileFloats());
+              kernel.move(stride, out, 0, centered);
+            });
+    assertEquals(tile[0] - centered[0] / 2, moved[0]);
     same(stride, 0, (kernel, out) -> kernel.addGap(stride, rows, stride, 0, out));
     same(
         3 * stride,
@@ -190,6 +206,12 @@ class KernelTest {
         plain.sumUnder(values, 5, 4 * WIDTH, 0.2f, values, 9),
         vector.sumUnder(values, 5, 4 * WIDTH, 0.2f, values, 9),
         1e-3);
+    int[] fromPlain = new int[3 * WIDTH];
+    int[] fromVector = new int[3 * WIDTH];
+    assertEquals(
+        plain.placesUnder(values, 5, 3 * WIDTH, 0.2f, fromPlain),
+        vector.placesUnder(values, 5, 3 * WIDTH, 0.2f, fromVector));
+    assertArrayEquals(fromPlain, fromVector);
     int[] flags = random.ints(2L * WIDTH, -1, 2).toArray();
     assertEquals(plain.nonZero(flags, 3), vector.nonZero(flags, 3));
     float[] table = rows(layout, LANES + 1);

@@ -28,7 +28,8 @@ public final class SolverProfile {
     Generator generator =
         new Generator(Workload.named(args[0]), Long.getLong("seed", 1), records, banks, false);
     MemoryConsortium consortium =
-        new MemoryConsortium(Generator.SCHEMA, banks, nodes, new ThreadScheduler(1));
+        new MemoryConsortium(
+            Generator.SCHEMA, banks, nodes, new ThreadScheduler(Integer.getInteger("threads", 1)));
     consortium.cap = Long.getLong("cap", -1);
     consortium.generate(generator, false);
     for (String step : Arrays.copyOfRange(args, 4, args.length)) {
