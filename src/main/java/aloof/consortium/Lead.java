@@ -7,7 +7,7 @@ import aloof.model.Refusal;
 import aloof.model.Unavailable;
 import aloof.proto.LedgerCommand;
 import aloof.raft.ReplicatedLog;
-import aloof.solve.Salts;
+import aloof.solve.Hindsight;
 import aloof.task.Scheduler;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
@@ -29,7 +29,7 @@ final class Lead {
   final Ledger ledger;
   final History history;
   final Scheduler scheduler;
-  final Salts salts;
+  final Hindsight hindsight;
 
   /** Fires when the ledger, a link or what a bank has confirmed changes, and when the lead ends. */
   final Signal changed;
@@ -46,7 +46,7 @@ final class Lead {
     this.history = ledger.history();
     this.changed = changed;
     this.scheduler = scheduler;
-    salts = new Salts(scheduler);
+    hindsight = new Hindsight(scheduler);
     this.settledAt = scheduler.now().plus(SETTLING).toEpochMilli();
   }
 

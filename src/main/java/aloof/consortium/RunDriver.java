@@ -69,7 +69,8 @@ final class RunDriver implements RunKeeper {
   private Outcome solve() {
     while (!stopped()) {
       try {
-        return new RunSolver(run.getQuestion(), banks, this, lead.salts, lead.scheduler).solve();
+        return new RunSolver(run.getQuestion(), banks, this, lead.hindsight, lead.scheduler)
+            .solve();
       } catch (Unavailable e) {
         LOG.log(Level.INFO, "Run " + id + " resumes from its last round: " + e.getMessage());
         lead.scheduler.sleep(Lead.RETRY);

@@ -19,7 +19,7 @@ import java.util.stream.IntStream;
  */
 public final class Revisits {
   /** A first exact search looks this much farther, so that a later radius may be a little wider. */
-  private static final double SPARE_SQUARE = 1.03;
+  public static final double SPARE_SQUARE = 1.03;
 
   private static final Ball EMPTY = Ball.of(List.of(), 0, 0, 0, 0);
 

@@ -31,7 +31,7 @@ final class AuditNominator implements Nominator {
   }
 
   @Override
-  public Nominees nominate(int wanted) {
+  public Nominees nominate(int wanted, double least) {
     if (scored == null) {
       scored = scoreAtHome();
     }

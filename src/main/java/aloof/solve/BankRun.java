@@ -125,7 +125,9 @@ final class BankRun {
     List<Nominator.Nominee> unjudged = unjudged(survey.getWanted());
     boolean again = !unjudged.isEmpty();
     Nominator.Nominees nominees =
-        again ? new Nominator.Nominees(unjudged, true) : nominator.nominate(survey.getWanted());
+        again
+            ? new Nominator.Nominees(unjudged, true)
+            : nominator.nominate(survey.getWanted(), survey.getFloor());
     attempt.round = survey.getRound();
     attempt.offered = nominees.best();
     var reply =
@@ -235,7 +237,7 @@ final class BankRun {
     list.stream()
         .filter(own::contains)
         .forEach(entry -> view.judged().own.putIfAbsent(entry.id(), entry.score()));
-    Nominator.Nominees open = nominator.nominate(1);
+    Nominator.Nominees open = nominator.nominate(1, 0);
     if (!open.best().isEmpty() || open.more()) {
       return CertifyReply.getDefaultInstance();
     }

@@ -22,7 +22,11 @@ final class Batches {
   private final int[] least;
   private double[] lastVerdicts = {};
 
-  Batches(Question question, int banks) {
+  /** The likely final cut-off, or 0. */
+  private final double expected;
+
+  Batches(Question question, int banks, double expected) {
+    this.expected = expected;
     this.question = question;
     least = new int[banks];
   }
@@ -31,13 +35,23 @@ final class Batches {
    * The most that the next batch may hold. It grows only with the records already scored, so that
    * an outage can't become a mass disclosure.
    */
-  int size(int listed, int scored, int limit) {
+  int size(Collection<Entry> best, int scored, int limit) {
     int top = question.getTop();
+    int listed = best.size();
     int size =
         question.getMethod() == Question.Method.CLASSIC
             ? (question.getBatch() > 0 ? question.getBatch() : Math.clamp(top, 100, 1000))
             : Math.max(top - listed, 4 + Math.clamp(top, scored / 5, scored / 2));
+    if (expects(best)) {
+      size = Math.max(size, top + top / 4);
+    }
     return Math.min(limit, listed < top ? Math.min(size, top + top / 4 - listed) : size);
+  }
+
+  /** Whether the cut-off is likely to rise to the expected one, and hasn't yet. */
+  private boolean expects(Collection<Entry> best) {
+    return expected > 0
+        && best.stream().filter(entry -> entry.score() >= expected).count() < question.getTop();
   }
 
   /**
@@ -63,6 +77,7 @@ final class Batches {
     int[] counts = new int[least.length];
     boolean again = surveys.stream().anyMatch(SurveyReply::getAgain);
     boolean cutShort = false;
+    boolean expecting = expects(best);
     for (int dealt = 0; dealt < size; dealt++) {
       int bank =
           IntStream.range(0, counts.length)
@@ -73,11 +88,16 @@ final class Batches {
                   Comparator.<Integer>comparingDouble(b -> -surveys.get(b).getBounds(counts[b]))
                       .thenComparingInt(b -> counts[b]))
               .orElse(-1);
-      if (bank < 0
-          || (thrifty
-              && dealt > size / 8
-              && (cutShort
-                  || overtaken(surveys.get(bank).getBounds(counts[bank]), dealt, scores)))) {
+      if (bank < 0) {
+        break;
+      }
+      double bound = surveys.get(bank).getBounds(counts[bank]);
+      if (dealt == 0) {
+        expecting &= bound >= expected;
+      }
+      if (expecting
+          ? bound < expected
+          : thrifty && dealt > size / 8 && (cutShort || overtaken(bound, dealt, scores))) {
         break;
       }
       counts[bank]++;

@@ -29,7 +29,7 @@ final class ClassicNominator implements Nominator {
   }
 
   @Override
-  public Nominees nominate(int wanted) {
+  public Nominees nominate(int wanted, double least) {
     List<ShardReply> replies = peek(wanted);
     List<Candidate> all = view.judged().candidates;
     if (replies.stream().anyMatch(reply -> reply.getAbsorbed() < all.size())) {

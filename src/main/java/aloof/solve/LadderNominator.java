@@ -27,6 +27,8 @@ final class LadderNominator implements Nominator {
 
   private static final int MAX_BEAM = 1 << 16;
 
+  private static final long FIRST_EFFORT = 16;
+
   /** Groups that a record is first probed in. */
   private static final int FIRST_WAVE = 4;
 
@@ -52,7 +54,7 @@ final class LadderNominator implements Nominator {
   /**
    * How wide a survey's beam may grow, as a multiple of its first, once it has something to show.
    */
-  private long effort = 16;
+  private long effort = FIRST_EFFORT;
 
   private long searchedExactly;
 
@@ -66,7 +68,7 @@ final class LadderNominator implements Nominator {
   }
 
   @Override
-  public Nominees nominate(int wanted) {
+  public Nominees nominate(int wanted, double least) {
     Suspect.learn(
         suspects.values().stream().filter(suspect -> suspect.home.probed > 0).toList(), view);
     // Each pass waits for the bank's slowest node, so a large bank starts wide.
@@ -75,12 +77,13 @@ final class LadderNominator implements Nominator {
     for (long width = 1; ; width = Math.min(4 * width, 4L * MAX_BEAM)) {
       int beam = (int) Math.min(MAX_BEAM, firstBeam * width);
       sweep();
-      List<Suspect> best = best(suspect -> suspect.exact, wanted);
+      List<Suspect> best = best(suspect -> suspect.exact && suspect.bound >= least, wanted);
       Suspect bar = best.size() == wanted ? best.getLast() : null;
-      double floor = Math.max(view.cutoff().score(), bar == null ? 0 : bar.bound);
+      double floor = Math.max(view.cutoff().score(), bar == null ? least : bar.bound);
       Predicate<Suspect> unfinished =
           suspect ->
               !suspect.exact
+                  && suspect.bound >= least
                   && !view.settled(suspect.id, suspect.bound)
                   && (bar == null || Suspect.BEST_FIRST.compare(suspect, bar) < 0);
       boolean roomy = (long) suspects.size() * (view.schema().size() + 2 * k) < MAX_SUSPECT_VALUES;
@@ -102,12 +105,19 @@ final class LadderNominator implements Nominator {
                 .toList(),
             more);
       }
+      // A likely cut-off limits the work by itself, so the cheaper steps can be wide at once.
+      int wide =
+          least > view.cutoff().score()
+              ? (int) Math.min(MAX_BEAM, firstBeam * Math.max(width, FIRST_EFFORT))
+              : beam;
       if (taking) {
-        take(floor, beam);
+        take(floor, wide);
       }
       long budget = (long) beam * sources.size();
       probe(
-          best(unfinished.and(suspect -> !view.search().finished(suspect.home)), 2 * budget),
+          best(
+              unfinished.and(suspect -> !view.search().finished(suspect.home)),
+              2L * wide * sources.size()),
           unfinished);
       finish(
           best(

@@ -15,7 +15,8 @@ interface Nominator {
    */
   record Nominees(List<Nominee> best, boolean more) {}
 
-  Nominees nominate(int wanted);
+  /** Records with bounds under {@code least} may be left for a later call. */
+  Nominees nominate(int wanted, double least);
 
   /** For each candidate, its nearest squares in this bank within its radius, itself left out. */
   List<double[]> measure(List<Candidate> candidates, Measure measure);

@@ -39,7 +39,7 @@ public final class Rehearsal {
   private final List<? extends Rows> pieces;
   private final Scheduler scheduler;
   private final List<NodeSolver> nodes;
-  private final Salts salts;
+  private final Hindsight hindsight;
   private long runs;
 
   /** No id may occur twice in the pieces. */
@@ -47,7 +47,7 @@ public final class Rehearsal {
     this.schema = schema;
     this.pieces = pieces;
     this.scheduler = scheduler;
-    salts = new Salts(scheduler);
+    hindsight = new Hindsight(scheduler);
     nodes =
         IntStream.range(0, BANKS.size())
             .mapToObj(b -> new NodeSolver(schema, (night, _) -> held(b, night), scheduler))
@@ -83,7 +83,7 @@ public final class Rehearsal {
             .mapToObj(b -> gateway(BANKS.get(b), nodes.get(b)))
             .toList();
     try {
-      return new RunSolver(question, new Gateways(gateways), new Keeper(), salts, scheduler)
+      return new RunSolver(question, new Gateways(gateways), new Keeper(), hindsight, scheduler)
           .solve();
     } finally {
       gateways.forEach(gateway -> gateway.forget(question.getRun()));

@@ -17,6 +17,7 @@ import aloof.proto.SurveyReply;
 import aloof.task.Scheduler;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -36,7 +37,8 @@ public final class RunSolver {
   private final Question question;
   private final List<String> names;
   private final RunKeeper keeper;
-  private final Salts salts;
+  private final Hindsight hindsight;
+  private final Precedent precedent;
   private final Scheduler scheduler;
   private final Exchange exchange;
   private final Scorer scorer;
@@ -52,16 +54,24 @@ public final class RunSolver {
   private int surveys;
   private long scoredExactly;
 
+  /** For the next {@link Precedent}. */
+  private final Map<Long, Double> squares = new HashMap<>();
+
+  /** Banks may leave bounds under this for later, until they have no others. */
+  private double floor;
+
   public RunSolver(
-      Question question, Banks banks, RunKeeper keeper, Salts salts, Scheduler scheduler) {
-    this.salts = salts;
+      Question question, Banks banks, RunKeeper keeper, Hindsight hindsight, Scheduler scheduler) {
+    this.hindsight = hindsight;
+    precedent = hindsight.recall(question);
+    floor = precedent.floor();
     this.question = question;
     this.keeper = keeper;
     this.scheduler = scheduler;
     names = banks.names();
     exchange = new Exchange(question, banks, keeper, scheduler, this::report);
     scorer = new Scorer(exchange, names.size(), question.getNeighbors());
-    batches = new Batches(question, names.size());
+    batches = new Batches(question, names.size(), precedent.cutoff());
   }
 
   /** Blocks until the run ends. Throws a refusal if there are too few records. */
@@ -82,7 +92,7 @@ public final class RunSolver {
   }
 
   private Optional<Outcome> round() {
-    int size = batches.size(best.size(), judged.size(), exchange.batchLimit());
+    int size = batches.size(best, judged.size(), exchange.batchLimit());
     List<SurveyReply> offers =
         timed(surveys == 0 ? "index and first bounds" : "bounds at home", () -> survey(size));
     Optional<Outcome> hopeless = hopeless(offers.stream().map(SurveyReply::getHopeless));
@@ -90,6 +100,7 @@ public final class RunSolver {
       return hopeless;
     }
     if (offers.stream().allMatch(offer -> offer.getBoundsCount() == 0)) {
+      floor = 0;
       return offers.stream().anyMatch(SurveyReply::getMore)
           ? Optional.empty()
           : timed("certificates", this::certify);
@@ -133,6 +144,7 @@ public final class RunSolver {
                                 .setRound(surveys)
                                 .setCutoff(cutoff.toMessage())
                                 .setWanted(batches.wanted(b, size))
+                                .setFloor(floor)
                                 .addAllListed(
                                     best.stream()
                                         .filter(entry -> entry.bank().equals(names.get(b)))
@@ -167,7 +179,7 @@ public final class RunSolver {
                 exchange.candidates.size(),
                 candidates.get(c).key(),
                 question.getMethod() == Question.Method.LADDER
-                    ? salts.of(candidates.get(c).point())
+                    ? hindsight.salts.of(candidates.get(c).point())
                     : 0,
                 reply.getSquares(c),
                 reply.getBounds(c)));
@@ -180,13 +192,10 @@ public final class RunSolver {
   private void score(List<Scorer.Pending> batch) {
     if (question.getMethod() == Question.Method.CLASSIC) {
       timed("exact scores", () -> scorer.scoreLazily(batch));
+    } else if (question.getMethod() == Question.Method.LADDER) {
+      climb(batch);
     } else {
-      if (question.getMethod() == Question.Method.LADDER) {
-        timed("probes", () -> probe(batch));
-      }
-      List<Scorer.Pending> open = open(batch);
-      scoredExactly += open.size();
-      timed("exact scores", () -> scorer.scoreExactly(open));
+      timed("exact scores", () -> scorer.scoreExactly(open(batch)));
     }
     List<Entry> entered =
         batch.stream()
@@ -205,18 +214,44 @@ public final class RunSolver {
     batches.scored(verdicts);
   }
 
+  /** A candidate with a likely radius needs no probe to find one, unless that guess fails. */
+  private void climb(List<Scorer.Pending> batch) {
+    batch.forEach(
+        pending ->
+            pending.guess =
+                precedent.squares().getOrDefault(pending.salt, Double.POSITIVE_INFINITY));
+    for (List<Scorer.Pending> left = batch; !left.isEmpty(); left = open(left)) {
+      List<Scorer.Pending> all = left;
+      timed("probes", () -> probe(all));
+      timed("exact scores", () -> scorer.scoreExactly(open(all)));
+    }
+    for (Scorer.Pending pending : batch) {
+      scoredExactly += pending.exact ? 1 : 0;
+      if (pending.exact && pending.guessed()) {
+        squares.put(pending.salt, pending.guess);
+      }
+    }
+  }
+
   /** Once exact scores mostly miss the list, deeper probes settle the near misses for less. */
   private void probe(List<Scorer.Pending> batch) {
-    scorer.probe(batch, 0);
-    boolean deep =
-        cutoff.score() > 0 && scoredExactly + open(batch).size() > 2L * question.getTop();
-    for (int depth = 1; deep && depth <= Depths.DEEPEST; depth++) {
-      scorer.probe(open(batch), depth);
+    for (int depth = 0; depth <= Depths.DEEPEST; depth++) {
+      List<Scorer.Pending> open = open(batch);
+      List<Scorer.Pending> unguessed = open.stream().filter(pending -> !pending.guessed()).toList();
+      // Searching for so few costs less than waiting for all banks once more.
+      if (unguessed.size() <= question.getTop() / 20
+          || (depth == 1
+              && (cutoff.score() == 0 || scoredExactly + open.size() <= 2L * question.getTop()))) {
+        return;
+      }
+      scorer.probe(unguessed, depth);
     }
   }
 
   private List<Scorer.Pending> open(List<Scorer.Pending> batch) {
-    return batch.stream().filter(pending -> !cutoff.settles(pending.entry())).toList();
+    return batch.stream()
+        .filter(pending -> !pending.exact && !cutoff.settles(pending.entry()))
+        .toList();
   }
 
   private void admit(List<Entry> scored) {
@@ -240,6 +275,9 @@ public final class RunSolver {
       return Optional.empty();
     }
     tally(Lists.transform(replies, CertifyReply::getRungsList));
+    if (question.getMethod() == Question.Method.LADDER) {
+      hindsight.keep(question, Precedent.of(List.copyOf(best), squares));
+    }
     return Optional.of(
         new Outcome.Proposal(
             List.copyOf(best), replies.stream().map(CertifyReply::getCertificate).toList()));

@@ -11,10 +11,10 @@ import com.google.common.hash.Hashing;
  * So the entry can't be tied to a record, or tested against a guess, until that record is disclosed
  * again. The key lives only in one coordinator's memory: losing it costs time.
  */
-public final class Salts {
+final class Salts {
   private final HashFunction keyed;
 
-  public Salts(Scheduler scheduler) {
+  Salts(Scheduler scheduler) {
     keyed = Hashing.sipHash24(scheduler.randomLong(), scheduler.randomLong());
   }
 

@@ -1,5 +1,6 @@
 package aloof.solve;
 
+import aloof.index.Revisits;
 import aloof.model.Entry;
 import aloof.model.Score;
 import aloof.model.Squares;
@@ -31,6 +32,11 @@ final class Scorer {
 
     boolean exact;
 
+    /**
+     * A squared radius that likely holds k neighbors, now or, once it is exact, in the next run.
+     */
+    double guess = Double.POSITIVE_INFINITY;
+
     Pending(int place, Candidate.Key key, long salt, double square, double bound) {
       this.salt = salt;
       this.place = place;
@@ -39,10 +45,16 @@ final class Scorer {
       this.bound = bound;
     }
 
+    boolean guessed() {
+      return guess < Double.POSITIVE_INFINITY;
+    }
+
     Entry entry() {
       return new Entry(key.bank(), key.id(), bound);
     }
   }
+
+  private static final double LEAST_ROOM = 1.01;
 
   private final Exchange exchange;
   private final int banks;
@@ -65,8 +77,24 @@ final class Scorer {
     }
   }
 
+  /**
+   * Scores all but those whose guess was too small. Any radius that holds k records holds the k
+   * nearest.
+   */
   void scoreExactly(List<Pending> batch) {
-    finish(batch, measure(_ -> batch, exhaustive(k)));
+    List<List<double[]>> answers = measure(_ -> batch, exhaustive(k));
+    for (int c = 0; c < batch.size(); c++) {
+      Pending pending = batch.get(c);
+      double[] list = merge(answers, c);
+      if (pending.guess >= pending.square || list.length == k) {
+        finish(pending, list);
+      }
+      double near = Squares.radius(list, k);
+      // The nodes' notes reach just as far as the guess, so it stands while it has some room left.
+      if (near * LEAST_ROOM > pending.guess || !pending.guessed()) {
+        pending.guess = near * Revisits.SPARE_SQUARE;
+      }
+    }
   }
 
   /**
@@ -98,18 +126,18 @@ final class Scorer {
         answers.get(b).set(again.get(b).get(i), fuller.get(b).get(i));
       }
     }
-    finish(batch, answers);
+    for (int c = 0; c < batch.size(); c++) {
+      finish(batch.get(c), merge(answers, c));
+    }
   }
 
-  private void finish(List<Pending> batch, List<List<double[]>> answers) {
-    for (int c = 0; c < batch.size(); c++) {
-      double score = Score.of(merge(answers, c), k);
-      if (score > batch.get(c).bound || score == Double.POSITIVE_INFINITY) {
-        throw new IllegalStateException("a score exceeds its bound");
-      }
-      batch.get(c).bound = score;
-      batch.get(c).exact = true;
+  private void finish(Pending pending, double[] list) {
+    double score = Score.of(list, k);
+    if (score > pending.bound || score == Double.POSITIVE_INFINITY) {
+      throw new IllegalStateException("a score exceeds its bound");
     }
+    pending.bound = score;
+    pending.exact = true;
   }
 
   /** There is one answer for each bank, so no record counts twice. */
@@ -131,7 +159,9 @@ final class Scorer {
             b -> {
               var measure = kind.toBuilder();
               for (Pending pending : batches.apply(b)) {
-                measure.addCandidates(pending.place).addSquares(pending.square);
+                measure
+                    .addCandidates(pending.place)
+                    .addSquares(Math.min(pending.square, pending.guess));
                 if (pending.salt != 0) {
                   measure.addSalts(pending.salt);
                 }

@@ -66,13 +66,13 @@ final class MemoryConsortium implements Banks {
   private final Scheduler scheduler;
   private final Map<String, Set<RecordId>> disclosed = new ConcurrentHashMap<>();
   private final LongAdder bytes = new LongAdder();
-  private final Salts salts;
+  private final Hindsight hindsight;
   private long runs;
 
   MemoryConsortium(Schema schema, int banks, int nodes, Scheduler scheduler) {
     this.schema = schema;
     this.scheduler = scheduler;
-    salts = new Salts(scheduler);
+    hindsight = new Hindsight(scheduler);
     for (int b = 0; b < banks; b++) {
       List<List<LiveRows>> bank =
           Stream.<List<LiveRows>>generate(ArrayList::new).limit(nodes).toList();
@@ -249,7 +249,11 @@ final class MemoryConsortium implements Banks {
     try {
       Outcome outcome =
           new RunSolver(
-                  question.setRun(runs).setSnapshot(runs).build(), this, keeper, salts, scheduler)
+                  question.setRun(runs).setSnapshot(runs).build(),
+                  this,
+                  keeper,
+                  hindsight,
+                  scheduler)
               .solve();
       return new Result(
           outcome, last[0], disclosed.values().stream().mapToLong(Set::size).sum(), bytes.sum());

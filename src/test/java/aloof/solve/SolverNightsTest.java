@@ -79,6 +79,50 @@ class SolverNightsTest {
   }
 
   @Test
+  void skipsProbesOnceItHasAPrecedentAndIgnoresItWhenCold() {
+    MemoryConsortium consortium = consortium("gauss", 6000, 3, 2);
+    Set<Long> probed = ConcurrentHashMap.newKeySet();
+    consortium.watcher =
+        (_, request) -> {
+          if (request.getLook().getCells() > 0) {
+            probed.addAll(request.getLook().getSaltsList());
+          }
+        };
+    var question = Question.newBuilder().setTop(200).setNeighbors(K);
+    List<Entry> list = consortium.run(question).list();
+    int first = probed.size();
+    probed.clear();
+    assertEquals(list, consortium.run(question).list());
+    assertTrue(probed.size() < first - 100, probed.size() + " of " + first);
+    probed.clear();
+    assertEquals(list, consortium.run(question.setCold(true)).list());
+    assertTrue(probed.size() > first - 20, probed.size() + " of " + first);
+  }
+
+  @Test
+  void listsExactlyWhenThePrecedentMisleads() {
+    MemoryConsortium consortium = consortium("planted", 6000, 3, 2);
+    List<LiveRows> whole =
+        consortium.data.stream().flatMap(List::stream).map(List::getFirst).toList();
+    // Thinning raises all scores and radii past their guesses, and the return lowers them again.
+    for (int keptOneIn : new int[] {1, 4, 1, 2, 1}) {
+      var pieces = whole.iterator();
+      for (List<List<LiveRows>> bank : consortium.data) {
+        for (List<LiveRows> node : bank) {
+          var rows = pieces.next().rows();
+          BitSet dead = new BitSet();
+          IntStream.range(0, rows.count()).filter(row -> row % keptOneIn > 0).forEach(dead::set);
+          node.set(0, new LiveRows(rows, dead));
+        }
+      }
+      assertEquals(
+          SolverPropertiesTest.pooled(consortium, Generator.SCHEMA, K).subList(0, TOP),
+          run(consortium).list(),
+          "one in " + keptOneIn);
+    }
+  }
+
+  @Test
   void letsNodesRememberDistancesOnlyForTheirOwnBanksRecords() {
     MemoryConsortium consortium = consortium("gauss", 6000, 3, 2);
     Set<List<Double>> own = ConcurrentHashMap.newKeySet();
