@@ -1,5 +1,7 @@
 package aloof.server;
 
+import static aloof.task.ThreadScheduler.usedBytes;
+
 import aloof.task.Scheduler;
 import java.time.Duration;
 
@@ -25,9 +27,5 @@ final class HeapTrimmer {
         live = usedBytes();
       }
     }
-  }
-
-  private static long usedBytes() {
-    return Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
   }
 }

@@ -3,18 +3,19 @@ package aloof.task;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntConsumer;
-import java.util.stream.IntStream;
 
 /**
  * The real scheduler. It uses platform threads, because a virtual thread that computes for seconds
@@ -23,6 +24,15 @@ import java.util.stream.IntStream;
 public final class ThreadScheduler implements Scheduler, AutoCloseable {
   private static final System.Logger LOG = System.getLogger("aloof.task");
   private static final long WORTH_COLLECTING_BYTES = 128 << 20;
+
+  /**
+   * Each kind of parallel task runs this long on one thread first. Until it is compiled, vector
+   * code is some thirty times slower, and more threads would only burn CPU and starve the compiler.
+   */
+  private static final Duration SLOW_START = Duration.ofMillis(600);
+
+  /** By the task's class. Static, because compiled code belongs to the process. */
+  private static final Map<Class<?>, AtomicLong> SPENT_NANOS = new ConcurrentHashMap<>();
 
   private final ExecutorService threads =
       Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("task-", 0).factory());
@@ -105,31 +115,46 @@ public final class ThreadScheduler implements Scheduler, AutoCloseable {
 
   @Override
   public void parallel(int count, IntConsumer task) {
-    AtomicInteger next = new AtomicInteger();
-    Callable<Boolean> worker =
-        () -> {
-          try {
-            for (int i = next.getAndIncrement(); i < count; i = next.getAndIncrement()) {
-              task.accept(i);
+    if (threads.isShutdown()) {
+      throw new CancellationException("stopping");
+    }
+    if (count <= 0) {
+      return;
+    }
+    Shift shift = new Shift(count, task);
+    AtomicLong spent = SPENT_NANOS.computeIfAbsent(task.getClass(), _ -> new AtomicLong());
+    Duration alone = SLOW_START.minusNanos(spent.get());
+    long start = nanos();
+    for (int helper = 1; helper < Math.min(cores, count); helper++) {
+      start(
+          "compute",
+          () -> {
+            if (!alone.isPositive() || !await(shift.over, alone)) {
+              shift.work();
             }
-            return true;
-          } finally {
-            next.set(count);
-          }
-        };
-    var workers =
-        IntStream.range(0, Math.min(cores, count))
-            .mapToObj(_ -> fork("compute", worker))
-            .toArray(CompletableFuture<?>[]::new);
-    join(CompletableFuture.allOf(workers));
+          });
+    }
+    shift.work();
+    spent.addAndGet(nanos() - start);
+    join(shift.over);
   }
 
   /** A collection is at its cheapest now: later it would have to move what replaces the garbage. */
   @Override
   public void released(long bytes) {
-    if (bytes >= WORTH_COLLECTING_BYTES) {
+    long goal = usedBytes() - bytes * 3 / 4;
+    // G1 counts what its pause has just copied as live, and one such object can hold all the
+    // garbage. None is copied more than twice.
+    for (int tries = 0;
+        bytes >= WORTH_COLLECTING_BYTES && tries < 3 && usedBytes() > goal;
+        tries++) {
       System.gc();
     }
+  }
+
+  /** Of the heap, garbage included. */
+  public static long usedBytes() {
+    return Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
   }
 
   @Override

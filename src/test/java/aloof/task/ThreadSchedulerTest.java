@@ -1,0 +1,62 @@
+package aloof.task;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import aloof.model.Unavailable;
+import java.time.Duration;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicIntegerArray;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class ThreadSchedulerTest {
+  private final ThreadScheduler scheduler = new ThreadScheduler(4);
+
+  @AfterEach
+  void stop() {
+    scheduler.close();
+  }
+
+  @Test
+  void runsEveryTaskOnce() {
+    for (int count : new int[] {0, 1, 3, 10_000}) {
+      var runs = new AtomicIntegerArray(count);
+      scheduler.parallel(count, runs::incrementAndGet);
+      for (int i = 0; i < count; i++) {
+        assertEquals(1, runs.get(i));
+      }
+    }
+  }
+
+  @Test
+  void helpersJoinALongTaskAndAreAwaitedAfterAFailure() {
+    var joined = new CompletableFuture<Boolean>();
+    var finished = new AtomicBoolean();
+    assertThrows(
+        Unavailable.class,
+        () ->
+            scheduler.parallel(
+                2,
+                i -> {
+                  if (i == 0) {
+                    scheduler.await(joined, Duration.ofMinutes(1));
+                    throw new Unavailable("A piece is damaged.");
+                  }
+                  joined.complete(true);
+                  scheduler.sleep(Duration.ofMillis(100));
+                  finished.set(true);
+                }));
+    assertTrue(finished.get());
+  }
+
+  /** This is how a rehearsal ends. */
+  @Test
+  void computesNothingOnceClosed() {
+    scheduler.close();
+    assertThrows(CancellationException.class, () -> scheduler.parallel(1, _ -> {}));
+  }
+}
