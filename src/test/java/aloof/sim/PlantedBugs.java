@@ -88,6 +88,22 @@ public final class PlantedBugs {
               "a deleted record kept as a remembered neighbor",
               new Edit("index/Memory.java", "old.witnesses.without(dead)", "old.witnesses")),
           new Variant(
+              "a stale ball: records that arrived since are left out",
+              new Edit(
+                  "index/Revisits.java", "index.from(seen)", "index.from(index.pieces.size())")),
+          new Variant(
+              "a stale ball: it is kept for an earlier snapshot",
+              new Edit("index/Memory.java", "revived.isEmpty() ?", "true ?")),
+          new Variant(
+              "a stale ball: it answers beyond its edge",
+              new Edit("index/Revisits.java", "queries.get(q).square() < ball.edge()", "true")),
+          new Variant(
+              "a guess taken on trust: a radius that holds too few neighbors",
+              new Edit(
+                  "solve/Scorer.java",
+                  "pending.guess >= pending.square || list.length == k",
+                  "true")),
+          new Variant(
               "exact scores that are not saved in the ledger",
               new Edit(
                   "solve/RunSolver.java",

@@ -23,6 +23,7 @@ import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
+import org.junit.jupiter.api.Test;
 
 /** Searches that build on earlier ones, against brute force, while snapshots move to and fro. */
 class RevisitsTest {
@@ -117,6 +118,23 @@ class RevisitsTest {
     assertTrue(
         revisit(next, point, 8).probe(1).getFirst().getLast().square()
             > exact.getFirst().getLast().square());
+  }
+
+  @Test
+  void aBallGoesWhenFourRunsHaveNotUsedIt() {
+    SplittableRandom random = new SplittableRandom(1);
+    Supplier<double[]> points = () -> random.doubles(40).toArray();
+    List<LiveRows> pieces = List.of(IndexPropertiesTest.piece(0, 20_000, points));
+    Index index = Index.build(Schema.numbered(40, false).scales(), pieces, SCHEDULER);
+    double[] point = points.get();
+    var exact = revisit(index, point, 7).exact();
+    for (int run = 1; run <= 4; run++) {
+      // On an index of its own, since to look for a ball is to use it.
+      Index aside = index.moveTo(pieces, SCHEDULER).orElseThrow();
+      assertEquals(run < 4, exact.equals(revisit(aside, point, 7).probe(1)), "run " + run);
+      index = index.moveTo(pieces, SCHEDULER).orElseThrow();
+      var _ = revisit(index, point, 8).exact();
+    }
   }
 
   private static Revisits revisit(Index index, double[] point, long salt) {

@@ -15,6 +15,7 @@ import aloof.task.ThreadScheduler;
 import com.google.common.collect.Maps;
 import com.google.common.primitives.Doubles;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -97,6 +98,25 @@ class SolverNightsTest {
     probed.clear();
     assertEquals(list, consortium.run(question.setCold(true)).list());
     assertTrue(probed.size() > first - 20, probed.size() + " of " + first);
+  }
+
+  @Test
+  void startsNearTheLastCutoffAndHalvesTheRounds() {
+    MemoryConsortium consortium = consortium("gauss", 6000, 2, 2);
+    var question = Question.newBuilder().setTop(200).setNeighbors(K);
+    var first = consortium.run(question);
+    Set<Double> floors = ConcurrentHashMap.newKeySet();
+    consortium.watcher =
+        (_, request) -> {
+          if (request.hasTake()) {
+            floors.add(request.getTake().getFloor());
+          }
+        };
+    var next = consortium.run(question);
+    assertTrue(Collections.min(floors) > 0.9 * first.list().getLast().score(), floors.toString());
+    assertTrue(
+        2 * next.progress().getRound() <= first.progress().getRound(),
+        next.progress().getRound() + " rounds after " + first.progress().getRound());
   }
 
   @Test
