@@ -6,7 +6,11 @@ import aloof.proto.Measure;
 import aloof.proto.ShardReply;
 import aloof.proto.ShardRequest;
 import aloof.proto.ShardTake;
+import com.google.common.collect.EnumMultiset;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.Ordering;
+import com.google.common.primitives.Ints;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -34,6 +38,9 @@ final class LadderNominator implements Nominator {
 
   /** This many probes cost less than waiting for the nodes once more. */
   private static final int SMALL_WAVE = 20_000;
+
+  /** With a candidate for this many of a bank's records, learning costs as much as deep probes. */
+  private static final int MANY_CANDIDATES = 25;
 
   /** What a group last said of the records that it still holds. */
   private static final class Source {
@@ -69,23 +76,26 @@ final class LadderNominator implements Nominator {
 
   @Override
   public Nominees nominate(int wanted, double least) {
+    boolean early = learnsEarly();
     Suspect.learn(
-        suspects.values().stream().filter(suspect -> suspect.home.probed > 0).toList(), view);
+        suspects.values().stream()
+            .filter(suspect -> early ? suspect.home.probed > 0 : suspect.exact)
+            .toList(),
+        view);
     // Each pass waits for the bank's slowest node, so a large bank starts wide.
     int firstBeam =
         Math.max(Math.clamp(sources.size(), 4, 64), Math.ceilDiv(2 * wanted, sources.size()));
     for (long width = 1; ; width = Math.min(4 * width, 4L * MAX_BEAM)) {
       int beam = (int) Math.min(MAX_BEAM, firstBeam * width);
-      sweep();
-      List<Suspect> best = best(suspect -> suspect.exact && suspect.bound >= least, wanted);
+      List<Suspect> best = best(sweep(), suspect -> suspect.bound >= least, wanted);
       Suspect bar = best.size() == wanted ? best.getLast() : null;
       double floor = Math.max(view.cutoff().score(), bar == null ? least : bar.bound);
       Predicate<Suspect> unfinished =
           suspect ->
               !suspect.exact
                   && suspect.bound >= least
-                  && !view.settled(suspect.id, suspect.bound)
-                  && (bar == null || Suspect.BEST_FIRST.compare(suspect, bar) < 0);
+                  && (bar == null || Suspect.BEST_FIRST.compare(suspect, bar) < 0)
+                  && !view.settled(suspect.id, suspect.bound);
       boolean roomy = (long) suspects.size() * (view.schema().size() + 2 * k) < MAX_SUSPECT_VALUES;
       boolean taking = roomy && sources.stream().anyMatch(source -> source.rest >= floor);
       boolean finished = !taking && suspects.values().stream().noneMatch(unfinished);
@@ -114,37 +124,45 @@ final class LadderNominator implements Nominator {
         take(floor, wide);
       }
       long budget = (long) beam * sources.size();
-      probe(
-          best(
-              unfinished.and(suspect -> !view.search().finished(suspect.home)),
-              2L * wide * sources.size()),
-          unfinished);
-      finish(
-          best(
-              unfinished.and(suspect -> view.search().finished(suspect.home)),
-              Math.max(wanted, budget / 4)),
-          wanted,
-          unfinished);
+      Predicate<Suspect> probed = suspect -> view.search().finished(suspect.home);
+      List<Suspect> open = suspects.values().stream().filter(unfinished).toList();
+      probe(best(open, probed.negate(), 2L * wide * sources.size()), unfinished);
+      finish(best(open, probed.and(unfinished), Math.max(wanted, budget / 4)), wanted, unfinished);
     }
   }
 
-  private List<Suspect> best(Predicate<Suspect> chosen, long most) {
-    return suspects.values().stream()
-        .filter(chosen)
-        .sorted(Suspect.BEST_FIRST)
-        .limit(most)
-        .toList();
+  /**
+   * Whether records take in the candidates after their first probe. Otherwise that waits until deep
+   * probes, which then cost less, have failed to settle them.
+   */
+  private boolean learnsEarly() {
+    return !view.shards().counted()
+        || view.judged().candidates.size() <= view.shards().records() / MANY_CANDIDATES
+        || !deepProbesPay();
   }
 
-  /** Drops the records that are settled. */
-  private void sweep() {
+  private boolean deepProbesPay() {
+    return depths.pay(sources.stream().mapToLong(source -> source.lifted).sum());
+  }
+
+  private static List<Suspect> best(List<Suspect> among, Predicate<Suspect> chosen, long most) {
+    return Ordering.from(Suspect.BEST_FIRST)
+        .leastOf(among.stream().filter(chosen).toList(), Ints.saturatedCast(most));
+  }
+
+  /** Drops the records that are settled, and returns those left that were searched exactly. */
+  private List<Suspect> sweep() {
+    List<Suspect> exact = new ArrayList<>();
     for (Iterator<Suspect> each = suspects.values().iterator(); each.hasNext(); ) {
       Suspect suspect = each.next();
       if (view.settled(suspect.id, suspect.bound)) {
         settled.add(suspect.rung.label, view.judged().own.containsKey(suspect.id) ? 0 : 1, 0, 0);
         each.remove();
+      } else if (suspect.exact) {
+        exact.add(suspect);
       }
     }
+    return exact;
   }
 
   private void take(double floor, int beam) {
@@ -200,8 +218,7 @@ final class LadderNominator implements Nominator {
    * settles them for a fraction of an exact search.
    */
   private void finish(List<Suspect> chosen, int wanted, Predicate<Suspect> unfinished) {
-    long lifted = sources.stream().mapToLong(source -> source.lifted).sum();
-    boolean deep = searchedExactly + chosen.size() > 4L * wanted && depths.pay(lifted);
+    boolean deep = searchedExactly + chosen.size() > 4L * wanted && deepProbesPay();
     for (int depth = 1; deep && depth <= Depths.DEEPEST; depth++) {
       int level = depth;
       List<Suspect> open =
@@ -213,6 +230,7 @@ final class LadderNominator implements Nominator {
         suspect.rescore(k);
       }
     }
+    Suspect.learn(chosen.stream().filter(unfinished).toList(), view);
     List<Suspect> open = chosen.stream().filter(unfinished).toList();
     searchedExactly += open.size();
     Suspect.searchExactly(open, view);
@@ -227,7 +245,9 @@ final class LadderNominator implements Nominator {
               Math.max(FIRST_WAVE, SMALL_WAVE / open.size()),
               depths.home(0));
       open.forEach(suspect -> suspect.rescore(k));
-      Suspect.learn(open.stream().filter(unfinished).toList(), view);
+      if (learnsEarly()) {
+        Suspect.learn(open.stream().filter(unfinished).toList(), view);
+      }
       open =
           open.stream()
               .filter(unfinished)
@@ -243,12 +263,10 @@ final class LadderNominator implements Nominator {
 
   @Override
   public void tally(Tallies tallies) {
+    Multiset<Suspect.Rung> open = EnumMultiset.create(Suspect.Rung.class);
+    suspects.values().forEach(suspect -> open.add(suspect.rung));
     for (Suspect.Rung rung : Suspect.Rung.values()) {
-      tallies.add(
-          rung.label,
-          0,
-          suspects.values().stream().filter(suspect -> suspect.rung == rung).count(),
-          0);
+      tallies.add(rung.label, 0, open.count(rung), 0);
     }
     tallies.addAll(settled.list());
   }
