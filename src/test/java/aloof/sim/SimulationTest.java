@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assertions.fail;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -44,6 +45,36 @@ class SimulationTest {
             "state restored",
             "unsynced file torn",
             "write to a full disk"));
+  }
+
+  @Test
+  @Tag("long")
+  void thePromisesHoldWhenNodesAreProbedInWaves() throws IOException {
+    String report = report(SmallWaves.VARIANT, 200);
+    assertTrue(report.contains("200 of 200 seeds passed"), report);
+  }
+
+  /** Shows that those seeds do reach a second wave. */
+  @Test
+  @Tag("long")
+  void aWaveThatAsksANodeAgainIsCaught() throws IOException {
+    List<Variant.Edit> edits = new ArrayList<>(SmallWaves.VARIANT.edits());
+    edits.add(
+        new Variant.Edit(
+            "solve/BankSearch.java",
+            "for (; hunt.probed < end;",
+            "for (hunt.probed = Math.max(0, hunt.probed - 1); hunt.probed < end;"));
+    String report = report(new Variant("a wave that asks a node again", edits), 40);
+    assertTrue(report.contains(Sweep.FAILED), report);
+  }
+
+  private static String report(Variant variant, int seeds) throws IOException {
+    Process sweep = variant.sweep("0", Integer.toString(seeds), Integer.toString(THREADS)).start();
+    try (var output = sweep.inputReader(UTF_8)) {
+      return output.readAllAsString();
+    } finally {
+      sweep.destroyForcibly();
+    }
   }
 
   /** Another JVM has other identity hashes, another order in Set.of, and colder code. */

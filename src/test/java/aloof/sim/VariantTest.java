@@ -13,7 +13,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** If this fails, code that an edit names has changed: point the edit at the new code. */
 class VariantTest {
   static Stream<Variant> variants() {
-    return Stream.concat(PlantedBugs.BUGS.stream(), Stream.of(SmallCells.VARIANT));
+    return Stream.concat(
+        PlantedBugs.BUGS.stream(), Stream.of(SmallCells.VARIANT, SmallWaves.VARIANT));
   }
 
   @ParameterizedTest
