@@ -14,7 +14,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntConsumer;
 
 /**
@@ -27,12 +26,12 @@ public final class ThreadScheduler implements Scheduler, AutoCloseable {
 
   /**
    * Each kind of parallel task runs this long on one thread first. Until it is compiled, vector
-   * code is some thirty times slower, and more threads would only burn CPU and starve the compiler.
+   * code is many times slower, and more threads would only burn CPU and starve the compiler.
    */
-  private static final Duration SLOW_START = Duration.ofMillis(600);
+  private static final Duration SLOW_START = Duration.ofSeconds(1);
 
   /** By the task's class. Static, because compiled code belongs to the process. */
-  private static final Map<Class<?>, AtomicLong> SPENT_NANOS = new ConcurrentHashMap<>();
+  private static final Map<Class<?>, Long> FIRST_USES = new ConcurrentHashMap<>();
 
   private final ExecutorService threads =
       Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("task-", 0).factory());
@@ -122,9 +121,8 @@ public final class ThreadScheduler implements Scheduler, AutoCloseable {
       return;
     }
     Shift shift = new Shift(count, task);
-    AtomicLong spent = SPENT_NANOS.computeIfAbsent(task.getClass(), _ -> new AtomicLong());
-    Duration alone = SLOW_START.minusNanos(spent.get());
-    long start = nanos();
+    long firstUse = FIRST_USES.computeIfAbsent(task.getClass(), _ -> nanos());
+    Duration alone = SLOW_START.minusNanos(nanos() - firstUse);
     for (int helper = 1; helper < Math.min(cores, count); helper++) {
       start(
           "compute",
@@ -135,7 +133,6 @@ public final class ThreadScheduler implements Scheduler, AutoCloseable {
           });
     }
     shift.work();
-    spent.addAndGet(nanos() - start);
     join(shift.over);
   }
 
