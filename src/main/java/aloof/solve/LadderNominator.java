@@ -116,17 +116,16 @@ final class LadderNominator implements Nominator {
             more);
       }
       // A likely cut-off limits the work by itself, so the cheaper steps can be wide at once.
-      int wide =
-          least > view.cutoff().score()
-              ? (int) Math.min(MAX_BEAM, firstBeam * Math.max(width, FIRST_EFFORT))
-              : beam;
+      long wide = least > view.cutoff().score() ? Math.max(width, FIRST_EFFORT) : width;
       if (taking) {
-        take(floor, wide);
+        // Peers settle more of a large take, and for less than a probe of many nodes.
+      int firstTake = Math.max(firstBeam, 4 * Math.min(sources.size(), 64));
+      take(floor, (int) Math.min(MAX_BEAM, firstTake * wide));
       }
       long budget = (long) beam * sources.size();
       Predicate<Suspect> probed = suspect -> view.search().finished(suspect.home);
       List<Suspect> open = suspects.values().stream().filter(unfinished).toList();
-      probe(best(open, probed.negate(), 2L * wide * sources.size()), unfinished);
+      probe(best(open, probed.negate(), 2 * Math.min(MAX_BEAM, firstBeam * wide) * sources.size()), unfinished, floor > 0 ? Integer.MAX_VALUE : 2 * wanted);
       finish(best(open, probed.and(unfinished), Math.max(wanted, budget / 4)), wanted, unfinished);
     }
   }
@@ -236,7 +235,8 @@ final class LadderNominator implements Nominator {
     Suspect.searchExactly(open, view);
   }
 
-  private void probe(List<Suspect> chosen, Predicate<Suspect> unfinished) {
+  /** While there is no floor to stop any, only a wave's best quarter, or {@code kept}, go on. */
+  private void probe(List<Suspect> chosen, Predicate<Suspect> unfinished, int kept) {
     for (List<Suspect> open = chosen; !open.isEmpty(); ) {
       view.search()
           .probe(
@@ -251,8 +251,7 @@ final class LadderNominator implements Nominator {
       open =
           open.stream()
               .filter(unfinished)
-              .filter(suspect -> !view.search().finished(suspect.home))
-              .toList();
+              .filter(suspect -> !view.search().finished(suspect.home)).sorted(Suspect.BEST_FIRST).limit(Math.max(kept, open.size() / 4)).toList();
     }
   }
 
