@@ -54,10 +54,12 @@ final class Shelf<K, V> {
     return item == null ? null : item.value;
   }
 
-  /** A full shelf takes no new keys. The best bounds come first, so it holds the dearest work. */
+  /** A full shelf doesn't grow. The best bounds come first, so it holds the dearest work. */
   synchronized void put(K key, V value) {
     used = true;
-    if (bytes < maxBytes || items.containsKey(key)) {
+    Item<V> old = items.get(key);
+    if (bytes < maxBytes
+        || (old != null && bytesOf.applyAsInt(value) <= bytesOf.applyAsInt(old.value))) {
       store(key, new Item<>(value, 0));
     }
   }

@@ -124,10 +124,7 @@ final class BankRun {
         .forEach(entry -> view.judged().own.put(entry.id(), entry.score()));
     List<Nominator.Nominee> unjudged = unjudged(survey.getWanted());
     boolean again = !unjudged.isEmpty();
-    Nominator.Nominees nominees =
-        again
-            ? new Nominator.Nominees(unjudged, true)
-            : nominator.nominate(survey.getWanted(), survey.getFloor());
+    Nominator.Nominees nominees = again ? new Nominator.Nominees(unjudged, true) : nominate(survey);
     attempt.round = survey.getRound();
     attempt.offered = nominees.best();
     var reply =
@@ -143,6 +140,18 @@ final class BankRun {
     }
     attempt.offered.forEach(nominee -> reply.addBounds(nominee.record().bound()));
     return reply.build();
+  }
+
+  /**
+   * Batches that rest on a guessed cut-off may disclose more than is needed, so they get only half
+   * of the cap. The coordinator drops its guess once no bank offers anything.
+   */
+  private Nominator.Nominees nominate(Survey survey) {
+    Nominator.Nominees all = nominator.nominate(survey.getWanted(), survey.getFloor());
+    long room = log.cap(view.shards().records()) / 2 - log.count(question.getRun());
+    return survey.getFloor() <= view.cutoff().score() || all.best().size() <= Math.max(0, room)
+        ? all
+        : new Nominator.Nominees(all.best().subList(0, (int) Math.max(0, room)), true);
   }
 
   /**

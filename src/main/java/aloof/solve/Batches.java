@@ -22,18 +22,17 @@ final class Batches {
   private final int[] least;
   private double[] lastVerdicts = {};
 
-  /** The likely final cut-off, or 0. */
-  private final double expected;
+  private Precedent precedent;
 
-  Batches(Question question, int banks, double expected) {
-    this.expected = expected;
+  Batches(Question question, int banks, Precedent precedent) {
+    this.precedent = precedent;
     this.question = question;
     least = new int[banks];
   }
 
   /**
-   * The most that the next batch may hold. It grows only with the records already scored, so that
-   * an outage can't become a mass disclosure.
+   * The most that the next batch may hold. Past 1.25 top it grows only with the records already
+   * scored, so that an outage can't become a mass disclosure.
    */
   int size(Collection<Entry> best, int scored, int limit) {
     int top = question.getTop();
@@ -48,10 +47,21 @@ final class Batches {
     return Math.min(limit, listed < top ? Math.min(size, top + top / 4 - listed) : size);
   }
 
-  /** Whether the cut-off is likely to rise to the expected one, and hasn't yet. */
+  /** Whether the cut-off is likely to rise to the last run's, and hasn't yet. */
   private boolean expects(Collection<Entry> best) {
-    return expected > 0
-        && best.stream().filter(entry -> entry.score() >= expected).count() < question.getTop();
+    return precedent.cutoff() > 0
+        && best.stream().filter(entry -> entry.score() >= precedent.cutoff()).count()
+            < question.getTop();
+  }
+
+  /** Banks may leave bounds under this for later. */
+  double floor() {
+    return precedent.floor();
+  }
+
+  /** For when the banks have nothing more to offer at the floor. */
+  void expectNothing() {
+    precedent = Precedent.NONE;
   }
 
   /**
@@ -93,10 +103,10 @@ final class Batches {
       }
       double bound = surveys.get(bank).getBounds(counts[bank]);
       if (dealt == 0) {
-        expecting &= bound >= expected;
+        expecting &= bound >= precedent.cutoff();
       }
       if (expecting
-          ? bound < expected
+          ? bound < precedent.cutoff()
           : thrifty && dealt > size / 8 && (cutShort || overtaken(bound, dealt, scores))) {
         break;
       }

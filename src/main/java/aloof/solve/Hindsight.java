@@ -29,6 +29,10 @@ public final class Hindsight {
         : precedents.getOrDefault(new Kind(question), Precedent.NONE);
   }
 
+  synchronized void forget(Question question) {
+    precedents.remove(new Kind(question));
+  }
+
   synchronized void keep(Question question, Precedent precedent) {
     precedents.putLast(new Kind(question), precedent);
     if (precedents.size() > QUESTIONS) {

@@ -119,13 +119,16 @@ final class LadderNominator implements Nominator {
       long wide = least > view.cutoff().score() ? Math.max(width, FIRST_EFFORT) : width;
       if (taking) {
         // Peers settle more of a large take, and for less than a probe of many nodes.
-      int firstTake = Math.max(firstBeam, 4 * Math.min(sources.size(), 64));
-      take(floor, (int) Math.min(MAX_BEAM, firstTake * wide));
+        int firstTake = Math.max(firstBeam, 4 * Math.min(sources.size(), 64));
+        take(floor, (int) Math.min(MAX_BEAM, firstTake * wide));
       }
       long budget = (long) beam * sources.size();
       Predicate<Suspect> probed = suspect -> view.search().finished(suspect.home);
       List<Suspect> open = suspects.values().stream().filter(unfinished).toList();
-      probe(best(open, probed.negate(), 2 * Math.min(MAX_BEAM, firstBeam * wide) * sources.size()), unfinished, floor > 0 ? Integer.MAX_VALUE : 2 * wanted);
+      probe(
+          best(open, probed.negate(), 2 * Math.min(MAX_BEAM, firstBeam * wide) * sources.size()),
+          unfinished,
+          floor > 0 ? Integer.MAX_VALUE : 2 * wanted);
       finish(best(open, probed.and(unfinished), Math.max(wanted, budget / 4)), wanted, unfinished);
     }
   }
@@ -251,7 +254,10 @@ final class LadderNominator implements Nominator {
       open =
           open.stream()
               .filter(unfinished)
-              .filter(suspect -> !view.search().finished(suspect.home)).sorted(Suspect.BEST_FIRST).limit(Math.max(kept, open.size() / 4)).toList();
+              .filter(suspect -> !view.search().finished(suspect.home))
+              .sorted(Suspect.BEST_FIRST)
+              .limit(Math.max(kept, open.size() / 4))
+              .toList();
     }
   }
 

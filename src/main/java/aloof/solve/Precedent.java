@@ -6,7 +6,7 @@ import java.util.Map;
 
 /**
  * What the last run of a question suggests for the next. These are guesses, and only order the
- * work: a wrong one costs time, and at most a batch of disclosures.
+ * work: a wrong one costs time and some disclosures.
  *
  * @param cutoff the list's last score
  * @param floor a little lower, and likely under the next cut-off

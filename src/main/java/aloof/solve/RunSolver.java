@@ -57,21 +57,18 @@ public final class RunSolver {
   /** For the next {@link Precedent}. */
   private final Map<Long, Double> squares = new HashMap<>();
 
-  /** Banks may leave bounds under this for later, until they have no others. */
-  private double floor;
-
   public RunSolver(
       Question question, Banks banks, RunKeeper keeper, Hindsight hindsight, Scheduler scheduler) {
     this.hindsight = hindsight;
     precedent = hindsight.recall(question);
-    floor = precedent.floor();
+
     this.question = question;
     this.keeper = keeper;
     this.scheduler = scheduler;
     names = banks.names();
     exchange = new Exchange(question, banks, keeper, scheduler, this::report);
     scorer = new Scorer(exchange, names.size(), question.getNeighbors());
-    batches = new Batches(question, names.size(), precedent.cutoff());
+    batches = new Batches(question, names.size(), precedent);
   }
 
   /** Blocks until the run ends. Throws a refusal if there are too few records. */
@@ -83,6 +80,9 @@ public final class RunSolver {
       Optional<Outcome> outcome = Optional.empty();
       while (outcome.isEmpty()) {
         outcome = keeper.stopped() ? Optional.of(new Outcome.Stopped(names)) : round();
+      }
+      if (outcome.get() instanceof Outcome.OutOfReach) {
+        hindsight.forget(question);
       }
       report(List.of());
       return outcome.get();
@@ -100,7 +100,7 @@ public final class RunSolver {
       return hopeless;
     }
     if (offers.stream().allMatch(offer -> offer.getBoundsCount() == 0)) {
-      floor = 0;
+      batches.expectNothing();
       return offers.stream().anyMatch(SurveyReply::getMore)
           ? Optional.empty()
           : timed("certificates", this::certify);
@@ -144,7 +144,7 @@ public final class RunSolver {
                                 .setRound(surveys)
                                 .setCutoff(cutoff.toMessage())
                                 .setWanted(batches.wanted(b, size))
-                                .setFloor(floor)
+                                .setFloor(batches.floor())
                                 .addAllListed(
                                     best.stream()
                                         .filter(entry -> entry.bank().equals(names.get(b)))

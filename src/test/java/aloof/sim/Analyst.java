@@ -38,6 +38,7 @@ final class Analyst {
   private final Set<Long> retired = new HashSet<>();
 
   private boolean brief;
+  private Question last;
 
   Analyst(World world, Referee referee) {
     this.sim = world.sim;
@@ -76,15 +77,21 @@ final class Analyst {
     }
   }
 
+  /** Half are the last one again, as from night to night, which the coordinator has guesses for. */
   Question question(long snapshot) {
+    if (last == null || sim.chance(0.5)) {
+      last = newQuestion();
+    }
+    return last.toBuilder().setSnapshot(snapshot).setCold(sim.chance(0.3)).build();
+  }
+
+  private Question newQuestion() {
     int records = world.plan.records().stream().mapToInt(Integer::intValue).sum();
     int top = sim.pick(List.of(1, 2, 3, 10, 10, 30, 100, records > 1000 ? 5 : 1000));
     return Question.newBuilder()
-        .setSnapshot(snapshot)
         .setTop(top)
         .setNeighbors(sim.pick(List.of(1, 1, 2, 3, 5, 5, 10, 20, 50)))
         .setMethod(sim.chance(0.25) ? Question.Method.CLASSIC : Question.Method.LADDER)
-        .setCold(sim.chance(0.3))
         .setBatch(sim.chance(0.5) ? 0 : sim.random().nextInt(1 + records / 20, 2 + records / 4))
         .build();
   }

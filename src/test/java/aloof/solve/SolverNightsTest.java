@@ -120,6 +120,29 @@ class SolverNightsTest {
   }
 
   @Test
+  void commitsUnderACapThatAColdRunJustMeets() {
+    for (int seed = 1; seed <= 6; seed++) {
+      MemoryConsortium consortium =
+          new MemoryConsortium(Generator.SCHEMA, 2, 1, new ThreadScheduler(1));
+      consortium.generate(new Generator(Workload.named("planted"), seed, 24_000, 2, true), false);
+      var question = Question.newBuilder().setTop(200).setNeighbors(K);
+      List<Entry> list = consortium.run(question).list();
+      long cap = consortium.mostDisclosed() * 21L / 20;
+      for (var bank : consortium.data) {
+        IntStream.range(0, bank.getFirst().getFirst().count() / 10)
+            .forEach(row -> bank.getFirst().getFirst().dead().set(10 * row));
+      }
+      consortium.run(question);
+      consortium.data.forEach(
+          bank ->
+              bank.getFirst()
+                  .set(0, new LiveRows(bank.getFirst().getFirst().rows(), new BitSet())));
+      consortium.cap = cap;
+      assertEquals(list, consortium.run(question).list(), "seed " + seed);
+    }
+  }
+
+  @Test
   void listsExactlyWhenThePrecedentMisleads() {
     MemoryConsortium consortium = consortium("planted", 6000, 3, 2);
     List<LiveRows> whole =
