@@ -82,6 +82,9 @@ public final class Climber {
   private final Rung top;
   private final List<Rung> rungs;
 
+  /** The least bound that left the top in the last climb, or else its floor. */
+  private double level;
+
   public Climber(Index index, int k, Scheduler scheduler) {
     this.index = index;
     this.k = k;
@@ -124,6 +127,7 @@ public final class Climber {
     }
     rungs.forEach(rung -> rung.settle(rung.waiting, cutoff));
     long[] best = top.waiting.take(floor, beam);
+    level = Arrays.stream(best).mapToDouble(Ranked::bound).min().orElse(floor);
     for (long item : best) {
       probes.fileByValues(Ranked.number(item));
     }
@@ -165,10 +169,14 @@ public final class Climber {
     return rungs.stream().mapToDouble(rung -> rung.waiting.best()).max().orElseThrow();
   }
 
-  /** How many records have needed a bound of their own, beyond their block's. */
-  public long lifted() {
-    Tally left = reach.tally();
-    return index.records() - left.settled - left.open;
+  /** How many records their block's reach can't rank behind those that last left the top. */
+  public long beyondReach() {
+    return index.records()
+        - reach.settled
+        - reach.waiting.stream()
+            .filter(item -> Ranked.bound(item) < level)
+            .map(reach::records)
+            .sum();
   }
 
   public List<Tally> tallies() {

@@ -49,6 +49,9 @@ final class Scanner {
   /** The share of recent pairs of a block and a visitor that had a row worth measuring. */
   private double busy = 1;
 
+  /** Whether most visitors stayed to the end of the last cell. */
+  private boolean staying;
+
   /** Whether the scan is for upper bounds only, so that no row needs the benefit of the doubt. */
   private boolean probing;
 
@@ -102,15 +105,18 @@ final class Scanner {
   void scan(int cell, @Nullable Watcher watcher) {
     Block[] blocks = index.cells[cell];
     probing = false;
+    int admitted = visitors.count;
     for (int b = 0, count; b < blocks.length && visitors.count > 0; b += count) {
       if (watcher == null) {
         visitors.dismiss(blocks[b].reach(), rounded ? sieve : null);
       }
-      // Steps start small, and in float32, since visitors leave fastest at first.
-      boolean sifting = watcher == null && b >= 2 && worthSifting();
-      count = Math.min(Math.clamp(b, 1, sifting ? Sieve.BLOCKS : TILE_BLOCKS), blocks.length - b);
+      // Steps start small, and in float32, since visitors that leave do so fastest at first.
+      boolean sifting = watcher == null && (staying || b >= 2) && worthSifting();
+      int most = sifting ? Sieve.BLOCKS : TILE_BLOCKS;
+      count = Math.min(sifting && staying ? most : Math.clamp(b, 1, most), blocks.length - b);
       step(cell, b, count, sifting, watcher);
     }
+    staying = 2 * visitors.count > admitted;
     leave();
   }
 
@@ -240,10 +246,10 @@ final class Scanner {
         limits[j] = limit(v + j, reach, error);
         sieve.limit(v + j, (double) limits[j] - visitors.norms[v + j], !probing);
       }
-      int hits = sieve.sift(v, members);
-      found += Integer.bitCount(hits);
+      long hits = sieve.sift(v, members);
+      found += Long.bitCount(hits);
       for (; hits != 0; hits &= hits - 1) {
-        int hit = Integer.numberOfTrailingZeros(hits);
+        int hit = Long.numberOfTrailingZeros(hits);
         int j = hit % GROUP;
         measure(cell, blocks[first + hit / GROUP], sieve.halves(hit), v + j, limits[j]);
       }

@@ -30,7 +30,10 @@ final class Threshold {
         step < STEPS && underHigh > wanted + wanted / 6 && high < Float.POSITIVE_INFINITY;
         step++) {
       // Distances bunch up in many dimensions, so the first steps down from a guess are short.
-      float share = underLow == 0 && low == 0 ? Math.max(0.125f, 0.85f - 0.15f * step) : 0.5f;
+      float share =
+          underLow == 0 && low == 0
+              ? Math.max(0.125f, 0.92f - 0.15f * step)
+              : share(underLow, wanted + wanted / 12, underHigh);
       float middle = low + (high - low) * share;
       int under = Kernel.ACTIVE.countUnder(values, at, count, middle);
       if (under >= wanted) {
@@ -42,5 +45,14 @@ final class Threshold {
       }
     }
     return high;
+  }
+
+  /** Counts grow about exponentially with the limit, and a float's bits are about its logarithm. */
+  private static float share(int least, int wanted, int most) {
+    int from = Float.floatToRawIntBits(least + 1);
+    float share =
+        (float) (Float.floatToRawIntBits(wanted + 1) - from)
+            / (Float.floatToRawIntBits(most + 1) - from);
+    return share < 0.15f ? 0.15f : share > 0.85f ? 0.85f : share;
   }
 }

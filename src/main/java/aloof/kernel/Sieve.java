@@ -29,8 +29,8 @@ public final class Sieve {
   /** With more features, too few bits are left for each to rule much out. */
   public static final int MAX_FEATURES = 128;
 
-  /** The most blocks in a tile. */
-  public static final int BLOCKS = 8;
+  /** The most blocks in a tile: it should fit the first-level cache, and its hits a long. */
+  public static final int BLOCKS = Math.min(256 / WIDTH, Long.SIZE / GROUP);
 
   static final int MAX_BIAS = 16_383;
   private static final int NORM = 181;
@@ -106,7 +106,8 @@ public final class Sieve {
   public void limit(int query, double limit, boolean surely) {
     double steps =
         (limit - leastNorm) * factors[query] * tileFactor + (surely ? 2 * NORM * moved + 2 : 0);
-    limits[query % GROUP] = twice(Math.clamp((int) steps, Short.MIN_VALUE, Short.MAX_VALUE));
+    limits[query % GROUP] =
+        twice(Math.max(Short.MIN_VALUE, Math.min(Short.MAX_VALUE, (int) steps)));
   }
 
   /**
@@ -115,16 +116,18 @@ public final class Sieve {
    * @return bit {@code GROUP * b + j} is set if a row of block {@code b} passed query {@code first
    *     + j}. Dead rows may pass too
    */
-  public int sift(int first, int count) {
-    int hits = 0;
+  public long sift(int first, int count) {
+    long hits = 0;
     for (int b = 0; b < blocks; b += 2) {
       Kernel.ACTIVE.sift(stride, tile, b, codes, first, limits, passed);
     }
     for (int i = 0; i < passed.length; i += WIDTH) {
-      hits |= Kernel.ACTIVE.nonZero(passed, i) << i;
+      hits |= Integer.toUnsignedLong(Kernel.ACTIVE.nonZero(passed, i)) << i;
     }
     // The kernel also saw whatever lay past the last query and the last block.
-    return hits & (0x11111111 * ((1 << count) - 1)) & (-1 >>> (32 - GROUP * blocks));
+    return hits
+        & (0x1111111111111111L * ((1 << count) - 1))
+        & (-1L >>> (Long.SIZE - GROUP * blocks));
   }
 
   /** For a bit of the last sift, all rows of each half of the block in which a row passed. */

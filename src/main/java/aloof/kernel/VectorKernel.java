@@ -563,11 +563,15 @@ final class VectorKernel implements Kernel {
 
   @Override
   public float sumUnder(float[] values, int at, int count, float limit, float[] terms, int from) {
-    FloatVector sum = FloatVector.zero(F);
-    for (int i = 0; i < count; i += LANES) {
-      sum = sum.add(load(terms, from + i), load(values, at + i).lt(limit));
+    FloatVector zero = FloatVector.zero(F), low = zero, high = zero;
+    // A masked sum would put AVX2's blend on the path from one sum to the next.
+    for (int i = 0; i < count; i += WIDTH) {
+      low = zero.blend(load(terms, from + i), load(values, at + i).lt(limit)).add(low);
+      high =
+          zero.blend(load(terms, from + i + LANES), load(values, at + i + LANES).lt(limit))
+              .add(high);
     }
-    return total(sum);
+    return total(low.add(high));
   }
 
   @Override

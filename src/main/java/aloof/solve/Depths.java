@@ -25,11 +25,14 @@ final class Depths {
   /**
    * Whether deep probes cost less than exact searches. Where the cells' reach alone settles most
    * records, it also spares an exact search most rows.
-   *
-   * @param lifted how many records have needed more than their cell's reach
    */
-  boolean pay(long lifted) {
-    return 2 * lifted > view.search().records();
+  boolean pay(long beyondReach) {
+    return 2 * beyondReach > view.search().records();
+  }
+
+  /** Whether a first probe sees so little of a node that even the next is only a small part. */
+  boolean large() {
+    return home(1).cells() > home(0).cells() + 1;
   }
 
   /** For the bank's own records. */

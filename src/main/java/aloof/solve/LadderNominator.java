@@ -12,6 +12,7 @@ import com.google.common.collect.Multiset;
 import com.google.common.collect.Ordering;
 import com.google.common.primitives.Ints;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -45,7 +46,7 @@ final class LadderNominator implements Nominator {
   /** What a group last said of the records that it still holds. */
   private static final class Source {
     double rest = Double.POSITIVE_INFINITY;
-    long lifted;
+    long beyondReach;
     final Map<Shards.Shard, ShardTake> cursors = new HashMap<>();
   }
 
@@ -79,7 +80,7 @@ final class LadderNominator implements Nominator {
     boolean early = learnsEarly();
     Suspect.learn(
         suspects.values().stream()
-            .filter(suspect -> early ? suspect.home.probed > 0 : suspect.exact)
+            .filter(suspect -> early ? suspect.home.probed > 0 : suspect.ripe())
             .toList(),
         view);
     // Each pass waits for the bank's slowest node, so a large bank starts wide.
@@ -88,13 +89,15 @@ final class LadderNominator implements Nominator {
     for (long width = 1; ; width = Math.min(4 * width, 4L * MAX_BEAM)) {
       int beam = (int) Math.min(MAX_BEAM, firstBeam * width);
       List<Suspect> best = best(sweep(), suspect -> suspect.bound >= least, wanted);
-      Suspect bar = best.size() == wanted ? best.getLast() : null;
+      List<Suspect> leading =
+          defersSearches(least) ? best(suspects.values(), Suspect::ripe, wanted) : best;
+      Suspect bar = leading.size() == wanted ? leading.getLast() : null;
       double floor = Math.max(view.cutoff().score(), bar == null ? least : bar.bound);
       Predicate<Suspect> unfinished =
           suspect ->
               !suspect.exact
                   && suspect.bound >= least
-                  && (bar == null || Suspect.BEST_FIRST.compare(suspect, bar) < 0)
+                  && (bar == null || Suspect.BEST_FIRST.compare(suspect, bar) <= 0)
                   && !view.settled(suspect.id, suspect.bound);
       boolean roomy = (long) suspects.size() * (view.schema().size() + 2 * k) < MAX_SUSPECT_VALUES;
       boolean taking = roomy && sources.stream().anyMatch(source -> source.rest >= floor);
@@ -129,7 +132,18 @@ final class LadderNominator implements Nominator {
           best(open, probed.negate(), 2 * Math.min(MAX_BEAM, firstBeam * wide) * sources.size()),
           unfinished,
           floor > 0 ? Integer.MAX_VALUE : 2 * wanted);
-      finish(best(open, probed.and(unfinished), Math.max(wanted, budget / 4)), wanted, unfinished);
+      List<Suspect> chosen = best(open, probed.and(unfinished), Math.max(wanted, budget / 4));
+      boolean deferring = defersSearches(least);
+      // Where far more records get this high than are wanted, most are near misses.
+      if (deferring || (searchedExactly + chosen.size() > 4L * wanted && deepProbesPay())) {
+        probeDeeply(chosen, unfinished);
+      }
+      Suspect.learn(chosen.stream().filter(unfinished).toList(), view);
+      if (!deferring || !taking || width >= effort) {
+        List<Suspect> due = best(chosen, unfinished, deferring ? wanted : chosen.size());
+        searchedExactly += due.size();
+        Suspect.searchExactly(due, view);
+      }
     }
   }
 
@@ -143,11 +157,21 @@ final class LadderNominator implements Nominator {
         || !deepProbesPay();
   }
 
-  private boolean deepProbesPay() {
-    return depths.pay(sources.stream().mapToLong(source -> source.lifted).sum());
+  /**
+   * Whether exact searches wait until the nodes have nothing more over the bar, which deep probes
+   * set meanwhile. Most early leaders are overtaken, but waiting takes further passes. After a
+   * precedent there are no early leaders.
+   */
+  private boolean defersSearches(double least) {
+    return least == 0 && view.shards().counted() && deepProbesPay() && depths.large();
   }
 
-  private static List<Suspect> best(List<Suspect> among, Predicate<Suspect> chosen, long most) {
+  private boolean deepProbesPay() {
+    return depths.pay(sources.stream().mapToLong(source -> source.beyondReach).sum());
+  }
+
+  private static List<Suspect> best(
+      Collection<Suspect> among, Predicate<Suspect> chosen, long most) {
     return Ordering.from(Suspect.BEST_FIRST)
         .leastOf(among.stream().filter(chosen).toList(), Ints.saturatedCast(most));
   }
@@ -205,23 +229,19 @@ final class LadderNominator implements Nominator {
           .mapToDouble(reply -> reply.message().getRest())
           .max()
           .ifPresent(rest -> source.rest = Math.min(source.rest, rest));
-      source.lifted =
-          Math.max(
-              source.lifted,
-              replies.get(group).stream().mapToLong(reply -> reply.message().getLifted()).sum());
+      if (!replies.get(group).isEmpty()) {
+        source.beyondReach =
+            replies.get(group).stream().mapToLong(reply -> reply.message().getBeyondReach()).sum();
+      }
     }
     if (sources.size() > FIRST_WAVE) {
       Peers.bound(fresh, view);
     }
   }
 
-  /**
-   * Where far more records get this high than are wanted, most are near misses, and a deep probe
-   * settles them for a fraction of an exact search.
-   */
-  private void finish(List<Suspect> chosen, int wanted, Predicate<Suspect> unfinished) {
-    boolean deep = searchedExactly + chosen.size() > 4L * wanted && deepProbesPay();
-    for (int depth = 1; deep && depth <= Depths.DEEPEST; depth++) {
+  /** A deep probe settles a near miss for a fraction of an exact search. */
+  private void probeDeeply(List<Suspect> chosen, Predicate<Suspect> unfinished) {
+    for (int depth = 1; depth <= Depths.DEEPEST; depth++) {
       int level = depth;
       List<Suspect> open =
           chosen.stream().filter(suspect -> suspect.depth < level).filter(unfinished).toList();
@@ -232,10 +252,6 @@ final class LadderNominator implements Nominator {
         suspect.rescore(k);
       }
     }
-    Suspect.learn(chosen.stream().filter(unfinished).toList(), view);
-    List<Suspect> open = chosen.stream().filter(unfinished).toList();
-    searchedExactly += open.size();
-    Suspect.searchExactly(open, view);
   }
 
   /** While there is no floor to stop any, only a wave's best quarter, or {@code kept}, go on. */

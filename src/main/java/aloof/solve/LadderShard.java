@@ -60,7 +60,7 @@ final class LadderShard {
         .setItems(Bounded.toMessage(items))
         .setIncarnation(incarnation)
         .setHanded(to)
-        .setLifted(climber.lifted())
+        .setBeyondReach(climber.beyondReach())
         .setRest(rest);
   }
 

@@ -107,6 +107,11 @@ final class Suspect {
     return seen < view.judged().points.size();
   }
 
+  /** Whether its bound from home is final, or all but. */
+  boolean ripe() {
+    return exact || depth == Depths.DEEPEST;
+  }
+
   private void lower(double value, Rung source) {
     if (value < bound) {
       bound = value;

@@ -112,7 +112,7 @@ public class KernelBenchmark {
         for (int j = 0; j < Kernel.GROUP; j++) {
           sieve.limit(q + j, -1000, true);
         }
-        hits += sieve.sift(q, Kernel.GROUP);
+        hits += Long.bitCount(sieve.sift(q, Kernel.GROUP));
       }
     }
     return hits;
