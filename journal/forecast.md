@@ -83,9 +83,8 @@ disclosed. All 15 trials on fresh seeds committed. They covered eight workloads,
 neighbors and 40,000 to 280,000 records. The price is that small near misses are not foreseen. Of five
 trials with 35 to 60% of the needed cap, two ended early and three ran into caps of 189 to 386 records.
 
-`uniform` at 28 million is probably not hopeless. At an early cut-off 4.4% of the samples were open, and
-the cap is 5%. It is slow instead: it had disclosed about 2,400 records when we stopped it, after seven
-minutes on 3 cores.
+`uniform` at 28 million is not hopeless. At an early cut-off 4.4% of the samples were open, and
+the cap is 5%. No bank gave up, and it [commits](many-candidates.md) with 3.1% disclosed.
 
 ## The deadline
 

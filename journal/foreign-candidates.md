@@ -33,7 +33,7 @@ Records disclosed, with the shadow rule and, in brackets, without:
 - Together they save 35% on `planted`, 43% on `segments` and 85% on Covertype, where they also cut the cross-site
   messages from 697 MB to 88 MB and the rounds from 36 to 16.
 - Neither can replace the other. Neighbors do most on `planted`, and the triangle bound nearly all on `segments`.
-- On `cards` they save 2%. Its floor at this size is itself over the target of 2,000.
+- On `cards` they save 2%. Its floor at this size is itself over the target of 2,000, and [no order of work](fewest-disclosures.md) reaches that.
 - The shadow rule doesn't pay. It saves 1 to 2% on `planted` and Covertype, and costs 13 to 14% on `segments` with
   both seeds. A likely cause, not checked: a deferred record's place in the batch goes to one with a lower
   bound, which the final cut-off would have settled.

@@ -112,3 +112,13 @@ The first sweep was stopped after about 8,500 seeds. It had found no wrong list,
 the rule on batches described above, and in one our own client waited for a snapshot that had been
 abandoned. With the rule relaxed and the client changed, seeds 0 to 9,999 passed at commit d0652c6: 72,203 lists checked
 against brute force in 313 simulated hours, for 69 minutes of processor time.
+
+## Waves
+
+A gateway probes a large batch in waves, a few nodes first and the others only for the records that are still open. The
+simulation's banks have at most five nodes and its batches are small, so it almost never sent a second wave. We planted a
+wave that asks a node again, and 100 seeds of 100 passed.
+
+Larger data would have made every seed slow. `SmallWaves` instead compiles the gateway with waves that start at one node, and
+there the planted bug fails 87 seeds of 100. Without the bug 200 seeds passed. It is a variant of its own, so that
+`SmallCells` still runs the product's wave sizes. `WavesTest` covers those sizes with 30 nodes, four of which die between waves.
