@@ -82,6 +82,7 @@ final class Harvester {
           visitors.offer(
               v, best, cell, blocks[first + place / WIDTH], place % WIDTH, squares[at + place]);
         }
+        visitors.shrink(v, best);
       }
     }
     return found;

@@ -141,11 +141,12 @@ final class Prober {
     }
 
     private void scan(long[] visits) {
+      double[] radii = Nearest.radii(nearest);
       deal(
           Math.ceilDiv(visits.length, VISITS),
           1,
           () -> {
-            Scanner scanner = new Scanner(index, queries, nearest, VISITS);
+            Scanner scanner = new Scanner(index, queries, nearest, radii, VISITS);
             return part ->
                 scan(scanner, visits, part * VISITS, Math.min(visits.length, (part + 1) * VISITS));
           });

@@ -35,7 +35,7 @@ final class Scanner {
   private final Margins margins;
   private final int stride;
   private final Queries queries;
-  private final Nearest[] nearest;
+  private final double[] radii;
   private final Harvester harvester;
   private final Visitors visitors;
   private final Sieve sieve;
@@ -59,19 +59,22 @@ final class Scanner {
   int touched;
 
   Scanner(Index index, Queries queries, Nearest[] nearest) {
-    this(index, queries, nearest, queries.count);
+    this(index, queries, nearest, Nearest.radii(nearest), queries.count);
   }
 
-  /** For at most this many visitors at once. Other scanners may share the {@code nearest}. */
-  Scanner(Index index, Queries queries, Nearest[] nearest, int capacity) {
+  /**
+   * For at most this many visitors at once. Other scanners may share the {@code nearest} and their
+   * {@link Nearest#radii}.
+   */
+  Scanner(Index index, Queries queries, Nearest[] nearest, double[] radii, int capacity) {
     this.queries = queries;
     this.index = index;
-    this.nearest = nearest;
+    this.radii = radii;
     layout = index.layout;
     margins = index.shape.margins();
     stride = layout.stride();
     tile = new float[TILE_BLOCKS * layout.tileFloats()];
-    visitors = new Visitors(index.shape, queries, nearest, capacity);
+    visitors = new Visitors(index.shape, queries, nearest, radii, capacity);
     harvester = new Harvester(layout, visitors);
     sieve = new Sieve(layout, capacity);
   }
@@ -81,12 +84,12 @@ final class Scanner {
    * radius.
    */
   boolean reaches(int query, double offset, double error, double reach) {
-    return margins.reaches(offset, nearest[query].radius + error + reach);
+    return margins.reaches(offset, radii[query] + error + reach);
   }
 
   /** Fetches a query that will soon be admitted. See {@link Block#touch}. */
   void expect(int query) {
-    float sum = (float) (nearest[query].radius + queries.errors[query]);
+    float sum = (float) (radii[query] + queries.errors[query]);
     for (int f = 0; f < stride + 15; f += 16) {
       sum += queries.rows[query * stride + Math.min(f, stride - 1)];
     }
@@ -286,7 +289,7 @@ final class Scanner {
         int row = Integer.numberOfTrailingZeros(bits);
         visitors.offer(v, best, cell, block, row, out[at + row]);
       }
-      visitors.radii[v] = best.radius;
+      visitors.shrink(v, best);
     }
   }
 }

@@ -27,10 +27,12 @@ final class Visitors {
   private final float[] gap;
 
   private final Nearest[] nearest;
+  private final double[] allRadii;
   private final Layout layout;
   private final float twoGammas;
 
-  Visitors(Shape shape, Queries queries, Nearest[] nearest, int capacity) {
+  Visitors(Shape shape, Queries queries, Nearest[] nearest, double[] allRadii, int capacity) {
+    this.allRadii = allRadii;
     this.nearest = nearest;
     layout = shape.layout();
     twoGammas = (float) (2 * shape.margins().gamma());
@@ -68,7 +70,7 @@ final class Visitors {
       errors[count] = queries.pointErrors[query];
     }
     offsets[count] = Math.sqrt(norms[count]);
-    radii[count] = nearest[query].radius;
+    radii[count] = allRadii[query];
     numbers[count++] = query;
   }
 
@@ -85,6 +87,14 @@ final class Visitors {
         square,
         twoGammas * (norms[v] + layout.norm(block.data(), row)),
         (float) (errors[v] + shape.error(cell, block, row)));
+  }
+
+  /** Passes on a radius that offers have shrunk. The caller holds the lock. */
+  void shrink(int v, Nearest best) {
+    if (best.radius < radii[v]) {
+      radii[v] = best.radius;
+      allRadii[numbers[v]] = best.radius;
+    }
   }
 
   /** Drops those that can't reach a row this near the center, from the sieve too if it has them. */
