@@ -61,7 +61,7 @@ final class BankRun {
     forecast = new Forecast(view, log, allowed);
     nominator =
         switch (question.getMethod()) {
-          case LADDER -> new LadderNominator(view, forecast);
+          case LADDER -> new LadderNominator(view, forecast, question.getTop());
           case CLASSIC -> new ClassicNominator(view);
           case AUDIT -> new AuditNominator(view, question.getAudit());
           case UNRECOGNIZED -> throw new Refusal("This bank doesn't know the run's method.");

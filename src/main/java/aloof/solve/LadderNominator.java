@@ -52,6 +52,7 @@ final class LadderNominator implements Nominator {
 
   private final BankView view;
   private final int k;
+  private final int top;
   private final Forecast forecast;
   private final Depths depths;
   private final Measurer measurer;
@@ -66,7 +67,8 @@ final class LadderNominator implements Nominator {
 
   private long searchedExactly;
 
-  LadderNominator(BankView view, Forecast forecast) {
+  LadderNominator(BankView view, Forecast forecast, int top) {
+    this.top = top;
     this.forecast = forecast;
     this.view = view;
     k = view.k();
@@ -159,11 +161,14 @@ final class LadderNominator implements Nominator {
 
   /**
    * Whether exact searches wait until the nodes have nothing more over the bar, which deep probes
-   * set meanwhile. Most early leaders are overtaken, but waiting takes further passes. After a
-   * precedent there are no early leaders.
+   * set meanwhile. That takes further passes, and pays only while the cut-off is far from final.
    */
   private boolean defersSearches(double least) {
-    return least == 0 && view.shards().counted() && deepProbesPay() && depths.large();
+    return least == 0
+        && view.judged().candidates.size() <= 2L * top
+        && view.shards().counted()
+        && deepProbesPay()
+        && depths.large();
   }
 
   private boolean deepProbesPay() {

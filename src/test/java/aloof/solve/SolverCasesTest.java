@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -120,6 +121,25 @@ class SolverCasesTest {
     assertEquals(
         SolverPropertiesTest.pooled(consortium, Generator.SCHEMA, 50).subList(0, 100),
         consortium.run(question(100)).list());
+  }
+
+  /** Pooling would take too long, so the same records on small nodes give the list. */
+  @Test
+  void aLargeNodeSearchesExactlyForFewNearMisses() {
+    Generator generator = new Generator(Workload.named("gauss"), 5, 700_000, 1, false);
+    MemoryConsortium large = new MemoryConsortium(Generator.SCHEMA, 1, 1, SCHEDULER);
+    MemoryConsortium small = new MemoryConsortium(Generator.SCHEMA, 1, 3, SCHEDULER);
+    large.generate(generator, false);
+    small.generate(generator, false);
+    LongAdder searched = new LongAdder();
+    large.watcher =
+        (_, request) ->
+            searched.add(
+                request.getLook().getCells() == 0 ? request.getLook().getSquaresCount() : 0);
+    var result = large.run(question(100));
+    assertEquals(small.run(question(100)).list(), result.list());
+    // Searching for each pass's leaders at once takes 360.
+    assertTrue(searched.sum() < 250, searched + " exact searches");
   }
 
   @Test
