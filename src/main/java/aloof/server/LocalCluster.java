@@ -154,8 +154,10 @@ public final class LocalCluster {
   private String sharingFlags(ProcessEntry entry) {
     int cores = Runtime.getRuntime().availableProcessors();
     long nodes = processes().stream().filter(each -> !each.getBank().isEmpty()).count();
-    // A few times a node's fair share, so that a busy node can use the cores that others leave.
-    String flags = "-XX:ActiveProcessorCount=" + Math.clamp(4L * cores / nodes, 1, cores);
+    // More than a node's fair share, so that a busy node can use the cores that others leave. Past
+    // a few threads, over twice the share only costs CPU and memory.
+    long threads = Math.max(2L * cores / nodes, Math.min(4L * cores / nodes, 4));
+    String flags = "-XX:ActiveProcessorCount=" + Math.clamp(threads, 1, cores);
     // On a small machine, optimizing a coordinator's code costs more than it ever saves.
     return entry.getBank().isEmpty() && cores < 8 ? flags + " -XX:TieredStopAtLevel=1" : flags;
   }
