@@ -17,7 +17,7 @@ never changes, so the neighbors that gave a bound can be, if each is checked aga
 | Keep references only, and measure them again | Not built. About 58 random reads a record, against 40 to 110 µs for the probe that they replace, and far worse from disk |
 | Keep references with their distances, for records that were probed | Built: `index.Memory` |
 | The same for the cell rungs | Not built. They are a tenth of a warm run, for eight times as many records |
-| Nodes keep their answers about other banks' candidates | Refused. It would keep a trace of a foreign record past its run, which members are promised doesn't happen |
+| Nodes keep their answers about other banks' candidates | Refused. The distances could locate a foreign record long after its run |
 | The coordinator keeps each candidate's distances, and banks answer only for what changed | Not built; see below |
 
 A search looks for a sixth more neighbors than it needs. Without spares, 64% of lists of 50 lose a member
@@ -50,16 +50,13 @@ dearer and saved no call.
 Starting each survey at the width where the last one ended changed nothing (37 calls a node both ways
 on `planted`, 130 against 128 on `gauss`), so we took it out.
 
-## Why it is still not a third at a million records a node
+## What was left
 
-On real processes, `cards` took 2.09 s against 4.03 s cold. Of that, 0.94 s is every bank probing and
-scoring the 2,100 candidates, which is the same work each night, and 0.18 s is logs and certificates.
-Without the 0.94 s the ratio would be 29%. With five million records a node the index is a larger share of a
-cold run, and the ratio is better; see [the figures](../docs/figures.md).
+On real processes, `cards` took 2.09 s against 4.03 s cold. Of that, 0.94 s was every bank probing and
+scoring the 2,100 candidates, the same work each night.
 
-Only the last option above removes that work and keeps the promise to members. The coordinator would keep each
-candidate's merged distances with some spare. A bank would measure only its new records, and search in
-full only where a deleted record lay within the radius, which is about one bank in fourteen for each
-candidate. We left it because a published score would then rest on last night's answers and on each node's
-account of what changed, through compactions and stand-ins. Today every distance in a score is computed in the
+The coordinator could have kept each candidate's merged distances with some spare, and asked banks only about
+their new and deleted records. We left it because a published score would then rest on last night's answers and on each node's
+account of what changed, through compactions and stand-ins. [Notes of searches](search-notes.md) and
+[guesses from the last run](precedent.md) remove most of that work, and every distance in a score is still computed in the
 run that publishes it.

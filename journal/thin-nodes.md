@@ -34,3 +34,20 @@ Two banks of 60 nodes of 200,000 `planted` records, in one JVM:
 
 The list and the records disclosed were the same. A bank of four nodes or fewer skips the step, since its
 first wave already covers it.
+
+## The first survey of a cold run
+
+A warm run with [a floor](precedent.md) moved 22 MB inside a bank of 60, and a cold one 109 MB. Before there is any floor,
+nothing stops a probe, so the first 7,200 suspects each went to all 60 nodes. Four banks of 60 nodes of 50,000 `planted` records, in one JVM:
+
+| Variant | MB inside a bank | Calls a node |
+|---|---|---|
+| Before | 106 | 31 |
+| Probe only twice as many as are wanted | 90 | 33 |
+| Without a floor only each wave's best quarter goes on, and takes are four times as wide (kept) | 56 | 24 |
+| The same, with takes 16 times as wide | 52 | 20 |
+| The same as kept, with peers from all earlier takes too | 55 | 24 |
+| The same as kept, with a quarter of the probes a pass | 50 | 23 |
+
+On `cards` the kept variant moves 31 MB against 60. Takes 16 times as wide made nodes climb over three times as many records. We had expected the most
+from keeping earlier suspects as peers, and it gave 2%.
