@@ -67,6 +67,8 @@ With G1 the peak crept up to 1,979 MiB in four runs while the heap could stay 70
 and trimming the native heap took off another 100. On `gauss` a node peaks at 1,852 MiB on one core, but at 2,310 on
 ten (2,230 with the serial collector), where every worker has its own scratch space and promotes it.
 
+[Later work](many-cores.md) brought that under 2 GiB.
+
 ## Start-up
 
 The demo took 72 s on two cores. Nine processes had used 84 CPU-seconds by the time they were ready,

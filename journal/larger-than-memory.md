@@ -36,7 +36,7 @@ From memory, at 20 million records, in CPU-seconds a million:
 | Build | 1.19 | 0.74 | 0.60 | 0.57 | 0.82 | 0.70 |
 
 **An out-of-memory error that misled us.** One trial died with a full heap. The run before it had been abandoned but not
-cancelled, so it resumed, and the node built two indexes at once. Two open runs can still do that.
+cancelled, so it resumed, and the node built two indexes at once. Open runs now [share one](overlapping-runs.md).
 
 ## What is left
 
