@@ -72,7 +72,8 @@ third longer on `gauss`, but on 6 million records 38% fewer climbed past it. Who
 Ranking the centers was the other cost: 13 µs a query at 5 million records, and growing with the node. Four queries
 now share each load of the centers. From 8,192 cells on, only the cells of the nearest small subtrees are ranked. At
 25 million `cards` records that took the first probing rung from 0.14 to 0.08 core-seconds per million, and 1% more
-records climbed past it.
+records climbed past it. Since [all cores share one batch](gauss-rungs.md), each query ranks the cells of its own nearest
+subtrees, in any index where those are under half of all.
 
 ## The build did not get cheaper
 

@@ -15,6 +15,12 @@ final class Pool {
   /** The rows that another cell lends. Its outer ones are rarely anyone's neighbors. */
   private static final int LOAN = Trainer.CELL_RECORDS / 8;
 
+  /** Fewer don't pay for finding them. */
+  private static final int LEAST_LENDERS = 8;
+
+  /** A lender's center is within this share of the cell's median squared radius. */
+  private static final double OVERLAP = 0.65;
+
   float[] tile = {};
 
   /** Each row's {@link Layout#coarseness}. */
@@ -59,7 +65,7 @@ final class Pool {
 
   /** Adds rows from about this many other cells. */
   void borrow(int cell, int lenders) {
-    if (lenders == 0 || cell == shape.wildCell() || shape.anchors()[cell] != null) {
+    if (lenders < LEAST_LENDERS || cell == shape.wildCell() || shape.anchors()[cell] != null) {
       return;
     }
     Block[] own = index.cells[cell];
@@ -68,7 +74,7 @@ final class Pool {
     for (int i = 0; i < Math.min(found, 2 * lenders); i++) {
       int lender = nearCells.cell(i);
       // Cells overlap only in many dimensions. In few, another's inner rows are too far to help.
-      if (nearCells.square(i) < radius * radius
+      if (nearCells.square(i) < OVERLAP * radius * radius
           && lender != cell
           && shape.anchors()[lender] == null) {
         borrow(cell, lender, radius);

@@ -23,7 +23,7 @@ final class Prober {
   /** Each query also holds about 4k floats of neighbors. */
   private static final int BATCH_FLOATS = 16_384 * 40;
 
-  /** Deep probes take smaller batches, so that their lists of visits stay a few megabytes. */
+  /** Deep probes take smaller batches, so that their lists of visits stay under 32 MB. */
   private static final int BATCH_VISITS = 1 << 21;
 
   /** The queries, and the visits, that a core takes at once. */
