@@ -52,5 +52,8 @@ time, so it could gain a tenth at most. Half of the time is now the nodes' probe
 | With the filter | 489 | 338 | 120 | 878,391 | 3.4 GB |
 | With all three steps, and other changes of that hour | 442 | 282 | 120 | 878,391 | 3.4 GB |
 
-Both committed the same list. The cut-off was final to four digits after eight rounds, and the rest of the run only shows that
+Both committed the same list, and an independent program that scores the pooled files gave it too, bit for bit. The cut-off was final to four digits after eight rounds, and the rest of the run only shows that
 nothing else belongs in the list.
+
+The other hard workloads kept their outcomes at 28 million records. `one-hot` commits with 55,341 disclosed. `timestamp` ends
+early after 15,779, in a median of 44 s against 64 s before, over three alternating runs that also span other changes.
