@@ -82,6 +82,24 @@ width. A scan also starts with whole tiles if most queries stayed to the end of 
 We reasoned about three more ways and built none. Sifting by each query's 24 largest features gives up the shared loads.
 Winograd's inner product trades multiplications for as many additions. Two features in one 16-bit product leave too few bits.
 
+## Where that leaves a run
+
+    ./aloof bench gauss --banks 2 --nodes 3 --records 30000000 --seed 5511 --steps cold,cold
+
+These are single runs on 32 vCPUs of Zen 3, each on a fresh machine. The later build also has other changes, to the
+index and the JVM's flags.
+
+| Build | Run | Seconds | CPU/M | Peak MiB |
+|---|---|---|---|---|
+| The cost model, one thread a node | | 85, without its index | 16.2 | |
+| `db90461`, with the shared batch and lending | Second | 24.8, 37.1 | 21.0, 23.6 | 2,093, 3,010 |
+| `2b93e58` | Second | 19.5 | 16.3 | 1,847 |
+| The same with `-XX:ActiveProcessorCount=1` | First | 55.5 | 10.7 | 1,776 |
+
+So half as much CPU again goes to having all vCPUs busy, which the cost model never has. We take them to be pairs that
+share a core, since the profile shows no waiting on locks. The sieve's and the float32 dot products are 38% of it.
+Giving scanners a plain array of the radii took the loop that admits visitors from 4% of the CPU to 1%.
+
 ## Nothing more is kept for the next night
 
 We planned to keep each record's count and sum of near rows, and to take the deleted rows out of them. Once a run started
