@@ -25,7 +25,9 @@ run's final cut-off, and made the other 13 banks' candidates from its own by rot
 | And fewer scans of the waiting records (chosen) | 402 | 164 | 33,308 |
 | And each survey starting at a sixteenth of the last one's width | 377 | 148 | 35,256 |
 
-All four disclosed the same number of records.
+All four disclosed the same number of records. The first two ran side by side, and so did the last two. Across pairs the
+times say little: an hour later the third took 502 core-seconds. The evidence for that step is the profile, in which the
+gateway's one thread fell from 17% of the samples to 9%.
 
 - **The filter** (`FilteredPoints`) keeps candidates in tiles of 256 that stay in the first-level cache while 256
   suspects pass. Only pairs that it can't rule out get their defining distance. A suspect stops once it is settled.
