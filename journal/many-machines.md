@@ -74,6 +74,23 @@ try, none of it built:
 A first run on fresh processes takes about 20 s more. Nodes rehearse their own part, but the index time doubles in that run, and
 a rehearsal runs none of the code that talks to 60 nodes.
 
+## Back to one bank of 60
+
+We built none of those four. [Notes of searches](search-notes.md), [the precedent](precedent.md) and
+[a thriftier first survey](thin-nodes.md) cut the gateway's exchanges instead. The rest of the machine budget allowed only one large bank
+among small ones, where the next night fell from 11.6 to 16.3 s to 7.1 to 7.7 s.
+
+| Seconds of a next night, the middle turn of each | Before | After |
+|---|---|---|
+| Index and first survey | 3.8 | 3.0 |
+| Later surveys | 3.8 | 0.5 |
+| Probes for candidates | 3.7 | 2.0 |
+| Exact scores | 1.3 | 1.3 |
+
+The gateway is still the limit. In one such run its threads took 1.5 s for the bank's bounds and merges, 1.5 s for its own share of the records, 1.2 s
+at the sockets, and 0.6 s each for collecting, compiling and the tunnel. An ordinary node took 1.1 s in all. Encoding the same
+points for 60 nodes is about a sixth of its samples, and would be the next thing to remove.
+
 ## Ten times the data
 
 With ten times the machines, 600 a bank, one gateway can't talk to all: it is the limit at 60. The groups of
