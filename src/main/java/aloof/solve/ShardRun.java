@@ -19,11 +19,13 @@ import org.jspecify.annotations.Nullable;
 
 /** One run's work on one shard. */
 final class ShardRun {
+  /** The tally of the index's time. Gateways of every version time their stand-ins by this name. */
+  static final String INDEX = "index";
+
   private final Question question;
   private final Schema schema;
   private final List<LiveRows> pieces;
   private final Index index;
-  private final long buildNanos;
   private final Scheduler scheduler;
   private final Search search;
   private final Turns turns;
@@ -44,11 +46,10 @@ final class ShardRun {
     this.schema = schema;
     this.pieces = pieces;
     this.index = index;
-    this.buildNanos = buildNanos;
     this.scheduler = scheduler;
     search = new Search(index, scheduler);
     turns = new Turns(scheduler);
-    times.add("index", 0, 0, buildNanos);
+    times.add(INDEX, 0, 0, buildNanos);
   }
 
   ShardReply handle(ShardRequest request) {
@@ -79,7 +80,7 @@ final class ShardRun {
     Tallies all = new Tallies().addAll(times.list().subList(0, 1));
     all.addAll(ladder == null ? List.of() : ladder.tallies())
         .addAll(times.list().subList(1, times.list().size()));
-    return reply.setIndexNanos(buildNanos).addAllRungs(all.list()).build();
+    return reply.addAllRungs(all.list()).build();
   }
 
   private LadderShard ladder() {

@@ -57,7 +57,6 @@ final class Shards {
     final List<Integer> partitions = new ArrayList<>();
     final Map<Integer, String> standIns = new HashMap<>();
     long records = -1;
-    long indexNanos = -1;
     List<RungCount> tallies = List.of();
   }
 
@@ -171,8 +170,9 @@ final class Shards {
   private long indexNanos() {
     long[] times =
         groups.stream()
-            .mapToLong(group -> group.indexNanos)
-            .filter(nanos -> nanos >= 0)
+            .flatMap(group -> group.tallies.stream())
+            .filter(rung -> rung.getName().equals(ShardRun.INDEX))
+            .mapToLong(rung -> (long) (rung.getSeconds() * 1e9))
             .sorted()
             .toArray();
     return times.length == 0 ? 0 : times[(times.length - 1) / 2];
@@ -184,7 +184,6 @@ final class Shards {
       throw new IllegalStateException("two nodes count the same partitions differently");
     }
     group.records = records;
-    group.indexNanos = answer.stream().mapToLong(reply -> reply.message.getIndexNanos()).sum();
     Tallies all = new Tallies();
     for (Reply reply : answer) {
       all.addAll(reply.message.getRungsList());

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import aloof.proto.Question;
+import aloof.proto.RungCount;
 import aloof.proto.ShardReply;
 import aloof.proto.ShardRequest;
 import aloof.sim.SimProcess;
@@ -74,8 +75,12 @@ class ShardsTest {
         standIns.add(new Shards.Shard(node, request.getPartitionsList()));
       }
       long work = partitions * A_PARTITION.toNanos();
+      // As released nodes report it, since a bank is upgraded one machine at a time.
       ShardReply answer =
-          ShardReply.newBuilder().setRecords(partitions).setIndexNanos(work).build();
+          ShardReply.newBuilder()
+              .setRecords(partitions)
+              .addRungs(RungCount.newBuilder().setName("index").setSeconds(work / 1e9))
+              .build();
       var reply = new CompletableFuture<ShardReply>();
       if (partitions > 1 && ready.test(node)) {
         reply.complete(answer);
