@@ -4,6 +4,7 @@ import static aloof.kernel.Layout.WIDTH;
 
 import aloof.kernel.Kernel;
 import java.util.Arrays;
+import java.util.Comparator;
 
 /**
  * Picks out the least of some values, time after time. Each search for the limit starts from the
@@ -14,8 +15,8 @@ final class Shortlist {
   private int[] places = {};
 
   /**
-   * Picks about the wanted number of the finite values, and returns how many. It overwrites the
-   * values from {@code count} to the end of the block.
+   * Picks about the wanted number of the finite values, at most twice that, and returns how many.
+   * It overwrites the values from {@code count} to the end of the block.
    */
   int pick(float[] values, int count, long wanted) {
     if (wanted <= 0) {
@@ -31,7 +32,25 @@ final class Shortlist {
     if (places.length < padded) {
       places = new int[2 * padded];
     }
-    return Kernel.ACTIVE.placesUnder(values, 0, padded, found, places);
+    int picked = Kernel.ACTIVE.placesUnder(values, 0, padded, found, places);
+    return picked > 2 * wanted ? keepLeast(values, picked, wanted) : picked;
+  }
+
+  /**
+   * No limit parts equal values, and in float32 all cells are equally far from a very distant
+   * query. Its probe would otherwise list and scan the whole index.
+   */
+  private int keepLeast(float[] values, int picked, long wanted) {
+    int[] least =
+        Arrays.stream(places, 0, picked)
+            .boxed()
+            .sorted(Comparator.comparingDouble(place -> values[place]))
+            .limit(wanted)
+            .mapToInt(Integer::intValue)
+            .sorted()
+            .toArray();
+    System.arraycopy(least, 0, places, 0, least.length);
+    return least.length;
   }
 
   /** Where a picked value is. The places rise. */

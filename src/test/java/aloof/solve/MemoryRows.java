@@ -5,7 +5,7 @@ import aloof.model.Rows;
 import java.util.stream.IntStream;
 
 /** A piece held in an array. Values are float32 if {@code narrow} is given. */
-record MemoryRows(String name, int features, long[] ids, float[] narrow, double[] values)
+public record MemoryRows(String name, int features, long[] ids, float[] narrow, double[] values)
     implements Rows {
   @Override
   public int count() {
@@ -39,7 +39,7 @@ record MemoryRows(String name, int features, long[] ids, float[] narrow, double[
     return com.google.common.primitives.Longs.indexOf(ids, id.asLong());
   }
 
-  static MemoryRows of(String name, int features, long[] ids, double[] values) {
+  public static MemoryRows of(String name, int features, long[] ids, double[] values) {
     float[] narrow = new float[values.length];
     for (int i = 0; i < values.length; i++) {
       narrow[i] = (float) values[i];

@@ -150,7 +150,7 @@ class SolverPropertiesTest {
     };
   }
 
-  static List<Entry> pooled(MemoryConsortium consortium, Schema schema, int k) {
+  static List<Candidate> records(MemoryConsortium consortium, Schema schema) {
     List<Candidate> all = new ArrayList<>();
     for (int b = 0; b < consortium.data.size(); b++) {
       for (LiveRows piece : consortium.data.get(b).stream().flatMap(List::stream).toList()) {
@@ -164,6 +164,11 @@ class SolverPropertiesTest {
         }
       }
     }
+    return all;
+  }
+
+  static List<Entry> pooled(MemoryConsortium consortium, Schema schema, int k) {
+    List<Candidate> all = records(consortium, schema);
     return IntStream.range(0, all.size())
         .parallel()
         .mapToObj(
