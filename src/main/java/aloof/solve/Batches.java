@@ -59,6 +59,18 @@ final class Batches {
     return precedent.floor();
   }
 
+  /**
+   * Leaves an offer's bounds under the floor for later. An older gateway offers them, and would
+   * have to fill the list alone while the other banks hold theirs back.
+   */
+  SurveyReply atFloor(SurveyReply offer) {
+    List<Double> kept =
+        offer.getBoundsList().stream().takeWhile(bound -> bound >= floor()).toList();
+    return kept.size() == offer.getBoundsCount()
+        ? offer
+        : offer.toBuilder().clearBounds().addAllBounds(kept).setMore(true).build();
+  }
+
   /** For when the banks have nothing more to offer at the floor. */
   void expectNothing() {
     precedent = Precedent.NONE;

@@ -151,7 +151,7 @@ public final class RunSolver {
                                         .map(Entry::toMessage)
                                         .toList())))
             .stream()
-            .map(BankReply::getSurvey)
+            .map(reply -> batches.atFloor(reply.getSurvey()))
             .toList();
     long records = offers.stream().mapToLong(SurveyReply::getRecords).sum();
     if (records <= question.getNeighbors()) {

@@ -54,6 +54,9 @@ final class MemoryConsortium implements Banks {
   /** The numbers of the nodes that are dead in every bank. */
   final Set<String> down = ConcurrentHashMap.newKeySet();
 
+  /** The banks whose gateways are too old to know {@code Survey.floor}. */
+  final Set<String> floorless = ConcurrentHashMap.newKeySet();
+
   /** Sees the number of records disclosed so far after each round. */
   ObjLongConsumer<Progress> afterRound = (_, _) -> {};
 
@@ -177,7 +180,11 @@ final class MemoryConsortium implements Banks {
     return scheduler.fork(
         "bank",
         () -> {
-          BankReply reply = gateways.get(names().indexOf(bank)).handle(request, allowed);
+          var heard = request.toBuilder();
+          if (request.hasSurvey() && floorless.contains(bank)) {
+            heard.getSurveyBuilder().clearFloor();
+          }
+          BankReply reply = gateways.get(names().indexOf(bank)).handle(heard.build(), allowed);
           bytes.add(request.getSerializedSize() + reply.getSerializedSize());
           return reply;
         });

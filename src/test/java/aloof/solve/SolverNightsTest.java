@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** What nodes remember between runs, and what a large bank's gateway settles by itself. */
@@ -140,6 +141,27 @@ class SolverNightsTest {
       consortium.cap = cap;
       assertEquals(list, consortium.run(question).list(), "seed " + seed);
     }
+  }
+
+  @Test
+  void aBankThatIgnoresTheFloorDisclosesNoMoreForIt() {
+    MemoryConsortium consortium = consortium("planted", 42_000, 14, 1);
+    consortium.floorless.add("bank-01");
+    var question = Question.newBuilder().setTop(300).setNeighbors(K);
+    List<Entry> list = consortium.run(question).list();
+    int first = consortium.mostDisclosed();
+    // One night's burst of far records leaves a floor that nothing reaches on the next.
+    float[] far = new float[300 * Generator.FEATURES];
+    new Generator(Workload.named("gauss"), 9, 300, 1, false).fill(0, 0, 300, far);
+    IntStream.range(0, far.length).forEach(i -> far[i] *= 1000);
+    long[] ids = LongStream.range(-300, 0).toArray();
+    List<LiveRows> node = consortium.data.getLast().getFirst();
+    node.add(new LiveRows(new MemoryRows("far", Generator.FEATURES, ids, far, null), new BitSet()));
+    consortium.run(question);
+    node.removeLast();
+    assertEquals(list, consortium.run(question).list());
+    assertTrue(
+        consortium.mostDisclosed() < 1.5 * first, consortium.mostDisclosed() + " after " + first);
   }
 
   @Test
