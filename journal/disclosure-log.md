@@ -31,3 +31,13 @@ now send a hash of the key.
 The same review of the wire is a test. It walks every message that the link's two envelopes can hold
 and compares the fields with the tables in docs/privacy.md, so a new field fails the build until the
 page describes it.
+
+## A replaced gateway and a replaced coordinator
+
+Once the simulation's analysts repeated their questions, seed 3647 let 101 records out where one batch is 100. A coordinator and a
+gateway had both been paused, with a request to disclose between them, and both had been replaced. They woke together, still
+linked. Any member may submit to the bank's log, so the old gateway logged its batch and sent it, while its successor was sending another.
+
+We considered refusing, in the log itself, a batch from an earlier term. But members of two versions would then apply one entry differently.
+A submission returns only once the member has applied it, and by then the member knows that it no longer leads. So a gateway now checks
+that before it answers. The batch stays logged and unsent, and the successor offers it again.

@@ -114,6 +114,12 @@ final class RunHost {
       // If the run was forgotten meanwhile, this call may have brought its state back.
       hold(question.getRun());
     }
+    // Logging a disclosure shows a stalled gateway that it was replaced. Its successor may be
+    // sending
+    // a batch of its own.
+    if (log.leaderTerm() == 0) {
+      throw new Unavailable("This member no longer leads the bank.");
+    }
     if (registered(question).isPresent()) {
       border.solved(call, reply);
     } else {

@@ -149,6 +149,40 @@ class ScenarioTest {
     assertEquals(Line.LEADERS, line.list(run));
   }
 
+  @Test
+  void aReplacedGatewaySendsNothingToAReplacedCoordinator() {
+    Line line = new Line(9, LADDER);
+    List<Host> stalled = new ArrayList<>();
+    line.world.taps.add(
+        new World.Tap() {
+          @Override
+          public void arriving(Site site, FromBank message, Consumer<FromBank> coordinator) {
+            if (stalled.isEmpty() && site.equals(line.bank()) && message.getSolved().hasSurvey()) {
+              stalled.add(line.world.host(site.group.leader().orElseThrow()));
+              stalled.getFirst().process().pause();
+            }
+            coordinator.accept(message);
+          }
+        });
+    RunRecord run = line.start(Analyst.LONG_DEADLINE);
+    while (line.trial.border.disclosed(run.getQuestion().getRun()) == 0) {
+      line.sim.runFor(Duration.ofMillis(1));
+    }
+    // The request to disclose now waits at the gateway, and the next coordinator gets no further
+    // than its survey.
+    stalled.add(line.world.host(line.world.ledger.leader().orElseThrow()));
+    stalled.getLast().process().pause();
+    line.sim.runFor(Duration.ofMillis(200));
+    line.world.network.isolate("bank-2-node-1");
+    line.sim.runFor(ofSeconds(4));
+    int disclosed = line.trial.border.disclosed(run.getQuestion().getRun());
+    stalled.forEach(host -> host.process().resume());
+    line.sim.runFor(ofSeconds(1));
+    assertEquals(disclosed, line.trial.border.disclosed(run.getQuestion().getRun()));
+    line.world.network.heal();
+    assertEquals(Line.LEADERS, line.list(run));
+  }
+
   @ParameterizedTest
   @EnumSource(names = {"LADDER", "CLASSIC"})
   void aBankCutOffInMidRunIsNamedAndCausesNoMassDisclosure(Question.Method method) {
