@@ -100,6 +100,8 @@ So half as much CPU again goes to having all vCPUs busy, which the cost model ne
 share a core, since the profile shows no waiting on locks. The sieve's and the float32 dot products are 38% of it.
 Giving scanners a plain array of the radii took the loop that admits visitors from 4% of the CPU to 1%.
 
+On Zen 5 with AVX-512 the model gains more than we do: 6.5 against our 9.5 with all vCPUs busy. We did not profile that pair.
+
 ## Nothing more is kept for the next night
 
 We planned to keep each record's count and sum of near rows, and to take the deleted rows out of them. Once a run started
