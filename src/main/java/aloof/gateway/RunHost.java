@@ -115,8 +115,7 @@ final class RunHost {
       hold(question.getRun());
     }
     // Logging a disclosure shows a stalled gateway that it was replaced. Its successor may be
-    // sending
-    // a batch of its own.
+    // sending a batch of its own.
     if (log.leaderTerm() == 0) {
       throw new Unavailable("This member no longer leads the bank.");
     }

@@ -140,6 +140,6 @@ public final class Revisits {
   }
 
   private void each(int count, IntConsumer task) {
-    search.inBatches(count, k, (from, to) -> IntStream.range(from, to).forEach(task));
+    search.inBatches(count, (from, to) -> IntStream.range(from, to).forEach(task));
   }
 }

@@ -128,7 +128,7 @@ public final class Search {
   }
 
   /** Splits queries over the cores. */
-  void inBatches(int count, int k, Range range) {
+  void inBatches(int count, Range range) {
     int size = Math.max(64, Math.ceilDiv(count, scheduler.cores()));
     scheduler.parallel(
         Math.ceilDiv(count, size),
@@ -184,7 +184,6 @@ public final class Search {
     List<List<Neighbor>> found = new ArrayList<>(Collections.nCopies(part.size(), List.of()));
     inBatches(
         part.size(),
-        k,
         (from, to) -> {
           for (int q = from; q < to; q++) {
             found.set(q, merge(nearest, q, k));

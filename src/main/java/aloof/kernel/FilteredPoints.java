@@ -114,7 +114,7 @@ public final class FilteredPoints {
       int bits =
           limit < MAX_LIMIT
               ? Kernel.ACTIVE.under(squares, at + block - base, limit)
-              : -1 >>> (Integer.SIZE - WIDTH);
+              : Layout.ALL_ROWS;
       for (; bits != 0; bits &= bits - 1) {
         int place = block + Integer.numberOfTrailingZeros(bits);
         if (place >= first && place < end) {

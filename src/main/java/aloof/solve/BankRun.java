@@ -148,10 +148,10 @@ final class BankRun {
    */
   private Nominator.Nominees nominate(Survey survey) {
     Nominator.Nominees all = nominator.nominate(survey.getWanted(), survey.getFloor());
-    long room = log.cap(view.shards().records()) / 2 - log.count(question.getRun());
-    return survey.getFloor() <= view.cutoff().score() || all.best().size() <= Math.max(0, room)
+    long room = Math.max(0, log.cap(view.shards().records()) / 2 - log.count(question.getRun()));
+    return survey.getFloor() <= view.cutoff().score() || all.best().size() <= room
         ? all
-        : new Nominator.Nominees(all.best().subList(0, (int) Math.max(0, room)), true);
+        : new Nominator.Nominees(all.best().subList(0, (int) room), true);
   }
 
   /**

@@ -37,14 +37,15 @@ final class Batches {
   int size(Collection<Entry> best, int scored, int limit) {
     int top = question.getTop();
     int listed = best.size();
+    int full = top + top / 4;
     int size =
         question.getMethod() == Question.Method.CLASSIC
             ? (question.getBatch() > 0 ? question.getBatch() : Math.clamp(top, 100, 1000))
             : Math.max(top - listed, 4 + Math.clamp(top, scored / 5, scored / 2));
     if (expects(best)) {
-      size = Math.max(size, top + top / 4);
+      size = Math.max(size, full);
     }
-    return Math.min(limit, listed < top ? Math.min(size, top + top / 4 - listed) : size);
+    return Math.min(limit, listed < top ? Math.min(size, full - listed) : size);
   }
 
   /** Whether the cut-off is likely to rise to the last run's, and hasn't yet. */
