@@ -17,14 +17,27 @@ class ArchitectureTest {
           "model",
           "task",
           "kernel",
-          "index",
-          "wire",
+          "index.build",
+          "index.search",
+          "rpc",
           "raft",
-          "store",
-          "solve",
-          "bank",
+          "storage.piece",
+          "solve.protocol",
+          "solve.node",
+          "solve.gateway",
+          "solve.coordinator",
+          "storage.catalog",
+          "storage.load",
+          "storage.replica",
+          "node",
+          "ledger",
           "gateway",
-          "consortium",
+          "coordinator",
+          "ingest.table",
+          "ingest.csv",
+          "ingest.parquet",
+          "synthetic",
+          "ingest.sql",
           "ingest",
           "web",
           "server",
@@ -34,7 +47,7 @@ class ArchitectureTest {
       new ClassFileImporter().importPath(Launcher.home().resolve("classes"));
 
   private static String[] packages(List<String> names) {
-    return names.stream().map(name -> "aloof." + name + "..").toArray(String[]::new);
+    return names.stream().map(name -> "aloof." + name).toArray(String[]::new);
   }
 
   @Test
@@ -57,8 +70,8 @@ class ArchitectureTest {
   }
 
   @Test
-  void onlyTheWireUsesGrpc() {
-    onlyIn("wire", "io.grpc..");
+  void onlyTheRpcPackageUsesGrpc() {
+    onlyIn("rpc", "io.grpc..");
   }
 
   @Test

@@ -1,7 +1,7 @@
 package aloof.cli;
 
 import aloof.gateway.ConsortiumClient;
-import aloof.gateway.RunResult;
+import aloof.ledger.RunResult;
 import aloof.model.Entry;
 import aloof.model.Refusal;
 import aloof.model.Schema;

@@ -1,7 +1,7 @@
 package aloof.cli;
 
-import aloof.bank.BankClient;
 import aloof.server.ClusterFolder;
+import aloof.storage.load.BankClient;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;

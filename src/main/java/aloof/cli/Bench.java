@@ -1,21 +1,21 @@
 package aloof.cli;
 
-import aloof.bank.BankClient;
 import aloof.gateway.ConsortiumClient;
-import aloof.gateway.RunJson;
-import aloof.gateway.RunResult;
-import aloof.ingest.GeneratedFiles;
-import aloof.ingest.Generator;
-import aloof.ingest.Keys;
-import aloof.ingest.Listener;
+import aloof.ingest.LoadKeys;
 import aloof.ingest.Loader;
-import aloof.ingest.Slice;
+import aloof.ingest.table.Listener;
+import aloof.ledger.RunJson;
+import aloof.ledger.RunResult;
 import aloof.model.Entry;
 import aloof.model.RecordId;
 import aloof.proto.Question;
 import aloof.proto.RunRecord;
 import aloof.server.ClusterFolder;
 import aloof.server.LocalCluster;
+import aloof.storage.load.BankClient;
+import aloof.synthetic.GeneratedFiles;
+import aloof.synthetic.Generator;
+import aloof.synthetic.Slice;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -113,7 +113,7 @@ final class Bench {
   private void load(Slice slice, boolean next, Listener progress) {
     String name = Generator.bankName(slice.bank());
     var bank = new BankClient(folder.gateways(name), folder.bank(name), folder.scheduler());
-    var loader = new Loader(bank, Keys.random(), progress);
+    var loader = new Loader(bank, LoadKeys.random(), progress);
     if (next) {
       loader.nextNight(slice);
     } else {

@@ -1,12 +1,12 @@
 package aloof.cli;
 
-import aloof.ingest.Generator;
-import aloof.ingest.Workload;
 import aloof.model.Limits;
 import aloof.model.Refusal;
 import aloof.server.ClusterFolder;
+import aloof.server.ConsortiumPlan;
 import aloof.server.LocalCluster;
-import aloof.server.Plan;
+import aloof.synthetic.Generator;
+import aloof.synthetic.Workload;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -98,7 +98,7 @@ final class BenchCommand implements Callable<Integer> {
     }
     Limits.checkQuestion(top, neighbors);
     OptionalLong bankCap = cap == null ? OptionalLong.empty() : OptionalLong.of(cap);
-    Plan plan = Plan.local(Generator.SCHEMA, banks, nodes, bankCap, false);
+    ConsortiumPlan plan = ConsortiumPlan.local(Generator.SCHEMA, banks, nodes, bankCap, false);
     long total = records == null ? RECORDS_A_NODE * banks * nodes : records;
     var data = new Generator(Workload.named(workload), seed, total, banks, uneven);
     System.out.println(

@@ -1,8 +1,8 @@
 package aloof.cli;
 
-import aloof.ingest.Generator;
+import aloof.server.ConsortiumPlan;
 import aloof.server.LocalCluster;
-import aloof.server.Plan;
+import aloof.synthetic.Generator;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -31,7 +31,8 @@ final class DemoCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     LocalCluster cluster =
         ScratchCluster.create(
-            "aloof-demo-", Plan.local(Generator.SCHEMA, BANKS, NODES, OptionalLong.empty(), false));
+            "aloof-demo-",
+            ConsortiumPlan.local(Generator.SCHEMA, BANKS, NODES, OptionalLong.empty(), false));
     Path dir = cluster.layout().dir();
     System.err.printf(
         "Starting 3 coordinators and %d nodes in %d banks...%n", BANKS * NODES, BANKS);

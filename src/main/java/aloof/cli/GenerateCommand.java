@@ -1,8 +1,8 @@
 package aloof.cli;
 
-import aloof.ingest.GeneratedFiles;
-import aloof.ingest.Generator;
-import aloof.ingest.Slice;
+import aloof.synthetic.GeneratedFiles;
+import aloof.synthetic.Generator;
+import aloof.synthetic.Slice;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;

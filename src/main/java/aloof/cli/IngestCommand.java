@@ -1,8 +1,8 @@
 package aloof.cli;
 
 import aloof.ingest.LoadOptions;
-import aloof.ingest.Slice;
 import aloof.model.Refusal;
+import aloof.synthetic.Slice;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;

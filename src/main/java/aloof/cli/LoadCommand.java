@@ -1,14 +1,14 @@
 package aloof.cli;
 
-import aloof.bank.BankClient;
 import aloof.ingest.InputFiles;
-import aloof.ingest.Keys;
+import aloof.ingest.LoadKeys;
 import aloof.ingest.LoadOptions;
 import aloof.ingest.Loader;
 import aloof.ingest.Receipt;
-import aloof.ingest.SqlSource;
+import aloof.ingest.sql.SqlSource;
 import aloof.model.Refusal;
 import aloof.server.ClusterFolder;
+import aloof.storage.load.BankClient;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Function;
@@ -74,12 +74,12 @@ abstract class LoadCommand implements Runnable {
     try (progress;
         ClusterFolder folder = cluster.open()) {
       var client = new BankClient(folder.gateways(bank), folder.bank(bank), folder.scheduler());
-      Keys keys =
+      LoadKeys keys =
           key != null
-              ? Keys.given(key)
+              ? LoadKeys.given(key)
               : sql != null
-                  ? Keys.random()
-                  : Keys.keptIn(folder.dir().resolve("loads"), bank, progress);
+                  ? LoadKeys.random()
+                  : LoadKeys.keptIn(folder.dir().resolve("loads"), bank, progress);
       receipts = work.apply(new Loader(client, keys, progress));
     }
     for (Receipt receipt : receipts) {

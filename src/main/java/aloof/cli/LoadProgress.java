@@ -1,6 +1,6 @@
 package aloof.cli;
 
-import aloof.ingest.Listener;
+import aloof.ingest.table.Listener;
 import java.text.DecimalFormat;
 import java.util.ArrayList;
 import java.util.List;

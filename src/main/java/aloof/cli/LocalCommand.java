@@ -3,9 +3,9 @@ package aloof.cli;
 import aloof.model.Refusal;
 import aloof.model.Schema;
 import aloof.proto.ProcessEntry;
-import aloof.server.Layout;
+import aloof.server.ConsortiumPlan;
+import aloof.server.FolderPaths;
 import aloof.server.LocalCluster;
-import aloof.server.Plan;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
@@ -42,7 +42,7 @@ final class LocalCommand {
 
     @Override
     public void run() {
-      LocalCluster cluster = Files.exists(new Layout(dir).cluster()) ? existing() : create();
+      LocalCluster cluster = Files.exists(new FolderPaths(dir).cluster()) ? existing() : create();
       cluster.up();
       System.err.println("All " + cluster.processes().size() + " processes are ready.");
     }
@@ -51,8 +51,8 @@ final class LocalCommand {
       if (banks == null || nodes == null) {
         throw new Refusal(dir + " holds no cluster: give --banks and --nodes to make one.");
       }
-      Plan plan =
-          Plan.local(
+      ConsortiumPlan plan =
+          ConsortiumPlan.local(
               options.schema(), banks, nodes, options.disclosureCap(), options.recordTraffic);
       if (nodes < 3) {
         System.err.println(

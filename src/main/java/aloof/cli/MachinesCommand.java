@@ -1,11 +1,11 @@
 package aloof.cli;
 
-import aloof.bank.BankClient;
-import aloof.gateway.RunJson;
+import aloof.ledger.RunJson;
 import aloof.model.Refusal;
 import aloof.proto.BankHealth;
 import aloof.proto.MachineHealth;
 import aloof.proto.NodeReport;
+import aloof.storage.load.BankClient;
 import com.google.common.collect.ImmutableMap;
 import java.time.Duration;
 import java.util.Map;

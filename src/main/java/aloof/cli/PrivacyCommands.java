@@ -1,7 +1,7 @@
 package aloof.cli;
 
-import aloof.gateway.DisclosureDesk;
-import aloof.gateway.RunJson;
+import aloof.gateway.DisclosureService;
+import aloof.ledger.RunJson;
 import aloof.model.Refusal;
 import aloof.proto.DisclosureQuery;
 import aloof.proto.DisclosureReport;
@@ -31,7 +31,7 @@ final class PrivacyCommands {
 
     DisclosureReport ask(Function<ClusterFolder, DisclosureQuery.Builder> query) {
       try (ClusterFolder folder = cluster.open()) {
-        return DisclosureDesk.ask(
+        return DisclosureService.ask(
             query.apply(folder).build(),
             folder.gateways(bank),
             folder.bank(bank),

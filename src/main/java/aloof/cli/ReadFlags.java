@@ -1,6 +1,6 @@
 package aloof.cli;
 
-import aloof.ingest.ReadOptions;
+import aloof.ingest.table.ReadOptions;
 import aloof.model.Refusal;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;

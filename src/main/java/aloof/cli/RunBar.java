@@ -1,6 +1,6 @@
 package aloof.cli;
 
-import aloof.gateway.RunResult;
+import aloof.ledger.RunResult;
 import aloof.proto.Progress;
 import aloof.proto.RunRecord;
 import aloof.proto.RungCount;

@@ -1,8 +1,8 @@
 package aloof.cli;
 
 import aloof.gateway.ConsortiumClient;
-import aloof.gateway.RunJson;
-import aloof.gateway.RunResult;
+import aloof.ledger.RunJson;
+import aloof.ledger.RunResult;
 import aloof.model.Refusal;
 import aloof.model.Unavailable;
 import aloof.proto.ChangeSettings;

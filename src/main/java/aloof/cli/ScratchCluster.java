@@ -1,7 +1,7 @@
 package aloof.cli;
 
+import aloof.server.ConsortiumPlan;
 import aloof.server.LocalCluster;
-import aloof.server.Plan;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
@@ -11,7 +11,7 @@ import java.nio.file.Files;
 final class ScratchCluster {
   private ScratchCluster() {}
 
-  static LocalCluster create(String prefix, Plan plan) throws IOException {
+  static LocalCluster create(String prefix, ConsortiumPlan plan) throws IOException {
     LocalCluster cluster = LocalCluster.create(Files.createTempDirectory(prefix), plan);
     Runtime.getRuntime().addShutdownHook(new Thread(() -> remove(cluster)));
     return cluster;

@@ -1,10 +1,10 @@
 package aloof.cli;
 
 import aloof.proto.ProcessEntry;
+import aloof.server.ConsortiumPlan;
+import aloof.server.FolderPaths;
 import aloof.server.HostsFile;
-import aloof.server.Keys;
-import aloof.server.Layout;
-import aloof.server.Plan;
+import aloof.server.KeyIssuer;
 import aloof.server.Setup;
 import java.nio.file.Path;
 import java.util.List;
@@ -33,7 +33,7 @@ final class SetupCommand {
               description = "The bank. Without one, the authority is the consortium's.")
           @Nullable String bank) {
     String site = bank == null ? "" : HostsFile.bankName(bank);
-    System.out.println(new Keys(new Layout(dir)).createAuthority(site));
+    System.out.println(new KeyIssuer(new FolderPaths(dir)).createAuthority(site));
   }
 
   @Command(
@@ -80,8 +80,8 @@ final class SetupCommand {
     print(new Setup(dir).renew());
   }
 
-  private static Plan plan(Path hosts, PlanOptions options) {
-    return new Plan(
+  private static ConsortiumPlan plan(Path hosts, PlanOptions options) {
+    return new ConsortiumPlan(
         options.schema(),
         HostsFile.read(hosts),
         false,

@@ -1,7 +1,7 @@
 package aloof.cli;
 
 import aloof.gateway.ConsortiumClient;
-import aloof.gateway.RunJson;
+import aloof.ledger.RunJson;
 import aloof.proto.ChangeSettings;
 import aloof.proto.LedgerSettings;
 import aloof.proto.SnapshotRecord;

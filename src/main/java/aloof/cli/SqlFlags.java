@@ -1,6 +1,6 @@
 package aloof.cli;
 
-import aloof.ingest.SqlSource;
+import aloof.ingest.sql.SqlSource;
 import aloof.model.Refusal;
 import java.io.IOException;
 import java.nio.file.Files;

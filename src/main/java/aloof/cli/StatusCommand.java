@@ -1,7 +1,7 @@
 package aloof.cli;
 
-import aloof.gateway.RunJson;
-import aloof.gateway.RunResult;
+import aloof.ledger.RunJson;
+import aloof.ledger.RunResult;
 import aloof.proto.BankHealth;
 import aloof.proto.ConsortiumOverview;
 import aloof.proto.MachineHealth;

@@ -1,10 +1,10 @@
 package aloof.cli;
 
-import aloof.bank.BankClient;
-import aloof.gateway.RunJson;
+import aloof.ledger.RunJson;
 import aloof.model.Refusal;
 import aloof.proto.BankHealth;
 import aloof.proto.LoadReceipt;
+import aloof.storage.load.BankClient;
 import com.google.common.collect.ImmutableMap;
 import java.time.Duration;
 import java.time.Instant;

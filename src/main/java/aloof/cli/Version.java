@@ -1,6 +1,6 @@
 package aloof.cli;
 
-import aloof.wire.Protocol;
+import aloof.rpc.Protocol;
 import picocli.CommandLine.IVersionProvider;
 
 /** What {@code --version} prints. Releases with the same wire version can work together. */

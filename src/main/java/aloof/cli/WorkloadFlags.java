@@ -1,9 +1,9 @@
 package aloof.cli;
 
-import aloof.ingest.Generator;
-import aloof.ingest.Slice;
-import aloof.ingest.Workload;
 import aloof.model.Refusal;
+import aloof.synthetic.Generator;
+import aloof.synthetic.Slice;
+import aloof.synthetic.Workload;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import picocli.CommandLine.Option;

@@ -1,5 +1,7 @@
 package aloof.gateway;
 
+import aloof.ledger.RunResult;
+import aloof.ledger.Stored;
 import aloof.model.Entry;
 import aloof.model.Refusal;
 import aloof.model.Unavailable;
@@ -7,17 +9,17 @@ import aloof.proto.AuditPlan;
 import aloof.proto.ChangeSettings;
 import aloof.proto.ConsortiumOverview;
 import aloof.proto.CutSnapshot;
-import aloof.proto.DeskReply;
-import aloof.proto.DeskRequest;
+import aloof.proto.LeaderReply;
+import aloof.proto.LeaderRequest;
 import aloof.proto.LedgerSettings;
 import aloof.proto.Question;
 import aloof.proto.RunRecord;
 import aloof.proto.SnapshotRecord;
 import aloof.proto.StartRun;
+import aloof.rpc.Method;
+import aloof.rpc.Network;
+import aloof.rpc.Role;
 import aloof.task.Scheduler;
-import aloof.wire.Method;
-import aloof.wire.Network;
-import aloof.wire.Role;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
@@ -33,28 +35,28 @@ import java.util.stream.Stream;
  * {@link Refusal} for a bad request and {@link Unavailable} when no leader answers in time.
  */
 public final class ConsortiumClient {
-  public static final Method<DeskRequest, DeskReply> DESK =
+  public static final Method<LeaderRequest, LeaderReply> LEADER =
       new Method<>(
           "consortium.Desk",
-          DeskRequest.getDefaultInstance(),
-          DeskReply.getDefaultInstance(),
+          LeaderRequest.getDefaultInstance(),
+          LeaderReply.getDefaultInstance(),
           Set.of(Role.OPERATOR));
 
-  private final Asker asker;
+  private final LeaderFinder asker;
   private final Scheduler scheduler;
   private final Duration patience;
   private final Consumer<String> notices;
 
   /** An operator's client. A bank's is {@link Gateway#consortium}. */
   public ConsortiumClient(Network network, List<String> coordinators, Scheduler scheduler) {
-    this(new Asker(network, DESK, coordinators, scheduler));
+    this(new LeaderFinder(network, LEADER, coordinators, scheduler));
   }
 
-  ConsortiumClient(Asker asker) {
+  ConsortiumClient(LeaderFinder asker) {
     this(asker, Duration.ofSeconds(20), _ -> {});
   }
 
-  private ConsortiumClient(Asker asker, Duration patience, Consumer<String> notices) {
+  private ConsortiumClient(LeaderFinder asker, Duration patience, Consumer<String> notices) {
     this.asker = asker;
     this.scheduler = asker.scheduler();
     this.patience = patience;
@@ -123,7 +125,7 @@ public final class ConsortiumClient {
   public RunResult await(RunRecord started, Consumer<RunRecord> progress) {
     long run = started.getQuestion().getRun();
     while (true) {
-      DeskReply reply;
+      LeaderReply reply;
       try {
         reply = watch(request().setWatchRun(run), started.getDeadline());
       } catch (Unavailable e) {
@@ -149,7 +151,7 @@ public final class ConsortiumClient {
 
   /** The run that was committed last. */
   public Optional<RunResult> latest() {
-    DeskReply reply = ask(request().setResult(0));
+    LeaderReply reply = ask(request().setResult(0));
     return reply.getRunsCount() == 0 ? Optional.empty() : Optional.of(result(reply));
   }
 
@@ -204,20 +206,20 @@ public final class ConsortiumClient {
     return UUID.nameUUIDFromBytes(key.getBytes(StandardCharsets.UTF_8)).toString();
   }
 
-  private static DeskRequest.Builder request() {
-    return DeskRequest.newBuilder();
+  private static LeaderRequest.Builder request() {
+    return LeaderRequest.newBuilder();
   }
 
-  private static RunResult result(DeskReply reply) {
+  private static RunResult result(LeaderReply reply) {
     return new RunResult(reply.getRuns(0), Stored.unpack(reply.getList()), reply.getTextIds());
   }
 
-  private DeskReply ask(DeskRequest.Builder request) {
+  private LeaderReply ask(LeaderRequest.Builder request) {
     return asker.ask(request::build, patience, patience, notices);
   }
 
   /** Sends a request that carries what is left of its deadline. */
-  private DeskReply begin(Duration deadline, LongFunction<DeskRequest.Builder> request) {
+  private LeaderReply begin(Duration deadline, LongFunction<LeaderRequest.Builder> request) {
     if (!deadline.isPositive() || deadline.toDays() > 365) {
       throw new Refusal("A deadline must be positive and at most 365 days.");
     }
@@ -230,7 +232,7 @@ public final class ConsortiumClient {
   }
 
   /** Outlasts any outage that ends before the deadline. */
-  private DeskReply watch(DeskRequest.Builder request, long deadline) {
+  private LeaderReply watch(LeaderRequest.Builder request, long deadline) {
     Duration wait = patience.plusMillis(Math.max(0, deadline - scheduler.now().toEpochMilli()));
     return asker.ask(request::build, wait, wait, notices);
   }

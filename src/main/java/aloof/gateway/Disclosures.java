@@ -1,5 +1,6 @@
 package aloof.gateway;
 
+import aloof.ledger.Stored;
 import aloof.model.Limits;
 import aloof.model.RecordId;
 import aloof.model.Refusal;
@@ -9,7 +10,7 @@ import aloof.proto.DisclosureCommand;
 import aloof.proto.DisclosureState;
 import aloof.raft.ReplicatedLog;
 import aloof.raft.StateMachine;
-import aloof.solve.DisclosureLog;
+import aloof.solve.gateway.DisclosureLog;
 import aloof.task.Scheduler;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;

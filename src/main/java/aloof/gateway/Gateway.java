@@ -1,20 +1,24 @@
 package aloof.gateway;
 
-import aloof.bank.Bank;
+import aloof.ledger.History;
+import aloof.ledger.RunResult;
 import aloof.model.RecordId;
 import aloof.model.Schema;
 import aloof.proto.Crossing;
-import aloof.proto.DeskReply;
-import aloof.proto.DeskRequest;
 import aloof.proto.Explanation;
+import aloof.proto.LeaderReply;
+import aloof.proto.LeaderRequest;
 import aloof.proto.RunRecord;
 import aloof.raft.ReplicatedLog;
-import aloof.solve.BankSolver;
+import aloof.rpc.Dialer;
+import aloof.rpc.Endpoint;
+import aloof.rpc.Method;
+import aloof.rpc.Network;
+import aloof.rpc.Role;
+import aloof.solve.gateway.BankSolver;
+import aloof.storage.catalog.Bank;
 import aloof.task.Scheduler;
-import aloof.wire.Endpoint;
-import aloof.wire.Method;
-import aloof.wire.Network;
-import aloof.wire.Role;
+import aloof.task.Signal;
 import com.google.protobuf.BoolValue;
 import java.util.List;
 import java.util.Optional;
@@ -28,11 +32,11 @@ import java.util.function.Consumer;
  */
 public final class Gateway {
   /** Lets any member reach the coordinators through the one that holds the link. */
-  private static final Method<DeskRequest, DeskReply> RELAY =
+  private static final Method<LeaderRequest, LeaderReply> RELAY =
       new Method<>(
           "gateway.Relay",
-          DeskRequest.getDefaultInstance(),
-          DeskReply.getDefaultInstance(),
+          LeaderRequest.getDefaultInstance(),
+          LeaderReply.getDefaultInstance(),
           Set.of(Role.GATEWAY));
 
   /** Members and coordinators are given by address. */
@@ -79,15 +83,16 @@ public final class Gateway {
     disclosures = new Disclosures(log, config.disclosureCap(), scheduler);
     solver = new BankSolver(config.bank(), config.schema(), bank, disclosures, scheduler);
     host = new RunHost(log, copy, bank, solver, changed, scheduler);
-    Accounts accounts = new Accounts(history, disclosures);
+    RunAccounts accounts = new RunAccounts(history, disclosures);
     uplink = new Uplink(config, log, history, host, accounts, dialer, scheduler, tap);
-    consortium = new ConsortiumClient(new Asker(network, RELAY, config.members(), scheduler));
+    consortium =
+        new ConsortiumClient(new LeaderFinder(network, RELAY, config.members(), scheduler));
     live = new LiveRuns(history, consortium, scheduler);
     endpoint.serve(RELAY, (_, request) -> uplink.ask(request));
     linkWatch = new LinkWatch(config.members(), network, scheduler);
     endpoint.serve(LinkWatch.LINKED, (_, _) -> BoolValue.of(uplink.linked()));
-    DisclosureDesk desk = new DisclosureDesk(disclosures, log, config.schema());
-    endpoint.serve(DisclosureDesk.QUERY, (_, query) -> desk.answer(query));
+    DisclosureService handler = new DisclosureService(disclosures, log, config.schema());
+    endpoint.serve(DisclosureService.QUERY, (_, query) -> handler.answer(query));
   }
 
   public void start() {

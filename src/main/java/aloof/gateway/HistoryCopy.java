@@ -1,9 +1,12 @@
 package aloof.gateway;
 
+import aloof.ledger.History;
+import aloof.ledger.Stored;
 import aloof.model.Refusal;
 import aloof.proto.CopiedHistory;
 import aloof.proto.HistoryPage;
 import aloof.raft.StateMachine;
+import aloof.task.Signal;
 import com.google.protobuf.ByteString;
 
 /** A bank's copy of the ledger's history, kept in the bank's own log. */

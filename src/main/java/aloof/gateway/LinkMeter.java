@@ -1,6 +1,7 @@
 package aloof.gateway;
 
-import aloof.wire.Link;
+import aloof.ledger.History;
+import aloof.rpc.Link;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

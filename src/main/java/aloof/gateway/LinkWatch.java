@@ -1,9 +1,10 @@
 package aloof.gateway;
 
+import aloof.rpc.Method;
+import aloof.rpc.Network;
+import aloof.rpc.Role;
 import aloof.task.Scheduler;
-import aloof.wire.Method;
-import aloof.wire.Network;
-import aloof.wire.Role;
+import aloof.task.Signal;
 import com.google.protobuf.BoolValue;
 import com.google.protobuf.Empty;
 import java.time.Duration;

@@ -1,5 +1,6 @@
 package aloof.gateway;
 
+import aloof.ledger.History;
 import aloof.model.Unavailable;
 import aloof.proto.RunRecord;
 import aloof.task.Scheduler;

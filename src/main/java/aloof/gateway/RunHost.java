@@ -1,6 +1,6 @@
 package aloof.gateway;
 
-import aloof.bank.Bank;
+import aloof.ledger.History;
 import aloof.model.Refusal;
 import aloof.model.Unavailable;
 import aloof.proto.BankFault;
@@ -12,8 +12,10 @@ import aloof.proto.SyncReply;
 import aloof.proto.SyncRequest;
 import aloof.proto.ToBank;
 import aloof.raft.ReplicatedLog;
-import aloof.solve.BankSolver;
+import aloof.solve.gateway.BankSolver;
+import aloof.storage.catalog.Bank;
 import aloof.task.Scheduler;
+import aloof.task.Signal;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.List;
@@ -60,25 +62,25 @@ final class RunHost {
   }
 
   /** Answers one request. It blocks for as long as the work takes. */
-  void answer(ToBank message, Border border) {
+  void answer(ToBank message, Egress egress) {
     long call = message.getCall();
     try {
       if (message.hasSync()) {
-        border.synced(call, sync(message.getSync()));
+        egress.synced(call, sync(message.getSync()));
       } else {
-        solve(call, message.getSolve(), border);
+        solve(call, message.getSolve(), egress);
       }
     } catch (CancellationException e) {
-      border.fault(call, BankFault.BANK_UNAVAILABLE);
+      egress.fault(call, BankFault.BANK_UNAVAILABLE);
     } catch (Refusal e) {
       LOG.log(Level.WARNING, "Refused the coordinator's request: " + e.getMessage());
-      border.fault(call, BankFault.BANK_REFUSED);
+      egress.fault(call, BankFault.BANK_REFUSED);
     } catch (Unavailable e) {
       LOG.log(Level.INFO, "Could not answer the coordinator yet: " + e.getMessage());
-      border.fault(call, BankFault.BANK_UNAVAILABLE);
+      egress.fault(call, BankFault.BANK_UNAVAILABLE);
     } catch (RuntimeException e) {
       LOG.log(Level.ERROR, "Failed to answer the coordinator", e);
-      border.fault(call, BankFault.BANK_UNAVAILABLE);
+      egress.fault(call, BankFault.BANK_UNAVAILABLE);
     }
   }
 
@@ -94,12 +96,12 @@ final class RunHost {
     return reply.setRevision(history.revision()).build();
   }
 
-  private void solve(long call, BankRequest request, Border border) {
+  private void solve(long call, BankRequest request, Egress egress) {
     Question question = request.getQuestion();
     Optional<RunRecord> registered = registered(question);
     if (registered.isEmpty()) {
       LOG.log(Level.INFO, "Run " + question.getRun() + " is unknown here, ended or overdue.");
-      border.fault(call, BankFault.RUN_NOT_REGISTERED);
+      egress.fault(call, BankFault.RUN_NOT_REGISTERED);
       return;
     }
     BankReply reply;
@@ -120,9 +122,9 @@ final class RunHost {
       throw new Unavailable("This member no longer leads the bank.");
     }
     if (registered(question).isPresent()) {
-      border.solved(call, reply);
+      egress.solved(call, reply);
     } else {
-      border.fault(call, BankFault.RUN_NOT_REGISTERED);
+      egress.fault(call, BankFault.RUN_NOT_REGISTERED);
     }
   }
 

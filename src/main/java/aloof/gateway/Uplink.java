@@ -1,16 +1,20 @@
 package aloof.gateway;
 
+import aloof.ledger.History;
 import aloof.model.Refusal;
 import aloof.model.Unavailable;
 import aloof.proto.Crossing;
-import aloof.proto.DeskReply;
-import aloof.proto.DeskRequest;
 import aloof.proto.FromBank;
+import aloof.proto.LeaderReply;
+import aloof.proto.LeaderRequest;
 import aloof.proto.LinkHello;
 import aloof.proto.ToBank;
 import aloof.raft.ReplicatedLog;
+import aloof.rpc.Dialer;
+import aloof.rpc.Link;
+import aloof.rpc.OpenCalls;
 import aloof.task.Scheduler;
-import aloof.wire.Link;
+import aloof.task.Signal;
 import java.io.UncheckedIOException;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
@@ -34,7 +38,7 @@ final class Uplink {
   private final ReplicatedLog log;
   private final History history;
   private final RunHost host;
-  private final Accounts accounts;
+  private final RunAccounts accounts;
   private final Dialer dialer;
   private final Scheduler scheduler;
   private final Consumer<Crossing> tap;
@@ -46,7 +50,7 @@ final class Uplink {
       ReplicatedLog log,
       History history,
       RunHost host,
-      Accounts accounts,
+      RunAccounts accounts,
       Dialer dialer,
       Scheduler scheduler,
       Consumer<Crossing> tap) {
@@ -66,13 +70,13 @@ final class Uplink {
   }
 
   /** Passes a request of the bank's staff to the leading coordinator. */
-  DeskReply ask(DeskRequest request) {
+  LeaderReply ask(LeaderRequest request) {
     Connection connection = current;
     if (connection == null) {
       throw new Unavailable(config.bank() + " has no link to the coordinators.");
     }
     ToBank answer =
-        scheduler.join(connection.calls.make(call -> connection.border.request(call, request)));
+        scheduler.join(connection.calls.make(call -> connection.egress.request(call, request)));
     return switch (answer.getKindCase()) {
       case REPLY -> answer.getReply();
       case REFUSAL -> throw new Refusal(answer.getRefusal());
@@ -133,7 +137,7 @@ final class Uplink {
     final String address;
     final OpenCalls<ToBank> calls = new OpenCalls<>(scheduler);
     final Link<FromBank> link;
-    final Border border;
+    final Egress egress;
     volatile long redialAt = scheduler.nanos() + REDIAL.toNanos();
     volatile boolean welcomed;
 
@@ -141,8 +145,8 @@ final class Uplink {
       this.address = address;
       // A coordinator says nothing before the hello, so nothing arrives during construction.
       link = dialer.dial(address, this::receive);
-      border =
-          new Border(link, accounts::list, sent -> tap.accept(crossing().setSent(sent).build()));
+      egress =
+          new Egress(link, accounts::list, sent -> tap.accept(crossing().setSent(sent).build()));
       accounts.count(link);
     }
 
@@ -152,7 +156,7 @@ final class Uplink {
 
     void hello(long term) {
       try {
-        border.hello(
+        egress.hello(
             LinkHello.newBuilder()
                 .setVersion(Dialer.VERSION)
                 .setTerm(term)
@@ -185,7 +189,7 @@ final class Uplink {
         giveUp("The coordinator at " + address + " refused this bank: " + message.getRefusal());
       } else if (message.hasSync() || message.hasSolve()) {
         accounts.begin(message.getSync().getPage().getRunsList());
-        scheduler.start("answer the coordinator", () -> host.answer(message, border));
+        scheduler.start("answer the coordinator", () -> host.answer(message, egress));
       } else {
         calls.answer(message.getCall(), message);
       }

@@ -1,7 +1,14 @@
 package aloof.ingest;
 
+import aloof.ingest.table.BadCell;
+import aloof.ingest.table.Cells;
+import aloof.ingest.table.ColumnMap;
+import aloof.ingest.table.EventTimes;
+import aloof.ingest.table.RowBlock;
+import aloof.ingest.table.Table;
+import aloof.ingest.table.Values;
 import aloof.model.Limits;
-import aloof.store.Batch;
+import aloof.storage.piece.Batch;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -12,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class Decoder {
   /** What a load takes from each row. A deletion takes no features. */
   record Plan(
-      Layout layout,
+      ColumnMap layout,
       List<Table.Column> columns,
       boolean textIds,
       double[] scales,
@@ -24,7 +31,7 @@ final class Decoder {
   record Reject(String place, String column, String reason, String text, List<String> cells) {}
 
   private final Plan plan;
-  private final Block block;
+  private final RowBlock block;
   private final int width;
   private final Cells idCells;
   private final Cells[] featureCells;
@@ -40,22 +47,22 @@ final class Decoder {
 
   private int item;
 
-  private Decoder(Plan plan, Block block) {
+  private Decoder(Plan plan, RowBlock block) {
     this.plan = plan;
     this.block = block;
-    Layout layout = plan.layout();
+    ColumnMap layout = plan.layout();
     width = plan.scales().length;
     idCells = block.cells(layout.id());
     featureCells = layout.features().stream().map(block::cells).toArray(Cells[]::new);
-    listCells = layout.list() == Layout.NONE ? null : block.cells(layout.list());
-    timeCells = layout.time() == Layout.NONE ? null : block.cells(layout.time());
+    listCells = layout.list() == ColumnMap.NONE ? null : block.cells(layout.list());
+    timeCells = layout.time() == ColumnMap.NONE ? null : block.cells(layout.time());
     ids = new long[block.rows()];
     textIds = new byte[block.rows()][];
     values = new double[block.rows() * width];
     times = new long[block.rows()];
   }
 
-  static Decoded decode(Plan plan, Block block) {
+  static Decoded decode(Plan plan, RowBlock block) {
     return new Decoder(plan, block).decode();
   }
 
@@ -64,7 +71,7 @@ final class Decoder {
     var profile = new Profile(width);
     int good = 0;
     for (int row = 0; row < block.rows(); row++) {
-      Block.Flaw flaw = block.flaw(row);
+      RowBlock.Flaw flaw = block.flaw(row);
       if (flaw != null) {
         rejects.add(
             new Reject(block.place(row), flaw.column(), flaw.reason(), flaw.text(), List.of()));
@@ -84,7 +91,7 @@ final class Decoder {
   }
 
   private void readRow(int row, int slot) {
-    Layout layout = plan.layout();
+    ColumnMap layout = plan.layout();
     item = 0;
     column = layout.id();
     if (plan.textIds()) {

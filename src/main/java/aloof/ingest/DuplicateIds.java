@@ -1,10 +1,11 @@
 package aloof.ingest;
 
+import aloof.ingest.table.FileErrors;
 import aloof.model.RecordId;
 import aloof.model.Refusal;
 import aloof.model.Schema;
 import aloof.model.Unavailable;
-import aloof.store.Batch;
+import aloof.storage.piece.Batch;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import java.io.BufferedInputStream;

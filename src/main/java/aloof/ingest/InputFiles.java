@@ -1,5 +1,10 @@
 package aloof.ingest;
 
+import aloof.ingest.csv.CsvTable;
+import aloof.ingest.parquet.ParquetTable;
+import aloof.ingest.table.FileErrors;
+import aloof.ingest.table.ReadOptions;
+import aloof.ingest.table.Table;
 import aloof.model.Refusal;
 import java.io.IOException;
 import java.io.InputStream;

@@ -5,6 +5,8 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import aloof.ingest.table.FileErrors;
+import aloof.ingest.table.Listener;
 import com.google.common.hash.Hashing;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -16,7 +18,7 @@ import java.nio.file.Path;
 import java.util.UUID;
 
 /** A load's random key, in a locked file named after the load's fingerprint. */
-final class KeptKey implements Keys.Key {
+final class KeptKey implements LoadKeys.Key {
   private static final int UUID_CHARS = 36;
 
   private final Path file;
@@ -29,7 +31,7 @@ final class KeptKey implements Keys.Key {
     channel = FileChannel.open(file, CREATE, READ, WRITE);
   }
 
-  static Keys.Key take(Path folder, String fingerprint, Listener listener) {
+  static LoadKeys.Key take(Path folder, String fingerprint, Listener listener) {
     try {
       Files.createDirectories(folder);
       var key =
@@ -49,7 +51,7 @@ final class KeptKey implements Keys.Key {
           "Note: this load can't resume if it dies, since %s can't be written (%s)."
               .formatted(folder, FileErrors.reason(e)));
     }
-    return Keys.random().take(fingerprint);
+    return LoadKeys.random().take(fingerprint);
   }
 
   private void draw() throws IOException {

@@ -1,5 +1,6 @@
 package aloof.ingest;
 
+import aloof.ingest.table.ReadOptions;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 

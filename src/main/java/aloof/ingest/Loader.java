@@ -1,12 +1,20 @@
 package aloof.ingest;
 
-import aloof.bank.BankClient;
-import aloof.bank.Load;
+import aloof.ingest.sql.SqlSource;
+import aloof.ingest.sql.SqlTable;
+import aloof.ingest.sql.Watermark;
+import aloof.ingest.table.Listener;
+import aloof.ingest.table.Parallel;
+import aloof.ingest.table.Table;
 import aloof.model.Refusal;
 import aloof.model.Schema;
 import aloof.proto.FeatureProfile;
 import aloof.proto.LoadReceipt;
-import aloof.store.Batch;
+import aloof.storage.load.BankClient;
+import aloof.storage.load.Load;
+import aloof.storage.piece.Batch;
+import aloof.synthetic.Generator;
+import aloof.synthetic.Slice;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.nio.file.Path;
@@ -30,10 +38,10 @@ public final class Loader {
   private record Checked(long accepted, long rejected, List<String> warnings) {}
 
   private final BankClient bank;
-  private final Keys keys;
+  private final LoadKeys keys;
   private final Listener listener;
 
-  public Loader(BankClient bank, Keys keys, Listener listener) {
+  public Loader(BankClient bank, LoadKeys keys, Listener listener) {
     this.bank = bank;
     this.keys = keys;
     this.listener = listener;
@@ -164,7 +172,7 @@ public final class Loader {
   }
 
   private Receipt withLoad(String fingerprint, boolean delete, Function<Load, Receipt> work) {
-    try (Keys.Key key = keys.take(fingerprint);
+    try (LoadKeys.Key key = keys.take(fingerprint);
         Load load = open(key, delete)) {
       if (load.resumed()) {
         listener.note("Note: resuming load " + key.value() + "; what it stored is not sent again.");
@@ -185,7 +193,7 @@ public final class Loader {
    * A leftover key may belong to a load that committed unheard. Its rows may have been deleted
    * since, so its receipt would not make this command true: the rows are loaded afresh.
    */
-  private Load open(Keys.Key key, boolean delete) {
+  private Load open(LoadKeys.Key key, boolean delete) {
     Load load = delete ? bank.delete(key.value()) : bank.load(key.value());
     if (load.committed().isPresent() && key.renew()) {
       load.close();

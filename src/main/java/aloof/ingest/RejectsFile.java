@@ -1,5 +1,6 @@
 package aloof.ingest;
 
+import aloof.ingest.table.FileErrors;
 import de.siegmar.fastcsv.writer.CsvWriter;
 import de.siegmar.fastcsv.writer.LineDelimiter;
 import java.io.IOException;

@@ -2,9 +2,15 @@ package aloof.ingest;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import aloof.ingest.table.ColumnMap;
+import aloof.ingest.table.EventTimes;
+import aloof.ingest.table.Listener;
+import aloof.ingest.table.Parallel;
+import aloof.ingest.table.ReadOptions;
+import aloof.ingest.table.Table;
 import aloof.model.Refusal;
 import aloof.model.Schema;
-import aloof.store.Batch;
+import aloof.storage.piece.Batch;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -70,13 +76,13 @@ final class Scan implements AutoCloseable {
   }
 
   void read(Table table, Consumer<Batch> sink) {
-    Layout layout = Layout.match(table, features, options);
-    if (layout.list() != Layout.NONE) {
+    ColumnMap layout = ColumnMap.match(table, features, options);
+    if (layout.list() != ColumnMap.NONE) {
       note("taking the features from the list '" + table.columns().get(layout.list()).name() + "'");
     }
     List<String> ignored = layout.ignored(table);
     if (!ignored.isEmpty() && !features.isEmpty()) {
-      note("ignoring the column" + (ignored.size() > 1 ? "s " : " ") + Layout.names(ignored));
+      note("ignoring the column" + (ignored.size() > 1 ? "s " : " ") + ColumnMap.names(ignored));
     }
     var plan = new Decoder.Plan(layout, table.columns(), schema.textIds(), scales, times);
     Parallel.map(table.read(layout.wanted()), block -> Decoder.decode(plan, block))

@@ -1,5 +1,14 @@
 package aloof.ingest;
 
+import aloof.ingest.table.BadCell;
+import aloof.ingest.table.Cells;
+import aloof.ingest.table.ColumnMap;
+import aloof.ingest.table.Listener;
+import aloof.ingest.table.NumberText;
+import aloof.ingest.table.ReadOptions;
+import aloof.ingest.table.RowBlock;
+import aloof.ingest.table.Table;
+import aloof.ingest.table.Values;
 import aloof.model.Refusal;
 import aloof.model.Schema;
 import com.google.common.math.StatsAccumulator;
@@ -61,7 +70,7 @@ public final class SchemaDraft {
     Path file = InputFiles.of(List.of(sample), listener::note).files().getFirst();
     var draft = new SchemaDraft();
     try (Table table = InputFiles.open(file, List.of(options.idColumn()), options)) {
-      draft.read(table, Layout.match(table, List.of(), options));
+      draft.read(table, ColumnMap.match(table, List.of(), options));
     }
     boolean fromList =
         options.listColumn() != null || draft.plain.stream().noneMatch(Candidate::numeric);
@@ -77,14 +86,14 @@ public final class SchemaDraft {
             .map(column -> column.name)
             .toList();
     if (!leftOut.isEmpty()) {
-      listener.note("Note: leaving out " + Layout.names(leftOut) + ".");
+      listener.note("Note: leaving out " + ColumnMap.names(leftOut) + ".");
     }
     return new Schema(features, draft.textIds);
   }
 
-  private void read(Table table, Layout layout) {
-    int[] lists = Layout.lists(table);
-    int list = layout.list() == Layout.NONE && lists.length == 1 ? lists[0] : layout.list();
+  private void read(Table table, ColumnMap layout) {
+    int[] lists = ColumnMap.lists(table);
+    int list = layout.list() == ColumnMap.NONE && lists.length == 1 ? lists[0] : layout.list();
     List<Integer> columns = new ArrayList<>();
     for (int at = 0; at < table.columns().size(); at++) {
       Table.Column column = table.columns().get(at);
@@ -95,10 +104,10 @@ public final class SchemaDraft {
     }
     SortedSet<Integer> wanted = new TreeSet<>(columns);
     wanted.addAll(List.of(layout.id(), list));
-    wanted.remove(Layout.NONE);
-    Iterator<Block> blocks = table.read(wanted).iterator();
+    wanted.remove(ColumnMap.NONE);
+    Iterator<RowBlock> blocks = table.read(wanted).iterator();
     for (int rows = 0; rows < SAMPLE_ROWS && blocks.hasNext(); ) {
-      Block block = blocks.next();
+      RowBlock block = blocks.next();
       List<Cells> cells = columns.stream().map(block::cells).toList();
       for (int row = 0; row < block.rows(); row++, rows++) {
         if (block.flaw(row) != null) {
@@ -108,7 +117,7 @@ public final class SchemaDraft {
         for (int at = 0; at < cells.size(); at++) {
           plain.get(at).add(cells.get(at).get(row), block.numberText());
         }
-        if (list != Layout.NONE && block.cells(list).get(row) instanceof List<?> items) {
+        if (list != ColumnMap.NONE && block.cells(list).get(row) instanceof List<?> items) {
           addItems(items, block.numberText());
         }
       }

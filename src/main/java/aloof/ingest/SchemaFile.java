@@ -1,5 +1,6 @@
 package aloof.ingest;
 
+import aloof.ingest.table.FileErrors;
 import aloof.model.Refusal;
 import aloof.model.Schema;
 import java.io.IOException;

@@ -1,7 +1,7 @@
 package aloof.kernel;
 
+import static aloof.kernel.BlockLayout.WIDTH;
 import static aloof.kernel.Kernel.GROUP;
-import static aloof.kernel.Layout.WIDTH;
 
 import aloof.model.Score;
 import java.util.ArrayList;
@@ -114,7 +114,7 @@ public final class FilteredPoints {
       int bits =
           limit < MAX_LIMIT
               ? Kernel.ACTIVE.under(squares, at + block - base, limit)
-              : Layout.ALL_ROWS;
+              : BlockLayout.ALL_ROWS;
       for (; bits != 0; bits &= bits - 1) {
         int place = block + Integer.numberOfTrailingZeros(bits);
         if (place >= first && place < end) {

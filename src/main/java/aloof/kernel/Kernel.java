@@ -16,14 +16,20 @@ public interface Kernel {
   int ROUTED = 8;
 
   /** Points in a block of {@link #exactSquares}. */
-  int EXACT_WIDTH = 2 * Layout.WIDTH;
+  int EXACT_WIDTH = 2 * BlockLayout.WIDTH;
 
   /**
    * Writes {@code (raw - origin) * unit} for each of {@code count} rows, from row {@code at} on.
    * {@code unit} is zero past the last feature.
    */
   void shift(
-      Layout layout, float[] raw, int count, float[] origin, float[] unit, float[] rows, int at);
+      BlockLayout layout,
+      float[] raw,
+      int count,
+      float[] origin,
+      float[] unit,
+      float[] rows,
+      int at);
 
   /**
    * For the {@link #ROUTED} rows whose offsets are {@code offsets[at]} and on, writes to {@code
@@ -49,7 +55,7 @@ public interface Kernel {
    * @return the largest size of a feature's offset; nothing useful is written unless it is finite
    */
   float encode(
-      Layout layout, float[] rows, int row, float[] centers, int center, int[] block, int at);
+      BlockLayout layout, float[] rows, int row, float[] centers, int center, int[] block, int at);
 
   /**
    * Adds the difference of two rows to {@code sum}, whose values past the row are left undefined.
@@ -57,10 +63,10 @@ public interface Kernel {
   void addGap(int stride, float[] rows, int row, int other, float[] sum);
 
   /** Decodes a block. Rows whose bit in {@code live} is clear get an infinite norm. */
-  void decode(Layout layout, int[] block, int live, float[] tile, int at);
+  void decode(BlockLayout layout, int[] block, int live, float[] tile, int at);
 
-  /** Writes each row's {@link Layout#coarseness}. */
-  void coarseness(Layout layout, int[] block, float[] out, int at);
+  /** Writes each row's {@link BlockLayout#coarseness}. */
+  void coarseness(BlockLayout layout, int[] block, float[] out, int at);
 
   /**
    * Adds a gap, as {@link #center} writes it, to each row of a decoded block, and sums their norms
@@ -95,7 +101,7 @@ public interface Kernel {
    * block is measured, dead rows included, if it has a bit in {@code rows}.
    */
   void scanOne(
-      Layout layout,
+      BlockLayout layout,
       int[] block,
       int rows,
       float[] queries,
@@ -114,7 +120,7 @@ public interface Kernel {
    * 16,383.
    */
   void narrow(
-      Layout layout, int[] block, float factor, float least, float weight, int[] tile, int at);
+      BlockLayout layout, int[] block, float factor, float least, float weight, int[] tile, int at);
 
   /**
    * Compares {@code bias + row · query}, in 16 bits that wrap around, with each query's limit, for

@@ -1,6 +1,6 @@
 package aloof.kernel;
 
-import static aloof.kernel.Layout.LANES;
+import static aloof.kernel.BlockLayout.LANES;
 
 import java.util.stream.IntStream;
 import jdk.incubator.vector.FloatVector;
@@ -56,7 +56,7 @@ final class Lanes {
   }
 
   static FloatVector scales(int[] block, int at) {
-    return IntVector.fromArray(I, block, at).and(~Layout.GRADE).reinterpretAsFloats();
+    return IntVector.fromArray(I, block, at).and(~BlockLayout.GRADE).reinterpretAsFloats();
   }
 
   static FloatVector norms(int[] block, int at) {

@@ -1,7 +1,7 @@
 package aloof.kernel;
 
-import static aloof.kernel.Layout.LANES;
-import static aloof.kernel.Layout.WIDTH;
+import static aloof.kernel.BlockLayout.LANES;
+import static aloof.kernel.BlockLayout.WIDTH;
 
 import aloof.model.Score;
 import java.util.Arrays;
@@ -11,7 +11,13 @@ import java.util.stream.IntStream;
 final class PlainKernel implements Kernel {
   @Override
   public void shift(
-      Layout layout, float[] raw, int count, float[] origin, float[] unit, float[] rows, int at) {
+      BlockLayout layout,
+      float[] raw,
+      int count,
+      float[] origin,
+      float[] unit,
+      float[] rows,
+      int at) {
     for (int r = 0; r < count; r++) {
       for (int f = 0; f < layout.stride(); f++) {
         rows[(at + r) * layout.stride() + f] =
@@ -48,29 +54,29 @@ final class PlainKernel implements Kernel {
 
   @Override
   public float encode(
-      Layout layout, float[] rows, int row, float[] centers, int center, int[] block, int at) {
+      BlockLayout layout, float[] rows, int row, float[] centers, int center, int[] block, int at) {
     int words = layout.words();
     float largest = 0;
     for (int f = 0; f < layout.stride(); f++) {
       largest = Math.max(largest, Math.abs(rows[row + f] - centers[center + f]));
     }
-    float scale = Layout.scaleFor(largest);
+    float scale = BlockLayout.scaleFor(largest);
     int squares = 0;
     double errors = 0;
     Arrays.fill(block, at, at + words, 0);
     for (int f = 0; f < layout.stride(); f++) {
-      double exact = (double) (rows[row + f] - centers[center + f]) * Layout.inverse(scale);
+      double exact = (double) (rows[row + f] - centers[center + f]) * BlockLayout.inverse(scale);
       int code = (int) Math.rint(exact);
       block[at + f % words] |= (code & 0xff) << (8 * (f / words));
       squares += code * code;
       errors += (exact - code) * (exact - code);
     }
-    layout.finish(block, at, scale, squares, (int) Math.ceil(errors * Layout.STEPS));
+    layout.finish(block, at, scale, squares, (int) Math.ceil(errors * BlockLayout.STEPS));
     return largest;
   }
 
   /** One feature of a row, in scales. */
-  static int code(Layout layout, int[] block, int row, int feature) {
+  static int code(BlockLayout layout, int[] block, int row, int feature) {
     int words = layout.words();
     return (byte) (block[feature % words * WIDTH + row] >> (8 * (feature / words)));
   }
@@ -83,7 +89,7 @@ final class PlainKernel implements Kernel {
   }
 
   @Override
-  public void decode(Layout layout, int[] block, int live, float[] tile, int at) {
+  public void decode(BlockLayout layout, int[] block, int live, float[] tile, int at) {
     for (int r = 0; r < WIDTH; r++) {
       for (int f = 0; f < layout.stride(); f++) {
         tile[at + f * WIDTH + r] = code(layout, block, r, f) * layout.scale(block, r);
@@ -94,7 +100,7 @@ final class PlainKernel implements Kernel {
   }
 
   @Override
-  public void coarseness(Layout layout, int[] block, float[] out, int at) {
+  public void coarseness(BlockLayout layout, int[] block, float[] out, int at) {
     for (int r = 0; r < WIDTH; r++) {
       out[at + r] = layout.coarseness(block, r);
     }
@@ -154,7 +160,7 @@ final class PlainKernel implements Kernel {
 
   @Override
   public void scanOne(
-      Layout layout,
+      BlockLayout layout,
       int[] block,
       int rows,
       float[] queries,
@@ -163,7 +169,7 @@ final class PlainKernel implements Kernel {
       float[] out,
       int at) {
     for (int r = 0; r < WIDTH; r++) {
-      if ((rows & Layout.LOW_HALF << (r & LANES)) == 0) {
+      if ((rows & BlockLayout.LOW_HALF << (r & LANES)) == 0) {
         continue;
       }
       float sum = layout.norm(block, r);
@@ -183,7 +189,13 @@ final class PlainKernel implements Kernel {
 
   @Override
   public void narrow(
-      Layout layout, int[] block, float factor, float least, float weight, int[] tile, int at) {
+      BlockLayout layout,
+      int[] block,
+      float factor,
+      float least,
+      float weight,
+      int[] tile,
+      int at) {
     Arrays.fill(tile, at, at + (layout.stride() + 1) * LANES, 0);
     for (int r = 0; r < WIDTH; r++) {
       for (int f = 0; f <= layout.stride(); f++) {

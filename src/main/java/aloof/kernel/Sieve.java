@@ -1,8 +1,8 @@
 package aloof.kernel;
 
+import static aloof.kernel.BlockLayout.LANES;
+import static aloof.kernel.BlockLayout.WIDTH;
 import static aloof.kernel.Kernel.GROUP;
-import static aloof.kernel.Layout.LANES;
-import static aloof.kernel.Layout.WIDTH;
 
 /**
  * Rules out rows by 16-bit arithmetic, which has twice the lanes of float32. For one thread.
@@ -35,7 +35,7 @@ public final class Sieve {
   static final int MAX_BIAS = 16_383;
   private static final int NORM = 181;
 
-  private final Layout layout;
+  private final BlockLayout layout;
   private final int stride;
   private final double moved;
   private final int[] codes;
@@ -48,7 +48,7 @@ public final class Sieve {
   private float leastNorm;
   private int blocks;
 
-  public Sieve(Layout layout, int queries) {
+  public Sieve(BlockLayout layout, int queries) {
     this.layout = layout;
     stride = layout.stride();
     moved = 0.501 * Math.sqrt(layout.features());
@@ -132,7 +132,7 @@ public final class Sieve {
 
   /** For a bit of the last sift, all rows of each half of the block in which a row passed. */
   public int halves(int hit) {
-    return ((passed[hit] & 0x55555555) == 0 ? 0 : Layout.LOW_HALF)
-        | ((passed[hit] & 0xaaaaaaaa) == 0 ? 0 : Layout.LOW_HALF << LANES);
+    return ((passed[hit] & 0x55555555) == 0 ? 0 : BlockLayout.LOW_HALF)
+        | ((passed[hit] & 0xaaaaaaaa) == 0 ? 0 : BlockLayout.LOW_HALF << LANES);
   }
 }

@@ -1,5 +1,8 @@
 package aloof.kernel;
 
+import static aloof.kernel.BlockLayout.ALL_ROWS;
+import static aloof.kernel.BlockLayout.LANES;
+import static aloof.kernel.BlockLayout.WIDTH;
 import static aloof.kernel.Lanes.F;
 import static aloof.kernel.Lanes.I;
 import static aloof.kernel.Lanes.ROUNDER;
@@ -14,9 +17,6 @@ import static aloof.kernel.Lanes.norms;
 import static aloof.kernel.Lanes.report;
 import static aloof.kernel.Lanes.scales;
 import static aloof.kernel.Lanes.total;
-import static aloof.kernel.Layout.ALL_ROWS;
-import static aloof.kernel.Layout.LANES;
-import static aloof.kernel.Layout.WIDTH;
 
 import java.util.stream.IntStream;
 import jdk.incubator.vector.DoubleVector;
@@ -37,7 +37,13 @@ final class VectorKernel implements Kernel {
 
   @Override
   public void shift(
-      Layout layout, float[] raw, int count, float[] origin, float[] unit, float[] rows, int at) {
+      BlockLayout layout,
+      float[] raw,
+      int count,
+      float[] origin,
+      float[] unit,
+      float[] rows,
+      int at) {
     int features = layout.features();
     int stride = layout.stride();
     for (int r = 0; r < count; r++) {
@@ -113,11 +119,11 @@ final class VectorKernel implements Kernel {
 
   @Override
   public float encode(
-      Layout layout, float[] rows, int row, float[] centers, int center, int[] block, int at) {
+      BlockLayout layout, float[] rows, int row, float[] centers, int center, int[] block, int at) {
     int words = layout.words();
     float largest = largestGap(4 * words, rows, row, centers, center);
-    float scale = Layout.scaleFor(largest);
-    float inverse = Layout.inverse(scale);
+    float scale = BlockLayout.scaleFor(largest);
+    float inverse = BlockLayout.inverse(scale);
     int squares = 0;
     // Each word's share is rounded to the nearest step, so it may be half a step short.
     int steps = (words + 1) / 2;
@@ -175,7 +181,7 @@ final class VectorKernel implements Kernel {
     return squares
         .reinterpretAsInts()
         .lanewise(VectorOperators.LSHL, 12)
-        .or(errors.fma(all(Layout.STEPS), all(ROUNDER)).reinterpretAsInts().and(0xfff))
+        .or(errors.fma(all(BlockLayout.STEPS), all(ROUNDER)).reinterpretAsInts().and(0xfff))
         .reduceLanes(VectorOperators.ADD);
   }
 
@@ -187,7 +193,7 @@ final class VectorKernel implements Kernel {
   }
 
   @Override
-  public void decode(Layout layout, int[] block, int live, float[] tile, int at) {
+  public void decode(BlockLayout layout, int[] block, int live, float[] tile, int at) {
     int column = layout.words() * WIDTH;
     for (int half = 0; half < WIDTH; half += LANES) {
       FloatVector scale = scales(block, column + half);
@@ -208,13 +214,13 @@ final class VectorKernel implements Kernel {
   }
 
   @Override
-  public void coarseness(Layout layout, int[] block, float[] out, int at) {
+  public void coarseness(BlockLayout layout, int[] block, float[] out, int at) {
     for (int half = 0; half < WIDTH; half += LANES) {
       int field = layout.scaleField() * WIDTH + half;
       FloatVector grade =
           (FloatVector)
               IntVector.fromArray(I, block, field)
-                  .and(Layout.GRADE)
+                  .and(BlockLayout.GRADE)
                   .add(1)
                   .convert(VectorOperators.I2F, 0);
       scales(block, field).mul(grade.mul(0x1p-8f)).intoArray(out, at + half);
@@ -323,7 +329,7 @@ final class VectorKernel implements Kernel {
 
   @Override
   public void scanOne(
-      Layout layout,
+      BlockLayout layout,
       int[] block,
       int rows,
       float[] queries,
@@ -333,7 +339,7 @@ final class VectorKernel implements Kernel {
       int at) {
     int words = layout.words();
     for (int half = 0; half < WIDTH; half += LANES) {
-      if ((rows & Layout.LOW_HALF << half) == 0) {
+      if ((rows & BlockLayout.LOW_HALF << half) == 0) {
         continue;
       }
       FloatVector s0 = FloatVector.zero(F), s1 = s0, s2 = s0, s3 = s0;
@@ -360,7 +366,13 @@ final class VectorKernel implements Kernel {
 
   @Override
   public void narrow(
-      Layout layout, int[] block, float factor, float least, float weight, int[] tile, int at) {
+      BlockLayout layout,
+      int[] block,
+      float factor,
+      float least,
+      float weight,
+      int[] tile,
+      int at) {
     int words = layout.words();
     narrowCodes(words, block, factor, tile, at);
     int norms = layout.normField() * WIDTH;

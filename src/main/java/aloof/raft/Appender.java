@@ -124,7 +124,7 @@ final class Appender extends LogAppenderBase {
             .newAppendEntriesRequestProto(
                 getFollower(), entries, previous, CallId.getAndIncrement());
     // The follower may commit only what this request shows it to share with the leader.
-    long shared = Place.of(previous).index() + entries.size();
+    long shared = LogPosition.of(previous).index() + entries.size();
     long committed = getRaftLog().getLastCommittedIndex();
     toldCommitted = Math.min(committed, next - 1 + entries.size());
     getFollower().updateLastRpcSendTime(entries.isEmpty());

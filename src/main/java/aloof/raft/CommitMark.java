@@ -7,35 +7,38 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 
 /**
- * The last entry known to be committed, stored as a {@link Sealed} term and index. It lets a member
- * apply its log without a quorum, and shows when a log has lost committed entries. An older mark is
- * as true as a newer one, so the file is never synced, and an unreadable one counts as none.
+ * The last entry known to be committed, stored as a {@link Checksummed} term and index. It lets a
+ * member apply its log without a quorum, and shows when a log has lost committed entries. An older
+ * mark is as true as a newer one, so the file is never synced, and an unreadable one counts as
+ * none.
  */
 final class CommitMark implements AutoCloseable {
   private static final System.Logger LOG = System.getLogger("aloof.raft");
 
   private final RandomAccessFile file;
-  private volatile Place place;
+  private volatile LogPosition place;
 
   CommitMark(Path path) throws IOException {
     file = new RandomAccessFile(path.toFile(), "rw");
     place = read(path);
   }
 
-  private static Place read(Path path) {
+  private static LogPosition read(Path path) {
     try {
-      ByteBuffer body = ByteBuffer.wrap(Sealed.open(Files.readAllBytes(path)));
-      return body.remaining() == 16 ? new Place(body.getLong(0), body.getLong(8)) : Place.NONE;
+      ByteBuffer body = ByteBuffer.wrap(Checksummed.open(Files.readAllBytes(path)));
+      return body.remaining() == 16
+          ? new LogPosition(body.getLong(0), body.getLong(8))
+          : LogPosition.NONE;
     } catch (IOException _) {
-      return Place.NONE;
+      return LogPosition.NONE;
     }
   }
 
-  Place place() {
+  LogPosition place() {
     return place;
   }
 
-  synchronized void raise(Place committed) {
+  synchronized void raise(LogPosition committed) {
     if (place.reaches(committed)) {
       return;
     }
@@ -43,7 +46,7 @@ final class CommitMark implements AutoCloseable {
     try {
       file.seek(0);
       file.write(
-          Sealed.seal(
+          Checksummed.seal(
               ByteBuffer.allocate(16).putLong(place.term()).putLong(place.index()).array()));
     } catch (IOException e) {
       LOG.log(System.Logger.Level.WARNING, "The commit mark was not written: " + e);

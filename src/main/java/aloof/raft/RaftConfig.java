@@ -1,7 +1,7 @@
 package aloof.raft;
 
 import aloof.model.Refusal;
-import aloof.wire.Role;
+import aloof.rpc.Role;
 import java.nio.file.Path;
 import java.util.List;
 

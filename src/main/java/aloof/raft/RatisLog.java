@@ -7,9 +7,9 @@ import aloof.proto.RaftCommand;
 import aloof.proto.RaftResult;
 import aloof.proto.RaftStanding;
 import aloof.proto.RaftSubmission;
+import aloof.rpc.Endpoint;
+import aloof.rpc.Network;
 import aloof.task.Scheduler;
-import aloof.wire.Endpoint;
-import aloof.wire.Network;
 import com.google.common.base.Preconditions;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
@@ -26,7 +26,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A {@link ReplicatedLog} on Apache Ratis. A member is started the same way whatever its folder
- * holds: nothing, an old copy, damaged files or a current log. {@link Floor} says why that is safe.
+ * holds: nothing, an old copy, damaged files or a current log. {@link VoteFloor} says why that is
+ * safe.
  */
 public final class RatisLog implements ReplicatedLog, AutoCloseable {
   private static final Duration RETRY_PAUSE = Duration.ofMillis(20);
@@ -37,12 +38,12 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
   private final RaftConfig config;
   private final Scheduler scheduler;
   private final LongSupplier socketBytes;
-  private final Peers peers;
-  private final Machines machines = new Machines();
+  private final GroupCalls peers;
+  private final StateMachines machines = new StateMachines();
   private final ByteString client =
       ByteString.copyFrom(ClientId.randomId().toByteString().toByteArray());
   private final AtomicLong calls = new AtomicLong();
-  private volatile @Nullable Keeper keeper;
+  private volatile @Nullable MemberSupervisor keeper;
 
   /**
    * Serves the group's calls on the endpoint. They fail until {@link #start}.
@@ -58,12 +59,14 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     this.config = config;
     this.scheduler = scheduler;
     this.socketBytes = socketBytes;
-    peers = new Peers(config, network);
+    peers = new GroupCalls(config, network);
     Transport.serve(peers, endpoint, () -> replica().gate());
-    peers.serve(endpoint, Peers.STANDING, _ -> replica().standing());
-    peers.serve(endpoint, Peers.READ, _ -> readPoint());
+    peers.serve(endpoint, GroupCalls.STANDING, _ -> replica().standing());
+    peers.serve(endpoint, GroupCalls.READ, _ -> readPoint());
     peers.serve(
-        endpoint, Peers.SUBMIT, call -> scheduler.join(replica().submit(call.getSubmission())));
+        endpoint,
+        GroupCalls.SUBMIT,
+        call -> scheduler.join(replica().submit(call.getSubmission())));
   }
 
   @Override
@@ -79,7 +82,8 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
 
   void start(Duration scrubPause) {
     try {
-      Keeper started = new Keeper(config, machines, peers, scheduler, scrubPause);
+      MemberSupervisor started =
+          new MemberSupervisor(config, machines, peers, scheduler, scrubPause);
       keeper = started;
       started.start();
     } catch (IOException e) {
@@ -111,7 +115,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
                     ? replica().submit(submission)
                     : peers.call(
                         seat,
-                        Peers.SUBMIT,
+                        GroupCalls.SUBMIT,
                         RaftCall.newBuilder().setSubmission(submission),
                         attempt));
     awaitApplied(result.getIndex(), deadline);
@@ -144,8 +148,8 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     }
     return standing.toBuilder()
         .setCommitted(
-            Place.of(standing.getCommitted())
-                .max(new Place(standing.getTerm(), committed))
+            LogPosition.of(standing.getCommitted())
+                .max(new LogPosition(standing.getTerm(), committed))
                 .toProto())
         .build();
   }
@@ -154,7 +158,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
   private CompletableFuture<RaftStanding> confirmLead(int seat) {
     RaftStanding own = replica().standing();
     return peers
-        .call(seat, Peers.READ, RaftCall.newBuilder(), ATTEMPT)
+        .call(seat, GroupCalls.READ, RaftCall.newBuilder(), ATTEMPT)
         .thenApply(leader -> confirmed(leader, own));
   }
 
@@ -241,7 +245,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     RaftStanding standing =
         openReplica()
             .map(Replica::standing)
-            .orElse(RaftStanding.newBuilder().setCommitted(Place.NONE.toProto()).build());
+            .orElse(RaftStanding.newBuilder().setCommitted(LogPosition.NONE.toProto()).build());
     return new MemberHealth(
         config.self(),
         standing.getVoting(),
@@ -250,7 +254,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
   }
 
   private Optional<Replica> openReplica() {
-    return Optional.ofNullable(keeper).map(Keeper::replica);
+    return Optional.ofNullable(keeper).map(MemberSupervisor::replica);
   }
 
   private Replica replica() {
@@ -260,7 +264,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
 
   @Override
   public void close() {
-    Keeper started = keeper;
+    MemberSupervisor started = keeper;
     try {
       if (started != null) {
         started.close();

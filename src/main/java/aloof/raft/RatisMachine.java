@@ -20,15 +20,15 @@ import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 import org.apache.ratis.util.LifeCycle;
 import org.jspecify.annotations.Nullable;
 
-/** Presents the {@link Machines} to one Ratis server as its state machine. */
+/** Presents the {@link StateMachines} to one Ratis server as its state machine. */
 final class RatisMachine extends BaseStateMachine {
-  private final Machines machines;
+  private final StateMachines machines;
   private final SnapshotFiles snapshots;
   private final CommitMark mark;
   private volatile boolean paused;
   private volatile boolean logFailed;
 
-  RatisMachine(Machines machines, SnapshotFiles snapshots, CommitMark mark) {
+  RatisMachine(StateMachines machines, SnapshotFiles snapshots, CommitMark mark) {
     this.machines = machines;
     this.snapshots = snapshots;
     this.mark = mark;
@@ -56,7 +56,7 @@ final class RatisMachine extends BaseStateMachine {
     RaftSnapshot snapshot = snapshots.readLatest();
     if (snapshot != null) {
       machines.restore(snapshot);
-      setLastAppliedTermIndex(Place.of(snapshot.getPlace()).toRatis());
+      setLastAppliedTermIndex(LogPosition.of(snapshot.getPlace()).toRatis());
     }
   }
 
@@ -68,7 +68,7 @@ final class RatisMachine extends BaseStateMachine {
   @Override
   public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
     LogEntryProto entry = transaction.getLogEntry();
-    Place place = new Place(entry.getTerm(), entry.getIndex());
+    LogPosition place = new LogPosition(entry.getTerm(), entry.getIndex());
     try {
       RaftCommand command =
           RaftCommand.parseFrom(
@@ -85,14 +85,14 @@ final class RatisMachine extends BaseStateMachine {
   @Override
   public void notifyTermIndexUpdated(long term, long index) {
     super.notifyTermIndexUpdated(term, index);
-    mark.raise(new Place(term, index));
-    machines.pass(new Place(term, index));
+    mark.raise(new LogPosition(term, index));
+    machines.pass(new LogPosition(term, index));
   }
 
   @Override
   public long takeSnapshot() throws IOException {
     // After a reopening the machines are ahead of Ratis for a while, and it can't use their state.
-    if (!Place.of(getLastAppliedTermIndex()).reaches(machines.applied())) {
+    if (!LogPosition.of(getLastAppliedTermIndex()).reaches(machines.applied())) {
       return -1;
     }
     return snapshots.write(machines.save()).getIndex();

@@ -29,10 +29,11 @@ final class Replica implements AutoCloseable {
   private final RatisMachine machine;
   private final RaftServer server;
   private final RaftServer.Division division;
-  private final Gate gate;
-  private volatile @Nullable Floor floor;
+  private final VoteGate gate;
+  private volatile @Nullable VoteFloor floor;
 
-  Replica(RaftConfig config, LogFolder folder, Machines machines, Peers peers) throws IOException {
+  Replica(RaftConfig config, LogFolder folder, StateMachines machines, GroupCalls peers)
+      throws IOException {
     this.folder = folder;
     folder.mend();
     machine = new RatisMachine(machines, folder.snapshots(), folder.mark());
@@ -46,7 +47,7 @@ final class Replica implements AutoCloseable {
             // Also formats an empty folder. The floor keeps that from founding a second group.
             .setOption(RaftStorage.StartupOption.RECOVER)
             .build();
-    gate = new Gate(this, server, folder.snapshots());
+    gate = new VoteGate(this, server, folder.snapshots());
     try {
       division = server.getDivision(RatisSettings.GROUP);
       server.start();
@@ -59,19 +60,19 @@ final class Replica implements AutoCloseable {
   /** Has Ratis apply what was known to be committed, and returns the index it will reach. */
   long replay() {
     RaftLog log = division.getRaftLog();
-    Place mark = folder.mark().place();
-    if (Place.of(log.getTermIndex(mark.index())).equals(mark)) {
+    LogPosition mark = folder.mark().place();
+    if (LogPosition.of(log.getTermIndex(mark.index())).equals(mark)) {
       log.updateCommitIndex(mark.index(), mark.term(), false);
     }
     return log.getLastCommittedIndex();
   }
 
-  Gate gate() {
+  VoteGate gate() {
     return gate;
   }
 
-  Floor floor() {
-    Floor known = floor;
+  VoteFloor floor() {
+    VoteFloor known = floor;
     if (known == null) {
       throw new Unavailable("This member has not yet compared logs with all the others.");
     }
@@ -79,8 +80,8 @@ final class Replica implements AutoCloseable {
   }
 
   /** Takes in a comparison of all members' logs. */
-  void compared(Floor latest) {
-    Floor known = floor;
+  void compared(VoteFloor latest) {
+    VoteFloor known = floor;
     floor = known == null ? latest : known.renew(latest);
   }
 
@@ -88,8 +89,9 @@ final class Replica implements AutoCloseable {
     return division.getInfo().isAlive() && division.getRaftLog().isOpened() && !machine.logFailed();
   }
 
-  Place last() {
-    return Place.of(division.getRaftLog().getLastEntryTermIndex()).max(folder.snapshots().place());
+  LogPosition last() {
+    return LogPosition.of(division.getRaftLog().getLastEntryTermIndex())
+        .max(folder.snapshots().place());
   }
 
   long flushed() {
@@ -97,12 +99,12 @@ final class Replica implements AutoCloseable {
   }
 
   RaftStanding standing() {
-    Floor known = floor;
+    VoteFloor known = floor;
     DivisionInfo info = division.getInfo();
     // Read first: if the term is still the leader's afterwards, so is the mark.
     long leaderTerm = leaderTerm();
-    Place committed = folder.mark().place().max(folder.snapshots().place());
-    Place last = last();
+    LogPosition committed = folder.mark().place().max(folder.snapshots().place());
+    LogPosition last = last();
     long term = Math.max(info.getCurrentTerm(), known == null ? 0 : known.term());
     return RaftStanding.newBuilder()
         .setTerm(term)
@@ -133,7 +135,7 @@ final class Replica implements AutoCloseable {
 
   /** Stands for election now, and not after a timeout. */
   void stand() throws IOException {
-    Place last = last();
+    LogPosition last = last();
     server.startLeaderElection(
         StartLeaderElectionRequestProto.newBuilder()
             .setServerRequest(

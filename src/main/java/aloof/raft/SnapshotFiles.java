@@ -18,7 +18,7 @@ import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
 import org.jspecify.annotations.Nullable;
 
-/** The files {@code snapshot.TERM_INDEX}, each a {@link Sealed} {@link RaftSnapshot}. */
+/** The files {@code snapshot.TERM_INDEX}, each a {@link Checksummed} {@link RaftSnapshot}. */
 final class SnapshotFiles implements StateMachineStorage {
   private final Path folder;
   private volatile @Nullable SingleFileSnapshotInfo latest;
@@ -32,16 +32,17 @@ final class SnapshotFiles implements StateMachineStorage {
     return latest;
   }
 
-  Place place() {
+  LogPosition place() {
     SnapshotInfo snapshot = latest;
-    return snapshot == null ? Place.NONE : Place.of(snapshot.getTermIndex());
+    return snapshot == null ? LogPosition.NONE : LogPosition.of(snapshot.getTermIndex());
   }
 
   synchronized @Nullable RaftSnapshot readLatest() throws IOException {
     SingleFileSnapshotInfo snapshot = findLatest();
     return snapshot == null
         ? null
-        : RaftSnapshot.parseFrom(Sealed.open(Files.readAllBytes(snapshot.getFile().getPath())));
+        : RaftSnapshot.parseFrom(
+            Checksummed.open(Files.readAllBytes(snapshot.getFile().getPath())));
   }
 
   boolean isSound() {
@@ -54,10 +55,10 @@ final class SnapshotFiles implements StateMachineStorage {
   }
 
   synchronized SnapshotInfo write(RaftSnapshot snapshot) throws IOException {
-    Place place = Place.of(snapshot.getPlace());
+    LogPosition place = LogPosition.of(snapshot.getPlace());
     Path file =
         folder.resolve(SimpleStateMachineStorage.getSnapshotFileName(place.term(), place.index()));
-    Path partial = Files.write(folder.resolve("partial"), Sealed.seal(snapshot.toByteArray()));
+    Path partial = Files.write(folder.resolve("partial"), Checksummed.seal(snapshot.toByteArray()));
     sync(partial);
     Files.move(partial, file, StandardCopyOption.ATOMIC_MOVE);
     sync(folder);

@@ -3,7 +3,7 @@ package aloof.raft;
 import aloof.model.Unavailable;
 import aloof.proto.RaftCall;
 import aloof.proto.RatisReply;
-import aloof.wire.Endpoint;
+import aloof.rpc.Endpoint;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
@@ -41,7 +41,7 @@ import org.apache.ratis.util.function.CheckedFunction;
 
 /**
  * Carries Ratis's messages over the process's own connections, so that they share its port, its
- * certificates and its byte counts, and so that all of them pass the {@link Gate}.
+ * certificates and its byte counts, and so that all of them pass the {@link VoteGate}.
  */
 final class Transport implements RaftServerRpc, ServerFactory {
   /** Ratis loads this class by name to find the transport. */
@@ -60,37 +60,42 @@ final class Transport implements RaftServerRpc, ServerFactory {
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
   private static final long SLOWEST_BYTES_PER_MILLI = 500;
 
-  private final Peers peers;
+  private final GroupCalls peers;
   private final Replica replica;
   private final RatisMachine machine;
 
-  Transport(Peers peers, Replica replica, RatisMachine machine) {
+  Transport(GroupCalls peers, Replica replica, RatisMachine machine) {
     this.peers = peers;
     this.replica = replica;
     this.machine = machine;
   }
 
   /** Passes peers' requests to whichever gate is open at the time. */
-  static void serve(Peers peers, Endpoint endpoint, Supplier<Gate> gate) {
-    serve(peers, endpoint, Peers.VOTE, RequestVoteRequestProto.parser(), r -> gate.get().vote(r));
+  static void serve(GroupCalls peers, Endpoint endpoint, Supplier<VoteGate> gate) {
     serve(
         peers,
         endpoint,
-        Peers.APPEND,
+        GroupCalls.VOTE,
+        RequestVoteRequestProto.parser(),
+        r -> gate.get().vote(r));
+    serve(
+        peers,
+        endpoint,
+        GroupCalls.APPEND,
         AppendEntriesRequestProto.parser(),
         r -> gate.get().append(r));
     serve(
         peers,
         endpoint,
-        Peers.INSTALL,
+        GroupCalls.INSTALL,
         InstallSnapshotRequestProto.parser(),
         r -> gate.get().install(r));
   }
 
   private static <Q> void serve(
-      Peers peers,
+      GroupCalls peers,
       Endpoint endpoint,
-      Peers.Call<RatisReply> call,
+      GroupCalls.Call<RatisReply> call,
       Parser<Q> parser,
       CheckedFunction<Q, Message, IOException> handler) {
     peers.serve(
@@ -114,18 +119,18 @@ final class Transport implements RaftServerRpc, ServerFactory {
 
   @Override
   public RequestVoteReplyProto requestVote(RequestVoteRequestProto bid) throws IOException {
-    Gate gate = replica.gate();
+    VoteGate gate = replica.gate();
     if (!gate.allows(bid)) {
       return gate.reject(bid);
     }
     return IOUtils.getFromFuture(
-        send(Peers.VOTE, bid.getServerRequest(), bid, RequestVoteReplyProto.parser()),
+        send(GroupCalls.VOTE, bid.getServerRequest(), bid, RequestVoteReplyProto.parser()),
         () -> "vote");
   }
 
   CompletableFuture<AppendEntriesReplyProto> append(AppendEntriesRequestProto request) {
     return send(
-        Peers.APPEND, request.getServerRequest(), request, AppendEntriesReplyProto.parser());
+        GroupCalls.APPEND, request.getServerRequest(), request, AppendEntriesReplyProto.parser());
   }
 
   @Override
@@ -139,12 +144,18 @@ final class Transport implements RaftServerRpc, ServerFactory {
       throws IOException {
     return IOUtils.getFromFuture(
         send(
-            Peers.INSTALL, request.getServerRequest(), request, InstallSnapshotReplyProto.parser()),
+            GroupCalls.INSTALL,
+            request.getServerRequest(),
+            request,
+            InstallSnapshotReplyProto.parser()),
         () -> "install");
   }
 
   private <R> CompletableFuture<R> send(
-      Peers.Call<RatisReply> call, RaftRpcRequestProto header, Message request, Parser<R> reply) {
+      GroupCalls.Call<RatisReply> call,
+      RaftRpcRequestProto header,
+      Message request,
+      Parser<R> reply) {
     return peers
         .call(
             RatisSettings.seat(RaftPeerId.valueOf(header.getReplyId())),

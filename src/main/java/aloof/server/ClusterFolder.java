@@ -4,13 +4,13 @@ import aloof.model.Refusal;
 import aloof.model.Schema;
 import aloof.proto.ClusterConfig;
 import aloof.proto.ProcessEntry;
-import aloof.server.Layout.KeyFiles;
+import aloof.rpc.Credentials;
+import aloof.rpc.GrpcNetwork;
+import aloof.rpc.Network;
+import aloof.rpc.Traffic;
+import aloof.server.FolderPaths.KeyFiles;
 import aloof.task.Scheduler;
 import aloof.task.ThreadScheduler;
-import aloof.wire.Credentials;
-import aloof.wire.GrpcNetwork;
-import aloof.wire.Network;
-import aloof.wire.Traffic;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,21 +21,21 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /** A {@code --cluster} folder: the addresses and credentials with which commands act. */
 public final class ClusterFolder implements AutoCloseable {
-  private final Layout layout;
+  private final FolderPaths layout;
   private final ClusterConfig config;
   private final ThreadScheduler scheduler = new ThreadScheduler();
   private final Map<String, GrpcNetwork> networks = new ConcurrentHashMap<>();
 
-  private ClusterFolder(Layout layout) {
+  private ClusterFolder(FolderPaths layout) {
     this.layout = layout;
     this.config = readConfig(layout);
   }
 
   public static ClusterFolder open(Path dir) {
-    return new ClusterFolder(new Layout(dir));
+    return new ClusterFolder(new FolderPaths(dir));
   }
 
-  static ClusterConfig readConfig(Layout layout) {
+  static ClusterConfig readConfig(FolderPaths layout) {
     if (!Files.exists(layout.cluster())) {
       throw new Refusal(layout.dir() + " is not a cluster's folder: it has no cluster.conf.");
     }

@@ -59,7 +59,7 @@ public record ClusterStatus(
       ClusterFolder cluster, ProcessEntry member) {
     return cluster
         .network(member.getBank())
-        .call(member.getAddress(), StatusDesk.REPORT, StatusDesk.NOTHING, CALL_TIMEOUT);
+        .call(member.getAddress(), StatusService.REPORT, StatusService.NOTHING, CALL_TIMEOUT);
   }
 
   private static Optional<ConsortiumOverview> overview(
@@ -68,7 +68,7 @@ public record ClusterStatus(
     if (cluster.hasOperator()) {
       ConsortiumClient client =
           new ConsortiumClient(cluster.operator(), cluster.coordinators(), scheduler)
-              .withPatience(StatusDesk.PATIENCE);
+              .withPatience(StatusService.PATIENCE);
       return answer(scheduler, scheduler.fork("overview", client::overview));
     }
     // A bank's leader holds its link to the coordinators.
@@ -83,8 +83,8 @@ public record ClusterStatus(
                         .network(leader.getBank())
                         .call(
                             leader.getAddress(),
-                            StatusDesk.OVERVIEW,
-                            StatusDesk.NOTHING,
+                            StatusService.OVERVIEW,
+                            StatusService.NOTHING,
                             CALL_TIMEOUT)));
   }
 

@@ -1,9 +1,9 @@
 package aloof.server;
 
-import aloof.consortium.Coordinator;
-import aloof.gateway.Dialer;
+import aloof.coordinator.Coordinator;
 import aloof.raft.RatisLog;
-import aloof.wire.Role;
+import aloof.rpc.Dialer;
+import aloof.rpc.Role;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -15,26 +15,26 @@ public final class CoordinatorProcess {
 
   /** Starts a coordinator, which runs until the JVM ends. */
   public static void start(Path configFile, @Nullable Path data) {
-    Chassis chassis = new Chassis(configFile, data, List.of(Role.COORDINATOR));
-    chassis.require(chassis.config.getBanksCount() > 0, "banks");
-    RatisLog log = chassis.newLog();
+    ProcessContext context = new ProcessContext(configFile, data, List.of(Role.COORDINATOR));
+    context.require(context.config.getBanksCount() > 0, "banks");
+    RatisLog log = context.newLog();
     Coordinator coordinator =
         new Coordinator(
             new Coordinator.Config(
-                chassis.self.name(), chassis.schema, chassis.config.getBanksList()),
+                context.self.name(), context.schema, context.config.getBanksList()),
             log,
-            chassis.endpoint,
-            chassis.scheduler);
-    chassis.endpoint.accept(Dialer.LINK, coordinator::accept);
-    StatusDesk.serveCoordinator(chassis.endpoint, log);
+            context.endpoint,
+            context.scheduler);
+    context.endpoint.accept(Dialer.LINK, coordinator::accept);
+    StatusService.serveCoordinator(context.endpoint, log);
     Monitor.start(
-        chassis,
+        context,
         () -> Readiness.lackingOf(log).or(() -> lacking(log, coordinator)),
         metrics -> {
           metrics.raft(log);
-          metrics.coordinator(coordinator, chassis.config.getBanksList());
+          metrics.coordinator(coordinator, context.config.getBanksList());
         });
-    chassis.endpoint.start();
+    context.endpoint.start();
     log.start();
     coordinator.start();
   }

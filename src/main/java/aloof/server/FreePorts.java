@@ -1,7 +1,7 @@
 package aloof.server;
 
 import aloof.model.Unavailable;
-import aloof.server.Plan.Machine;
+import aloof.server.ConsortiumPlan.Machine;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;

@@ -1,8 +1,8 @@
 package aloof.server;
 
 import aloof.model.Refusal;
-import aloof.server.Plan.Machine;
-import aloof.wire.Subject;
+import aloof.rpc.Subject;
+import aloof.server.ConsortiumPlan.Machine;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import com.google.common.net.HostAndPort;

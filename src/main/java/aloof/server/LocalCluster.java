@@ -31,30 +31,30 @@ public final class LocalCluster {
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
   private static final Path SETSID = Path.of("/usr/bin/setsid");
 
-  private final Layout layout;
+  private final FolderPaths layout;
 
-  private LocalCluster(Layout layout) {
+  private LocalCluster(FolderPaths layout) {
     this.layout = layout;
   }
 
   /** Writes the folder and starts nothing. */
-  public static LocalCluster create(Path dir, Plan plan) {
+  public static LocalCluster create(Path dir, ConsortiumPlan plan) {
     new Setup(dir).writeAllSites(plan);
     return open(dir);
   }
 
   public static LocalCluster open(Path dir) {
-    if (!ClusterFolder.readConfig(new Layout(dir)).getLocal()) {
+    if (!ClusterFolder.readConfig(new FolderPaths(dir)).getLocal()) {
       throw new Refusal(dir + " describes machines elsewhere, not a local cluster.");
     }
     try {
-      return new LocalCluster(new Layout(dir.toRealPath()));
+      return new LocalCluster(new FolderPaths(dir.toRealPath()));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
-  public Layout layout() {
+  public FolderPaths layout() {
     return layout;
   }
 

@@ -1,16 +1,16 @@
 package aloof.server;
 
-import aloof.consortium.Coordinator;
+import aloof.coordinator.Coordinator;
 import aloof.gateway.Gateway;
-import aloof.gateway.History;
-import aloof.gateway.RunResult;
+import aloof.ledger.History;
+import aloof.ledger.RunResult;
 import aloof.proto.BankHealth;
 import aloof.proto.MachineHealth;
 import aloof.proto.NodeReport;
 import aloof.proto.RunRecord;
 import aloof.raft.MemberHealth;
 import aloof.raft.RatisLog;
-import aloof.wire.Traffic;
+import aloof.rpc.Traffic;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
@@ -28,15 +28,15 @@ final class Metrics {
   private final PrometheusMeterRegistry registry =
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
 
-  void process(Chassis chassis, boolean ready) {
+  void process(ProcessContext context, boolean ready) {
     flag("ready", "The process can do its work", ready);
-    Traffic.Bytes bytes = chassis.traffic.total();
+    Traffic.Bytes bytes = context.traffic.total();
     counter("sent.bytes", "Bytes sent to peers and commands", bytes.sent());
     counter("received.bytes", "Bytes received from peers and commands", bytes.received());
     gauge(
         "certificate.expiry.timestamp.seconds",
         "When this process's certificate expires",
-        chassis.certificateExpiry.getEpochSecond());
+        context.certificateExpiry.getEpochSecond());
     new JvmMemoryMetrics().bindTo(registry);
     new UptimeMetrics().bindTo(registry);
     new ProcessorMetrics().bindTo(registry);

@@ -16,12 +16,13 @@ import java.util.function.Supplier;
  * only counts, and listens on loopback unless the config says otherwise.
  */
 final class Monitor {
-  private final Chassis chassis;
+  private final ProcessContext context;
   private final Supplier<Optional<String>> lacking;
   private final Consumer<Metrics> parts;
 
-  private Monitor(Chassis chassis, Supplier<Optional<String>> lacking, Consumer<Metrics> parts) {
-    this.chassis = chassis;
+  private Monitor(
+      ProcessContext context, Supplier<Optional<String>> lacking, Consumer<Metrics> parts) {
+    this.context = context;
     this.lacking = lacking;
     this.parts = parts;
   }
@@ -32,14 +33,15 @@ final class Monitor {
    * @param lacking why the process is not ready, if it isn't
    * @param parts adds the metrics of this kind of process
    */
-  static void start(Chassis chassis, Supplier<Optional<String>> lacking, Consumer<Metrics> parts) {
-    Readiness.serve(chassis.endpoint, lacking);
-    int port = chassis.config.getMetricsPort();
-    chassis.require(port >= 0 && port < 65536, "a metrics_port up to 65535, or 0 for none");
+  static void start(
+      ProcessContext context, Supplier<Optional<String>> lacking, Consumer<Metrics> parts) {
+    Readiness.serve(context.endpoint, lacking);
+    int port = context.config.getMetricsPort();
+    context.require(port >= 0 && port < 65536, "a metrics_port up to 65535, or 0 for none");
     if (port == 0) {
       return;
     }
-    String configured = chassis.config.getMetricsHost();
+    String configured = context.config.getMetricsHost();
     String host = configured.isEmpty() ? "127.0.0.1" : configured;
     System.setProperty("sun.net.httpserver.maxReqTime", "10");
     System.setProperty("jdk.httpserver.maxConnections", "32");
@@ -49,7 +51,7 @@ final class Monitor {
               new InetSocketAddress(host, port),
               0,
               "/",
-              new Monitor(chassis, lacking, parts)::answer);
+              new Monitor(context, lacking, parts)::answer);
       server.setExecutor(Executors.newCachedThreadPool());
       server.start();
     } catch (IOException e) {
@@ -67,7 +69,7 @@ final class Monitor {
         }
         case "/metrics" -> {
           Metrics metrics = new Metrics();
-          metrics.process(chassis, lacking.get().isEmpty());
+          metrics.process(context, lacking.get().isEmpty());
           parts.accept(metrics);
           send(exchange, 200, metrics.text());
         }

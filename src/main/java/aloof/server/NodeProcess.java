@@ -1,18 +1,18 @@
 package aloof.server;
 
-import aloof.bank.BankConfig;
-import aloof.bank.BankNode;
-import aloof.gateway.Dialer;
 import aloof.gateway.Gateway;
 import aloof.gateway.TrafficRecord;
+import aloof.node.BankNode;
 import aloof.proto.BankHealth;
 import aloof.proto.ProcessConfig;
 import aloof.raft.RatisLog;
-import aloof.store.FileDisk;
+import aloof.rpc.Dialer;
+import aloof.rpc.Role;
+import aloof.storage.catalog.BankConfig;
+import aloof.storage.piece.FileDisk;
 import aloof.web.Web;
 import aloof.web.WebConfig;
 import aloof.web.WebState;
-import aloof.wire.Role;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -24,42 +24,42 @@ import org.jspecify.annotations.Nullable;
  * Wires a bank's node to real sockets, disks and threads. A gateway has more parts than the rest.
  */
 public final class NodeProcess {
-  private final Chassis chassis;
+  private final ProcessContext context;
   private final ProcessConfig config;
   private volatile Optional<String> webLacks = Optional.of("Its HTTPS server is starting.");
 
-  private NodeProcess(Chassis chassis) {
-    this.chassis = chassis;
-    this.config = chassis.config;
+  private NodeProcess(ProcessContext context) {
+    this.context = context;
+    this.config = context.config;
   }
 
   /** Starts a node, which runs until the JVM ends. */
   public static void start(Path configFile, @Nullable Path data) {
-    Chassis chassis = new Chassis(configFile, data, List.of(Role.NODE, Role.GATEWAY));
-    if (chassis.self.role() == Role.GATEWAY) {
-      new NodeProcess(chassis).startGateway();
+    ProcessContext context = new ProcessContext(configFile, data, List.of(Role.NODE, Role.GATEWAY));
+    if (context.self.role() == Role.GATEWAY) {
+      new NodeProcess(context).startGateway();
     } else {
-      new NodeProcess(chassis).startPlain();
+      new NodeProcess(context).startPlain();
     }
   }
 
   private void startPlain() {
     BankNode node = newNode(null);
-    Monitor.start(chassis, () -> lacking(node), metrics -> metrics.node(node.report()));
-    chassis.endpoint.start();
+    Monitor.start(context, () -> lacking(node), metrics -> metrics.node(node.report()));
+    context.endpoint.start();
     node.start();
   }
 
   private void startGateway() {
-    chassis.require(config.getCoordinatorsCount() > 0, "coordinators");
-    chassis.require(config.getDisclosureCap() >= 0, "a disclosure_cap of 0 or more");
-    RatisLog log = chassis.newLog();
+    context.require(config.getCoordinatorsCount() > 0, "coordinators");
+    context.require(config.getDisclosureCap() >= 0, "a disclosure_cap of 0 or more");
+    RatisLog log = context.newLog();
     BankNode node = newNode(log);
     Gateway gateway = newGateway(log, node);
-    WebState state = new WebState(log, chassis.scheduler, config.getHttps().getFirstTokenSha256());
-    StatusDesk.serveGateway(chassis.endpoint, log, node.bank(), gateway);
+    WebState state = new WebState(log, context.scheduler, config.getHttps().getFirstTokenSha256());
+    StatusService.serveGateway(context.endpoint, log, node.bank(), gateway);
     Monitor.start(
-        chassis,
+        context,
         () ->
             Readiness.lackingOf(log)
                 .or(() -> lacking(node))
@@ -70,11 +70,11 @@ public final class NodeProcess {
           metrics.raft(log);
           metrics.gateway(gateway, node.bank().health());
         });
-    chassis.endpoint.start();
+    context.endpoint.start();
     log.start();
     node.start();
     gateway.start();
-    chassis.scheduler.start("https", () -> startWeb(state, gateway, node));
+    context.scheduler.start("https", () -> startWeb(state, gateway, node));
   }
 
   /** A member that can't serve its pages still stores, votes and searches. */
@@ -84,18 +84,18 @@ public final class NodeProcess {
           new WebConfig(
               config.getListenHost(),
               config.getHttps().getPort(),
-              chassis.path(config.getHttps().getCertificate()),
-              chassis.path(config.getHttps().getKey()),
+              context.path(config.getHttps().getCertificate()),
+              context.path(config.getHttps().getKey()),
               new WebConfig.Identity(
-                  chassis.path(config.getCertificate()),
-                  chassis.path(config.getKey()),
-                  chassis.path(config.getAuthorities())),
-              Chassis.addresses(config.getMembersList()),
-              chassis.data.resolve("uploads")),
+                  context.path(config.getCertificate()),
+                  context.path(config.getKey()),
+                  context.path(config.getAuthorities())),
+              ProcessContext.addresses(config.getMembersList()),
+              context.data.resolve("uploads")),
           state,
           gateway,
           node.bank(),
-          chassis.scheduler);
+          context.scheduler);
       webLacks = Optional.empty();
     } catch (RuntimeException e) {
       webLacks = Optional.of("Its HTTPS server can't start: " + e.getMessage());
@@ -104,44 +104,44 @@ public final class NodeProcess {
   }
 
   private BankNode newNode(@Nullable RatisLog log) {
-    chassis.require(config.getFoundersCount() > 0, "founders");
+    context.require(config.getFoundersCount() > 0, "founders");
     SortedMap<String, String> founders = new TreeMap<>();
     config.getFoundersList().forEach(peer -> founders.put(peer.getName(), peer.getAddress()));
     BankNode node =
         new BankNode(
             new BankConfig(
-                chassis.self.bank(),
-                chassis.schema,
+                context.self.bank(),
+                context.schema,
                 founders,
-                Chassis.addresses(config.getMembersList())),
-            chassis.self.name(),
+                ProcessContext.addresses(config.getMembersList())),
+            context.self.name(),
             config.getAddress(),
-            new FileDisk(chassis.data.resolve("pieces")),
+            new FileDisk(context.data.resolve("pieces")),
             log,
-            chassis.network,
-            chassis.endpoint,
-            chassis.scheduler);
-    chassis.scheduler.start("warm up", () -> WarmUp.once(node, chassis.schema, chassis.scheduler));
+            context.network,
+            context.endpoint,
+            context.scheduler);
+    context.scheduler.start("warm up", () -> WarmUp.once(node, context.schema, context.scheduler));
     return node;
   }
 
   private Gateway newGateway(RatisLog log, BankNode node) {
     return new Gateway(
         new Gateway.Config(
-            chassis.self.bank(),
-            chassis.schema,
-            Chassis.addresses(config.getMembersList()),
-            Chassis.addresses(config.getCoordinatorsList()),
+            context.self.bank(),
+            context.schema,
+            ProcessContext.addresses(config.getMembersList()),
+            ProcessContext.addresses(config.getCoordinatorsList()),
             Configs.disclosureCap(config)),
         log,
         node.bank(),
-        (address, receiver) -> chassis.network.open(address, Dialer.LINK, receiver),
-        chassis.network,
-        chassis.endpoint,
-        chassis.scheduler,
+        (address, receiver) -> context.network.open(address, Dialer.LINK, receiver),
+        context.network,
+        context.endpoint,
+        context.scheduler,
         config.getRecordTraffic().isEmpty()
             ? _ -> {}
-            : new TrafficRecord(chassis.path(config.getRecordTraffic())));
+            : new TrafficRecord(context.path(config.getRecordTraffic())));
   }
 
   private static Optional<String> lacking(BankNode node) {

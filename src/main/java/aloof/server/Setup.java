@@ -6,11 +6,11 @@ import aloof.proto.HttpsConfig;
 import aloof.proto.PeerAddress;
 import aloof.proto.ProcessConfig;
 import aloof.proto.ProcessEntry;
-import aloof.server.Layout.KeyFiles;
-import aloof.server.Plan.Machine;
+import aloof.rpc.Authority;
+import aloof.rpc.Pem;
+import aloof.server.ConsortiumPlan.Machine;
+import aloof.server.FolderPaths.KeyFiles;
 import aloof.web.Tokens;
-import aloof.wire.Authority;
-import aloof.wire.Pem;
 import com.google.common.net.HostAndPort;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -27,16 +27,16 @@ import java.util.stream.Collectors;
 public final class Setup {
   private static final int GATEWAYS = 3;
 
-  private final Layout layout;
-  private final Keys keys;
+  private final FolderPaths layout;
+  private final KeyIssuer keys;
 
   public Setup(Path dir) {
-    layout = new Layout(dir);
-    keys = new Keys(layout);
+    layout = new FolderPaths(dir);
+    keys = new KeyIssuer(layout);
   }
 
   /** Sets up every site in one folder, which then holds everyone's keys. That is for trials. */
-  public List<ProcessEntry> writeAllSites(Plan plan) {
+  public List<ProcessEntry> writeAllSites(ConsortiumPlan plan) {
     describe(plan);
     plan.machines().stream().map(Machine::bank).distinct().forEach(keys::createAuthority);
     return write(plan, List.of());
@@ -47,7 +47,7 @@ public final class Setup {
    *
    * @param trusted the certificates of the other sites' authorities
    */
-  public List<ProcessEntry> write(Plan plan, List<Path> trusted) {
+  public List<ProcessEntry> write(ConsortiumPlan plan, List<Path> trusted) {
     ClusterConfig cluster = describe(plan);
     List<String> banks = writeAuthorities(plan, trusted);
     Map<String, ProcessConfig> shared = new HashMap<>();
@@ -89,7 +89,7 @@ public final class Setup {
   }
 
   /** Names the plan's processes, or refuses the plan. */
-  private ClusterConfig describe(Plan plan) {
+  private ClusterConfig describe(ConsortiumPlan plan) {
     if (Files.exists(layout.cluster())) {
       throw new Refusal(layout.dir() + " is already set up.");
     }
@@ -133,7 +133,7 @@ public final class Setup {
   }
 
   /** Writes the list of trusted authorities and returns the banks among them. */
-  private List<String> writeAuthorities(Plan plan, List<Path> trusted) {
+  private List<String> writeAuthorities(ConsortiumPlan plan, List<Path> trusted) {
     List<Path> files = new ArrayList<>();
     plan.machines().stream()
         .map(Machine::bank)
@@ -157,11 +157,11 @@ public final class Setup {
 
   /** What the configs of one site have in common. */
   private ProcessConfig siteConfig(
-      String site, Plan plan, ClusterConfig cluster, List<String> banks) {
+      String site, ConsortiumPlan plan, ClusterConfig cluster, List<String> banks) {
     var config =
         ProcessConfig.newBuilder()
             .setVersion(Configs.VERSION)
-            .setAuthorities(Layout.AUTHORITIES)
+            .setAuthorities(FolderPaths.AUTHORITIES)
             .setListenHost(plan.local() ? "127.0.0.1" : "0.0.0.0")
             .setSchema(cluster.getSchema());
     List<PeerAddress> peers = peers(cluster, site);

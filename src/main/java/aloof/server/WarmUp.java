@@ -1,9 +1,8 @@
 package aloof.server;
 
-import aloof.bank.BankNode;
 import aloof.model.Rows;
 import aloof.model.Schema;
-import aloof.solve.Rehearsal;
+import aloof.node.BankNode;
 import aloof.task.Scheduler;
 import aloof.task.ThreadScheduler;
 import java.lang.System.Logger.Level;

@@ -120,7 +120,7 @@ public final class ThreadScheduler implements Scheduler, AutoCloseable {
     if (count <= 0) {
       return;
     }
-    Shift shift = new Shift(count, task);
+    SharedTasks shift = new SharedTasks(count, task);
     long firstUse = FIRST_USES.computeIfAbsent(task.getClass(), _ -> nanos());
     Duration alone = SLOW_START.minusNanos(nanos() - firstUse);
     for (int helper = 1; helper < Math.min(cores, count); helper++) {

@@ -19,7 +19,7 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Logging in, and issuing and revoking tokens. */
-record AccessApi(String bank, WebState state, Doorman doorman, Scheduler scheduler) {
+record AccessApi(String bank, WebState state, Authenticator authenticator, Scheduler scheduler) {
   private static final int MAX_DAYS = 3650;
 
   record Login(@Nullable String token) {}
@@ -50,12 +50,12 @@ record AccessApi(String bank, WebState state, Doorman doorman, Scheduler schedul
 
   private Identity login(Call call) {
     String token = Objects.requireNonNullElse(call.json(Login.class).token(), "");
-    Optional<Account> account = doorman.identify(token.strip());
+    Optional<Account> account = authenticator.identify(token.strip());
     if (account.isEmpty()) {
-      doorman.charge(Rate.FAILED_LOGIN, call.address());
-      throw Doorman.stranger();
+      authenticator.charge(Rate.FAILED_LOGIN, call.address());
+      throw Authenticator.stranger();
     }
-    doorman.charge(Rate.READ, account.get().id());
+    authenticator.charge(Rate.READ, account.get().id());
     return new Identity(bank, account.get());
   }
 

@@ -1,6 +1,6 @@
 package aloof.web;
 
-import aloof.gateway.Stored;
+import aloof.ledger.Stored;
 import aloof.model.Refusal;
 import aloof.proto.AccountsCommand;
 import aloof.proto.AccountsState;

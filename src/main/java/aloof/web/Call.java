@@ -127,7 +127,7 @@ final class Call {
 
   /** A body must state its length, so that one past the limit is refused before a byte is read. */
   void checkLength(long limit) {
-    if (Leftovers.chunked(request)) {
+    if (UnreadBodies.chunked(request)) {
       throw new Problem(Status.LENGTH_REQUIRED_411, "A body needs a Content-Length.");
     }
     if (request.headers().contentLength().orElse(0) > limit) {

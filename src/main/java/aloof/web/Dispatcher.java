@@ -27,10 +27,10 @@ final class Dispatcher {
   private static final Logger LOG = Logger.getLogger(Dispatcher.class.getName());
   private static final String BEARER = "Bearer ";
 
-  private final Doorman doorman;
+  private final Authenticator authenticator;
 
-  Dispatcher(Doorman doorman) {
-    this.doorman = doorman;
+  Dispatcher(Authenticator authenticator) {
+    this.authenticator = authenticator;
   }
 
   void mount(List<Route> routes, HttpRouting.Builder routing) {
@@ -52,7 +52,7 @@ final class Dispatcher {
     if (asked.isPresent() && asked.get().roles().isEmpty()) {
       return run(asked.get(), new Call(asked.get(), request, null));
     }
-    Account account = doorman.identify(token(request)).orElseThrow(Doorman::stranger);
+    Account account = authenticator.identify(token(request)).orElseThrow(Authenticator::stranger);
     if (here.isEmpty()) {
       throw Problem.notFound("There is no such path. /openapi.json lists them all.");
     }
@@ -66,7 +66,7 @@ final class Dispatcher {
       String roles = route.roles().stream().map(StaffRole::toString).collect(joining(" or "));
       throw new Problem(Status.FORBIDDEN_403, "This needs the role " + roles + ".");
     }
-    doorman.charge(route.rate(), account.id());
+    authenticator.charge(route.rate(), account.id());
     return run(route, new Call(route, request, account));
   }
 

@@ -3,9 +3,9 @@ package aloof.web;
 import static aloof.web.StaffRole.LOADER;
 import static aloof.web.StaffRole.OPERATOR;
 
-import aloof.bank.Bank;
 import aloof.ingest.Receipt;
 import aloof.proto.LoadReceipt;
+import aloof.storage.catalog.Bank;
 import aloof.web.Route.Parameter;
 import java.time.Instant;
 import java.util.LinkedHashMap;

@@ -3,7 +3,7 @@ package aloof.web;
 import static aloof.web.StaffRole.ANALYST;
 
 import aloof.gateway.Gateway;
-import aloof.gateway.RunJson;
+import aloof.ledger.RunJson;
 import aloof.proto.RunRecord;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;

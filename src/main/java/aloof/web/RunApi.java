@@ -5,7 +5,7 @@ import static aloof.web.StaffRole.OPERATOR;
 import static java.util.Objects.requireNonNullElse;
 
 import aloof.gateway.Gateway;
-import aloof.gateway.RunJson;
+import aloof.ledger.RunJson;
 import aloof.model.Limits;
 import aloof.model.Refusal;
 import aloof.model.Unavailable;

@@ -1,7 +1,7 @@
 package aloof.web;
 
 import aloof.gateway.Gateway;
-import aloof.gateway.RunJson;
+import aloof.ledger.RunJson;
 import aloof.proto.RunRecord;
 import aloof.proto.SnapshotRecord;
 import aloof.task.Scheduler;

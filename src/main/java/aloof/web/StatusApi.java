@@ -1,9 +1,9 @@
 package aloof.web;
 
-import aloof.bank.Bank;
 import aloof.gateway.Gateway;
 import aloof.model.Schema;
 import aloof.proto.BankHealth;
+import aloof.storage.catalog.Bank;
 import aloof.task.Scheduler;
 import java.time.Instant;
 import java.util.List;

@@ -1,17 +1,17 @@
 package aloof.web;
 
-import aloof.bank.BankClient;
 import aloof.ingest.InputFiles;
-import aloof.ingest.Keys;
+import aloof.ingest.LoadKeys;
 import aloof.ingest.LoadOptions;
 import aloof.ingest.Loader;
-import aloof.ingest.ReadOptions;
 import aloof.ingest.Receipt;
+import aloof.ingest.table.ReadOptions;
 import aloof.model.Refusal;
 import aloof.model.Unavailable;
+import aloof.rpc.Credentials;
+import aloof.rpc.GrpcNetwork;
+import aloof.storage.load.BankClient;
 import aloof.task.ThreadScheduler;
-import aloof.wire.Credentials;
-import aloof.wire.GrpcNetwork;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -88,7 +88,7 @@ final class UploadProcess {
       Receipt receipt =
           new Loader(
                   new BankClient(job.members(), network, scheduler),
-                  Keys.given(options.key()),
+                  LoadKeys.given(options.key()),
                   notes::add)
               .files(
                   new InputFiles(List.of(Path.of(FILE))),

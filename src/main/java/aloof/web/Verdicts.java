@@ -1,6 +1,6 @@
 package aloof.web;
 
-import aloof.gateway.Stored;
+import aloof.ledger.Stored;
 import aloof.model.RecordId;
 import aloof.model.Refusal;
 import aloof.proto.StoredVerdict;

@@ -1,7 +1,7 @@
 package aloof.web;
 
-import aloof.bank.Bank;
 import aloof.gateway.Gateway;
+import aloof.storage.catalog.Bank;
 import aloof.task.Scheduler;
 import io.helidon.common.configurable.Resource;
 import io.helidon.common.pki.Keys;
@@ -24,13 +24,13 @@ public final class Web implements AutoCloseable {
   /** Loads the HTTP and JSON classes, which takes about a second: call it once the node is up. */
   public static Web start(
       WebConfig config, WebState state, Gateway gateway, Bank bank, Scheduler scheduler) {
-    Doorman doorman = new Doorman(state, scheduler);
+    Authenticator authenticator = new Authenticator(state, scheduler);
     Runs runs = new Runs(gateway, state.freshness, scheduler);
     Reviews reviews =
         new Reviews(gateway, runs, state.verdicts, new Explanations(gateway::explain, scheduler));
     List<Route> routes =
         Stream.of(
-                new AccessApi(gateway.bank(), state, doorman, scheduler).routes(),
+                new AccessApi(gateway.bank(), state, authenticator, scheduler).routes(),
                 new StatusApi(gateway, bank, runs, scheduler).routes(),
                 new RunApi(gateway, runs).routes(),
                 new ResultApi(gateway, runs).routes(),
@@ -40,8 +40,8 @@ public final class Web implements AutoCloseable {
                 new PrivacyApi(gateway, state.freshness).routes())
             .flatMap(List::stream)
             .toList();
-    HttpRouting.Builder routing = HttpRouting.builder().addFilter(new Leftovers());
-    new Dispatcher(doorman).mount(routes, routing);
+    HttpRouting.Builder routing = HttpRouting.builder().addFilter(new UnreadBodies());
+    new Dispatcher(authenticator).mount(routes, routing);
     Pages.mount(() -> OpenApi.describe(routes), routing);
     return new Web(
         WebServer.builder()

@@ -2,9 +2,9 @@ package aloof.gateway;
 
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import aloof.rpc.Caller;
+import aloof.rpc.Link;
 import aloof.sim.Simulation;
-import aloof.wire.Caller;
-import aloof.wire.Link;
 import com.google.protobuf.Message;
 import java.time.Duration;
 import java.util.ArrayDeque;

@@ -8,7 +8,7 @@ import aloof.proto.LedgerCommand;
 import aloof.proto.LedgerState;
 import aloof.proto.Points;
 import aloof.proto.ToBank;
-import aloof.wire.Link;
+import aloof.rpc.Link;
 import com.google.common.collect.Sets;
 import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
@@ -47,19 +47,24 @@ class PrivacyPageTest {
   }
 
   @Test
-  void onlyTheBorderWritesToTheLink() {
+  void onlyTheEgressWritesToTheLink() {
     Set<String> writers =
         new ClassFileImporter()
                 .withImportOption(new ImportOption.DoNotIncludeTests())
                 .importPackages(
-                    "aloof.bank", "aloof.gateway", "aloof.solve", "aloof.web", "aloof.server")
+                    "aloof.storage..",
+                    "aloof.node",
+                    "aloof.gateway",
+                    "aloof.solve..",
+                    "aloof.web",
+                    "aloof.server")
                 .stream()
                 .flatMap(type -> type.getCodeUnitAccessesFromSelf().stream())
                 .filter(call -> call.getTargetOwner().isAssignableTo(Link.class))
                 .filter(call -> call.getName().equals("send"))
                 .map(call -> call.getOriginOwner().getSimpleName())
                 .collect(Collectors.toSet());
-    assertEquals(Set.of("Border"), writers);
+    assertEquals(Set.of("Egress"), writers);
   }
 
   private static void assertSame(Set<String> wire, String table) {

@@ -21,7 +21,7 @@ final class AllowedFields {
           "BankReply bank attempt serial candidates verdicts survey disclose measure certify",
           "RungCount name settled open seconds",
           // What a bank's staff may ask of the coordinators.
-          "DeskRequest start watch_run result cancel runs running cut watch_snapshot snapshots"
+          "LeaderRequest start watch_run result cancel runs running cut watch_snapshot snapshots"
               + " overview",
           "StartRun key question deadline_millis",
           "Question run snapshot top neighbors method cold batch",

@@ -1,7 +1,7 @@
 package aloof.history;
 
-import aloof.bank.BankClient;
 import aloof.model.Unavailable;
+import aloof.storage.load.BankClient;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

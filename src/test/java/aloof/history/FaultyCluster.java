@@ -1,21 +1,21 @@
 package aloof.history;
 
-import aloof.bank.BankClient;
 import aloof.model.Unavailable;
 import aloof.proto.BankHealth;
 import aloof.proto.MemberReport;
 import aloof.proto.ProcessConfig;
 import aloof.proto.ProcessEntry;
+import aloof.rpc.Method;
+import aloof.rpc.Network;
+import aloof.rpc.Role;
 import aloof.server.ClusterFolder;
 import aloof.server.Configs;
+import aloof.server.ConsortiumPlan;
 import aloof.server.LocalCluster;
-import aloof.server.Plan;
+import aloof.storage.load.BankClient;
 import aloof.testing.Aloof;
 import aloof.testing.Result;
 import aloof.testing.TestCluster;
-import aloof.wire.Method;
-import aloof.wire.Network;
-import aloof.wire.Role;
 import com.google.common.base.Preconditions;
 import com.google.protobuf.Empty;
 import com.google.protobuf.Message;
@@ -40,7 +40,7 @@ final class FaultyCluster implements AutoCloseable {
   final TestCluster processes;
   final List<Machine> machines;
 
-  private FaultyCluster(Path dir, Plan plan) {
+  private FaultyCluster(Path dir, ConsortiumPlan plan) {
     LocalCluster local = LocalCluster.create(dir, plan);
     processes = new TestCluster(dir);
     machines =
@@ -55,7 +55,7 @@ final class FaultyCluster implements AutoCloseable {
             .toList();
   }
 
-  static FaultyCluster start(Path dir, Plan plan) throws IOException {
+  static FaultyCluster start(Path dir, ConsortiumPlan plan) throws IOException {
     FaultyCluster cluster = new FaultyCluster(dir, plan);
     try {
       for (Machine machine : cluster.machines) {

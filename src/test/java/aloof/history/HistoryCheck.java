@@ -2,7 +2,7 @@ package aloof.history;
 
 import aloof.model.Schema;
 import aloof.server.ClusterFolder;
-import aloof.server.Plan;
+import aloof.server.ConsortiumPlan;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -39,7 +39,7 @@ public final class HistoryCheck {
       @Option(names = "--seed", defaultValue = "1") long seed)
       throws Exception {
     Schema schema = Schema.numbered(features, textIds);
-    Plan plan = Plan.local(schema, banks, nodes, OptionalLong.empty(), true);
+    ConsortiumPlan plan = ConsortiumPlan.local(schema, banks, nodes, OptionalLong.empty(), true);
     new LocalTrial(Files.createDirectory(out), plan, faults, longPauses, records, seed).record();
     return check(out);
   }

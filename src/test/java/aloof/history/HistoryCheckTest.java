@@ -4,7 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import aloof.model.Schema;
-import aloof.server.Plan;
+import aloof.server.ConsortiumPlan;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.OptionalLong;
@@ -20,16 +20,25 @@ class HistoryCheckTest {
 
   @Test
   void promisesHoldUnderAFewFaults() throws Exception {
-    check(Plan.local(Schema.numbered(3, true), 2, 1, OptionalLong.empty(), true), 4, 0, 600);
+    check(
+        ConsortiumPlan.local(Schema.numbered(3, true), 2, 1, OptionalLong.empty(), true),
+        4,
+        0,
+        600);
   }
 
   @Test
   @Tag("long")
   void promisesHoldUnderEveryKindOfFault() throws Exception {
-    check(Plan.local(Schema.numbered(8, false), 3, 4, OptionalLong.empty(), true), 24, 1, 3000);
+    check(
+        ConsortiumPlan.local(Schema.numbered(8, false), 3, 4, OptionalLong.empty(), true),
+        24,
+        1,
+        3000);
   }
 
-  private void check(Plan plan, int faults, int longPauses, int records) throws Exception {
+  private void check(ConsortiumPlan plan, int faults, int longPauses, int records)
+      throws Exception {
     new LocalTrial(out, plan, faults, longPauses, records, 1).record();
     Findings findings = Checker.check(out);
     assertTrue(findings.violations().isEmpty(), () -> "See " + out + "\n" + findings);

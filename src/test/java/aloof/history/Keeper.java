@@ -1,8 +1,8 @@
 package aloof.history;
 
-import aloof.bank.BankClient;
 import aloof.model.Refusal;
 import aloof.model.Unavailable;
+import aloof.storage.load.BankClient;
 import java.util.List;
 import java.util.Random;
 import java.util.function.BooleanSupplier;

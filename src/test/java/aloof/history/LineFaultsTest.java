@@ -6,7 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import aloof.model.Schema;
-import aloof.server.Plan;
+import aloof.server.ConsortiumPlan;
 import aloof.testing.Result;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -49,12 +49,14 @@ class LineFaultsTest {
   @BeforeAll
   static void start() throws IOException {
     Schema schema = Schema.numbered(FEATURES, false);
-    List<Plan.Machine> all = Plan.local(schema, 3, 3, OptionalLong.empty(), false).machines();
-    List<Plan.Machine> used = new ArrayList<>(all.subList(0, 7));
+    List<ConsortiumPlan.Machine> all =
+        ConsortiumPlan.local(schema, 3, 3, OptionalLong.empty(), false).machines();
+    List<ConsortiumPlan.Machine> used = new ArrayList<>(all.subList(0, 7));
     used.add(all.getLast());
     cluster =
         FaultyCluster.start(
-            dir.resolve("cluster"), new Plan(schema, used, true, OptionalLong.empty(), false));
+            dir.resolve("cluster"),
+            new ConsortiumPlan(schema, used, true, OptionalLong.empty(), false));
     nodes = cluster.site(BANK);
     for (int bank = 0; bank < 3; bank++) {
       ingest(

@@ -1,8 +1,8 @@
 package aloof.history;
 
-import aloof.bank.BankClient;
-import aloof.wire.Method;
-import aloof.wire.Network;
+import aloof.rpc.Method;
+import aloof.rpc.Network;
+import aloof.storage.load.BankClient;
 import com.google.protobuf.Message;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -1,13 +1,14 @@
 package aloof.history;
 
-import aloof.server.Plan;
+import aloof.server.ConsortiumPlan;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.function.Supplier;
 
 /** Records a history on a new local cluster, with faults in rounds and a recovery after each. */
-record LocalTrial(Path out, Plan plan, int faults, int longPauses, int records, long seed) {
+record LocalTrial(
+    Path out, ConsortiumPlan plan, int faults, int longPauses, int records, long seed) {
   private static final int FAULTS_A_ROUND = 30;
 
   void record() throws Exception {

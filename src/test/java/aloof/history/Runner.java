@@ -1,6 +1,6 @@
 package aloof.history;
 
-import aloof.gateway.RunResult;
+import aloof.ledger.RunResult;
 import aloof.proto.Question;
 import aloof.proto.RunRecord;
 import java.time.Duration;

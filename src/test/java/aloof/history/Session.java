@@ -1,13 +1,13 @@
 package aloof.history;
 
-import aloof.bank.BankClient;
 import aloof.gateway.ConsortiumClient;
-import aloof.gateway.RunJson;
-import aloof.gateway.RunResult;
+import aloof.ledger.RunJson;
+import aloof.ledger.RunResult;
 import aloof.model.Refusal;
 import aloof.model.Unavailable;
 import aloof.proto.SnapshotRecord;
 import aloof.server.ClusterFolder;
+import aloof.storage.load.BankClient;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;

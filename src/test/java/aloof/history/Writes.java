@@ -2,11 +2,11 @@ package aloof.history;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import aloof.bank.BankClient;
-import aloof.bank.Load;
 import aloof.model.Unavailable;
 import aloof.proto.LoadReceipt;
-import aloof.store.Batch;
+import aloof.storage.load.BankClient;
+import aloof.storage.load.Load;
+import aloof.storage.piece.Batch;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;

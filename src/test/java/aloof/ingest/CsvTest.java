@@ -9,9 +9,10 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
+import aloof.ingest.table.ReadOptions;
 import aloof.model.Refusal;
 import aloof.model.Schema;
-import aloof.store.Batch;
+import aloof.storage.piece.Batch;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Files;

@@ -1,11 +1,14 @@
 package aloof.ingest;
 
-import static aloof.ingest.Generator.FEATURES;
+import static aloof.synthetic.Generator.FEATURES;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import aloof.synthetic.Generator;
+import aloof.synthetic.Slice;
+import aloof.synthetic.Workload;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;

@@ -1,8 +1,14 @@
 package aloof.ingest;
 
-import static aloof.ingest.Generator.FEATURES;
+import static aloof.synthetic.Generator.FEATURES;
 
-import aloof.bank.BankClient;
+import aloof.ingest.table.Listener;
+import aloof.ingest.table.Parallel;
+import aloof.storage.load.BankClient;
+import aloof.synthetic.GeneratedFiles;
+import aloof.synthetic.Generator;
+import aloof.synthetic.Slice;
+import aloof.synthetic.Workload;
 import aloof.testing.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -46,7 +52,7 @@ class LoadBenchmark {
     try (TestCluster cluster = TestCluster.start(dir, 1, 3)) {
       var folder = cluster.folder();
       var client = new BankClient(folder.gateways(BANK), folder.bank(BANK), folder.scheduler());
-      var loader = new Loader(client, Keys.keptIn(dir, BANK, Listener.SILENT), Listener.SILENT);
+      var loader = new Loader(client, LoadKeys.keptIn(dir, BANK, Listener.SILENT), Listener.SILENT);
       for (int load = 0; load < loads; load++) {
         var input = new InputFiles(List.of(writeCsv(new Slice(data, 0, load, loads))));
         long start = System.nanoTime();

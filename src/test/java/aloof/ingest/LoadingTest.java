@@ -5,9 +5,11 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import aloof.bank.BankClient;
+import aloof.ingest.table.Listener;
+import aloof.ingest.table.ReadOptions;
 import aloof.model.Refusal;
 import aloof.server.Launcher;
+import aloof.storage.load.BankClient;
 import aloof.testing.Aloof;
 import aloof.testing.Result;
 import aloof.testing.TestCluster;
@@ -55,14 +57,14 @@ class LoadingTest {
     return Files.writeString(dir.resolve(name), text);
   }
 
-  private static Map<String, Object> load(Keys keys, Path file, LoadOptions options) {
+  private static Map<String, Object> load(LoadKeys keys, Path file, LoadOptions options) {
     return new Loader(client, keys, Listener.SILENT)
         .files(new InputFiles(List.of(file)), options)
         .json();
   }
 
   private static Object added(Path file) {
-    return load(Keys.random(), file, LoadOptions.INGEST).get("new");
+    return load(LoadKeys.random(), file, LoadOptions.INGEST).get("new");
   }
 
   private static Result ingest(Object... arguments) {
@@ -120,7 +122,7 @@ class LoadingTest {
     added(csv("euros.csv", 10_000, 5000, 1, ""));
     Path cents = csv("cents.csv", 3000, 50, 100, "");
     var strict = new LoadOptions(ReadOptions.DEFAULT, false, false, true, null);
-    assertThrows(Refusal.class, () -> load(Keys.random(), cents, strict));
+    assertThrows(Refusal.class, () -> load(LoadKeys.random(), cents, strict));
     Result result = ingest(cents).ok();
     assertTrue(result.err().contains("'a' is far from the bank's earlier data"), result.err());
     assertTrue(result.out().contains("50 new"));
@@ -130,17 +132,17 @@ class LoadingTest {
   void aGivenKeyMakesARepeatANoOp() throws IOException {
     Path file = csv("a.csv", 4000, 10, 1, "");
     Path bad = csv("bad.csv", 4000, 10, 1, "x");
-    assertThrows(Refusal.class, () -> load(Keys.given("monday"), bad, LoadOptions.INGEST));
-    var first = load(Keys.given("monday"), file, LoadOptions.INGEST);
-    assertEquals(first, load(Keys.given("monday"), file, LoadOptions.INGEST));
+    assertThrows(Refusal.class, () -> load(LoadKeys.given("monday"), bad, LoadOptions.INGEST));
+    var first = load(LoadKeys.given("monday"), file, LoadOptions.INGEST);
+    assertEquals(first, load(LoadKeys.given("monday"), file, LoadOptions.INGEST));
     Path other = csv("b.csv", 4000, 11, 1, "");
-    assertThrows(Refusal.class, () -> load(Keys.given("monday"), other, LoadOptions.INGEST));
+    assertThrows(Refusal.class, () -> load(LoadKeys.given("monday"), other, LoadOptions.INGEST));
   }
 
   @Test
   void aLoadThatDiedResumesUnderItsKey() throws IOException {
     var input = new InputFiles(List.of(csv("a.csv", 5000, 10, 1, "")));
-    Keys keys = Keys.keptIn(dir.resolve("keys"), BANK, Listener.SILENT);
+    LoadKeys keys = LoadKeys.keptIn(dir.resolve("keys"), BANK, Listener.SILENT);
     var dying =
         new Listener() {
           @Override
@@ -165,16 +167,16 @@ class LoadingTest {
   @Test
   void aKeyLeftByACommittedLoadDoesNotSwallowALaterOne() throws IOException {
     Path file = csv("a.csv", 6000, 10, 1, "");
-    Keys kept = Keys.keptIn(dir.resolve("keys"), BANK, Listener.SILENT);
-    Keys diesBeforeForgetting =
+    LoadKeys kept = LoadKeys.keptIn(dir.resolve("keys"), BANK, Listener.SILENT);
+    LoadKeys diesBeforeForgetting =
         fingerprint -> {
-          try (Keys.Key key = kept.take(fingerprint)) {
-            return Keys.given(key.value()).take(fingerprint);
+          try (LoadKeys.Key key = kept.take(fingerprint)) {
+            return LoadKeys.given(key.value()).take(fingerprint);
           }
         };
     load(diesBeforeForgetting, file, LoadOptions.INGEST);
     assertEquals(1, dir.resolve("keys").toFile().list().length);
-    load(Keys.random(), file, LoadOptions.DELETE);
+    load(LoadKeys.random(), file, LoadOptions.DELETE);
     load(kept, file, LoadOptions.INGEST);
     assertEquals(0L, added(file));
   }

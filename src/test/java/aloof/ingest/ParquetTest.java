@@ -7,8 +7,13 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import aloof.ingest.table.Listener;
+import aloof.ingest.table.ReadOptions;
 import aloof.model.Refusal;
-import aloof.store.Batch;
+import aloof.storage.piece.Batch;
+import aloof.synthetic.GeneratedFiles;
+import aloof.synthetic.Generator;
+import aloof.synthetic.Workload;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

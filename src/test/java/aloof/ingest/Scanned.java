@@ -2,8 +2,9 @@ package aloof.ingest;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import aloof.ingest.table.ReadOptions;
 import aloof.model.Schema;
-import aloof.store.Batch;
+import aloof.storage.piece.Batch;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -3,6 +3,7 @@ package aloof.ingest;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
+import aloof.ingest.table.ReadOptions;
 import aloof.model.Refusal;
 import aloof.model.Schema;
 import java.io.IOException;

@@ -7,6 +7,11 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import aloof.ingest.sql.SqlSource;
+import aloof.ingest.sql.SqlTable;
+import aloof.ingest.sql.Watermark;
+import aloof.ingest.table.Listener;
+import aloof.ingest.table.ReadOptions;
 import aloof.model.Refusal;
 import aloof.model.Schema;
 import com.google.protobuf.ByteString;

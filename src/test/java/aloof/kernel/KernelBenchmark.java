@@ -29,7 +29,7 @@ public class KernelBenchmark {
   static final int QUERIES = 256;
   private static final int BLOCKS = 4;
 
-  private final Layout layout = new Layout(40);
+  private final BlockLayout layout = new BlockLayout(40);
   private final float[] queries = layout.newRows(QUERIES);
   private final float[] norms = new float[QUERIES];
   private final List<int[]> blocks = new ArrayList<>();
@@ -41,12 +41,12 @@ public class KernelBenchmark {
       queries[i] = (float) random.nextGaussian();
     }
     Arrays.fill(norms, 1000);
-    for (int b = 0; b < ROWS / Layout.WIDTH; b++) {
+    for (int b = 0; b < ROWS / BlockLayout.WIDTH; b++) {
       int[] block = layout.newBlock();
       Arrays.setAll(
           block,
           i ->
-              i < layout.scaleField() * Layout.WIDTH
+              i < layout.scaleField() * BlockLayout.WIDTH
                   ? random.nextInt()
                   : Float.floatToIntBits(0.02f));
       blocks.add(block);
@@ -120,7 +120,7 @@ public class KernelBenchmark {
 
   private int scan() {
     float[] tile = new float[BLOCKS * layout.tileFloats()];
-    float[] out = new float[Kernel.GROUP * BLOCKS * Layout.WIDTH];
+    float[] out = new float[Kernel.GROUP * BLOCKS * BlockLayout.WIDTH];
     float[] limits = new float[Kernel.GROUP];
     int hits = 0;
     for (int first = 0; first < blocks.size(); first += BLOCKS) {

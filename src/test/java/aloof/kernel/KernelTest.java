@@ -1,8 +1,8 @@
 package aloof.kernel;
 
+import static aloof.kernel.BlockLayout.LANES;
+import static aloof.kernel.BlockLayout.WIDTH;
 import static aloof.kernel.Kernel.GROUP;
-import static aloof.kernel.Layout.LANES;
-import static aloof.kernel.Layout.WIDTH;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -24,7 +24,7 @@ class KernelTest {
   private final Kernel plain = new PlainKernel();
   private final SplittableRandom random = new SplittableRandom(3);
 
-  private float[] rows(Layout layout, int count) {
+  private float[] rows(BlockLayout layout, int count) {
     float[] rows = layout.newRows(count);
     for (int i = 0; i < count * layout.stride(); i++) {
       rows[i] = i % layout.stride() < layout.features() ? (float) random.nextGaussian() : 0;
@@ -44,7 +44,7 @@ class KernelTest {
 
   /** A row-major row's stated error must cover the true one, and not by much. */
   private static void assertMeasuredError(
-      Layout layout, float[] rows, int row, float[] center, int[] words) {
+      BlockLayout layout, float[] rows, int row, float[] center, int[] words) {
     int[] block = layout.newBlock();
     for (int field = 0; field < layout.refField(); field++) {
       block[field * WIDTH] = words[field];
@@ -64,7 +64,7 @@ class KernelTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 3, 16, 37, 40, 67, 257, 1024})
   void encodesAndScansAsThePlainTwinDoes(int features) {
-    Layout layout = new Layout(features);
+    BlockLayout layout = new BlockLayout(features);
     int stride = layout.stride();
     float tolerance = features * 1e-4f;
     float[] rows = rows(layout, WIDTH);
@@ -79,8 +79,8 @@ class KernelTest {
       for (int[] words : List.of(fromPlain, fromVector)) {
         assertMeasuredError(layout, rows, r * stride, center, words);
       }
-      fromPlain[layout.scaleField()] &= ~Layout.GRADE;
-      fromPlain[layout.scaleField()] |= fromVector[layout.scaleField()] & Layout.GRADE;
+      fromPlain[layout.scaleField()] &= ~BlockLayout.GRADE;
+      fromPlain[layout.scaleField()] |= fromVector[layout.scaleField()] & BlockLayout.GRADE;
       assertArrayEquals(
           Arrays.copyOf(fromPlain, layout.refField()),
           Arrays.copyOf(fromVector, layout.refField()));
@@ -167,7 +167,7 @@ class KernelTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 3, 16, 37, 40, 67, 128})
   void siftsAsThePlainTwinDoes(int features) {
-    Layout layout = new Layout(features);
+    BlockLayout layout = new BlockLayout(features);
     int stride = layout.stride();
     List<int[]> blocks =
         Stream.generate(() -> SieveTest.encode(layout, rows(layout, WIDTH))).limit(4).toList();
@@ -195,7 +195,7 @@ class KernelTest {
 
   @Test
   void comparesAndRoutesAsThePlainTwinDoes() {
-    Layout layout = new Layout(40);
+    BlockLayout layout = new BlockLayout(40);
     float[] values = rows(layout, 8);
     assertEquals(plain.under(values, 3, 0.2f), vector.under(values, 3, 0.2f));
     assertEquals(plain.under(values, 3, values, 50), vector.under(values, 3, values, 50));

@@ -1,7 +1,7 @@
 package aloof.kernel;
 
-import static aloof.kernel.Layout.LANES;
-import static aloof.kernel.Layout.WIDTH;
+import static aloof.kernel.BlockLayout.LANES;
+import static aloof.kernel.BlockLayout.WIDTH;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -15,7 +15,7 @@ class SieveTest {
   private final SplittableRandom random = new SplittableRandom(5);
 
   /** A finished block of plain rows, centered on zero. */
-  static int[] encode(Layout layout, float[] rows) {
+  static int[] encode(BlockLayout layout, float[] rows) {
     int[] block = layout.newBlock();
     int[] row = layout.newBlock();
     for (int r = 0; r < WIDTH; r++) {
@@ -39,7 +39,7 @@ class SieveTest {
     "40, 1e9, 1e9", "40, 1e-9, 1e9", "40, 1e9, 1e-9", "40, 1e-30, 1e-30", "40, 0, 1", "40, 1, 0"
   })
   void aRowUnderTheLimitAlwaysPasses(int features, double rowSize, double querySize) {
-    Layout layout = new Layout(features);
+    BlockLayout layout = new BlockLayout(features);
     Sieve sieve = new Sieve(layout, 2);
     for (int trial = 0; trial < 500; trial++) {
       float[] rows = layout.newRows(WIDTH);
@@ -75,7 +75,7 @@ class SieveTest {
   @ParameterizedTest
   @CsvSource({"3", "40", "128"})
   void rowsWellOverTheLimitFail(int features) {
-    Layout layout = new Layout(features);
+    BlockLayout layout = new BlockLayout(features);
     float[] rows = layout.newRows(WIDTH);
     for (int r = 0; r < WIDTH; r++) {
       for (int f = 0; f < features; f++) {
@@ -101,7 +101,8 @@ class SieveTest {
     return (sieve.sift(0, query + 1) >>> query & 1) != 0 && (sieve.halves(query) >>> half & 1) != 0;
   }
 
-  private static double value(Layout layout, int[] block, int row, float[] queries, int query) {
+  private static double value(
+      BlockLayout layout, int[] block, int row, float[] queries, int query) {
     double dot = 0;
     for (int f = 0; f < layout.features(); f++) {
       dot +=

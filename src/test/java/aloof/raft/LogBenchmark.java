@@ -1,15 +1,15 @@
 package aloof.raft;
 
+import aloof.rpc.Authority;
+import aloof.rpc.Caller;
+import aloof.rpc.Credentials;
+import aloof.rpc.GrpcEndpoint;
+import aloof.rpc.GrpcNetwork;
+import aloof.rpc.Method;
+import aloof.rpc.Network;
+import aloof.rpc.Role;
+import aloof.rpc.Traffic;
 import aloof.task.ThreadScheduler;
-import aloof.wire.Authority;
-import aloof.wire.Caller;
-import aloof.wire.Credentials;
-import aloof.wire.GrpcEndpoint;
-import aloof.wire.GrpcNetwork;
-import aloof.wire.Method;
-import aloof.wire.Network;
-import aloof.wire.Role;
-import aloof.wire.Traffic;
 import com.google.common.io.Closer;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;

@@ -4,12 +4,12 @@ import static org.junit.jupiter.api.Assertions.fail;
 
 import aloof.model.Refusal;
 import aloof.model.Unavailable;
+import aloof.rpc.Caller;
+import aloof.rpc.Endpoint;
+import aloof.rpc.Method;
+import aloof.rpc.Network;
+import aloof.rpc.Role;
 import aloof.task.ThreadScheduler;
-import aloof.wire.Caller;
-import aloof.wire.Endpoint;
-import aloof.wire.Method;
-import aloof.wire.Network;
-import aloof.wire.Role;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.protobuf.ByteString;

@@ -2,7 +2,7 @@ package aloof.server;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import aloof.server.Plan.Machine;
+import aloof.server.ConsortiumPlan.Machine;
 import aloof.testing.Aloof;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -129,7 +129,7 @@ class DeploymentTest {
     Path west = authority("west", "--bank", "west");
     setUp("west", hubHosts + host("west"), consortium);
     start("west", "west-node-01");
-    Layout hub = new Layout(temp.resolve("hub"));
+    FolderPaths hub = new FolderPaths(temp.resolve("hub"));
     Files.writeString(hub.authorities(), Files.readString(west), StandardOpenOption.APPEND);
     for (String name : COORDINATORS) {
       Files.writeString(hub.config(name), "banks: \"west\"\n", StandardOpenOption.APPEND);

@@ -5,7 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import aloof.server.Plan.Machine;
+import aloof.server.ConsortiumPlan.Machine;
 import aloof.testing.Aloof;
 import aloof.testing.Result;
 import aloof.testing.TestCluster;
@@ -49,7 +49,7 @@ class LocalClusterTest {
       cluster.run("ingest", "--bank", "bank-01", rows).ok();
       long version = snapshot(cluster);
 
-      Result twin = Aloof.run("node", new Layout(dir).config("bank-01-node-02")).exits(1);
+      Result twin = Aloof.run("node", new FolderPaths(dir).config("bank-01-node-02")).exits(1);
       assertTrue(twin.err().contains("already running"), twin.err());
       Aloof.run("local", "up", dir, "--banks", 2, "--nodes", 3).exits(2);
 

@@ -1,14 +1,14 @@
 package aloof.server;
 
-import aloof.bank.BankClient;
-import aloof.bank.Load;
 import aloof.gateway.ConsortiumClient;
-import aloof.gateway.RunResult;
+import aloof.ledger.RunResult;
 import aloof.model.Unavailable;
 import aloof.proto.ProcessEntry;
 import aloof.proto.Question;
 import aloof.proto.RunRecord;
-import aloof.store.Batch;
+import aloof.storage.load.BankClient;
+import aloof.storage.load.Load;
+import aloof.storage.piece.Batch;
 import aloof.task.Scheduler;
 import aloof.testing.Aloof;
 import aloof.testing.Eventually;

@@ -9,10 +9,10 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import aloof.model.Refusal;
 import aloof.model.Schema;
 import aloof.proto.ProcessConfig;
-import aloof.server.Plan.Machine;
-import aloof.wire.Caller;
-import aloof.wire.Credentials;
-import aloof.wire.Role;
+import aloof.rpc.Caller;
+import aloof.rpc.Credentials;
+import aloof.rpc.Role;
+import aloof.server.ConsortiumPlan.Machine;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -43,8 +43,8 @@ class SetupTest {
 
   @TempDir Path temp;
 
-  private Plan plan(String hosts) throws IOException {
-    return new Plan(
+  private ConsortiumPlan plan(String hosts) throws IOException {
+    return new ConsortiumPlan(
         SCHEMA,
         HostsFile.read(Files.writeString(temp.resolve("hosts"), hosts)),
         false,
@@ -52,17 +52,17 @@ class SetupTest {
         false);
   }
 
-  private Layout trial() throws IOException {
-    Layout layout = new Layout(temp.resolve("trial"));
+  private FolderPaths trial() throws IOException {
+    FolderPaths layout = new FolderPaths(temp.resolve("trial"));
     new Setup(layout.dir()).writeAllSites(plan(HOSTS));
     return layout;
   }
 
-  private static ProcessConfig config(Layout layout, String name) {
+  private static ProcessConfig config(FolderPaths layout, String name) {
     return Configs.read(layout.config(name), ProcessConfig.getDefaultInstance());
   }
 
-  private static Credentials credentials(Layout layout, String name) {
+  private static Credentials credentials(FolderPaths layout, String name) {
     var files = layout.process(name);
     return Credentials.load(files.certificate(), files.key(), layout.authorities());
   }
@@ -74,7 +74,7 @@ class SetupTest {
 
   @Test
   void givesEachMachineItsRoleAndAnExactSchema() throws IOException {
-    Layout layout = trial();
+    FolderPaths layout = trial();
     assertEquals(Role.GATEWAY, credentials(layout, "north-node-03").self().role());
     assertEquals(
         new Caller(Role.NODE, "north", "north-node-04"),
@@ -92,9 +92,9 @@ class SetupTest {
 
   @Test
   void aBanksFolderHoldsNoKeyOfAnotherSite() throws IOException {
-    Path consortium = new Keys(new Layout(temp.resolve("hub"))).createAuthority("");
-    Layout north = new Layout(temp.resolve("north"));
-    new Keys(north).createAuthority("north");
+    Path consortium = new KeyIssuer(new FolderPaths(temp.resolve("hub"))).createAuthority("");
+    FolderPaths north = new FolderPaths(temp.resolve("north"));
+    new KeyIssuer(north).createAuthority("north");
     refused("consortium's authority", () -> new Setup(north.dir()).write(plan(HOSTS), List.of()));
     new Setup(north.dir()).write(plan(HOSTS), List.of(consortium));
     try (var files = Files.walk(north.dir())) {
@@ -112,7 +112,7 @@ class SetupTest {
 
   @Test
   void anAddedMachineIsNeverAMemberAndChangesNoOtherConfig() throws IOException {
-    Layout layout = trial();
+    FolderPaths layout = trial();
     ProcessConfig before = config(layout, "south-node-01");
     new Setup(layout.dir()).add(new Machine("south", "s2", 7400));
     ProcessConfig added = config(layout, "south-node-02");
@@ -126,7 +126,7 @@ class SetupTest {
 
   @Test
   void renewedCertificatesAreNewAndStillTrusted() throws IOException {
-    Layout layout = trial();
+    FolderPaths layout = trial();
     Credentials old = credentials(layout, "north-node-01");
     String authorities = Files.readString(layout.authorities());
     new Setup(layout.dir()).renew();
@@ -145,13 +145,13 @@ class SetupTest {
     refused("not 2", () -> setup.writeAllSites(plan("a coordinator\nb coordinator\nc north")));
     refused("clashes", () -> setup.writeAllSites(plan("a coordinator\na north")));
     assertFalse(Files.exists(temp.resolve("bad")));
-    Layout layout = trial();
+    FolderPaths layout = trial();
     refused("already set up", () -> new Setup(layout.dir()).writeAllSites(plan(HOSTS)));
   }
 
   @Test
   void aBadConfigIsRefusedWithItsCause() throws IOException {
-    Layout layout = trial();
+    FolderPaths layout = trial();
     Path file = layout.config("north-node-01");
     String good = Files.readString(file);
     refused("not a COORDINATOR", () -> CoordinatorProcess.start(file, null));

@@ -2,7 +2,7 @@ package aloof.sim;
 
 import aloof.gateway.ConsortiumClient;
 import aloof.gateway.Gateway;
-import aloof.gateway.RunResult;
+import aloof.ledger.RunResult;
 import aloof.model.Entry;
 import aloof.model.Refusal;
 import aloof.model.Unavailable;

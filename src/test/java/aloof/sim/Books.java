@@ -6,7 +6,7 @@ import aloof.proto.CatalogResult;
 import aloof.proto.LoadReceipt;
 import aloof.sim.Change.Row;
 import aloof.sim.World.Site;
-import aloof.store.PieceName;
+import aloof.storage.piece.PieceName;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.ArrayList;

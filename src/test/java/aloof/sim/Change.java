@@ -2,7 +2,7 @@ package aloof.sim;
 
 import aloof.model.RecordId;
 import aloof.model.Schema;
-import aloof.store.Batch;
+import aloof.storage.piece.Batch;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;

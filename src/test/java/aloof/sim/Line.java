@@ -2,13 +2,13 @@ package aloof.sim;
 
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import aloof.gateway.RunResult;
+import aloof.ledger.RunResult;
 import aloof.model.RecordId;
 import aloof.model.Schema;
 import aloof.proto.Question;
 import aloof.proto.RunRecord;
 import aloof.sim.Change.Row;
-import aloof.store.Batch;
+import aloof.storage.piece.Batch;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,14 +1,14 @@
 package aloof.sim;
 
-import aloof.bank.BankClient;
-import aloof.bank.Load;
 import aloof.model.RecordId;
 import aloof.model.Refusal;
 import aloof.model.Unavailable;
 import aloof.proto.LoadReceipt;
 import aloof.sim.Change.Row;
 import aloof.sim.World.Site;
-import aloof.store.Batch;
+import aloof.storage.load.BankClient;
+import aloof.storage.load.Load;
+import aloof.storage.piece.Batch;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;

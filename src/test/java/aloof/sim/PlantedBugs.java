@@ -16,18 +16,18 @@ public final class PlantedBugs {
       List.of(
           new Variant(
               "a reply counted twice: an old one is taken as new",
-              new Edit("gateway/OpenCalls.java", "scheduler.randomLong() >>> 16", "0"),
+              new Edit("rpc/OpenCalls.java", "scheduler.randomLong() >>> 16", "0"),
               new Edit(
-                  "solve/Exchange.java",
+                  "solve/coordinator/Exchange.java",
                   "|| reply.getAttempt() != attempt || reply.getSerial() != serial",
                   "")),
           new Variant(
               "a reply counted twice: a candidate that arrives again is a neighbor again",
-              new Edit("solve/Judged.java", "keys.add(candidate.key())", "true")),
+              new Edit("solve/gateway/Judged.java", "keys.add(candidate.key())", "true")),
           new Variant(
               "a reply counted twice: a node's answer is merged with its stand-ins'",
               new Edit(
-                  "solve/Shards.java",
+                  "solve/gateway/Shards.java",
                   "return List.of(reply);",
                   """
                   List<Reply> all = new ArrayList<>(List.of(reply));
@@ -35,11 +35,13 @@ public final class PlantedBugs {
                   return all;
                   """),
               new Edit(
-                  "solve/Shards.java", "group.records >= 0 && group.records != records", "false")),
+                  "solve/gateway/Shards.java",
+                  "group.records >= 0 && group.records != records",
+                  "false")),
           new Variant(
               "a commit without one bank",
               new Edit(
-                  "consortium/RunBanks.java",
+                  "coordinator/RunBanks.java",
                   "return List.copyOf(lines.keySet());",
                   """
                   var linked = lines.keySet().stream().filter(b -> line(b).isLinked()).toList();
@@ -47,26 +49,26 @@ public final class PlantedBugs {
                       ? linked : List.copyOf(lines.keySet());
                   """),
               new Edit(
-                  "consortium/CommitRules.java",
+                  "ledger/CommitRules.java",
                   "require(own.size() == 1,",
                   "if (own.isEmpty()) { continue; } require(true,"),
               new Edit(
-                  "consortium/CommitRules.java",
+                  "ledger/CommitRules.java",
                   "certificates.size() == snapshot.getBanksCount()",
                   "true")),
           new Variant(
               "an acknowledgement before fsync: of the file",
-              new Edit("store/PieceStore.java", "disk.sync(draft);", "")),
+              new Edit("storage/piece/PieceStore.java", "disk.sync(draft);", "")),
           new Variant(
               "an acknowledgement before fsync: of the folder",
               new Edit(
-                  "store/PieceStore.java",
+                  "storage/piece/PieceStore.java",
                   "disk.syncFolder(); } catch (IOException |",
                   "} catch (IOException |")),
           new Variant(
               "an old disk that answers",
               new Edit(
-                  "bank/NodeHoldings.java",
+                  "storage/replica/NodeHoldings.java",
                   "List<PieceRef> refs = view.pieces(partition, position);",
                   """
                   List<PieceRef> refs = new ArrayList<>(view.pieces(partition, position));
@@ -74,39 +76,45 @@ public final class PlantedBugs {
                   """)),
           new Variant(
               "a bound without its margin: for encoding",
-              new Edit("index/Margins.java", "0.501 * Math.sqrt(features)", "0")),
+              new Edit("index/build/Margins.java", "0.501 * Math.sqrt(features)", "0")),
           new Variant(
               "a bound without its margin: for float32 sums",
-              new Edit("index/Margins.java", "(features + 8) * 0x1p-23", "0")),
+              new Edit("index/build/Margins.java", "(features + 8) * 0x1p-23", "0")),
           new Variant(
               "a bound without its margin: for float32 positions",
-              new Edit("index/Margins.java", "0x1p-22 * norm + TINY", "0")),
+              new Edit("index/build/Margins.java", "0x1p-22 * norm + TINY", "0")),
           new Variant(
               "a bound without its margin: for the triangle bound",
-              new Edit("solve/Suspect.java", "* (1 + 1e-12) + 1e-150", "")),
+              new Edit("solve/gateway/Suspect.java", "* (1 + 1e-12) + 1e-150", "")),
           new Variant(
               "a deleted record kept as a remembered neighbor",
-              new Edit("index/Memory.java", "old.witnesses.without(dead)", "old.witnesses")),
+              new Edit(
+                  "index/search/NeighborCache.java",
+                  "old.witnesses.without(dead)",
+                  "old.witnesses")),
           new Variant(
               "a stale ball: records that arrived since are left out",
               new Edit(
-                  "index/Revisits.java", "index.from(seen)", "index.from(index.pieces.size())")),
+                  "index/search/Revisits.java",
+                  "index.from(seen)",
+                  "index.from(index.pieces.size())")),
           new Variant(
               "a stale ball: it is kept for an earlier snapshot",
-              new Edit("index/Memory.java", "revived.isEmpty() ?", "true ?")),
+              new Edit("index/search/NeighborCache.java", "revived.isEmpty() ?", "true ?")),
           new Variant(
               "a stale ball: it answers beyond its edge",
-              new Edit("index/Revisits.java", "queries.get(q).square() < ball.edge()", "true")),
+              new Edit(
+                  "index/search/Revisits.java", "queries.get(q).square() < ball.edge()", "true")),
           new Variant(
               "a guess taken on trust: a radius that holds too few neighbors",
               new Edit(
-                  "solve/Scorer.java",
+                  "solve/coordinator/Scorer.java",
                   "pending.guess >= pending.square || list.length == k",
                   "true")),
           new Variant(
               "exact scores that are not saved in the ledger",
               new Edit(
-                  "solve/RunSolver.java",
+                  "solve/coordinator/RunSolver.java",
                   "keeper.save(progress.getRound(), entered)",
                   "keeper.save(progress.getRound(), List.of())")));
 

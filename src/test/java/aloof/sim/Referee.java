@@ -1,7 +1,7 @@
 package aloof.sim;
 
-import aloof.gateway.History;
-import aloof.gateway.RunResult;
+import aloof.ledger.History;
+import aloof.ledger.RunResult;
 import aloof.model.Entry;
 import aloof.proto.Question;
 import aloof.proto.RunRecord;

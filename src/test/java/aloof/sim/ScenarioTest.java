@@ -5,7 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import aloof.gateway.RunResult;
+import aloof.ledger.RunResult;
 import aloof.model.RecordId;
 import aloof.proto.FromBank;
 import aloof.proto.Question;

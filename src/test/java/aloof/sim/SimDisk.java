@@ -1,6 +1,6 @@
 package aloof.sim;
 
-import aloof.store.Disk;
+import aloof.storage.piece.Disk;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;

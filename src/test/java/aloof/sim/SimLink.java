@@ -1,7 +1,7 @@
 package aloof.sim;
 
-import aloof.wire.Caller;
-import aloof.wire.Link;
+import aloof.rpc.Caller;
+import aloof.rpc.Link;
 import com.google.protobuf.Message;
 import java.time.Duration;
 import java.util.ArrayDeque;

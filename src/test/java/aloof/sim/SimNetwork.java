@@ -2,10 +2,10 @@ package aloof.sim;
 
 import aloof.model.Refusal;
 import aloof.model.Unavailable;
-import aloof.wire.Caller;
-import aloof.wire.Endpoint;
-import aloof.wire.Method;
-import aloof.wire.Network;
+import aloof.rpc.Caller;
+import aloof.rpc.Endpoint;
+import aloof.rpc.Method;
+import aloof.rpc.Network;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.Message;
 import java.time.Duration;

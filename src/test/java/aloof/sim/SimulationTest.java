@@ -61,7 +61,7 @@ class SimulationTest {
     List<Variant.Edit> edits = new ArrayList<>(SmallWaves.VARIANT.edits());
     edits.add(
         new Variant.Edit(
-            "solve/BankSearch.java",
+            "solve/gateway/BankSearch.java",
             "for (; hunt.probed < end;",
             "for (hunt.probed = Math.max(0, hunt.probed - 1); hunt.probed < end;"));
     String report = report(new Variant("a wave that asks a node again", edits), 40);

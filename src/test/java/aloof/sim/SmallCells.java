@@ -11,7 +11,7 @@ public final class SmallCells {
   static final Variant VARIANT =
       new Variant(
           "small cells",
-          new Edit("index/Trainer.java", "CELL_RECORDS = 1024", "CELL_RECORDS = 24"));
+          new Edit("index/build/Trainer.java", "CELL_RECORDS = 1024", "CELL_RECORDS = 24"));
 
   private SmallCells() {}
 

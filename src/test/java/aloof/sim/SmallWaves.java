@@ -12,10 +12,10 @@ public final class SmallWaves {
   static final Variant VARIANT =
       new Variant(
           "small waves",
-          new Edit("solve/LadderNominator.java", "FIRST_WAVE = 4", "FIRST_WAVE = 1"),
-          new Edit("solve/LadderNominator.java", "SMALL_WAVE = 20_000", "SMALL_WAVE = 0"),
-          new Edit("solve/Measurer.java", "k + 1, 16, how", "k + 1, 1, how"),
-          new Edit("solve/Suspect.java", "LESSON = 8192", "LESSON = 7"));
+          new Edit("solve/gateway/LadderNominator.java", "FIRST_WAVE = 4", "FIRST_WAVE = 1"),
+          new Edit("solve/gateway/LadderNominator.java", "SMALL_WAVE = 20_000", "SMALL_WAVE = 0"),
+          new Edit("solve/gateway/Measurer.java", "k + 1, 16, how", "k + 1, 1, how"),
+          new Edit("solve/gateway/Suspect.java", "LESSON = 8192", "LESSON = 7"));
 
   private SmallWaves() {}
 

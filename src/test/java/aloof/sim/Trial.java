@@ -1,6 +1,6 @@
 package aloof.sim;
 
-import aloof.gateway.RunResult;
+import aloof.ledger.RunResult;
 import aloof.proto.BankHealth;
 import aloof.proto.RunRecord;
 import aloof.sim.World.Site;

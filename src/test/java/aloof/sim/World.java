@@ -1,17 +1,17 @@
 package aloof.sim;
 
-import aloof.bank.BankClient;
-import aloof.bank.BankConfig;
-import aloof.bank.BankNode;
-import aloof.consortium.Coordinator;
+import aloof.coordinator.Coordinator;
 import aloof.gateway.ConsortiumClient;
 import aloof.gateway.Gateway;
-import aloof.gateway.History;
+import aloof.ledger.History;
+import aloof.node.BankNode;
 import aloof.proto.FromBank;
 import aloof.proto.ToBank;
-import aloof.wire.Caller;
-import aloof.wire.Link;
-import aloof.wire.Role;
+import aloof.rpc.Caller;
+import aloof.rpc.Link;
+import aloof.rpc.Role;
+import aloof.storage.catalog.BankConfig;
+import aloof.storage.load.BankClient;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -1,11 +1,11 @@
 package aloof.solve;
 
-import aloof.index.Index;
-import aloof.ingest.Workload;
+import aloof.index.search.Index;
 import aloof.model.Score;
 import aloof.model.Squares;
 import aloof.proto.Question;
 import aloof.solve.HomeFloor.Isolated;
+import aloof.synthetic.Workload;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;

@@ -4,11 +4,13 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import aloof.ingest.Generator;
-import aloof.ingest.Workload;
 import aloof.model.LiveRows;
 import aloof.model.Schema;
 import aloof.proto.Question;
+import aloof.solve.coordinator.Outcome;
+import aloof.solve.gateway.Pace;
+import aloof.synthetic.Generator;
+import aloof.synthetic.Workload;
 import aloof.task.ThreadScheduler;
 import java.time.Duration;
 import java.util.Arrays;

@@ -1,8 +1,8 @@
 package aloof.solve;
 
-import aloof.ingest.Generator;
-import aloof.ingest.Workload;
 import aloof.proto.Question;
+import aloof.synthetic.Generator;
+import aloof.synthetic.Workload;
 import aloof.task.ThreadScheduler;
 import java.util.Arrays;
 

@@ -1,16 +1,16 @@
 package aloof.solve;
 
-import aloof.index.Climber;
-import aloof.index.Index;
-import aloof.index.Ranked;
-import aloof.index.Search;
-import aloof.ingest.Generator;
-import aloof.ingest.Workload;
+import aloof.index.search.Climber;
+import aloof.index.search.Index;
+import aloof.index.search.Ranked;
+import aloof.index.search.Search;
 import aloof.model.LiveRows;
 import aloof.model.Schema;
 import aloof.model.Score;
 import aloof.model.Squares;
 import aloof.proto.Question;
+import aloof.synthetic.Generator;
+import aloof.synthetic.Workload;
 import aloof.task.Scheduler;
 import aloof.task.ThreadScheduler;
 import java.io.IOException;

@@ -2,7 +2,7 @@ package aloof.solve;
 
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import aloof.ingest.Workload;
+import aloof.synthetic.Workload;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 

@@ -4,10 +4,10 @@ import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import aloof.index.Climber;
-import aloof.index.Index;
-import aloof.index.Ranked;
-import aloof.index.Search;
+import aloof.index.search.Climber;
+import aloof.index.search.Index;
+import aloof.index.search.Ranked;
+import aloof.index.search.Search;
 import aloof.model.LiveRows;
 import aloof.model.RecordId;
 import aloof.model.Schema;

@@ -1,6 +1,5 @@
 package aloof.solve;
 
-import aloof.ingest.Generator;
 import aloof.model.Entry;
 import aloof.model.Limits;
 import aloof.model.LiveRows;
@@ -13,6 +12,16 @@ import aloof.proto.Progress;
 import aloof.proto.Question;
 import aloof.proto.ShardReply;
 import aloof.proto.ShardRequest;
+import aloof.solve.coordinator.Banks;
+import aloof.solve.coordinator.HintStore;
+import aloof.solve.coordinator.Outcome;
+import aloof.solve.coordinator.RunKeeper;
+import aloof.solve.coordinator.RunSolver;
+import aloof.solve.gateway.BankSolver;
+import aloof.solve.gateway.DisclosureLog;
+import aloof.solve.gateway.Machines;
+import aloof.solve.node.NodeSolver;
+import aloof.synthetic.Generator;
 import aloof.task.Scheduler;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -69,13 +78,13 @@ final class MemoryConsortium implements Banks {
   private final Scheduler scheduler;
   private final Map<String, Set<RecordId>> disclosed = new ConcurrentHashMap<>();
   private final LongAdder bytes = new LongAdder();
-  private final Hindsight hindsight;
+  private final HintStore hindsight;
   private long runs;
 
   MemoryConsortium(Schema schema, int banks, int nodes, Scheduler scheduler) {
     this.schema = schema;
     this.scheduler = scheduler;
-    hindsight = new Hindsight(scheduler);
+    hindsight = new HintStore(scheduler);
     for (int b = 0; b < banks; b++) {
       List<List<LiveRows>> bank =
           Stream.<List<LiveRows>>generate(ArrayList::new).limit(nodes).toList();

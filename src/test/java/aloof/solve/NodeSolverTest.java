@@ -5,8 +5,6 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import aloof.ingest.Generator;
-import aloof.ingest.Workload;
 import aloof.model.LiveRows;
 import aloof.model.RecordId;
 import aloof.model.Rows;
@@ -14,6 +12,9 @@ import aloof.proto.Question;
 import aloof.proto.ShardReply;
 import aloof.proto.ShardRequest;
 import aloof.proto.ShardTake;
+import aloof.solve.node.NodeSolver;
+import aloof.synthetic.Generator;
+import aloof.synthetic.Workload;
 import aloof.task.ThreadScheduler;
 import java.lang.ref.WeakReference;
 import java.time.Duration;

@@ -2,8 +2,8 @@ package aloof.solve;
 
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import aloof.index.Index;
-import aloof.index.Search;
+import aloof.index.search.Index;
+import aloof.index.search.Search;
 import aloof.model.LiveRows;
 import aloof.task.Scheduler;
 import aloof.task.ThreadScheduler;

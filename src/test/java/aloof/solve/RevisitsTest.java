@@ -4,9 +4,9 @@ import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import aloof.index.Index;
-import aloof.index.Revisits;
-import aloof.index.Search;
+import aloof.index.search.Index;
+import aloof.index.search.Revisits;
+import aloof.index.search.Search;
 import aloof.model.LiveRows;
 import aloof.model.Schema;
 import aloof.model.Score;

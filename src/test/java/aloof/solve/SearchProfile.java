@@ -1,10 +1,10 @@
 package aloof.solve;
 
-import aloof.index.Index;
-import aloof.index.Search;
-import aloof.ingest.Generator;
-import aloof.ingest.Workload;
+import aloof.index.search.Index;
+import aloof.index.search.Search;
 import aloof.model.Score;
+import aloof.synthetic.Generator;
+import aloof.synthetic.Workload;
 import aloof.task.Scheduler;
 import aloof.task.ThreadScheduler;
 import java.util.Arrays;

@@ -8,6 +8,7 @@ import aloof.model.Schema;
 import aloof.model.Score;
 import aloof.model.Squares;
 import aloof.proto.Question;
+import aloof.solve.protocol.Candidate;
 import aloof.task.ThreadScheduler;
 import java.util.List;
 import java.util.SplittableRandom;

@@ -4,13 +4,15 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import aloof.ingest.Generator;
-import aloof.ingest.Workload;
 import aloof.model.Entry;
 import aloof.model.LiveRows;
 import aloof.model.Score;
 import aloof.proto.Question;
 import aloof.proto.RungCount;
+import aloof.solve.gateway.Suspect;
+import aloof.solve.protocol.Codec;
+import aloof.synthetic.Generator;
+import aloof.synthetic.Workload;
 import aloof.task.ThreadScheduler;
 import com.google.common.collect.Maps;
 import com.google.common.primitives.Doubles;

@@ -1,12 +1,13 @@
 package aloof.solve;
 
-import aloof.ingest.Generator;
-import aloof.ingest.Workload;
 import aloof.model.Entry;
 import aloof.model.LiveRows;
 import aloof.proto.Progress;
 import aloof.proto.Question;
 import aloof.proto.RungCount;
+import aloof.solve.coordinator.Outcome;
+import aloof.synthetic.Generator;
+import aloof.synthetic.Workload;
 import aloof.task.ThreadScheduler;
 import java.util.Arrays;
 import java.util.BitSet;

@@ -3,7 +3,6 @@ package aloof.solve;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
-import aloof.ingest.Generator;
 import aloof.model.Entry;
 import aloof.model.LiveRows;
 import aloof.model.Refusal;
@@ -11,6 +10,8 @@ import aloof.model.Schema;
 import aloof.model.Score;
 import aloof.proto.Question;
 import aloof.proto.RungCount;
+import aloof.solve.protocol.Candidate;
+import aloof.synthetic.Generator;
 import aloof.task.Scheduler;
 import aloof.task.ThreadScheduler;
 import java.util.ArrayList;

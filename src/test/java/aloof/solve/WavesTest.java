@@ -2,12 +2,13 @@ package aloof.solve;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import aloof.index.Search;
-import aloof.ingest.Generator;
-import aloof.ingest.Workload;
+import aloof.index.search.Search;
 import aloof.model.Entry;
 import aloof.proto.Question;
 import aloof.proto.ShardLook;
+import aloof.solve.protocol.Codec;
+import aloof.synthetic.Generator;
+import aloof.synthetic.Workload;
 import aloof.task.ThreadScheduler;
 import com.google.common.primitives.Doubles;
 import java.util.HashMap;

@@ -1,7 +1,7 @@
 package aloof.testing;
 
 import aloof.server.ClusterFolder;
-import aloof.server.Layout;
+import aloof.server.FolderPaths;
 import aloof.server.LocalCluster;
 import com.google.common.collect.ObjectArrays;
 import com.google.common.io.MoreFiles;
@@ -36,7 +36,7 @@ public final class TestCluster implements AutoCloseable {
     Path dir = parent.resolve("cluster");
     Object[] up = {"local", "up", dir, "--banks", banks, "--nodes", nodes};
     Result result = Aloof.run(ObjectArrays.concat(up, options, Object.class));
-    if (result.exit() != 0 && Files.exists(new Layout(dir).cluster())) {
+    if (result.exit() != 0 && Files.exists(new FolderPaths(dir).cluster())) {
       LocalCluster.open(dir).down();
     }
     result.ok();

@@ -2,10 +2,10 @@ package aloof.web;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import aloof.bank.BankClient;
-import aloof.bank.Load;
 import aloof.server.ClusterFolder;
-import aloof.store.Batch;
+import aloof.storage.load.BankClient;
+import aloof.storage.load.Load;
+import aloof.storage.piece.Batch;
 import aloof.testing.TestCluster;
 import de.siegmar.fastcsv.writer.CsvWriter;
 import java.io.IOException;

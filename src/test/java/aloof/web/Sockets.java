@@ -1,7 +1,7 @@
 package aloof.web;
 
+import aloof.rpc.Credentials;
 import aloof.testing.TestCluster;
-import aloof.wire.Credentials;
 import com.google.common.net.HostAndPort;
 import java.io.IOException;
 import java.net.SocketException;

@@ -1,0 +1,244 @@
+package aloof.coordinator;
+
+import aloof.gateway.LinkMeter;
+import aloof.model.Refusal;
+import aloof.model.Unavailable;
+import aloof.proto.BankFault;
+import aloof.proto.BankReply;
+import aloof.proto.BankRequest;
+import aloof.proto.BankTally;
+import aloof.proto.FromBank;
+import aloof.proto.HistoryPage;
+import aloof.proto.LinkHello;
+import aloof.proto.RunAccount;
+import aloof.proto.RunRecord;
+import aloof.proto.SnapshotRecord;
+import aloof.proto.SyncReply;
+import aloof.proto.SyncRequest;
+import aloof.proto.ToBank;
+import aloof.rpc.Link;
+import aloof.rpc.OpenCalls;
+import aloof.task.Scheduler;
+import java.lang.System.Logger.Level;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The leader's dealings with one bank, over whichever link its gateway has open: it feeds the bank
+ * the ledger's history, has it pin snapshots, and carries the solver's calls.
+ */
+final class BankSession {
+  private static final System.Logger LOG = System.getLogger("aloof.coordinator");
+  private static final int PAGE_BYTES = 2 << 20;
+
+  private final String bank;
+  private final LeaderTerm lead;
+  private final LinkMeter meter = new LinkMeter();
+
+  // Guarded by this.
+  private final Map<Long, Long> pins = new TreeMap<>();
+  private final Map<Long, RunAccount> accounts = new TreeMap<>();
+  private @Nullable Session session;
+
+  /** One link from a gateway. */
+  static final class Session {
+    final Link<ToBank> link;
+    final OpenCalls<FromBank> calls;
+    final long term;
+
+    /** What the bank's copy of the history is known to hold. */
+    volatile long revision;
+
+    Session(Link<ToBank> link, LinkHello hello, Scheduler scheduler) {
+      this.calls = new OpenCalls<>(scheduler);
+      this.link = link;
+      this.term = hello.getTerm();
+      this.revision = hello.getRevision();
+    }
+
+    boolean isOpen() {
+      return !link.closed().isDone();
+    }
+
+    CompletableFuture<FromBank> call(ToBank.Builder request) {
+      return calls.make(call -> link.send(request.setCall(call).build()));
+    }
+  }
+
+  BankSession(String bank, LeaderTerm lead) {
+    this.bank = bank;
+    this.lead = lead;
+    meter.follow(lead.history);
+  }
+
+  String bank() {
+    return bank;
+  }
+
+  /** Makes this link the bank's, unless a gateway of a later term holds one. */
+  boolean adopt(Session next) {
+    Session old;
+    synchronized (this) {
+      old = open();
+      if (old != null && old.term > next.term) {
+        return false;
+      }
+      meter.follow(lead.history);
+      meter.count(next.link);
+      next.link.send(ToBank.newBuilder().setWelcome(true).build());
+      session = next;
+    }
+    if (old != null) {
+      old.link.close();
+    }
+    LOG.log(Level.INFO, bank + " is linked through " + next.link.peer().name());
+    lead.scheduler.start("feed " + bank, () -> feed(next));
+    lead.scheduler.start("watch " + bank, () -> watch(next));
+    lead.changed.fire();
+    return true;
+  }
+
+  private void watch(Session watched) {
+    lead.scheduler.join(watched.link.closed());
+    LOG.log(Level.INFO, "The link of " + bank + " ended: " + watched.link.closeReason());
+    watched.calls.fail(bank + " is unreachable.");
+    lead.changed.fire();
+  }
+
+  private void feed(Session fed) {
+    while (fed.isOpen() && lead.holds()) {
+      CompletableFuture<Void> change = lead.changed.next();
+      HistoryPage page = lead.history.page(fed.revision, PAGE_BYTES);
+      List<Long> unpinned = unpinned();
+      if (page.getRevision() == page.getAfter() && unpinned.isEmpty()) {
+        lead.scheduler.await(change, LeaderTerm.IDLE);
+        continue;
+      }
+      meter.follow(lead.history);
+      try {
+        var sync = SyncRequest.newBuilder().setPage(page).addAllPin(unpinned);
+        SyncReply reply = answer(fed.call(ToBank.newBuilder().setSync(sync))).getSynced();
+        notePins(unpinned, reply.getPositionsList());
+        fed.revision = reply.getRevision();
+        lead.changed.fire();
+      } catch (Unavailable | Refusal e) {
+        lead.scheduler.sleep(LeaderTerm.RETRY);
+      }
+    }
+    fed.link.close();
+  }
+
+  /** In version order, which keeps a later snapshot from holding an earlier position. */
+  private synchronized List<Long> unpinned() {
+    List<Long> cutting =
+        lead.history.kept(SnapshotRecord.State.CUTTING).stream()
+            .filter(snapshot -> snapshot.getBanksList().contains(bank))
+            .map(SnapshotRecord::getVersion)
+            .toList();
+    pins.keySet().retainAll(cutting);
+    return cutting.stream().filter(version -> !pins.containsKey(version)).toList();
+  }
+
+  private synchronized void notePins(List<Long> versions, List<Long> positions) {
+    for (int i = 0; i < positions.size(); i++) {
+      pins.put(versions.get(i), positions.get(i));
+    }
+  }
+
+  /** The position that the bank has pinned for a snapshot that is still being cut. */
+  synchronized Optional<Long> pin(long snapshot) {
+    return Optional.ofNullable(pins.get(snapshot));
+  }
+
+  private synchronized @Nullable Session open() {
+    return session != null && session.isOpen() ? session : null;
+  }
+
+  boolean isLinked() {
+    return open() != null;
+  }
+
+  /** Whether the bank is linked and its copy of the history lacks this revision. */
+  boolean lags(long revision) {
+    Session open = open();
+    return open != null && open.revision < revision;
+  }
+
+  /** Whether the bank is linked, knows of the run and has pinned its snapshot. */
+  boolean isReadyFor(RunRecord run) {
+    long version = run.getQuestion().getSnapshot();
+    Session open = open();
+    return open != null
+        && open.revision >= run.getRevision()
+        && (pin(version).isPresent()
+            || lead.ledger.snapshot(version).getState() == SnapshotRecord.State.READY);
+  }
+
+  /** Blocks until the bank has answered, the link breaks or {@code over} completes. */
+  BankReply solve(BankRequest request, CompletableFuture<?> over) {
+    Session open = open();
+    if (open == null) {
+      throw new Unavailable(bank + " is unreachable.");
+    }
+    CompletableFuture<FromBank> call = open.call(ToBank.newBuilder().setSolve(request));
+    lead.scheduler.join(CompletableFuture.anyOf(call, over));
+    if (!call.isDone()) {
+      throw new Unavailable("The run has stopped.");
+    }
+    return answer(call).getSolved();
+  }
+
+  private FromBank answer(CompletableFuture<FromBank> call) {
+    FromBank answer = lead.scheduler.join(call);
+    if (!answer.hasFault()) {
+      return answer;
+    }
+    if (answer.getFault() == BankFault.BANK_REFUSED) {
+      throw new Refusal(bank + " refused the request; its gateway's log says why.");
+    }
+    throw new Unavailable(bank + " can't answer now.");
+  }
+
+  synchronized void noteAccounts(List<RunAccount> reported) {
+    accounts.keySet().removeIf(run -> !lead.history.isRunning(run));
+    for (RunAccount account : reported) {
+      accounts.merge(account.getRun(), account, BankSession::larger);
+    }
+  }
+
+  /** Counts only rise, but replies overtake each other and a new gateway starts from nothing. */
+  private static RunAccount larger(RunAccount a, RunAccount b) {
+    return a.toBuilder()
+        .setDisclosedRecords(Math.max(a.getDisclosedRecords(), b.getDisclosedRecords()))
+        .setBytesSent(Math.max(a.getBytesSent(), b.getBytesSent()))
+        .setBytesReceived(Math.max(a.getBytesReceived(), b.getBytesReceived()))
+        .build();
+  }
+
+  /**
+   * Both ends count the same bytes, and each forgets some when it fails over. The larger count is
+   * the truer one.
+   *
+   * @param earlier what former leaders had saved
+   */
+  synchronized BankTally tally(long run, BankTally earlier) {
+    LinkMeter.Bytes here = meter.during(run);
+    RunAccount counted =
+        RunAccount.newBuilder()
+            .setDisclosedRecords(earlier.getDisclosedRecords())
+            .setBytesSent(earlier.getBytesSent() + here.received())
+            .setBytesReceived(earlier.getBytesReceived() + here.sent())
+            .build();
+    RunAccount best = larger(counted, accounts.getOrDefault(run, counted));
+    return BankTally.newBuilder()
+        .setBank(bank)
+        .setDisclosedRecords(best.getDisclosedRecords())
+        .setBytesSent(best.getBytesSent())
+        .setBytesReceived(best.getBytesReceived())
+        .build();
+  }
+}

@@ -1,0 +1,138 @@
+package aloof.coordinator;
+
+import aloof.gateway.ConsortiumClient;
+import aloof.ledger.Ledger;
+import aloof.model.Schema;
+import aloof.model.Unavailable;
+import aloof.proto.FromBank;
+import aloof.proto.LeaderReply;
+import aloof.proto.LeaderRequest;
+import aloof.proto.LedgerCommand;
+import aloof.proto.ToBank;
+import aloof.raft.ReplicatedLog;
+import aloof.rpc.Endpoint;
+import aloof.rpc.Link;
+import aloof.task.Scheduler;
+import aloof.task.Signal;
+import java.lang.System.Logger.Level;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One of the consortium's coordinators. All hold the ledger; the Raft leader does the work. */
+public final class Coordinator {
+  private static final System.Logger LOG = System.getLogger("aloof.coordinator");
+  private static final Duration TERM_CHECK = Duration.ofMillis(50);
+
+  /** The schema counts only when the ledger is founded. Banks that it lacks are added. */
+  public record Config(String name, Schema schema, List<String> banks) {}
+
+  private final Config config;
+  private final ReplicatedLog log;
+  private final Scheduler scheduler;
+  private final Signal changed;
+  private final Ledger ledger;
+  private volatile @Nullable Leader leader;
+
+  /** Construct it before the log starts. */
+  public Coordinator(Config config, ReplicatedLog log, Endpoint endpoint, Scheduler scheduler) {
+    this.config = config;
+    this.log = log;
+    this.scheduler = scheduler;
+    changed = new Signal(scheduler);
+    ledger = new Ledger(changed::fire);
+    log.register(ledger);
+    endpoint.serve(ConsortiumClient.LEADER, (_, request) -> answer(request));
+  }
+
+  public void start() {
+    scheduler.start("lead", this::leadWhenElected);
+  }
+
+  /** Takes a gateway's new link, and returns its receiver. */
+  public Consumer<FromBank> accept(Link<ToBank> link) {
+    return new InboundLink(link, this, scheduler);
+  }
+
+  /** This member's copy, which may lag. */
+  public Ledger ledger() {
+    return ledger;
+  }
+
+  public boolean leading() {
+    return leader != null;
+  }
+
+  /** The banks without a link. Empty unless this coordinator leads. */
+  public List<String> unreachable() {
+    Leader current = leader;
+    return current == null ? List.of() : current.unreachable();
+  }
+
+  private LeaderReply answer(LeaderRequest request) {
+    Leader current = leader;
+    if (current != null && current.lead.holds()) {
+      try {
+        return handler(current).answer(RequestHandler.OPERATOR, true, request);
+      } catch (Unavailable e) {
+        LOG.log(Level.INFO, "Could not answer an operator: " + e.getMessage());
+      }
+    }
+    return LeaderReply.newBuilder().setNotLeading(true).build();
+  }
+
+  RequestHandler handler(Leader current) {
+    return new RequestHandler(config.name(), current);
+  }
+
+  /** Null if this coordinator does not lead in time, or if {@code pointless} completes first. */
+  @Nullable Leader awaitLeader(CompletableFuture<?> pointless, Duration timeout) {
+    changed.until(() -> leader != null || pointless.isDone(), timeout);
+    return pointless.isDone() ? null : leader;
+  }
+
+  private void leadWhenElected() {
+    while (true) {
+      long term = log.leaderTerm();
+      if (term != 0) {
+        LeaderTerm lead = new LeaderTerm(term, log, ledger, changed, scheduler);
+        try {
+          lead(lead);
+        } catch (Unavailable e) {
+          LOG.log(Level.INFO, "Could not take the lead: " + e.getMessage());
+        } finally {
+          leader = null;
+          lead.end();
+        }
+      }
+      scheduler.sleep(TERM_CHECK);
+    }
+  }
+
+  private void lead(LeaderTerm lead) {
+    // This write fences out every earlier leader.
+    lead.write(
+        LeaderTerm.command()
+            .setLead(
+                LedgerCommand.Lead.newBuilder()
+                    .setLedgerId(scheduler.randomLong() | 1)
+                    .setSchema(config.schema().toMessage())
+                    .addAllBanks(config.banks())));
+    if (!lead.holds()) {
+      return;
+    }
+    if (!ledger.schema().equals(config.schema().toMessage())) {
+      LOG.log(Level.WARNING, "The configured schema is ignored: the ledger holds another.");
+    }
+    LOG.log(Level.INFO, config.name() + " leads");
+    Leader next = new Leader(lead);
+    next.start();
+    leader = next;
+    changed.fire();
+    while (lead.holds()) {
+      scheduler.sleep(TERM_CHECK);
+    }
+  }
+}

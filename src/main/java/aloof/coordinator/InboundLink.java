@@ -1,0 +1,106 @@
+package aloof.coordinator;
+
+import aloof.model.Refusal;
+import aloof.model.Unavailable;
+import aloof.proto.FromBank;
+import aloof.proto.LinkHello;
+import aloof.proto.ToBank;
+import aloof.rpc.Dialer;
+import aloof.rpc.Link;
+import aloof.task.Scheduler;
+import java.lang.System.Logger.Level;
+import java.time.Duration;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The coordinator's end of one gateway's link, from its hello on. */
+final class InboundLink implements Consumer<FromBank> {
+  private static final System.Logger LOG = System.getLogger("aloof.coordinator");
+
+  /** A follower holds a hello this long, so that the bank is linked the moment it is elected. */
+  private static final Duration HOLD = Duration.ofSeconds(20);
+
+  private record Admitted(BankSession line, BankSession.Session session, RequestHandler handler) {}
+
+  private final Link<ToBank> link;
+  private final String bank;
+  private final Coordinator coordinator;
+  private final Scheduler scheduler;
+  private volatile @Nullable Admitted admitted;
+
+  InboundLink(Link<ToBank> link, Coordinator coordinator, Scheduler scheduler) {
+    this.link = link;
+    this.bank = link.peer().bank();
+    this.coordinator = coordinator;
+    this.scheduler = scheduler;
+  }
+
+  @Override
+  public void accept(FromBank message) {
+    Admitted to = admitted;
+    if (to == null) {
+      if (message.hasHello()) {
+        scheduler.start("admit " + bank, () -> admit(message));
+      }
+    } else if (message.hasRequest()) {
+      scheduler.start("answer " + bank, () -> answer(to.handler(), message));
+    } else {
+      to.line().noteAccounts(message.getAccountsList());
+      to.session().calls.answer(message.getCall(), message);
+    }
+  }
+
+  private void admit(FromBank message) {
+    LinkHello hello = message.getHello();
+    Leader leader = coordinator.awaitLeader(link.closed(), HOLD);
+    if (leader == null) {
+      link.close();
+      return;
+    }
+    BankSession line;
+    try {
+      line = check(hello, leader);
+    } catch (Refusal e) {
+      LOG.log(Level.WARNING, "Refused " + bank + ": " + e.getMessage());
+      link.send(ToBank.newBuilder().setRefusal(String.valueOf(e.getMessage())).build());
+      scheduler.await(link.closed(), HOLD);
+      link.close();
+      return;
+    }
+    BankSession.Session session = new BankSession.Session(link, hello, scheduler);
+    admitted = new Admitted(line, session, coordinator.handler(leader));
+    line.noteAccounts(message.getAccountsList());
+    // A bank that is ahead of this ledger has met a later leader.
+    if (hello.getRevision() > leader.lead.history.revision() || !line.adopt(session)) {
+      link.close();
+    }
+  }
+
+  private BankSession check(LinkHello hello, Leader leader) {
+    if (hello.getVersion() != Dialer.VERSION) {
+      throw new Refusal(
+          "It speaks link version " + hello.getVersion() + ", not " + Dialer.VERSION + ".");
+    }
+    if (!hello.getSchema().equals(leader.lead.ledger.schema())) {
+      throw new Refusal("Its schema differs from the ledger's in names, order, scales or ids.");
+    }
+    if (hello.getLedgerId() != 0 && hello.getLedgerId() != leader.lead.history.ledgerId()) {
+      throw new Refusal("It holds the history of another ledger.");
+    }
+    return leader.line(bank).orElseThrow(() -> new Refusal("It is not a member."));
+  }
+
+  private void answer(RequestHandler handler, FromBank message) {
+    ToBank.Builder answer = ToBank.newBuilder().setCall(message.getCall());
+    answer.setUnavailable("The coordinator could not answer.");
+    try {
+      answer.setReply(handler.answer(bank, false, message.getRequest()));
+    } catch (Refusal e) {
+      answer.setRefusal(String.valueOf(e.getMessage()));
+    } catch (Unavailable e) {
+      answer.setUnavailable(String.valueOf(e.getMessage()));
+    } finally {
+      link.send(answer.build());
+    }
+  }
+}

@@ -1,0 +1,118 @@
+package aloof.coordinator;
+
+import aloof.ledger.Nightly;
+import aloof.proto.LedgerCommand;
+import aloof.proto.LedgerSettings;
+import aloof.proto.RunRecord;
+import aloof.proto.SnapshotRecord;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/** All that a coordinator does in one term as the leader. Nothing here outlives the term. */
+final class Leader {
+  final LeaderTerm lead;
+  private final NavigableMap<String, BankSession> lines = new TreeMap<>();
+
+  /** Guarded by this. */
+  private final Map<Long, RunDriver> drivers = new TreeMap<>();
+
+  Leader(LeaderTerm lead) {
+    this.lead = lead;
+    lead.ledger.banks().forEach(bank -> lines.put(bank, new BankSession(bank, lead)));
+  }
+
+  void start() {
+    lead.repeat("drive runs", this::driveRuns);
+    lead.repeat("finish cuts", this::finishCuts);
+    lead.repeat("retire snapshots", this::retireSnapshots);
+    lead.repeat("fire the schedule", this::fireSchedule);
+  }
+
+  Optional<BankSession> line(String bank) {
+    return Optional.ofNullable(lines.get(bank));
+  }
+
+  List<String> unreachable() {
+    return lines.values().stream().filter(line -> !line.isLinked()).map(BankSession::bank).toList();
+  }
+
+  /** Whether every linked bank's copy of the history holds this revision. */
+  boolean isCopied(long revision) {
+    return lines.values().stream().noneMatch(line -> line.lags(revision));
+  }
+
+  /** The driver of a running run, which starts on first use. */
+  synchronized Optional<RunDriver> driver(long id) {
+    drivers.keySet().removeIf(run -> !lead.history.isRunning(run));
+    RunRecord run = lead.ledger.run(id);
+    if (run.getStatus() == RunRecord.Status.RUNNING && !drivers.containsKey(id)) {
+      RunDriver driver = new RunDriver(run, lead, lines.values());
+      drivers.put(id, driver);
+      lead.scheduler.start("drive run " + id, driver::drive);
+    }
+    return Optional.ofNullable(drivers.get(id));
+  }
+
+  private Duration driveRuns() {
+    for (RunRecord run : lead.history.running()) {
+      var _ = driver(run.getQuestion().getRun());
+    }
+    return LeaderTerm.IDLE;
+  }
+
+  private Duration finishCuts() {
+    long wakeAt = Long.MAX_VALUE;
+    for (SnapshotRecord snapshot : lead.history.kept(SnapshotRecord.State.CUTTING)) {
+      long version = snapshot.getVersion();
+      var pinned = LedgerCommand.Pinned.newBuilder().setSnapshot(version);
+      var abandon = LedgerCommand.Abandon.newBuilder().setSnapshot(version);
+      for (String bank : snapshot.getBanksList()) {
+        line(bank)
+            .flatMap(line -> line.pin(version))
+            .ifPresentOrElse(pinned::addPositions, () -> abandon.addWaitingFor(bank));
+      }
+      long deadline = Math.max(snapshot.getDeadline(), lead.settledAt());
+      if (abandon.getWaitingForCount() == 0) {
+        lead.write(LeaderTerm.command().setPinned(pinned));
+      } else if (lead.now() >= deadline) {
+        lead.write(LeaderTerm.command().setAbandon(abandon));
+      } else {
+        wakeAt = Math.min(wakeAt, deadline);
+      }
+    }
+    return lead.until(wakeAt);
+  }
+
+  private Duration retireSnapshots() {
+    long retention = lead.ledger.settings().getRetentionMillis();
+    for (SnapshotRecord snapshot : lead.history.kept(SnapshotRecord.State.READY)) {
+      long left = retention - (lead.now() - snapshot.getRequestedAt());
+      if (left > 0) {
+        return Duration.ofMillis(Math.min(left, LeaderTerm.IDLE.toMillis()));
+      }
+      if (!lead.ledger.isInUse(snapshot.getVersion())) {
+        lead.write(LeaderTerm.command().setRetire(snapshot.getVersion()));
+      }
+    }
+    return LeaderTerm.IDLE;
+  }
+
+  private Duration fireSchedule() {
+    LedgerSettings settings = lead.ledger.settings();
+    if (!settings.hasSchedule()) {
+      return LeaderTerm.IDLE;
+    }
+    long due = settings.getSchedule().getNextAt();
+    if (lead.now() >= due) {
+      long next = Nightly.after(settings.getSchedule(), due);
+      lead.write(
+          LeaderTerm.command()
+              .setFire(LedgerCommand.Fire.newBuilder().setDueAt(due).setNextAt(next)));
+    }
+    return lead.until(due);
+  }
+}

@@ -1,0 +1,125 @@
+package aloof.coordinator;
+
+import aloof.ledger.History;
+import aloof.ledger.Ledger;
+import aloof.ledger.Stored;
+import aloof.model.Refusal;
+import aloof.model.Unavailable;
+import aloof.proto.LedgerCommand;
+import aloof.raft.ReplicatedLog;
+import aloof.solve.coordinator.HintStore;
+import aloof.task.Scheduler;
+import aloof.task.Signal;
+import java.lang.System.Logger.Level;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** One term in which this coordinator leads: its right to write to the ledger, and its clock. */
+public final class LeaderTerm {
+  private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(8);
+
+  /** How long banks get to find a new leader before it calls any of them unreachable. */
+  private static final Duration SETTLING = Duration.ofSeconds(8);
+
+  static final Duration RETRY = Duration.ofMillis(200);
+
+  /** The longest wait for a change. It bounds the harm of a wall clock that jumps. */
+  static final Duration IDLE = Duration.ofSeconds(10);
+
+  final Ledger ledger;
+  final History history;
+  final Scheduler scheduler;
+  final HintStore hintStore;
+
+  /** Fires when the ledger, a link or what a bank has confirmed changes, and when the lead ends. */
+  final Signal changed;
+
+  private final ReplicatedLog log;
+  private final long term;
+  private final long settledAt;
+  private volatile boolean ended;
+
+  LeaderTerm(long term, ReplicatedLog log, Ledger ledger, Signal changed, Scheduler scheduler) {
+    this.term = term;
+    this.log = log;
+    this.ledger = ledger;
+    this.history = ledger.history();
+    this.changed = changed;
+    this.scheduler = scheduler;
+    hintStore = new HintStore(scheduler);
+    this.settledAt = scheduler.now().plus(SETTLING).toEpochMilli();
+  }
+
+  boolean holds() {
+    return !ended && log.leaderTerm() == term;
+  }
+
+  void end() {
+    ended = true;
+    changed.fire();
+  }
+
+  long now() {
+    return scheduler.now().toEpochMilli();
+  }
+
+  /** From when a missing bank is to blame for being missing. */
+  long settledAt() {
+    return settledAt;
+  }
+
+  /** The wait from now until a time, but at most {@link #IDLE}. */
+  Duration until(long time) {
+    return Duration.ofMillis(Math.clamp(time - now(), 0, IDLE.toMillis()));
+  }
+
+  long replicationBytes() {
+    return log.replicationBytes();
+  }
+
+  public static LedgerCommand.Builder command() {
+    return LedgerCommand.newBuilder();
+  }
+
+  /** Commits a command, and returns the number of the run or snapshot that it made. */
+  long write(LedgerCommand.Builder command) {
+    if (ended) {
+      throw new Unavailable(Ledger.DEPOSED);
+    }
+    command.setFormat(Stored.FORMAT).setTerm(term).setNow(now());
+    try {
+      return log.submit(ledger, command.build().toByteString(), WRITE_TIMEOUT)
+          .asReadOnlyByteBuffer()
+          .getLong();
+    } catch (Refusal e) {
+      if (Ledger.DEPOSED.equals(e.getMessage())) {
+        end();
+        throw new Unavailable(Ledger.DEPOSED, e);
+      }
+      throw e;
+    }
+  }
+
+  /** Makes sure that a read sees all that was committed, also if this leader is stale. */
+  void catchUp() {
+    log.catchUp(WRITE_TIMEOUT);
+  }
+
+  /** Repeats a step in the background while the lead holds. It returns how long it can rest. */
+  void repeat(String name, Supplier<Duration> step) {
+    scheduler.start(
+        name,
+        () -> {
+          while (!ended) {
+            CompletableFuture<Void> change = changed.next();
+            try {
+              scheduler.await(change, step.get());
+            } catch (Unavailable | Refusal e) {
+              System.getLogger("aloof.coordinator").log(Level.INFO, name + ": " + e.getMessage());
+              scheduler.sleep(RETRY);
+            }
+          }
+        });
+  }
+}

@@ -1,0 +1,160 @@
+package aloof.coordinator;
+
+import aloof.ledger.AuditRules;
+import aloof.ledger.Ledger;
+import aloof.ledger.Nightly;
+import aloof.model.Refusal;
+import aloof.proto.ChangeSettings;
+import aloof.proto.ConsortiumOverview;
+import aloof.proto.LeaderReply;
+import aloof.proto.LeaderRequest;
+import aloof.proto.LedgerCommand;
+import aloof.proto.RunRecord;
+import aloof.proto.SnapshotRecord;
+import java.time.Duration;
+import java.util.Optional;
+
+/** Answers what operators and banks ask of the leader. */
+final class RequestHandler {
+  static final String OPERATOR = "operator";
+  private static final Duration WATCH = Duration.ofMillis(500);
+  private static final Duration COPY_WAIT = Duration.ofSeconds(1);
+  private static final int MAX_LISTED = 10_000;
+
+  private final String coordinator;
+  private final Leader leader;
+  private final LeaderTerm lead;
+  private final Ledger ledger;
+
+  RequestHandler(String coordinator, Leader leader) {
+    this.coordinator = coordinator;
+    this.leader = leader;
+    this.lead = leader.lead;
+    this.ledger = lead.ledger;
+  }
+
+  /**
+   * @param asker {@link #OPERATOR} or a bank's name
+   */
+  LeaderReply answer(String asker, boolean operator, LeaderRequest request) {
+    if (!operator
+        && (request.hasSettings()
+            || request.hasRetire()
+            || AuditRules.isAudit(request.getStart().getQuestion()))) {
+      throw new Refusal("Only the consortium's operator may do this.");
+    }
+    LedgerCommand.Builder command = LeaderTerm.command().setRequestedBy(asker);
+    LeaderReply.Builder reply = LeaderReply.newBuilder();
+    switch (request.getKindCase()) {
+      case START -> reply.addRuns(live(known(lead.write(command.setStart(request.getStart())))));
+      case WATCH_RUN -> withList(reply, watchRun(request.getWatchRun()));
+      case RESULT -> result(request.getResult()).ifPresent(run -> withList(reply, run));
+      case CANCEL -> reply.addRuns(cancel(request.getCancel(), asker));
+      case RUNS -> {
+        lead.catchUp();
+        lead.history.runs(limit(request.getRuns())).forEach(run -> reply.addRuns(live(run)));
+      }
+      case CUT -> reply.addSnapshots(watchSnapshot(lead.write(command.setCut(request.getCut()))));
+      case WATCH_SNAPSHOT -> reply.addSnapshots(watchSnapshot(request.getWatchSnapshot()));
+      case SNAPSHOTS -> {
+        lead.catchUp();
+        reply.addAllSnapshots(lead.history.snapshots(limit(request.getSnapshots())));
+      }
+      case RETIRE -> lead.write(command.setRetire(request.getRetire()));
+      case SETTINGS -> {
+        lead.write(command.setSettings(planned(request.getSettings())));
+        reply.setOverview(overview());
+      }
+      case OVERVIEW -> reply.setOverview(overview());
+      case KIND_NOT_SET -> throw new Refusal("The coordinator does not know this request.");
+    }
+    return reply.build();
+  }
+
+  private static int limit(int asked) {
+    if (asked < 1 || asked > MAX_LISTED) {
+      throw new Refusal("The limit must be between 1 and 10,000, not " + asked + ".");
+    }
+    return asked;
+  }
+
+  /** A stale leader may lack a run, so it catches up before it denies one. */
+  private RunRecord known(long run) {
+    if (lead.history.run(run).isEmpty()) {
+      lead.catchUp();
+    }
+    return ledger.run(run);
+  }
+
+  private RunRecord live(RunRecord run) {
+    if (run.getStatus() != RunRecord.Status.RUNNING) {
+      return run;
+    }
+    long id = run.getQuestion().getRun();
+    return leader.driver(id).map(RunDriver::live).orElseGet(() -> ledger.run(id));
+  }
+
+  private void withList(LeaderReply.Builder reply, RunRecord run) {
+    RunRecord latest = live(run);
+    reply
+        .addRuns(latest)
+        .setList(lead.history.packedList(latest))
+        .setTextIds(ledger.schema().getTextIds());
+  }
+
+  private Optional<RunRecord> result(long run) {
+    lead.catchUp();
+    return run == 0 ? lead.history.latestCommitted() : Optional.of(ledger.run(run));
+  }
+
+  private RunRecord watchRun(long id) {
+    known(id);
+    lead.changed.until(() -> !lead.history.isRunning(id), WATCH);
+    RunRecord run = ledger.run(id);
+    if (run.getStatus() != RunRecord.Status.RUNNING) {
+      // Whoever is told that a run has ended will next look for it at a bank.
+      lead.changed.until(() -> leader.isCopied(run.getRevision()), COPY_WAIT);
+    }
+    return run;
+  }
+
+  private SnapshotRecord watchSnapshot(long version) {
+    if (lead.history.snapshot(version).isEmpty()) {
+      lead.catchUp();
+    }
+    lead.changed.until(
+        () -> ledger.snapshot(version).getState() != SnapshotRecord.State.CUTTING, WATCH);
+    return ledger.snapshot(version);
+  }
+
+  private RunRecord cancel(long id, String asker) {
+    known(id);
+    String by = asker.equals(OPERATOR) ? "The operator" : asker;
+    leader
+        .driver(id)
+        .ifPresent(
+            driver ->
+                driver.end(
+                    RunRecord.Status.CANCELLED, by + " cancelled the run.", driver.waitingFor()));
+    if (lead.history.isRunning(id)) {
+      lead.catchUp();
+    }
+    return ledger.run(id);
+  }
+
+  private ChangeSettings planned(ChangeSettings change) {
+    return change.hasSchedule()
+        ? change.toBuilder().setSchedule(Nightly.planned(change.getSchedule(), lead.now())).build()
+        : change;
+  }
+
+  private ConsortiumOverview overview() {
+    return ConsortiumOverview.newBuilder()
+        .setLeader(coordinator)
+        .addAllBanks(ledger.banks())
+        .addAllUnreachable(leader.unreachable())
+        .setSettings(ledger.settings())
+        .addAllRunning(lead.history.running().stream().map(this::live).toList())
+        .build();
+  }
+}

@@ -1,0 +1,106 @@
+package aloof.coordinator;
+
+import aloof.ledger.History;
+import aloof.model.Unavailable;
+import aloof.proto.BankReply;
+import aloof.proto.BankRequest;
+import aloof.proto.RunRecord;
+import aloof.solve.coordinator.Banks;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+
+/** The banks of one run's snapshot, as its solver calls them. It knows whom the run waits for. */
+final class RunBanks implements Banks {
+  private final RunRecord run;
+  private final LeaderTerm lead;
+  private final NavigableMap<String, BankSession> lines = new TreeMap<>();
+  private final CompletableFuture<Void> closed = new CompletableFuture<>();
+
+  // Guarded by this: the calls in flight, and the banks whose last call failed.
+  private final List<String> called = new ArrayList<>();
+  private final Set<String> failing = new TreeSet<>();
+
+  RunBanks(RunRecord run, LeaderTerm lead, Collection<BankSession> allLines) {
+    this.run = run;
+    this.lead = lead;
+    List<String> banks = lead.ledger.snapshot(run.getQuestion().getSnapshot()).getBanksList();
+    allLines.stream()
+        .filter(line -> banks.contains(line.bank()))
+        .forEach(line -> lines.put(line.bank(), line));
+  }
+
+  @Override
+  public List<String> names() {
+    return List.copyOf(lines.keySet());
+  }
+
+  /** A call to an absent bank waits for it, so that it goes out the moment the bank is back. */
+  @Override
+  public CompletableFuture<BankReply> call(String bank, BankRequest request) {
+    // The bank has the whole question in its copy of the history.
+    BankRequest brief =
+        request.toBuilder().setQuestion(History.brief(request.getQuestion())).build();
+    noteCall(bank);
+    return lead.scheduler.fork("call " + bank, () -> callWhenReady(line(bank), brief));
+  }
+
+  private BankReply callWhenReady(BankSession line, BankRequest request) {
+    boolean answered = false;
+    try {
+      while (!isClosed() && !line.isReadyFor(run)) {
+        lead.changed.until(() -> isClosed() || line.isReadyFor(run), LeaderTerm.IDLE);
+      }
+      if (isClosed()) {
+        throw new Unavailable("The run has stopped.");
+      }
+      BankReply reply = line.solve(request, closed);
+      answered = true;
+      return reply;
+    } finally {
+      noteAnswer(line.bank(), answered);
+    }
+  }
+
+  /** Fails the calls in flight and all later ones. */
+  void close() {
+    closed.complete(null);
+    lead.changed.fire();
+  }
+
+  boolean isClosed() {
+    return closed.isDone();
+  }
+
+  BankSession line(String bank) {
+    return Objects.requireNonNull(lines.get(bank), bank);
+  }
+
+  List<String> unreachable() {
+    return lines.values().stream().filter(line -> !line.isLinked()).map(BankSession::bank).toList();
+  }
+
+  /** The banks that owe an answer. */
+  synchronized List<String> busy() {
+    return names().stream().filter(b -> called.contains(b) || failing.contains(b)).toList();
+  }
+
+  private synchronized void noteCall(String bank) {
+    called.add(bank);
+  }
+
+  private synchronized void noteAnswer(String bank, boolean answered) {
+    called.remove(bank);
+    if (answered) {
+      failing.remove(bank);
+    } else {
+      failing.add(bank);
+    }
+  }
+}

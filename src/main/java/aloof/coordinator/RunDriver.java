@@ -1,0 +1,230 @@
+package aloof.coordinator;
+
+import aloof.ledger.History;
+import aloof.ledger.Stored;
+import aloof.model.Entry;
+import aloof.model.Refusal;
+import aloof.model.Unavailable;
+import aloof.proto.LedgerCommand;
+import aloof.proto.Progress;
+import aloof.proto.RunRecord;
+import aloof.proto.RunRecord.Status;
+import aloof.proto.RunTally;
+import aloof.proto.SnapshotRecord;
+import aloof.solve.coordinator.Outcome;
+import aloof.solve.coordinator.RunKeeper;
+import aloof.solve.coordinator.RunSolver;
+import java.lang.System.Logger.Level;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+
+/** Hosts one run's solver on the leading coordinator, and writes its outcome to the ledger. */
+final class RunDriver implements RunKeeper {
+  private static final System.Logger LOG = System.getLogger("aloof.coordinator");
+
+  private final RunRecord run;
+  private final long id;
+  private final LeaderTerm lead;
+  private final RunBanks banks;
+  private final RunTally earlier;
+  private final long replicationAtStart;
+
+  private volatile Progress progress;
+
+  RunDriver(RunRecord run, LeaderTerm lead, Collection<BankSession> allLines) {
+    this.run = run;
+    this.id = run.getQuestion().getRun();
+    this.lead = lead;
+    banks = new RunBanks(run, lead, allLines);
+    RunTally saved = lead.ledger.saved(id).tally();
+    earlier = saved.getBanksCount() > 0 ? saved : run.getTally();
+    progress = earlier.getProgress();
+    replicationAtStart = lead.replicationBytes();
+  }
+
+  /** Returns when the run has ended or the lead is lost. */
+  void drive() {
+    CompletableFuture<Outcome> solving = lead.scheduler.fork("solve run " + id, this::solve);
+    while (true) {
+      CompletableFuture<Void> change = lead.changed.next();
+      if (solving.isDone() || stopped()) {
+        break;
+      }
+      lead.scheduler.await(CompletableFuture.anyOf(change, solving), lead.until(run.getDeadline()));
+    }
+    List<String> busy = banks.busy();
+    banks.close();
+    while (isOurs()) {
+      try {
+        conclude(solving, busy);
+        return;
+      } catch (Unavailable e) {
+        lead.scheduler.sleep(LeaderTerm.RETRY);
+      }
+    }
+  }
+
+  private Outcome solve() {
+    while (!stopped()) {
+      try {
+        return new RunSolver(run.getQuestion(), banks, this, lead.hintStore, lead.scheduler)
+            .solve();
+      } catch (Unavailable e) {
+        LOG.log(Level.INFO, "Run " + id + " resumes from its last round: " + e.getMessage());
+        lead.scheduler.sleep(LeaderTerm.RETRY);
+      }
+    }
+    return new Outcome.Stopped(List.of());
+  }
+
+  private void conclude(CompletableFuture<Outcome> solving, List<String> busy) {
+    Outcome outcome;
+    try {
+      outcome = solving.isDone() ? lead.scheduler.join(solving) : new Outcome.Stopped(busy);
+    } catch (Refusal e) {
+      end(Status.REFUSED, String.valueOf(e.getMessage()), List.of());
+      return;
+    } catch (CancellationException e) {
+      throw e;
+    } catch (RuntimeException e) {
+      LOG.log(Level.ERROR, "Run " + id + " failed", e);
+      end(Status.FAILED, "The solver failed; the leading coordinator's log says why.", List.of());
+      return;
+    }
+    switch (outcome) {
+      case Outcome.Proposal proposal -> commit(proposal);
+      case Outcome.OutOfReach(String reason) -> end(Status.INCOMPLETE, reason, banks.unreachable());
+      case Outcome.Stopped _ -> endLate(busy);
+    }
+  }
+
+  private void commit(Outcome.Proposal proposal) {
+    // Every bank has pinned the snapshot, but the ledger may not have heard yet.
+    long snapshot = run.getQuestion().getSnapshot();
+    if (!lead.changed.until(
+        () -> lead.ledger.snapshot(snapshot).getState() != SnapshotRecord.State.CUTTING,
+        LeaderTerm.IDLE)) {
+      throw new Unavailable("The snapshot is not in the ledger yet.");
+    }
+    if (lead.history.isGone(snapshot)) {
+      endLate(List.of());
+      return;
+    }
+    try {
+      lead.write(
+          LeaderTerm.command()
+              .setCommit(
+                  LedgerCommand.Commit.newBuilder()
+                      .setRun(id)
+                      .setList(Stored.pack(proposal.list()))
+                      .addAllCertificates(proposal.certificates())
+                      .setTally(tally())));
+    } catch (Refusal e) {
+      end(Status.FAILED, String.valueOf(e.getMessage()), List.of());
+    }
+  }
+
+  private void endLate(List<String> busy) {
+    lead.changed.until(() -> banks.unreachable().isEmpty(), lead.until(lead.settledAt()));
+    List<String> away = banks.unreachable();
+    String what =
+        lead.now() >= run.getDeadline()
+            ? "The deadline passed"
+            : "Snapshot " + run.getQuestion().getSnapshot() + " was abandoned";
+    if (!away.isEmpty()) {
+      end(Status.INCOMPLETE, what + " with " + String.join(", ", away) + " unreachable.", away);
+    } else if (!busy.isEmpty()) {
+      end(Status.INCOMPLETE, what + " with " + String.join(", ", busy) + " still working.", busy);
+    } else {
+      end(Status.INCOMPLETE, what + " before a list could be committed.", busy);
+    }
+  }
+
+  void end(Status status, String reason, List<String> waitingFor) {
+    lead.write(
+        LeaderTerm.command()
+            .setEnd(
+                LedgerCommand.End.newBuilder()
+                    .setRun(id)
+                    .setStatus(status)
+                    .setReason(reason)
+                    .addAllWaitingFor(waitingFor)
+                    .setTally(tally())));
+  }
+
+  /** The run as it stands now. */
+  RunRecord live() {
+    return run.toBuilder()
+        .setQuestion(History.brief(run.getQuestion()))
+        .setEndedAt(lead.now())
+        .setTally(tally())
+        .addAllWaitingFor(waitingFor())
+        .build();
+  }
+
+  List<String> waitingFor() {
+    List<String> away = banks.unreachable();
+    return away.isEmpty() ? banks.busy() : away;
+  }
+
+  private RunTally tally() {
+    RunTally.Builder tally =
+        RunTally.newBuilder()
+            .setProgress(progress)
+            .setReplicationBytes(
+                earlier.getReplicationBytes() + lead.replicationBytes() - replicationAtStart);
+    earlier
+        .getBanksList()
+        .forEach(bank -> tally.addBanks(banks.line(bank.getBank()).tally(id, bank)));
+    return tally.build();
+  }
+
+  private boolean isOurs() {
+    return lead.holds() && lead.history.isRunning(id);
+  }
+
+  @Override
+  public List<Entry> saved() {
+    return lead.ledger.saved(id).best();
+  }
+
+  @Override
+  public void save(int round, List<Entry> scored) {
+    // Scores behind the best `top` can never matter, and a command's size is limited.
+    List<Entry> best = scored.stream().sorted().limit(run.getQuestion().getTop()).toList();
+    LedgerCommand.Builder save =
+        LeaderTerm.command()
+            .setSave(
+                LedgerCommand.Save.newBuilder()
+                    .setRun(id)
+                    .setRound(round)
+                    .setScored(Stored.pack(best))
+                    .setTally(tally()));
+    if (best.isEmpty()) {
+      // Only counts would be lost with this write, so the next round need not wait for it.
+      var _ = lead.scheduler.fork("save counts", () -> lead.write(save));
+    } else {
+      lead.write(save);
+    }
+  }
+
+  @Override
+  public int round() {
+    return lead.ledger.saved(id).round();
+  }
+
+  @Override
+  public void report(Progress latest) {
+    progress = latest;
+  }
+
+  @Override
+  public boolean stopped() {
+    return banks.isClosed()
+        || !isOurs()
+        || lead.now() >= run.getDeadline()
+        || lead.history.isGone(run.getQuestion().getSnapshot());
+  }
+}

@@ -1,0 +1,73 @@
+package aloof.gateway;
+
+import aloof.proto.BankFault;
+import aloof.proto.BankReply;
+import aloof.proto.FromBank;
+import aloof.proto.LeaderRequest;
+import aloof.proto.LinkHello;
+import aloof.proto.RunAccount;
+import aloof.proto.SyncReply;
+import aloof.rpc.Link;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * The only code that writes to another site. Each method below sends one kind of message, and none
+ * takes free text or an exception, so no error can carry a value out. docs/privacy.md describes the
+ * messages.
+ */
+final class Egress {
+  private final Link<FromBank> link;
+  private final Supplier<List<RunAccount>> accounts;
+  private final Consumer<FromBank> record;
+
+  Egress(Link<FromBank> link, Supplier<List<RunAccount>> accounts, Consumer<FromBank> record) {
+    this.link = link;
+    this.accounts = accounts;
+    this.record = record;
+  }
+
+  /** The schema that all banks share, and how much of the ledger's history this bank has. */
+  void hello(LinkHello hello) {
+    send(FromBank.newBuilder().setHello(hello).addAllAccounts(accounts.get()));
+  }
+
+  /** The catalog positions that were pinned for new snapshots. */
+  void synced(long call, SyncReply reply) {
+    send(FromBank.newBuilder().setCall(call).setSynced(reply));
+  }
+
+  /**
+   * Candidates, which are already in the disclosure log, and distances, bounds, counts and
+   * certificates. Only for a run that the ledger has registered and that has not ended.
+   */
+  void solved(long call, BankReply reply) {
+    send(FromBank.newBuilder().setCall(call).setSolved(reply).addAllAccounts(accounts.get()));
+  }
+
+  /** One of three fixed codes. */
+  void fault(long call, BankFault fault) {
+    send(FromBank.newBuilder().setCall(call).setFault(fault).addAllAccounts(accounts.get()));
+  }
+
+  /** The wish of the bank's own staff to cut a snapshot, or to start, watch or cancel a run. */
+  void request(long call, LeaderRequest request) {
+    send(FromBank.newBuilder().setCall(call).setRequest(request));
+  }
+
+  private void send(FromBank.Builder builder) {
+    if (link.closed().isDone()) {
+      return;
+    }
+    FromBank message = builder.build();
+    try {
+      record.accept(message);
+    } catch (RuntimeException e) {
+      // What can't be recorded doesn't leave. Closing tells the coordinator not to wait for it.
+      link.close();
+      throw e;
+    }
+    link.send(message);
+  }
+}

@@ -1,0 +1,184 @@
+package aloof.index.search;
+
+import static aloof.kernel.BlockLayout.WIDTH;
+
+import aloof.index.build.Block;
+import aloof.kernel.Kernel;
+import aloof.task.Scheduler;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The classic method's bounds: each record keeps its k nearest among the candidates so far
+ * (Angiulli, Basta, Lodi and Sartori, IEEE TKDE 25(7), 2013). Not safe for two calls at once.
+ */
+public final class CandidateBounds {
+  /** One block's heaps of computed squares, while any of its rows is active. */
+  private final class State {
+    final float[] heaps = new float[WIDTH * (k + 1)];
+    final int[] sizes = new int[WIDTH];
+
+    /** Each heap's largest square once it is full, and minus infinity for an inactive row. */
+    final float[] limits = new float[WIDTH];
+
+    final double[] bounds = new double[WIDTH];
+    int active;
+    int changed;
+
+    /** The largest offset and error of any candidate in a heap. */
+    double offset;
+
+    double error;
+  }
+
+  private final Index index;
+  private final Search search;
+  private final Scheduler scheduler;
+  private final int k;
+  private final @Nullable State[][] states;
+
+  public CandidateBounds(Index index, int k, Scheduler scheduler) {
+    this.index = index;
+    this.k = k;
+    this.scheduler = scheduler;
+    search = new Search(index, scheduler);
+    states = new State[index.cells.length][];
+    scheduler.parallel(
+        states.length,
+        cell ->
+            states[cell] = Arrays.stream(index.cells[cell]).map(this::start).toArray(State[]::new));
+  }
+
+  private State start(Block block) {
+    State state = new State();
+    state.active = block.live();
+    for (int row = 0; row < WIDTH; row++) {
+      boolean open = (block.live() >>> row & 1) != 0 && block.copies(row) <= k;
+      state.limits[row] = open ? Float.POSITIVE_INFINITY : Float.NEGATIVE_INFINITY;
+      state.bounds[row] = open ? Double.POSITIVE_INFINITY : 0;
+    }
+    return state;
+  }
+
+  /**
+   * Measures every record against the queries, and returns their {@code wanted} nearest records.
+   * Only the queries marked fresh tighten bounds: a candidate must count once. A heap holds k + 1
+   * of them and its smallest is left out, since that may be the record itself.
+   */
+  public List<List<Search.Neighbor>> absorb(List<Search.Query> queries, BitSet fresh, int wanted) {
+    double[] errors = Queries.of(index, queries.stream().map(Search.Query::point).toList()).errors;
+    return search.sweep(
+        queries,
+        wanted,
+        new Scanner.Watcher() {
+          @Override
+          public boolean watches(int cell, int block) {
+            return states[cell][block] != null;
+          }
+
+          @Override
+          public void see(int cell, int block, int query, double offset, float[] squares, int at) {
+            State state = Objects.requireNonNull(states[cell][block]);
+            int rows = Kernel.ACTIVE.under(squares, at, state.limits, 0);
+            if (rows != 0 && fresh.get(query) && errors[query] < Double.POSITIVE_INFINITY) {
+              state.offset = Math.max(state.offset, offset);
+              state.error = Math.max(state.error, errors[query]);
+              insert(state, rows, squares, at);
+            }
+          }
+        });
+  }
+
+  private void insert(State state, int rows, float[] squares, int at) {
+    state.changed |= rows;
+    for (int bits = rows; bits != 0; bits &= bits - 1) {
+      int row = Integer.numberOfTrailingZeros(bits);
+      int heap = row * (k + 1);
+      if (state.sizes[row] <= k) {
+        Heaps.add(state.heaps, heap, state.sizes[row]++, squares[at + row]);
+      } else {
+        Heaps.replaceTop(state.heaps, heap, k + 1, squares[at + row]);
+      }
+      if (state.sizes[row] > k) {
+        state.limits[row] = state.heaps[heap];
+      }
+    }
+  }
+
+  /**
+   * Retires the rows whose bound is under the cut-off for good, and returns the others' bounds by
+   * slot.
+   */
+  public Ranking open(double cutoff) {
+    Ranking[] parts = new Ranking[scheduler.cores()];
+    scheduler.parallel(
+        parts.length,
+        part -> {
+          parts[part] = new Ranking();
+          for (int cell = part; cell < states.length; cell += parts.length) {
+            for (int b = 0; b < states[cell].length; b++) {
+              review(cell, b, cutoff, parts[part]);
+            }
+          }
+        });
+    Ranking all = new Ranking();
+    for (Ranking part : parts) {
+      all.addAll(part);
+    }
+    return all;
+  }
+
+  private void review(int cell, int b, double cutoff, Ranking open) {
+    State state = states[cell][b];
+    if (state == null) {
+      return;
+    }
+    Block block = index.cells[cell][b];
+    for (int bits = state.active; bits != 0; bits &= bits - 1) {
+      int row = Integer.numberOfTrailingZeros(bits);
+      if ((state.changed >>> row & 1) != 0 && state.sizes[row] > k) {
+        state.bounds[row] = Math.min(state.bounds[row], bound(cell, block, state, row));
+      }
+      if (state.bounds[row] < cutoff) {
+        state.active &= ~(1 << row);
+        state.limits[row] = Float.NEGATIVE_INFINITY;
+      } else {
+        int slot = index.slot(cell, b, row);
+        open.add(
+            state.bounds[row] < Double.POSITIVE_INFINITY ? state.bounds[row] : shuffled(block, row),
+            slot);
+      }
+    }
+    state.changed = 0;
+    if (state.active == 0) {
+      states[cell][b] = null;
+    }
+  }
+
+  /**
+   * A bound above any possible score that puts unbounded rows in the random order that the first
+   * batch needs. It comes from the id, so a stand-in or a restarted node doesn't disclose other
+   * records.
+   */
+  private double shuffled(Block block, int row) {
+    return Ranking.unbounded(index.id(block.ref(index.layout, row)));
+  }
+
+  private double bound(int cell, Block block, State state, int row) {
+    double doubt = index.shape.margins().square(state.offset, block.reach());
+    double sum = 0;
+    float least = Float.POSITIVE_INFINITY;
+    for (int i = row * (k + 1); i < (row + 1) * (k + 1); i++) {
+      sum += Math.sqrt(Math.max(0, state.heaps[i] + doubt));
+      least = Math.min(least, state.heaps[i]);
+    }
+    if (sum == Double.POSITIVE_INFINITY) {
+      return sum;
+    }
+    double error = state.error + index.shape.error(cell, block, row);
+    return (sum - Math.sqrt(Math.max(0, least + doubt)) + k * error) / index.shape.frame().unit;
+  }
+}

@@ -1,0 +1,197 @@
+package aloof.index.search;
+
+import static aloof.kernel.BlockLayout.WIDTH;
+import static aloof.kernel.Kernel.GROUP;
+
+import aloof.index.build.Block;
+import aloof.index.build.Margins;
+import aloof.index.build.Threshold;
+import aloof.kernel.BlockLayout;
+import aloof.kernel.Kernel;
+
+/**
+ * Bounds on scores from a record's own cell. Any k other records bound a score from above, and the
+ * innermost ones are the best blind guess: in many dimensions, |p - x|² is about |p|² + |x|². A
+ * cell's core is its innermost blocks that hold more than k rows. For one thread.
+ */
+final class CellBounds {
+  /** Covers the rounding of a float32 sum of a few thousand squares. */
+  private static final double SUM_MARGIN = 1.001;
+
+  /** The squares from this share of a limit up to it mostly outnumber the rows found beyond k. */
+  private static final float RIM = 0.975f;
+
+  private final Index index;
+  private final BlockLayout layout;
+  private final int k;
+  private final int stride;
+  private final double unit;
+  private final float[] own;
+  private final float[] centered;
+  private final float[] norms = new float[GROUP];
+  private final float[] noLimits = new float[GROUP];
+  private final Pool pool;
+  private float[] out = new float[WIDTH];
+
+  CellBounds(Index index, int k) {
+    this.index = index;
+    this.k = k;
+    layout = index.layout;
+    stride = layout.stride();
+    unit = index.shape.frame().unit;
+    own = new float[layout.tileFloats()];
+    centered = layout.newRows(GROUP);
+    pool = new Pool(index);
+  }
+
+  /** A bound for each whole block: through the center, the core is within the two reaches. */
+  void byReach(int cell, Ranking into) {
+    Block[] blocks = index.cells[cell];
+    int core = Block.inner(blocks, k + 1);
+    for (int b = 0; b < blocks.length; b++) {
+      into.add(
+          core < 0
+              ? Double.POSITIVE_INFINITY
+              : k * ((double) blocks[b].reach() + blocks[core].reach()) / unit,
+          index.slot(cell, b, 0));
+    }
+  }
+
+  /**
+   * Bounds for the rows of some blocks from the core's moments, at one distance a row. If the
+   * core's m rows have mean μ and mean squared norm s, their mean squared distance from p is |p -
+   * μ|² + s - |μ|². The k nearest are on average no farther than all, and a mean is at most the
+   * root mean square. If p is one of the m, the others' mean is m / (m - 1) times as large. The
+   * same goes for their mean error.
+   */
+  void byMoments(int cell, long[] items, int from, int to, Ranking into) {
+    Block[] blocks = index.cells[cell];
+    int core = cell == index.shape.wildCell() ? -1 : Block.inner(blocks, k + 1);
+    Moments moments = core < 0 ? null : moments(cell, core);
+    for (int i = from; i < to; i++) {
+      int slot = Ranked.number(items[i]);
+      Block block = index.blockOf(slot);
+      double doubt = 0;
+      double factor = 1;
+      if (moments != null) {
+        Kernel.ACTIVE.scanOne(
+            layout, block.data(), block.live(), centered, 0, moments.meanNorm(), out, 0);
+        doubt = index.shape.margins().square(block.reach(), blocks[core].reach());
+        factor = index.placeOf(slot) >= core ? moments.rows() / (moments.rows() - 1.0) : 1;
+      }
+      for (int bits = block.live(); bits != 0; bits &= bits - 1) {
+        int row = Integer.numberOfTrailingZeros(bits);
+        double bound = Ranked.bound(items[i]);
+        if (block.copies(row) > k) {
+          bound = 0;
+        } else if (moments != null) {
+          bound =
+              Math.min(
+                  bound,
+                  score((out[row] + doubt) * factor, cell, block, row, moments.error() * factor));
+        }
+        into.add(bound, slot + row);
+      }
+    }
+  }
+
+  private record Moments(int rows, float meanNorm, double error) {}
+
+  /** Also leaves the core's mean in {@code centered}, as a query. */
+  private Moments moments(int cell, int core) {
+    Block[] blocks = index.cells[cell];
+    double[] sums = new double[stride + 1];
+    int rows = 0;
+    double errors = 0;
+    for (int b = core; b < blocks.length; b++) {
+      Kernel.ACTIVE.decode(layout, blocks[b].data(), blocks[b].live(), own, 0);
+      for (int bits = blocks[b].live(); bits != 0; bits &= bits - 1) {
+        int row = Integer.numberOfTrailingZeros(bits);
+        for (int f = 0; f <= stride; f++) {
+          sums[f] += own[f * WIDTH + row];
+        }
+        errors += index.shape.error(cell, blocks[b], row);
+        rows++;
+      }
+    }
+    for (int f = 0; f < stride; f++) {
+      centered[f] = (float) (-2 * sums[f] / rows);
+    }
+    return new Moments(rows, (float) (sums[stride] / rows), errors / rows);
+  }
+
+  /**
+   * Bounds from the nearest of a {@link Pool}'s rows. If c of them lie within some radius, p aside,
+   * and c is at least k, the score is at most k times their root mean square distance and mean
+   * error.
+   */
+  void byPool(int cell, int rows, int lenders, long[] items, int from, int to, Ranking into) {
+    pool.fill(cell, rows);
+    // Fetching a lender's rows costs about what it saves one record.
+    pool.borrow(cell, Math.min(lenders, to - from));
+    int count = pool.blocks;
+    if (out.length < GROUP * count * WIDTH) {
+      out = new float[GROUP * pool.coarseness.length];
+    }
+    int decoded = -1;
+    for (int i = from; i < to; i += GROUP) {
+      int members = Math.min(GROUP, to - i);
+      for (int j = 0; j < members; j++) {
+        decoded = query(Ranked.number(items[i + j]), decoded, j);
+      }
+      Kernel.ACTIVE.scan(stride, pool.tile, count, centered, norms, 0, noLimits, out);
+      for (int j = 0; j < members; j++) {
+        into.add(
+            fromSquares(cell, items[i + j], j * count * WIDTH, count * WIDTH),
+            Ranked.number(items[i + j]));
+      }
+    }
+  }
+
+  /** Makes a row query {@code j}, and returns the number of the block that is now decoded. */
+  private int query(int slot, int decoded, int j) {
+    if (slot / WIDTH != decoded) {
+      Kernel.ACTIVE.decode(layout, index.blockOf(slot).data(), -1, own, 0);
+    }
+    int row = slot % WIDTH;
+    for (int f = 0; f < stride; f++) {
+      centered[j * stride + f] = -2 * own[f * WIDTH + row];
+    }
+    norms[j] = own[stride * WIDTH + row];
+    return slot / WIDTH;
+  }
+
+  private double fromSquares(int cell, long item, int at, int count) {
+    int slot = Ranked.number(item);
+    Block block = index.blockOf(slot);
+    double reach = pool.reach;
+    int self = index.placeOf(slot) >= pool.first ? 1 : 0;
+    double guess = Math.min(Ranked.bound(item) * unit / k, block.reach() + reach);
+    float limit = Threshold.find(out, at, count, k + self, (float) (guess * guess));
+    int others = Kernel.ACTIVE.countUnder(out, at, count, limit) - self;
+    if (others < k || cell == index.shape.wildCell()) {
+      return Ranked.bound(item);
+    }
+    // Each computed square plus its doubt is at least zero, p's own too, so keeping that one is
+    // safe.
+    double doubt = index.shape.margins().square(block.reach(), reach) * SUM_MARGIN;
+    double sum =
+        (Kernel.ACTIVE.sumUnder(out, at, count, limit, out, at) + doubt * (others + self))
+            * SUM_MARGIN;
+    // Rows beyond k can be left out. Those in the rim each take at least its square with them.
+    float rim = Math.min(limit * RIM, Float.MAX_VALUE);
+    int inRim = others + self - Kernel.ACTIVE.countUnder(out, at, count, rim);
+    int kept = Math.max(k, others - inRim);
+    sum -= (double) (others - kept) * rim;
+    float coarse = Kernel.ACTIVE.sumUnder(out, at, count, limit, pool.coarseness, 0);
+    double error = index.shape.error(cell, Margins.up(coarse * SUM_MARGIN / kept)) + pool.slack;
+    return Math.min(Ranked.bound(item), score(sum / kept, cell, block, slot % WIDTH, error));
+  }
+
+  /** The bound from a mean square between decoded positions, in the records' own units. */
+  private double score(double meanSquare, int cell, Block block, int row, double othersError) {
+    return k
+        * (Math.sqrt(Math.max(0, meanSquare)) + index.shape.error(cell, block, row) + othersError)
+        / unit;
+  }
+}

@@ -1,0 +1,229 @@
+package aloof.index.search;
+
+import static aloof.kernel.BlockLayout.WIDTH;
+
+import aloof.index.build.Block;
+import aloof.task.Scheduler;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * The rungs of the bound ladder that need only one index. Every record waits on exactly one rung
+ * with a bound on its score, until a cut-off settles it or it leaves from the top. Not safe for two
+ * calls at once.
+ */
+public final class Climber {
+  /** A rung's name, its records so far, and the time spent on reaching it. */
+  public record Tally(String name, long settled, long open, long nanos) {}
+
+  /** Gives new bounds to some items from the rung below, which are in slot order. */
+  private interface Step {
+    List<Ranking> run(long[] items, double floor);
+  }
+
+  private interface CellStep {
+    void run(CellBounds bounds, int cell, long[] items, int from, int to, Ranking into);
+  }
+
+  private final class Rung {
+    final String name;
+
+    /** How many items it takes from below for each one that leaves the top. */
+    final double share;
+
+    final Step step;
+    final Ranking waiting = new Ranking();
+    long settled;
+    long nanos;
+
+    Rung(String name, double share, Step step) {
+      this.name = name;
+      this.share = share;
+      this.step = step;
+    }
+
+    /** The lowest rung's items are whole blocks. */
+    long records(long item) {
+      Block block = index.blockOf(Ranked.number(item));
+      return this == reach ? block.records() : block.copies(Ranked.number(item) % WIDTH);
+    }
+
+    void settle(Ranking items, double cutoff) {
+      items.drop(cutoff, item -> settled += records(item));
+    }
+
+    Tally tally() {
+      return new Tally(name, settled, waiting.stream().map(this::records).sum(), nanos);
+    }
+  }
+
+  /** The steps of one climb, as multiples of each rung's share. */
+  private static final double[] WIDTHS = {0.35, 0.65};
+
+  /** Records lifted at once, so that those that settle are never all held. */
+  private static final int SLICE = 1 << 17;
+
+  /** Items that are worth waking a core for. */
+  private static final int CORE_ITEMS = 512;
+
+  /** Each core holds a {@link Pool} of up to a megabyte, and more would only wait for memory. */
+  private static final int MAX_CORES = 16;
+
+  /** The most cells that lend rows to another's pool. */
+  private static final int LENDERS = 12;
+
+  private final Index index;
+  private final int k;
+  private final Scheduler scheduler;
+  private final ProbeBounds probes;
+  private final int nodeCells;
+  private final Rung reach;
+  private final Rung moments;
+  private final Rung near;
+  private final Rung top;
+  private final List<Rung> rungs;
+
+  /** The least bound that left the top in the last climb, or else its floor. */
+  private double level;
+
+  public Climber(Index index, int k, Scheduler scheduler) {
+    this.index = index;
+    this.k = k;
+    this.scheduler = scheduler;
+    probes = new ProbeBounds(index, k, scheduler);
+    int times = breadth(k);
+    nodeCells = 32 * times;
+    reach = new Rung("cell reach", 0, (_, _) -> List.of());
+    moments = new Rung("cell moments", 512.0 / WIDTH, byCell(CellBounds::byMoments));
+    Rung inner = new Rung("inner rows", 128, byPool(256 * times, 0));
+    Rung own = new Rung("own cell", 48, byPool(1536 * times, LENDERS));
+    near = new Rung("near cells", 12, byProbe(4 * times));
+    top = new Rung("own node", 3, byProbe(nodeCells));
+    rungs = List.of(reach, moments, inner, own, near, top);
+    long start = scheduler.nanos();
+    CellBounds bounds = new CellBounds(index, k);
+    for (int cell = 0; cell < index.cells.length; cell++) {
+      bounds.byReach(cell, reach.waiting);
+    }
+    reach.nanos = scheduler.nanos() - start;
+  }
+
+  /** A larger k needs this many times the rows to choose its neighbors from. */
+  public static int breadth(int k) {
+    return Math.ceilDiv(k, 64);
+  }
+
+  /**
+   * Settles what is under the cut-off, moves records at or over the floor up the rungs, best bound
+   * first, and returns about {@code beam} from the top as {@link Ranked} items that number slots.
+   */
+  public long[] climb(double cutoff, double floor, int beam) {
+    // Small steps first: once the top holds a beam, nothing under its last needs to climb yet.
+    for (double width : WIDTHS) {
+      double bar = Math.max(floor, top.waiting.boundAt(beam));
+      for (int r = 1; r < rungs.size(); r++) {
+        long most = (long) Math.ceil(width * beam * rungs.get(r).share);
+        lift(rungs.get(r - 1), rungs.get(r), cutoff, bar, most);
+      }
+    }
+    rungs.forEach(rung -> rung.settle(rung.waiting, cutoff));
+    long[] best = top.waiting.take(floor, beam);
+    level = Arrays.stream(best).mapToDouble(Ranked::bound).min().orElse(floor);
+    for (long item : best) {
+      probes.fileByValues(Ranked.number(item));
+    }
+    return best;
+  }
+
+  /** Moves about this many of the best items at or over the floor to the next rung. */
+  private void lift(Rung below, Rung rung, double cutoff, double floor, long most) {
+    long start = scheduler.nanos();
+    long[] items = below.waiting.take(floor, most);
+    Ranked.sortByNumber(items);
+    if (below == moments) {
+      // Every higher rung costs more than looking a record up.
+      items = Arrays.stream(items).filter(item -> !liftByRecall(item)).toArray();
+    }
+    int slice = below == reach ? SLICE / WIDTH : SLICE;
+    for (int from = 0; from < items.length; from += slice) {
+      long[] part = Arrays.copyOfRange(items, from, Math.min(items.length, from + slice));
+      for (Ranking result : rung.step.run(part, floor)) {
+        rung.settle(result, cutoff);
+        rung.waiting.addAll(result);
+      }
+    }
+    rung.nanos += scheduler.nanos() - start;
+  }
+
+  /** If an earlier run probed an item's record, puts it straight on that probe's rung. */
+  private boolean liftByRecall(long item) {
+    ProbeBounds.Recalled known = probes.recall(Ranked.number(item));
+    if (known != null) {
+      Rung rung = known.cells() < nodeCells ? near : top;
+      rung.waiting.add(Math.min(Ranked.bound(item), known.bound()), Ranked.number(item));
+    }
+    return known != null;
+  }
+
+  /** The highest bound that still waits here, or -1. */
+  public double rest() {
+    return rungs.stream().mapToDouble(rung -> rung.waiting.best()).max().orElseThrow();
+  }
+
+  /** How many records their block's reach can't rank behind those that last left the top. */
+  public long beyondReach() {
+    return index.records()
+        - reach.settled
+        - reach.waiting.stream()
+            .filter(item -> Ranked.bound(item) < level)
+            .map(reach::records)
+            .sum();
+  }
+
+  public List<Tally> tallies() {
+    return rungs.stream().map(Rung::tally).toList();
+  }
+
+  private Step byProbe(int cells) {
+    return (items, floor) -> List.of(probes.probe(items, cells, floor, cells == nodeCells));
+  }
+
+  private Step byPool(int rows, int lenders) {
+    return byCell(
+        (bounds, cell, items, from, to, into) ->
+            bounds.byPool(cell, rows, lenders, items, from, to, into));
+  }
+
+  private Step byCell(CellStep step) {
+    return (items, _) -> {
+      int cores = Math.min(MAX_CORES, scheduler.cores());
+      Ranking[] results = new Ranking[Math.clamp(items.length / CORE_ITEMS, 1, cores)];
+      scheduler.parallel(
+          results.length,
+          part -> {
+            results[part] = new Ranking();
+            CellBounds bounds = new CellBounds(index, k);
+            int from = cellEdge(items, items.length * part / results.length);
+            int end = cellEdge(items, items.length * (part + 1) / results.length);
+            for (int to; from < end; from = to) {
+              to = cellEdge(items, from + 1);
+              step.run(bounds, cellOf(items[from]), items, from, to, results[part]);
+            }
+          });
+      return List.of(results);
+    };
+  }
+
+  /** The first place from this one that is not inside one cell's items. */
+  private int cellEdge(long[] items, int from) {
+    int at = from;
+    while (at > 0 && at < items.length && cellOf(items[at]) == cellOf(items[at - 1])) {
+      at++;
+    }
+    return at;
+  }
+
+  private int cellOf(long item) {
+    return index.cellOf(Ranked.number(item));
+  }
+}

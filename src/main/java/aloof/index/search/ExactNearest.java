@@ -1,0 +1,64 @@
+package aloof.index.search;
+
+import aloof.index.build.Block;
+import aloof.model.Score;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Also remembers each row that might be among the k nearest, and measures from the stored values
+ * those that still might at the end.
+ */
+final class ExactNearest extends Nearest {
+  private record Suspect(double lower, int[] refs) {}
+
+  private final Index index;
+  private final Search.Query query;
+  private final List<Suspect> suspects = new ArrayList<>();
+  private final List<Search.Neighbor> found = new ArrayList<>();
+
+  ExactNearest(Index index, Search.Query query, int k, double radius) {
+    super(index.layout, k, radius);
+    this.index = index;
+    this.query = query;
+  }
+
+  @Override
+  void offer(Block block, int row, float square, float doubt, float error) {
+    double lower = Math.sqrt(Math.max(0, (double) square - doubt)) - error * (1 + 0x1p-21);
+    if (lower > radius) {
+      return;
+    }
+    super.offer(block, row, square, doubt, error);
+    suspects.add(new Suspect(lower, block.refs(index.layout, row)));
+    // Float32 can't rank the neighbors of a very distant query, so their number must be bounded.
+    if (suspects.size() >= 8 * k + 256) {
+      suspects.removeIf(suspect -> suspect.lower > radius);
+      if (suspects.size() >= 4 * k + 128) {
+        measure();
+      }
+    }
+  }
+
+  /** The k nearest within the query's radius so far, nearest first. */
+  List<Search.Neighbor> measure() {
+    double limit = found.size() == k ? Math.nextDown(found.getLast().square()) : query.square();
+    for (Suspect suspect : suspects) {
+      if (suspect.lower <= radius) {
+        index.pieces.expect(suspect.refs[0]);
+      }
+    }
+    for (Suspect suspect : suspects) {
+      if (suspect.lower <= radius) {
+        double square = Score.squaredDistance(index.point(suspect.refs[0]), query.point());
+        for (int copy = 0; square <= limit && copy < Math.min(k, suspect.refs.length); copy++) {
+          found.add(new Search.Neighbor(square, suspect.refs[copy]));
+        }
+      }
+    }
+    suspects.clear();
+    found.sort(Search.Neighbor.NEAREST_FIRST);
+    found.subList(Math.min(k, found.size()), found.size()).clear();
+    return found;
+  }
+}

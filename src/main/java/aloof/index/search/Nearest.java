@@ -1,0 +1,116 @@
+package aloof.index.search;
+
+import static aloof.kernel.BlockLayout.WIDTH;
+
+import aloof.index.build.Block;
+import aloof.index.build.Threshold;
+import aloof.kernel.BlockLayout;
+import aloof.kernel.Kernel;
+import java.util.Arrays;
+
+/**
+ * What one query has found so far: upper bounds on the distances of different records, in the
+ * frame's units. They pile up unordered and are thinned by counting, which costs a tenth of a
+ * heap's branches.
+ */
+class Nearest {
+  final int k;
+
+  /** No record beyond this can matter. */
+  double radius;
+
+  private final BlockLayout layout;
+  private float[] uppers = {};
+  private int[] refs = {};
+  private int size;
+
+  Nearest(BlockLayout layout, int k, double radius) {
+    this.layout = layout;
+    this.k = k;
+    this.radius = radius;
+  }
+
+  /**
+   * Copies of some queries' radii, for scanners to read. A {@code Nearest} changes with each offer,
+   * so it mostly lies in another core's cache.
+   */
+  static double[] radii(Nearest[] all) {
+    return Arrays.stream(all).mapToDouble(nearest -> nearest.radius).toArray();
+  }
+
+  /**
+   * Takes a row whose distance is at most {@code upper}, and whose computed square may be within
+   * the radius.
+   */
+  void offer(Block block, int row, float square, float doubt, float error) {
+    // The factor covers these three roundings and the one in `error`.
+    float upper = ((float) Math.sqrt(Math.abs(square + doubt)) + error) * (1 + 0x1p-21f);
+    int copies = Math.min(k, block.copies(row));
+    for (int copy = 0; copy < copies && upper < radius; copy++) {
+      if (size == uppers.length) {
+        makeRoom();
+      }
+      refs[size] = copy == 0 ? block.ref(layout, row) : block.refs(layout, row)[copy];
+      uppers[size++] = upper;
+    }
+  }
+
+  private void makeRoom() {
+    int capacity = Math.ceilDiv(2 * k + 16, WIDTH) * WIDTH;
+    if (uppers.length < capacity) {
+      // Most queries come with a tight radius and find next to nothing.
+      uppers = Arrays.copyOf(uppers, size == 0 ? 8 : capacity);
+      refs = Arrays.copyOf(refs, uppers.length);
+      return;
+    }
+    thin();
+    if (size > k + k / 2) {
+      sort();
+    }
+  }
+
+  /** Keeps the k smallest and few more, ties aside. */
+  void thin() {
+    if (uppers.length % WIDTH != 0 || size <= k) {
+      return;
+    }
+    Arrays.fill(uppers, size, uppers.length, Float.POSITIVE_INFINITY);
+    float limit = Threshold.find(uppers, 0, uppers.length, k, uppers[size - 1]);
+    int kept = 0;
+    for (int at = 0; at < uppers.length; at += WIDTH) {
+      for (int bits = Kernel.ACTIVE.under(uppers, at, limit); bits != 0; bits &= bits - 1) {
+        int i = at + Integer.numberOfTrailingZeros(bits);
+        refs[kept] = refs[i];
+        uppers[kept++] = uppers[i];
+      }
+    }
+    size = kept;
+    radius = Math.min(radius, limit);
+  }
+
+  /** Keeps exactly the k smallest, in order. */
+  void sort() {
+    long[] items = thinned();
+    Arrays.sort(items);
+    size = Math.min(size, k);
+    for (int i = 0; i < size; i++) {
+      uppers[i] = (float) Ranked.bound(items[i]);
+      refs[i] = Ranked.number(items[i]);
+    }
+    if (size == k) {
+      radius = Math.min(radius, uppers[k - 1]);
+    }
+  }
+
+  private long[] thinned() {
+    thin();
+    long[] items = new long[size];
+    Arrays.setAll(items, i -> Ranked.item(uppers[i], refs[i]));
+    return items;
+  }
+
+  /** The k nearest and few more. */
+  Witnesses witnesses() {
+    return size == 0 ? Witnesses.NONE : new Witnesses(thinned());
+  }
+}

@@ -1,0 +1,129 @@
+package aloof.index.search;
+
+import static aloof.kernel.BlockLayout.WIDTH;
+
+import aloof.index.build.Block;
+import aloof.index.build.Margins;
+import aloof.index.build.Shape;
+import aloof.index.build.Trainer;
+import aloof.kernel.BlockLayout;
+import aloof.kernel.Kernel;
+import java.util.Arrays;
+
+/**
+ * Decoded rows among which all of one cell's records look for neighbors: its own innermost, and the
+ * innermost of the cells that overlap it. Each is held as an offset from that one cell's center,
+ * and no row is held twice. For one thread.
+ */
+final class Pool {
+  /** The rows that another cell lends. Its outer ones are rarely anyone's neighbors. */
+  private static final int LOAN = Trainer.CELL_RECORDS / 8;
+
+  /** Fewer don't pay for finding them. */
+  private static final int LEAST_LENDERS = 8;
+
+  /** A lender's center is within this share of the cell's median squared radius. */
+  private static final double OVERLAP = 0.65;
+
+  float[] tile = {};
+
+  /** Each row's {@link BlockLayout#coarseness}. */
+  float[] coarseness = {};
+
+  int blocks;
+
+  /** The place in the cell of the outermost of its own blocks that are here. */
+  int first;
+
+  /** No decoded offset is longer. */
+  double reach;
+
+  /** How much farther than a row of the cell itself a row may be from its record. */
+  double slack;
+
+  private final Index index;
+  private final BlockLayout layout;
+  private final Shape shape;
+  private final NearCells nearCells;
+  private final float[] gap;
+
+  /** Keeps the compiler from removing the fetches. */
+  int touched;
+
+  Pool(Index index) {
+    this.index = index;
+    layout = index.layout;
+    shape = index.shape;
+    nearCells = new NearCells(index);
+    gap = layout.newRows(1);
+  }
+
+  /** Starts afresh with about this many of a cell's own rows. */
+  void fill(int cell, int rows) {
+    blocks = 0;
+    slack = 0;
+    first = Math.max(0, Block.inner(index.cells[cell], rows));
+    reach = index.cells[cell][first].reach();
+    add(index.cells[cell], first);
+  }
+
+  /** Adds rows from about this many other cells. */
+  void borrow(int cell, int lenders) {
+    if (lenders < LEAST_LENDERS || cell == shape.wildCell() || shape.anchors()[cell] != null) {
+      return;
+    }
+    Block[] own = index.cells[cell];
+    double radius = own[own.length / 2].reach();
+    int found = nearCells.find(shape.tree().centers, cell * layout.stride(), lenders + 1);
+    for (int i = 0; i < Math.min(found, 2 * lenders); i++) {
+      int lender = nearCells.cell(i);
+      // Cells overlap only in many dimensions. In few, another's inner rows are too far to help.
+      if (nearCells.square(i) < OVERLAP * radius * radius
+          && lender != cell
+          && shape.anchors()[lender] == null) {
+        borrow(cell, lender, radius);
+      }
+    }
+  }
+
+  /**
+   * Rounding the gap between the centers, and then its sum with an offset, each move a row by at
+   * most u times the new reach. Its norm is summed afresh, so {@link Margins} holds for its
+   * squares.
+   */
+  private void borrow(int cell, int lender, double radius) {
+    Block[] lent = index.cells[lender];
+    int from = Block.inner(lent, LOAN);
+    // A much wider cell would raise the margins of all rows.
+    if (from < 0 || lent[from].reach() > 2 * radius) {
+      return;
+    }
+    int stride = layout.stride();
+    float[] centers = shape.tree().centers;
+    float square =
+        Kernel.ACTIVE.center(stride, centers, lender * stride, centers, cell * stride, gap, 0);
+    int start = blocks;
+    add(lent, from);
+    for (int b = start; b < blocks; b++) {
+      Kernel.ACTIVE.move(stride, tile, b * layout.tileFloats(), gap);
+    }
+    double far =
+        (Math.sqrt(square) + lent[from].reach()) * (1 + shape.margins().gamma()) + Margins.TINY;
+    reach = Math.max(reach, far);
+    slack = Math.max(slack, shape.error(lender, 0) + Margins.position(far));
+  }
+
+  private void add(Block[] cell, int from) {
+    int needed = blocks + cell.length - from;
+    if (coarseness.length < needed * WIDTH) {
+      coarseness = Arrays.copyOf(coarseness, (needed + needed / 2) * WIDTH);
+      tile = Arrays.copyOf(tile, (needed + needed / 2) * layout.tileFloats());
+    }
+    touched += Block.touch(cell, from, cell.length);
+    for (int b = from; b < cell.length; b++, blocks++) {
+      int[] data = cell[b].data();
+      Kernel.ACTIVE.decode(layout, data, cell[b].live(), tile, blocks * layout.tileFloats());
+      Kernel.ACTIVE.coarseness(layout, data, coarseness, blocks * WIDTH);
+    }
+  }
+}

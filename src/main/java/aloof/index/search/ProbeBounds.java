@@ -1,0 +1,82 @@
+package aloof.index.search;
+
+import aloof.task.Scheduler;
+import com.google.common.collect.Lists;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Bounds on scores from probes of the whole index, and all that a climb asks of the {@link
+ * NeighborCache} or leaves in it.
+ */
+final class ProbeBounds {
+  /** A bound from the neighbors that an earlier probe of this many cells found. */
+  record Recalled(double bound, int cells) {}
+
+  private final Index index;
+  private final int k;
+  private final double unit;
+  private final Prober prober;
+
+  ProbeBounds(Index index, int k, Scheduler scheduler) {
+    this.index = index;
+    this.k = k;
+    unit = index.shape.frame().unit;
+    prober = new Prober(index, scheduler);
+  }
+
+  /**
+   * Gives new bounds to some {@link Ranked} items that number slots.
+   *
+   * @param last whether a near miss of the floor is worth reading its neighbors, which costs a
+   *     tenth of what the gateway would do next
+   */
+  Ranking probe(long[] items, int cells, double floor, boolean last) {
+    List<Integer> refs =
+        Arrays.stream(items).mapToObj(item -> index.ref(Ranked.number(item))).toList();
+    refs.forEach(index.pieces::expect);
+    double[] radii = new double[items.length];
+    Arrays.fill(radii, Double.POSITIVE_INFINITY);
+    double[] bounds = new double[items.length];
+    prober.probe(
+        Lists.transform(refs, index::point),
+        radii,
+        NeighborCache.withSpare(k + 1),
+        cells,
+        (q, found) -> {
+          double bound = found.score(k, unit);
+          boolean nearMiss = last && bound >= floor && bound < floor * Search.LOOSENESS;
+          Witnesses near = nearMiss ? found.measured(index, index.point(refs.get(q))) : found;
+          bounds[q] =
+              index
+                  .memory
+                  .add(new NeighborCache.Ref(refs.get(q)), near, k + 1, cells)
+                  .score(k, unit);
+        });
+    Ranking into = new Ranking();
+    for (int q = 0; q < items.length; q++) {
+      into.add(Math.min(Ranked.bound(items[q]), bounds[q]), Ranked.number(items[q]));
+    }
+    return into;
+  }
+
+  /** Null unless an earlier run probed the slot's record. */
+  @Nullable Recalled recall(int slot) {
+    NeighborCache.Entry known = index.memory.inherited() ? entry(slot) : null;
+    return known == null ? null : new Recalled(known.witnesses().score(k, unit), known.cells());
+  }
+
+  /** Files a record's neighbors under its values too, which is how the gateway will ask. */
+  void fileByValues(int slot) {
+    NeighborCache.Entry known = entry(slot);
+    NeighborCache.Key key = new NeighborCache.Point(index.point(index.ref(slot)));
+    if (known != null && index.memory.recall(key, k + 1, known.cells()) == null) {
+      var _ = index.memory.add(key, known.witnesses(), k + 1, known.cells());
+    }
+  }
+
+  private NeighborCache.@Nullable Entry entry(int slot) {
+    return index.memory.recall(new NeighborCache.Ref(index.ref(slot)), k + 1, 0);
+  }
+}

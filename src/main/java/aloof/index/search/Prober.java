@@ -1,0 +1,168 @@
+package aloof.index.search;
+
+import aloof.task.Scheduler;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntConsumer;
+import java.util.function.Supplier;
+
+/**
+ * Looks for neighbors only in the {@link Stretches} chosen for each query, in waves from the most
+ * promising. It reads no stored value.
+ *
+ * <p>Fetching a stretch costs as much as measuring ten queries against it. So all cores work on one
+ * large batch of queries, and deal out the stretches.
+ */
+final class Prober {
+  /** Takes what was found for a query. It is called from several threads. */
+  interface Receiver {
+    void accept(int query, Witnesses found);
+  }
+
+  /** Each query also holds about 4k floats of neighbors. */
+  private static final int BATCH_FLOATS = 16_384 * 40;
+
+  /** Deep probes take smaller batches, so that their lists of visits stay under 32 MB. */
+  private static final int BATCH_VISITS = 1 << 21;
+
+  /** The queries, and the visits, that a core takes at once. */
+  private static final int QUERIES = 64;
+
+  private static final int VISITS = 512;
+
+  /** A further core is woken for each this many such portions. */
+  private static final int PORTIONS_PER_CORE = 2;
+
+  private final Index index;
+  private final Scheduler scheduler;
+  private final Stretches stretches;
+
+  Prober(Index index, Scheduler scheduler) {
+    this.index = index;
+    this.scheduler = scheduler;
+    stretches = new Stretches(index);
+  }
+
+  /**
+   * For each point, finds about the k nearest within its radius, in the frame's units.
+   *
+   * @param cells about how many cells' worth of rows to look at
+   */
+  void probe(List<double[]> points, double[] radii, int k, int cells, Receiver receiver) {
+    int most =
+        Math.min(
+            BATCH_FLOATS / Math.max(index.layout.stride(), k / 2),
+            Math.max(QUERIES, BATCH_VISITS / stretches.wanted(cells)));
+    for (int left = Math.ceilDiv(radii.length, most), from = 0, to; left > 0; left--, from = to) {
+      int first = from;
+      to = from + (radii.length - from) / left;
+      new Batch(points.subList(from, to), Arrays.copyOfRange(radii, from, to), k, cells)
+          .run((query, found) -> receiver.accept(first + query, found));
+    }
+  }
+
+  /** Deals out the numbers under {@code count} in portions. Each core makes its own task. */
+  private void deal(int count, int portion, Supplier<IntConsumer> tasks) {
+    AtomicInteger next = new AtomicInteger();
+    IntConsumer core =
+        _ -> {
+          IntConsumer task = tasks.get();
+          for (int from; (from = next.getAndAdd(portion)) < count; ) {
+            for (int i = from; i < Math.min(count, from + portion); i++) {
+              task.accept(i);
+            }
+          }
+        };
+    int cores = Math.min(scheduler.cores(), count / portion / PORTIONS_PER_CORE);
+    if (cores > 1) {
+      scheduler.parallel(cores, core);
+    } else if (count > 0) {
+      core.accept(0);
+    }
+  }
+
+  private final class Batch {
+    private final Queries queries;
+    private final Nearest[] nearest;
+    private final int waves;
+
+    /** Each query's stretches by wave. */
+    private final int[][][] routes;
+
+    Batch(List<double[]> points, double[] radii, int k, int cells) {
+      queries = new Queries(index, radii.length);
+      nearest = new Nearest[radii.length];
+      routes = new int[radii.length][][];
+      int[] sizes = stretches.waves(cells);
+      waves = sizes.length;
+      deal(
+          radii.length,
+          QUERIES,
+          () -> {
+            StretchChooser chooser = new StretchChooser(index, stretches, cells, sizes);
+            return q -> {
+              queries.set(q, points.get(q));
+              nearest[q] = new Nearest(index.layout, k, radii[q]);
+              routes[q] = chooser.choose(queries, q);
+            };
+          });
+    }
+
+    void run(Receiver receiver) {
+      for (int wave = 0; wave < waves; wave++) {
+        scan(visits(wave));
+        IntConsumer after =
+            wave + 1 < waves
+                ? q -> nearest[q].thin()
+                : q -> receiver.accept(q, nearest[q].witnesses());
+        deal(queries.count, QUERIES, () -> after);
+      }
+    }
+
+    /** Each is a stretch above a query. They are sorted by counting. */
+    private long[] visits(int wave) {
+      int[] starts = new int[stretches.count() + 1];
+      for (int[][] route : routes) {
+        for (int stretch : route[wave]) {
+          starts[stretch + 1]++;
+        }
+      }
+      for (int stretch = 1; stretch < starts.length; stretch++) {
+        starts[stretch] += starts[stretch - 1];
+      }
+      long[] visits = new long[starts[stretches.count()]];
+      for (int q = 0; q < routes.length; q++) {
+        for (int stretch : routes[q][wave]) {
+          visits[starts[stretch]++] = (long) stretch << 32 | q;
+        }
+      }
+      return visits;
+    }
+
+    private void scan(long[] visits) {
+      double[] radii = Nearest.radii(nearest);
+      deal(
+          Math.ceilDiv(visits.length, VISITS),
+          1,
+          () -> {
+            Scanner scanner = new Scanner(index, queries, nearest, radii, VISITS);
+            return part ->
+                scan(scanner, visits, part * VISITS, Math.min(visits.length, (part + 1) * VISITS));
+          });
+    }
+
+    private void scan(Scanner scanner, long[] visits, int from, int to) {
+      for (int i = from; i < to; i++) {
+        scanner.expect((int) visits[i]);
+      }
+      for (int i = from; i < to; i++) {
+        int stretch = (int) (visits[i] >> 32);
+        scanner.admit(stretches.cell(stretch), (int) visits[i]);
+        if (i + 1 == to || visits[i + 1] >> 32 != stretch) {
+          scanner.probe(stretches.cell(stretch), stretches.from(stretch), stretches.to(stretch));
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,129 @@
+package aloof.index.search;
+
+import static aloof.index.search.Ranked.bound;
+
+import aloof.model.RecordId;
+import com.google.common.hash.Hashing;
+import java.util.Arrays;
+import java.util.function.LongConsumer;
+import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/**
+ * {@link Ranked} items, from which the highest can be taken in bulk. Bounds are rounded up to
+ * float32.
+ */
+public final class Ranking {
+  private long[] items = new long[16];
+
+  private int size;
+
+  /**
+   * A float32 above any possible score (at most 6.4e34), in an order that looks random and depends
+   * only on the id.
+   */
+  public static double unbounded(RecordId id) {
+    return (float)
+        (1e37
+            * (2
+                + Hashing.murmur3_32_fixed().hashBytes(id.bytes().asReadOnlyByteBuffer()).asInt()
+                    * 0x1p-32));
+  }
+
+  void add(double bound, int number) {
+    float rounded = (float) bound;
+    add(Ranked.item(rounded < bound ? Math.nextUp(rounded) : rounded, number));
+  }
+
+  private void add(long item) {
+    if (size == items.length) {
+      items = Arrays.copyOf(items, size + size / 2);
+    }
+    items[size++] = item;
+  }
+
+  void addAll(Ranking other) {
+    for (int i = 0; i < other.size; i++) {
+      add(other.items[i]);
+    }
+  }
+
+  LongStream stream() {
+    return Arrays.stream(items, 0, size);
+  }
+
+  public int size() {
+    return size;
+  }
+
+  /** The highest bound, or -1 if there is none. */
+  public double best() {
+    long best = -1;
+    for (int i = 0; i < size; i++) {
+      best = Math.max(best, items[i]);
+    }
+    return best < 0 ? -1 : bound(best);
+  }
+
+  /** The bound in this place from the top, counted from 1, or -1 if there are too few. */
+  double boundAt(int place) {
+    if (size < place) {
+      return -1;
+    }
+    long[] sorted = Arrays.copyOf(items, size);
+    Arrays.sort(sorted);
+    return bound(sorted[size - place]);
+  }
+
+  /**
+   * Removes and returns the highest items at or over the floor: all, or roughly {@code most} of
+   * them.
+   */
+  public long[] take(double floor, long most) {
+    int start = moveToEnd(0, item -> bound(item) >= floor);
+    if (size - start > most) {
+      // A sample's quantile will do, since the order of work is only a matter of speed.
+      int step = (int) Math.max(1, most / 64);
+      int first = start;
+      long[] sample =
+          IntStream.range(0, (size - start) / step)
+              .mapToLong(i -> items[first + i * step])
+              .toArray();
+      Arrays.sort(sample);
+      long least = sample[(int) Math.max(0, sample.length - Math.max(1, most / step))];
+      start = moveToEnd(start, item -> item >= least);
+    }
+    long[] taken = Arrays.copyOfRange(items, start, size);
+    cut(start);
+    return taken;
+  }
+
+  /** Removes the items under the cut-off, and shows them to the caller. */
+  void drop(double cutoff, LongConsumer dropped) {
+    int start = moveToEnd(0, item -> bound(item) < cutoff);
+    for (int i = start; i < size; i++) {
+      dropped.accept(items[i]);
+    }
+    cut(start);
+  }
+
+  private void cut(int kept) {
+    size = kept;
+    if (items.length > 4 * size + 4096) {
+      items = Arrays.copyOf(items, 2 * size + 16);
+    }
+  }
+
+  private int moveToEnd(int from, LongPredicate chosen) {
+    int start = size;
+    for (int i = size - 1; i >= from; i--) {
+      long item = items[i];
+      if (chosen.test(item)) {
+        items[i] = items[--start];
+        items[start] = item;
+      }
+    }
+    return start;
+  }
+}

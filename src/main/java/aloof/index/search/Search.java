@@ -1,0 +1,228 @@
+package aloof.index.search;
+
+import static aloof.kernel.BlockLayout.WIDTH;
+
+import aloof.kernel.Kernel;
+import aloof.task.Scheduler;
+import com.google.common.collect.Lists;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Nearest neighbors in an index, for many queries at once. A query's own record counts as one. */
+public final class Search {
+  /**
+   * A scaled point, and the squared radius at or under which its neighbors are wanted.
+   *
+   * @param salt hides a candidate in the {@link NeighborCache}; otherwise 0
+   */
+  public record Query(double[] point, double square, long salt) {
+    public Query(double[] point, double square) {
+      this(point, square, 0);
+    }
+  }
+
+  /** A record and its defining squared distance. */
+  public record Neighbor(double square, int ref) {
+    static final Comparator<Neighbor> NEAREST_FIRST = (a, b) -> Double.compare(a.square, b.square);
+
+    public static double[] squares(List<Neighbor> neighbors) {
+      double[] squares = new double[neighbors.size()];
+      Arrays.setAll(squares, i -> neighbors.get(i).square);
+      return squares;
+    }
+  }
+
+  /**
+   * How to probe.
+   *
+   * @param cells how many of each query's nearest cells to look at
+   * @param measured whether to measure what is found from the stored values
+   * @param own whether the queries are the bank's own records, which the {@link NeighborCache} may
+   *     keep
+   */
+  public record Probe(int cells, boolean measured, boolean own) {}
+
+  /** Floats of queries in one pass over the cells: they should stay in the second-level cache. */
+  private static final int BATCH_FLOATS = 2048 * 40;
+
+  /** The index's bounds on distances are rarely looser than this. */
+  static final double LOOSENESS = 1.012;
+
+  private final Index index;
+  private final Scheduler scheduler;
+  private final double unit;
+  private final int stride;
+
+  public Search(Index index, Scheduler scheduler) {
+    this.index = index;
+    this.scheduler = scheduler;
+    unit = index.shape.frame().unit;
+    stride = index.layout.stride();
+  }
+
+  /** For each query, rising upper bounds on the squared distances of up to k different records. */
+  public double[][] probe(List<Query> queries, int k, Probe how) {
+    Witnesses[] found = new Witnesses[queries.size()];
+    NeighborCache.Key[] keys = new NeighborCache.Key[queries.size()];
+    for (int q = 0; how.own && q < found.length; q++) {
+      keys[q] = new NeighborCache.Point(queries.get(q).point);
+      NeighborCache.Entry known = index.memory.recall(keys[q], k, how.cells);
+      if (known != null) {
+        found[q] = known.witnesses();
+      }
+    }
+    int[] open = IntStream.range(0, found.length).filter(q -> found[q] == null).toArray();
+    probe(
+        Arrays.stream(open).mapToObj(queries::get).toList(),
+        how.own ? NeighborCache.withSpare(k) : k,
+        how,
+        (i, near) -> {
+          int q = open[i];
+          Witnesses best = how.measured ? near.measured(index, queries.get(q).point) : near;
+          found[q] = how.own ? index.memory.add(keys[q], best, k, how.cells) : best;
+        });
+    double[][] squares = new double[found.length][];
+    Arrays.setAll(squares, q -> found[q].squares(k, queries.get(q).square, unit));
+    return squares;
+  }
+
+  /** What a probe finds, to be measured by the caller. */
+  Witnesses[] witnesses(List<Query> queries, int k, int cells) {
+    Witnesses[] found = new Witnesses[queries.size()];
+    probe(queries, k, new Probe(cells, true, false), (q, near) -> found[q] = near);
+    return found;
+  }
+
+  private void probe(List<Query> queries, int k, Probe how, Prober.Receiver receiver) {
+    new Prober(index, scheduler)
+        .probe(
+            Lists.transform(queries, Query::point),
+            queries.stream()
+                .mapToDouble(query -> radius(query) * (how.measured ? LOOSENESS : 1))
+                .toArray(),
+            k,
+            how.cells,
+            receiver);
+  }
+
+  /** Keeps what an exact search for the bank's own records found, for later probes. */
+  public void remember(List<Query> queries, int k, List<List<Neighbor>> found) {
+    for (int q = 0; q < queries.size(); q++) {
+      var _ =
+          index.memory.add(
+              new NeighborCache.Point(queries.get(q).point),
+              Witnesses.of(found.get(q), unit),
+              k,
+              Ball.ALL_CELLS);
+    }
+  }
+
+  /** A range of a list. */
+  interface Range {
+    void run(int from, int to);
+  }
+
+  /** Splits queries over the cores. */
+  void inBatches(int count, Range range) {
+    int size = Math.max(64, Math.ceilDiv(count, scheduler.cores()));
+    scheduler.parallel(
+        Math.ceilDiv(count, size),
+        part -> range.run(part * size, Math.min(count, (part + 1) * size)));
+  }
+
+  /** For each query, exactly its k nearest records within its radius, nearest first. */
+  public List<List<Neighbor>> exact(List<Query> queries, int k) {
+    List<List<Neighbor>> found = new ArrayList<>();
+    for (List<Query> part : Lists.partition(queries, BATCH_FLOATS / stride)) {
+      found.addAll(sweep(part, k, null));
+    }
+    return found;
+  }
+
+  /** With a watcher no cell is skipped, and it sees every square. */
+  List<List<Neighbor>> sweep(List<Query> part, int k, Scanner.@Nullable Watcher watcher) {
+    Queries queries = place(part);
+    float[] columns = index.layout.columns(queries.rows, queries.count);
+    int workers = Math.clamp(index.records() * part.size() / 4_000_000, 1, scheduler.cores());
+    ExactNearest[][] nearest = new ExactNearest[workers][part.size()];
+    AtomicInteger next = new AtomicInteger();
+    scheduler.parallel(
+        workers,
+        w -> {
+          Arrays.setAll(
+              nearest[w], q -> new ExactNearest(index, part.get(q), k, radius(part.get(q))));
+          Scanner scanner = new Scanner(index, queries, nearest[w]);
+          float[] squares = new float[Math.ceilDiv(queries.count, WIDTH) * WIDTH];
+          for (int cell = next.getAndIncrement();
+              cell < index.cells.length;
+              cell = next.getAndIncrement()) {
+            if (index.cells[cell].length > 0) {
+              Kernel.ACTIVE.squares(
+                  stride,
+                  columns,
+                  queries.count,
+                  index.shape.tree().centers,
+                  cell * stride,
+                  squares);
+              admit(
+                  scanner,
+                  cell,
+                  squares,
+                  queries.errors,
+                  watcher == null
+                      ? index.cells[cell][0].reach() + index.shape.centerError(cell)
+                      : Double.POSITIVE_INFINITY);
+              scanner.scan(cell, watcher);
+            }
+          }
+        });
+    List<List<Neighbor>> found = new ArrayList<>(Collections.nCopies(part.size(), List.of()));
+    inBatches(
+        part.size(),
+        (from, to) -> {
+          for (int q = from; q < to; q++) {
+            found.set(q, merge(nearest, q, k));
+          }
+        });
+    return found;
+  }
+
+  private static void admit(
+      Scanner scanner, int cell, float[] squares, double[] errors, double reach) {
+    for (int q = 0; q < errors.length; q++) {
+      if (scanner.reaches(q, (float) Math.sqrt(squares[q]), errors[q], reach)) {
+        scanner.admit(cell, q);
+      }
+    }
+  }
+
+  /** Any worker's radius holds for all, which spares most of their reads. */
+  private static List<Neighbor> merge(ExactNearest[][] workers, int q, int k) {
+    double radius = Double.POSITIVE_INFINITY;
+    for (ExactNearest[] worker : workers) {
+      worker[q].sort();
+      radius = Math.min(radius, worker[q].radius);
+    }
+    List<Neighbor> all = new ArrayList<>();
+    for (ExactNearest[] worker : workers) {
+      worker[q].radius = radius;
+      all.addAll(worker[q].measure());
+    }
+    all.sort(Neighbor.NEAREST_FIRST);
+    return all.subList(0, Math.min(k, all.size()));
+  }
+
+  private Queries place(List<Query> queries) {
+    return Queries.of(index, queries.stream().map(Query::point).toList());
+  }
+
+  private double radius(Query query) {
+    return Math.sqrt(query.square()) * unit * (1 + 0x1p-40);
+  }
+}

@@ -1,0 +1,2 @@
+/** On a loader: reads CSV files. */
+package aloof.ingest.csv;

@@ -1,0 +1,2 @@
+/** On a loader: reads Parquet files. */
+package aloof.ingest.parquet;

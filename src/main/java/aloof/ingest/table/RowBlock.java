@@ -1,0 +1,28 @@
+package aloof.ingest.table;
+
+import org.jspecify.annotations.Nullable;
+
+/** Consecutive rows of a table, not yet converted. Another thread than its maker may read it. */
+public interface RowBlock {
+  /** What is wrong with a row as a whole, and its text. */
+  record Flaw(String column, String reason, String text) {}
+
+  int rows();
+
+  Cells cells(int column);
+
+  /** Where the row is, such as "row 12 (line 13)". */
+  String place(int row);
+
+  /** The progress that this block stands for: bytes of a file, or rows of a query. */
+  long work();
+
+  default @Nullable Flaw flaw(int row) {
+    return null;
+  }
+
+  /** How the table spells numbers that it holds as text. */
+  default NumberText numberText() {
+    return NumberText.POINT_LIKELY;
+  }
+}

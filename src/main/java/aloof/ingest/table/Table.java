@@ -1,0 +1,26 @@
+package aloof.ingest.table;
+
+import java.util.List;
+import java.util.SortedSet;
+import java.util.stream.Stream;
+
+/** A file or a query's result: named columns, read once, in blocks of rows. */
+public interface Table extends AutoCloseable {
+  record Column(String name, boolean list) {}
+
+  /** For messages. */
+  String name();
+
+  List<Column> columns();
+
+  /** Only the {@code wanted} columns of the blocks can be read. */
+  Stream<RowBlock> read(SortedSet<Integer> wanted);
+
+  @Override
+  void close();
+
+  /** Rows in a block, so that its size hardly depends on the table's width. */
+  static int blockRows(int columns) {
+    return Math.clamp(200_000 / columns, 64, 8192);
+  }
+}

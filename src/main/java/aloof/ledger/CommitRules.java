@@ -1,0 +1,64 @@
+package aloof.ledger;
+
+import aloof.model.Entry;
+import aloof.model.Refusal;
+import aloof.proto.Certificate;
+import aloof.proto.Question;
+import aloof.proto.SnapshotRecord;
+import com.google.common.collect.Comparators;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+
+/** What the ledger demands of a list before it publishes it. */
+final class CommitRules {
+  private CommitRules() {}
+
+  /** Returns the list's digest, or throws a refusal that names the broken rule. */
+  static String check(
+      Question question,
+      SnapshotRecord snapshot,
+      List<Entry> list,
+      List<Certificate> certificates) {
+    require(snapshot.getState() == SnapshotRecord.State.READY, "its snapshot is not ready");
+    String digest = Entry.digest(list);
+    long records = 0;
+    for (String bank : snapshot.getBanksList()) {
+      List<Certificate> own = certificates.stream().filter(c -> c.getBank().equals(bank)).toList();
+      require(own.size() == 1, bank + " has not certified it exactly once");
+      Certificate certificate = own.getFirst();
+      require(
+          certificate.getRun() == question.getRun()
+              && certificate.getSnapshot() == question.getSnapshot()
+              && certificate.getDigest().equals(digest),
+          bank + " certified another list, run or snapshot");
+      require(
+          list.stream().filter(entry -> entry.bank().equals(bank)).count()
+              <= certificate.getRecords(),
+          "it names more records of " + bank + " than that bank has");
+      records += certificate.getRecords();
+    }
+    require(certificates.size() == snapshot.getBanksCount(), "a stranger certified it");
+    require(records > question.getNeighbors(), "there are too few records");
+    require(list.size() == Math.min(question.getTop(), records), "its length is wrong");
+    require(
+        Comparators.isInStrictOrder(list, Comparator.<Entry>naturalOrder()), "it is out of order");
+    require(
+        list.stream().map(entry -> Map.entry(entry.bank(), entry.id())).distinct().count()
+            == list.size(),
+        "it names a record twice");
+    require(
+        list.stream().allMatch(entry -> snapshot.getBanksList().contains(entry.bank())),
+        "it names an unknown bank");
+    require(
+        list.stream().allMatch(entry -> Double.isFinite(entry.score()) && entry.score() >= 0),
+        "a score is not a distance sum");
+    return digest;
+  }
+
+  static void require(boolean holds, String otherwise) {
+    if (!holds) {
+      throw new Refusal("The ledger refused the list because " + otherwise + ".");
+    }
+  }
+}

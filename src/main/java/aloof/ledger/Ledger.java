@@ -1,0 +1,488 @@
+package aloof.ledger;
+
+import aloof.model.Entry;
+import aloof.model.Limits;
+import aloof.model.Refusal;
+import aloof.model.Schema;
+import aloof.proto.BankTally;
+import aloof.proto.ChangeSettings;
+import aloof.proto.CutSnapshot;
+import aloof.proto.LedgerCommand;
+import aloof.proto.LedgerSettings;
+import aloof.proto.LedgerState;
+import aloof.proto.NightlySchedule;
+import aloof.proto.Question;
+import aloof.proto.RunRecord;
+import aloof.proto.RunRecord.Status;
+import aloof.proto.RunTally;
+import aloof.proto.SchemaMessage;
+import aloof.proto.SnapshotRecord;
+import aloof.proto.SnapshotRecord.State;
+import aloof.proto.StartRun;
+import aloof.raft.StateMachine;
+import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+
+/**
+ * The consortium's replicated state: the schema, snapshots, runs and committed lists.
+ *
+ * <p>A snapshot goes from CUTTING to READY and then RETIRED, or from CUTTING to ABANDONED. A run
+ * goes from RUNNING to one of the other statuses, once. Every command names the Raft term of its
+ * sender, and is refused once a later term has taken the lead. Time comes only from the commands.
+ */
+public final class Ledger implements StateMachine {
+  public static final String DEPOSED = "Another coordinator has taken the lead.";
+  static final Duration DEFAULT_RETENTION = Duration.ofDays(30);
+  static final int MAX_RUNNING = 64;
+  static final int MAX_KEY_CHARS = 200;
+  private static final int SETTINGS_KEYS_KEPT = 100;
+
+  /** What decides a list. The method, batch and timing don't. */
+  private record Asked(long snapshot, int top, int neighbors) {
+    Asked(Question question) {
+      this(question.getSnapshot(), question.getTop(), question.getNeighbors());
+    }
+  }
+
+  /** What a new leader resumes a run from. */
+  public record Saved(int round, List<Entry> best, RunTally tally) {
+    static final Saved NOTHING = new Saved(0, List.of(), RunTally.getDefaultInstance());
+  }
+
+  private final History history = new History();
+  private final Runnable changed;
+
+  // Guarded by this.
+  private final Set<String> banks = new TreeSet<>();
+  private final Map<Long, Saved> saved = new TreeMap<>();
+  private final List<String> settingsKeys = new ArrayList<>();
+  private final Map<String, Long> runsByKey = new HashMap<>();
+  private final Map<String, Long> snapshotsByKey = new HashMap<>();
+  private final Map<Asked, String> digests = new HashMap<>();
+  private SchemaMessage schema = SchemaMessage.getDefaultInstance();
+  private LedgerSettings settings =
+      LedgerSettings.newBuilder().setRetentionMillis(DEFAULT_RETENTION.toMillis()).build();
+  private long term;
+
+  public Ledger(Runnable changed) {
+    this.changed = changed;
+  }
+
+  public History history() {
+    return history;
+  }
+
+  public synchronized SchemaMessage schema() {
+    return schema;
+  }
+
+  public synchronized List<String> banks() {
+    return List.copyOf(banks);
+  }
+
+  public synchronized LedgerSettings settings() {
+    return settings;
+  }
+
+  public synchronized Saved saved(long run) {
+    return saved.getOrDefault(run, Saved.NOTHING);
+  }
+
+  public RunRecord run(long run) {
+    return history.run(run).orElseThrow(() -> new Refusal("There is no run " + run + "."));
+  }
+
+  public SnapshotRecord snapshot(long version) {
+    return history
+        .snapshot(version)
+        .orElseThrow(() -> new Refusal("There is no snapshot " + version + "."));
+  }
+
+  @Override
+  public String name() {
+    return "ledger";
+  }
+
+  /** Returns, in eight bytes, the number of the run or snapshot that the command made, or 0. */
+  @Override
+  public ByteString apply(long index, ByteString bytes) {
+    LedgerCommand command = Stored.parse(LedgerCommand.parser(), bytes);
+    Stored.checkFormat(command.getFormat());
+    long number = apply(command);
+    changed.run();
+    return ByteString.copyFrom(Longs.toByteArray(number));
+  }
+
+  private synchronized long apply(LedgerCommand command) {
+    if (command.hasLead() ? command.getTerm() < term : command.getTerm() != term) {
+      throw new Refusal(DEPOSED);
+    }
+    long now = command.getNow();
+    switch (command.getKindCase()) {
+      case START -> {
+        return start(command.getStart(), command.getRequestedBy(), now);
+      }
+      case CUT -> {
+        return cut(command.getCut(), command.getRequestedBy(), now);
+      }
+      case LEAD -> lead(command.getLead(), command.getTerm());
+      case PINNED -> pinned(command.getPinned());
+      case ABANDON -> abandon(command.getAbandon());
+      case RETIRE -> retire(command.getRetire());
+      case SAVE -> saveRound(command.getSave());
+      case COMMIT -> commit(command.getCommit(), now);
+      case END -> end(command.getEnd(), now);
+      case SETTINGS -> change(command.getSettings());
+      case FIRE -> fire(command.getFire(), now);
+      case KIND_NOT_SET -> throw new Refusal("The ledger does not know this command.");
+    }
+    return 0;
+  }
+
+  private void lead(LedgerCommand.Lead lead, long newTerm) {
+    term = newTerm;
+    if (history.ledgerId() == 0) {
+      history.found(lead.getLedgerId());
+      schema = lead.getSchema();
+    }
+    // Banks are only ever added: one coordinator's short config must not shrink the pool.
+    banks.addAll(lead.getBanksList());
+  }
+
+  private static String scoped(String requestedBy, String key) {
+    if (key.isEmpty() || key.length() > MAX_KEY_CHARS) {
+      throw new Refusal("A key has 1 to " + MAX_KEY_CHARS + " characters.");
+    }
+    return requestedBy + "/" + key;
+  }
+
+  private long cut(CutSnapshot cut, String requestedBy, long now) {
+    String key = scoped(requestedBy, cut.getKey());
+    return snapshotsByKey.computeIfAbsent(
+        key, _ -> newSnapshot(key, now, now + cut.getDeadlineMillis()));
+  }
+
+  private long newSnapshot(String key, long now, long deadline) {
+    long version = history.snapshots(1).stream().mapToLong(SnapshotRecord::getVersion).sum() + 1;
+    history.change(
+        SnapshotRecord.newBuilder()
+            .setVersion(version)
+            .setKey(key)
+            .setRequestedAt(now)
+            .setDeadline(deadline)
+            .addAllBanks(banks));
+    return version;
+  }
+
+  private void pinned(LedgerCommand.Pinned pinned) {
+    SnapshotRecord snapshot = snapshot(pinned.getSnapshot());
+    if (pinned.getPositionsCount() != snapshot.getBanksCount()) {
+      throw new Refusal("A snapshot needs one position from each bank.");
+    }
+    if (snapshot.getState() == State.CUTTING) {
+      history.change(
+          snapshot.toBuilder().setState(State.READY).addAllPositions(pinned.getPositionsList()));
+    }
+  }
+
+  private void abandon(LedgerCommand.Abandon abandon) {
+    SnapshotRecord snapshot = snapshot(abandon.getSnapshot());
+    if (snapshot.getState() == State.CUTTING) {
+      history.change(
+          snapshot.toBuilder()
+              .setState(State.ABANDONED)
+              .addAllWaitingFor(abandon.getWaitingForList()));
+    }
+  }
+
+  private void retire(long version) {
+    SnapshotRecord snapshot = snapshot(version);
+    if (snapshot.getState() == State.CUTTING || isInUse(version)) {
+      throw new Refusal("Snapshot " + version + " is still being cut or used by a run.");
+    }
+    if (snapshot.getState() == State.READY) {
+      history.change(snapshot.toBuilder().setState(State.RETIRED));
+    }
+  }
+
+  public boolean isInUse(long snapshot) {
+    return history.running().stream().anyMatch(run -> run.getQuestion().getSnapshot() == snapshot);
+  }
+
+  /** Refuses a question that is past a limit. */
+  static void check(Question question) {
+    Limits.checkQuestion(question.getTop(), question.getNeighbors());
+    if (question.getBatch() < 0 || question.getBatch() > Limits.MAX_TOP) {
+      throw new Refusal("batch must be between 1 and 100,000, not " + question.getBatch() + ".");
+    }
+    if (question.getMethod() == Question.Method.UNRECOGNIZED) {
+      throw new Refusal("The method must be ladder or classic.");
+    }
+  }
+
+  private long start(StartRun start, String requestedBy, long now) {
+    String key = scoped(requestedBy, start.getKey());
+    Question question = start.getQuestion().toBuilder().clearRun().build();
+    Long earlier = runsByKey.get(key);
+    if (earlier != null) {
+      RunRecord run = run(earlier);
+      Question.Builder asked = History.brief(run.getQuestion()).toBuilder().clearRun();
+      if (!History.brief(question)
+          .equals((run.getOwnSnapshot() ? asked.clearSnapshot() : asked).build())) {
+        throw new Refusal("This key was used for run " + earlier + ", which asked something else.");
+      }
+      return earlier;
+    }
+    check(question);
+    AuditRules.check(question, history);
+    if (history.running().size() >= MAX_RUNNING) {
+      throw new Refusal("At most " + MAX_RUNNING + " runs can be running at once.");
+    }
+    long version = question.getSnapshot();
+    if (version != 0 && snapshot(version).getState() == State.RETIRED) {
+      throw new Refusal("Snapshot " + version + " was retired and can't be run again.");
+    }
+    if (history.isGone(version)) {
+      throw new Refusal("Snapshot " + version + " was abandoned before every bank had cut it.");
+    }
+    return newRun(key, question, requestedBy, now, now + start.getDeadlineMillis());
+  }
+
+  private long newRun(String key, Question question, String requestedBy, long now, long deadline) {
+    long id = history.runs(1).stream().mapToLong(run -> run.getQuestion().getRun()).sum() + 1;
+    boolean ownSnapshot = question.getSnapshot() == 0;
+    long version = ownSnapshot ? newSnapshot("", now, deadline) : question.getSnapshot();
+    RunRecord.Builder run =
+        RunRecord.newBuilder()
+            .setQuestion(question.toBuilder().setRun(id).setSnapshot(version))
+            .setOwnSnapshot(ownSnapshot)
+            .setKey(key)
+            .setRequestedBy(requestedBy)
+            .setRequestedAt(now)
+            .setDeadline(deadline);
+    snapshot(version)
+        .getBanksList()
+        .forEach(b -> run.getTallyBuilder().addBanksBuilder().setBank(b));
+    history.change(run);
+    runsByKey.put(key, id);
+    return id;
+  }
+
+  private void saveRound(LedgerCommand.Save save) {
+    RunRecord run = run(save.getRun());
+    if (run.getStatus() != Status.RUNNING) {
+      return;
+    }
+    Saved before = saved(save.getRun());
+    List<Entry> best =
+        Stream.concat(before.best().stream(), Stored.unpack(save.getScored()).stream())
+            .sorted()
+            .distinct()
+            .limit(run.getQuestion().getTop())
+            .toList();
+    saved.put(
+        save.getRun(),
+        save.getRound() < before.round()
+            ? new Saved(before.round(), best, before.tally())
+            : new Saved(save.getRound(), best, save.getTally()));
+  }
+
+  private void commit(LedgerCommand.Commit commit, long now) {
+    RunRecord run = run(commit.getRun());
+    Question question = run.getQuestion();
+    List<Entry> list = Stored.unpack(commit.getList());
+    if (question.hasAudit()) {
+      concludeAudit(run, list, commit, now);
+      return;
+    }
+    if (run.getStatus() == Status.COMMITTED && run.getDigest().equals(Entry.digest(list))) {
+      return;
+    }
+    CommitRules.require(run.getStatus() == Status.RUNNING, "its run has ended");
+    String digest =
+        CommitRules.check(
+            question, snapshot(question.getSnapshot()), list, commit.getCertificatesList());
+    CommitRules.require(
+        digests.getOrDefault(new Asked(question), digest).equals(digest),
+        "it differs from the committed list for the same snapshot, top and neighbors");
+
+    digests.put(new Asked(question), digest);
+    saved.remove(commit.getRun());
+    history.commit(
+        run.toBuilder()
+            .setStatus(Status.COMMITTED)
+            .setEndedAt(now)
+            .setDigest(digest)
+            .setTally(certifiedTally(commit)),
+        commit.getList());
+  }
+
+  private static RunTally certifiedTally(LedgerCommand.Commit commit) {
+    RunTally.Builder tally = commit.getTally().toBuilder();
+    for (BankTally.Builder bank : tally.getBanksBuilderList()) {
+      commit.getCertificatesList().stream()
+          .filter(certificate -> certificate.getBank().equals(bank.getBank()))
+          .forEach(certificate -> bank.setRecords(certificate.getRecords()));
+    }
+    return tally.build();
+  }
+
+  /** An audit's certificates cover only its suspects, so its list is compared and never kept. */
+  private void concludeAudit(
+      RunRecord audit, List<Entry> found, LedgerCommand.Commit commit, long now) {
+    if (audit.getStatus() != Status.RUNNING) {
+      return;
+    }
+    Question question = audit.getQuestion();
+    Optional<String> difference =
+        AuditRules.difference(
+            history.list(run(question.getAudit().getRun())), found, Schema.from(schema));
+    if (difference.isEmpty()) {
+      CommitRules.check(
+          question, snapshot(question.getSnapshot()), found, commit.getCertificatesList());
+    }
+    saved.remove(commit.getRun());
+    history.change(
+        audit.toBuilder()
+            .setQuestion(History.brief(question))
+            .setStatus(difference.isEmpty() ? Status.PASSED : Status.FAILED)
+            .setReason(difference.orElse(""))
+            .setEndedAt(now)
+            .setTally(certifiedTally(commit)));
+  }
+
+  private void end(LedgerCommand.End end, long now) {
+    if (List.of(Status.RUNNING, Status.COMMITTED, Status.PASSED).contains(end.getStatus())) {
+      throw new Refusal("A run can't end as " + RunJson.word(end.getStatus()) + " without a list.");
+    }
+    RunRecord run = run(end.getRun());
+    if (run.getStatus() != Status.RUNNING) {
+      return;
+    }
+    saved.remove(end.getRun());
+    history.change(
+        run.toBuilder()
+            .setQuestion(History.brief(run.getQuestion()))
+            .setStatus(end.getStatus())
+            .setEndedAt(now)
+            .setReason(end.getReason())
+            .addAllWaitingFor(end.getWaitingForList())
+            .setTally(end.hasTally() ? end.getTally() : run.getTally()));
+    long version = run.getQuestion().getSnapshot();
+    if (run.getOwnSnapshot() && !isInUse(version)) {
+      abandon(
+          LedgerCommand.Abandon.newBuilder()
+              .setSnapshot(version)
+              .addAllWaitingFor(end.getWaitingForList())
+              .build());
+    }
+  }
+
+  private void change(ChangeSettings change) {
+    if (settingsKeys.contains(change.getKey())) {
+      return;
+    }
+    LedgerSettings.Builder next = settings.toBuilder();
+    switch (change.getChangeCase()) {
+      case RETENTION_MILLIS -> next.setRetentionMillis(change.getRetentionMillis());
+      case SCHEDULE -> next.setSchedule(change.getSchedule());
+      case NO_SCHEDULE -> next.clearSchedule();
+      case CHANGE_NOT_SET -> throw new Refusal("Name a setting to change.");
+    }
+    if (next.getRetentionMillis() < 1000) {
+      throw new Refusal("Snapshots must be kept for at least a second.");
+    }
+    settings = next.build();
+    settingsKeys.add(change.getKey());
+    if (settingsKeys.size() > SETTINGS_KEYS_KEPT) {
+      settingsKeys.removeFirst();
+    }
+  }
+
+  /** Starts the night's run and moves the schedule on in one step, so that it fires once. */
+  private void fire(LedgerCommand.Fire fire, long now) {
+    NightlySchedule schedule = settings.getSchedule();
+    if (!settings.hasSchedule() || schedule.getNextAt() != fire.getDueAt()) {
+      return;
+    }
+    settings =
+        settings.toBuilder().setSchedule(schedule.toBuilder().setNextAt(fire.getNextAt())).build();
+    long deadline = fire.getDueAt() + schedule.getDeadlineMillis();
+    long run =
+        newRun("schedule/" + fire.getDueAt(), schedule.getQuestion(), "schedule", now, deadline);
+    if (now >= deadline) {
+      end(
+          LedgerCommand.End.newBuilder()
+              .setRun(run)
+              .setStatus(Status.INCOMPLETE)
+              .setReason(
+                  "No coordinator led between the scheduled time, "
+                      + Instant.ofEpochMilli(fire.getDueAt())
+                      + ", and the deadline.")
+              .build(),
+          now);
+    }
+  }
+
+  @Override
+  public synchronized ByteString save() {
+    LedgerState.Builder state =
+        LedgerState.newBuilder()
+            .setFormat(Stored.FORMAT)
+            .setTerm(term)
+            .setSchema(schema)
+            .addAllBanks(banks)
+            .setSettings(settings)
+            .addAllSettingsKeys(settingsKeys)
+            .setHistory(history.page(0, Long.MAX_VALUE));
+    saved.forEach(
+        (run, work) ->
+            state
+                .addSavedBuilder()
+                .setRun(run)
+                .setRound(work.round())
+                .setScored(Stored.pack(work.best()))
+                .setTally(work.tally()));
+    return state.build().toByteString();
+  }
+
+  @Override
+  public void restore(ByteString bytes) {
+    replace(Stored.parse(LedgerState.parser(), bytes));
+    changed.run();
+  }
+
+  private synchronized void replace(LedgerState state) {
+    Stored.checkFormat(state.getFormat());
+    Stream.of(saved, runsByKey, snapshotsByKey, digests).forEach(Map::clear);
+    Stream.of(banks, settingsKeys).forEach(Collection::clear);
+    term = state.getTerm();
+    schema = state.getSchema();
+    banks.addAll(state.getBanksList());
+    settings = state.getSettings();
+    settingsKeys.addAll(state.getSettingsKeysList());
+    history.replace(state.getHistory());
+    for (RunRecord run : state.getHistory().getRunsList()) {
+      runsByKey.put(run.getKey(), run.getQuestion().getRun());
+      if (run.getStatus() == Status.COMMITTED) {
+        digests.put(new Asked(run.getQuestion()), run.getDigest());
+      }
+    }
+    for (SnapshotRecord snapshot : state.getHistory().getSnapshotsList()) {
+      snapshotsByKey.put(snapshot.getKey(), snapshot.getVersion());
+    }
+    state.getSavedList().forEach(this::saveRound);
+  }
+}

@@ -1,0 +1,202 @@
+package aloof.node;
+
+import aloof.model.Refusal;
+import aloof.model.Rows;
+import aloof.model.Unavailable;
+import aloof.proto.NodeHeartbeat;
+import aloof.proto.NodeReport;
+import aloof.raft.ReplicatedLog;
+import aloof.rpc.Endpoint;
+import aloof.rpc.Network;
+import aloof.solve.node.Holdings;
+import aloof.solve.node.NodeSolver;
+import aloof.storage.catalog.Bank;
+import aloof.storage.catalog.BankCaller;
+import aloof.storage.catalog.BankCalls;
+import aloof.storage.catalog.BankConfig;
+import aloof.storage.catalog.Catalog;
+import aloof.storage.catalog.CatalogLeader;
+import aloof.storage.catalog.CatalogService;
+import aloof.storage.catalog.Roster;
+import aloof.storage.piece.Disk;
+import aloof.storage.piece.PieceStore;
+import aloof.storage.replica.CatalogCache;
+import aloof.storage.replica.Compactor;
+import aloof.storage.replica.Copies;
+import aloof.storage.replica.LoadChecker;
+import aloof.storage.replica.NodeHoldings;
+import aloof.storage.replica.PieceService;
+import aloof.storage.replica.Repairer;
+import aloof.storage.replica.Sweeper;
+import aloof.storage.replica.Throttle;
+import aloof.task.Scheduler;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CancellationException;
+import org.jspecify.annotations.Nullable;
+
+/** Assembles one machine of a bank: its store, its solver and, on a member, the catalog. */
+public final class BankNode {
+  private static final Duration SECOND = Duration.ofSeconds(1);
+  private static final Duration FIRST_HEARTBEATS = Duration.ofMillis(250);
+  private static final Duration HEARTBEAT_TIMEOUT = Duration.ofSeconds(5);
+  private static final System.Logger LOG = System.getLogger("aloof.storage");
+
+  /** Background work, and the pause after each turn of it. */
+  private record Chore(String name, Duration pause, Runnable turn) {}
+
+  private final BankConfig config;
+  private final String address;
+  private final Network network;
+  private final Scheduler scheduler;
+  private final PieceStore store;
+  private final Throttle pace;
+  private final CatalogCache follower;
+  private final NodeHoldings holdings;
+  private final Repairer repairer;
+  private final @Nullable ReplicatedLog log;
+  private final @Nullable Bank bank;
+  private final List<Chore> chores = new ArrayList<>();
+
+  /**
+   * Registers the node's calls and, if it is given a log, the catalog. The node reaches itself
+   * through the network, like any other.
+   */
+  public BankNode(
+      BankConfig config,
+      String name,
+      String address,
+      Disk disk,
+      @Nullable ReplicatedLog log,
+      Network network,
+      Endpoint endpoint,
+      Scheduler scheduler) {
+    this.config = config;
+    this.address = address;
+    this.log = log;
+    this.network = network;
+    this.scheduler = scheduler;
+    store = new PieceStore(disk);
+    var peers = new BankCaller(config.members(), network, scheduler);
+    pace = new Throttle(scheduler);
+    follower = new CatalogCache(config.schema(), peers);
+    var copies = new Copies(name, store, follower, peers);
+    holdings = new NodeHoldings(follower, copies, scheduler);
+    repairer = new Repairer(name, store, follower, copies, pace, scheduler);
+    var sweeper = new Sweeper(name, store, follower, holdings, peers, pace);
+    var compactor = new Compactor(name, config.schema(), follower, copies, peers, pace, scheduler);
+    var checker = new LoadChecker(config.schema(), follower, copies, scheduler);
+    var solver = new NodeSolver(config.schema(), holdings, scheduler);
+
+    new PieceService(store, follower).serve(endpoint);
+    endpoint.serve(BankCalls.CHECK, (_, request) -> checker.check(request));
+    endpoint.serve(BankCalls.SOLVE, (_, request) -> pace.foreground(() -> solver.handle(request)));
+    endpoint.serve(
+        BankCalls.COMPACT,
+        (_, nothing) -> {
+          compactor.finish();
+          sweeper.dropUnlisted();
+          return nothing;
+        });
+    endpoint.serve(BankCalls.SCRUB, (_, _) -> repairer.scrubNow());
+
+    chores.add(new Chore("heartbeat", FIRST_HEARTBEATS, this::sendHeartbeats));
+    chores.add(new Chore("repair", SECOND, () -> repairer.restore(pace::spend)));
+    chores.add(new Chore("scrub", Duration.ofSeconds(15), repairer::scrubSlowly));
+    chores.add(new Chore("sweep", Duration.ofSeconds(3), sweeper::dropUnlisted));
+    chores.add(new Chore("hand-over", Duration.ofSeconds(3), sweeper::dropSpares));
+    chores.add(new Chore("compaction", Duration.ofSeconds(3), compactor::step));
+
+    if (log == null) {
+      bank = null;
+    } else {
+      var catalog = new Catalog();
+      var roster = new Roster(scheduler);
+      log.register(catalog);
+      bank = new Bank(config, catalog, roster, log, network, scheduler);
+      new CatalogService(bank, catalog, roster, log).serve(endpoint);
+      chores.add(new Chore("roster", SECOND, roster::tick));
+      chores.add(
+          new Chore(
+              "catalog leader", SECOND, new CatalogLeader(bank, roster, log, scheduler)::step));
+    }
+  }
+
+  /** Starts the background work, which ends when the scheduler stops. Never blocks. */
+  public void start() {
+    chores.forEach(chore -> scheduler.start(chore.name(), () -> repeat(chore)));
+  }
+
+  /** Whether the node has heard from the catalog. */
+  public boolean ready() {
+    return follower.view().head().getRevision() > 0;
+  }
+
+  public NodeReport report() {
+    return repairer.report();
+  }
+
+  /** Whether the node is serving a run, or has just done so. */
+  public boolean inRun() {
+    return pace.inRun();
+  }
+
+  /** See {@link PieceStore#sample}. */
+  public List<? extends Rows> sample(long records) {
+    return store.sample(records);
+  }
+
+  public Holdings holdings() {
+    return holdings;
+  }
+
+  /** Only on a member of the catalog. */
+  public Bank bank() {
+    if (bank == null) {
+      throw new IllegalStateException("This node is not a member of its bank's catalog.");
+    }
+    return bank;
+  }
+
+  /** Every member hears every node, so that a new leader knows at once who is up. */
+  private void sendHeartbeats() {
+    var beat =
+        NodeHeartbeat.newBuilder()
+            .setAddress(address)
+            .setMember(log != null)
+            .setVoting(log != null && log.voting())
+            .setReport(report())
+            .build();
+    for (String member : config.members()) {
+      var _ =
+          network
+              .call(member, BankCalls.HEARTBEAT, beat, HEARTBEAT_TIMEOUT)
+              .thenAccept(follower::hear);
+    }
+    if (beat.getReport().getWholePartitionsCount() > 0) {
+      scheduler.sleep(SECOND.minus(FIRST_HEARTBEATS));
+    }
+  }
+
+  private void repeat(Chore chore) {
+    String lastProblem = "";
+    while (true) {
+      try {
+        chore.turn().run();
+        lastProblem = "";
+      } catch (CancellationException e) {
+        throw e;
+      } catch (Unavailable | Refusal e) {
+        String problem = "The " + chore.name() + " will be tried again. " + e.getMessage();
+        if (!problem.equals(lastProblem)) {
+          LOG.log(System.Logger.Level.INFO, problem);
+        }
+        lastProblem = problem;
+      } catch (RuntimeException e) {
+        LOG.log(System.Logger.Level.ERROR, "The " + chore.name() + " failed.", e);
+      }
+      scheduler.sleep(chore.pause());
+    }
+  }
+}

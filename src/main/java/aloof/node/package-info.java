@@ -1,0 +1,2 @@
+/** Assembles one machine of a bank from its storage and its solver. */
+package aloof.node;

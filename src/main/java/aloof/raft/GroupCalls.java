@@ -1,0 +1,96 @@
+package aloof.raft;
+
+import aloof.model.Refusal;
+import aloof.model.Unavailable;
+import aloof.proto.RaftCall;
+import aloof.proto.RaftResult;
+import aloof.proto.RaftStanding;
+import aloof.proto.RatisReply;
+import aloof.rpc.Endpoint;
+import aloof.rpc.Method;
+import aloof.rpc.Network;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import com.google.protobuf.Message;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+
+/** Calls between the members of one group, who are known by their seats. Nobody else is served. */
+final class GroupCalls {
+  record Call<R extends Message>(String name, R reply) {}
+
+  static final Call<RatisReply> VOTE = new Call<>("raft.vote", RatisReply.getDefaultInstance());
+  static final Call<RatisReply> APPEND = new Call<>("raft.append", RatisReply.getDefaultInstance());
+  static final Call<RatisReply> INSTALL =
+      new Call<>("raft.install", RatisReply.getDefaultInstance());
+  static final Call<RaftStanding> STANDING =
+      new Call<>("raft.standing", RaftStanding.getDefaultInstance());
+  static final Call<RaftStanding> READ = new Call<>("raft.read", RaftStanding.getDefaultInstance());
+  static final Call<RaftResult> SUBMIT = new Call<>("raft.submit", RaftResult.getDefaultInstance());
+
+  private final RaftConfig config;
+  private final Network network;
+  private final long group;
+  private final List<Integer> others;
+
+  GroupCalls(RaftConfig config, Network network) {
+    this.config = config;
+    this.network = network;
+    Hasher names = Hashing.sha256().newHasher();
+    config.members().forEach(m -> names.putString(m.name() + "\n", StandardCharsets.UTF_8));
+    group = names.hash().asLong();
+    int self = config.seat();
+    others = IntStream.range(0, config.members().size()).filter(s -> s != self).boxed().toList();
+  }
+
+  List<Integer> others() {
+    return others;
+  }
+
+  String name(int seat) {
+    return config.members().get(seat).name();
+  }
+
+  /** Every failure is {@link Unavailable}: to a log's user, a refusal comes from its machine. */
+  <R extends Message> CompletableFuture<R> call(
+      int seat, Call<R> call, RaftCall.Builder request, Duration timeout) {
+    return network
+        .call(
+            config.members().get(seat).address(),
+            method(call),
+            request.setGroup(group).build(),
+            timeout)
+        .exceptionally(
+            e -> {
+              throw new Unavailable(name(seat) + ": " + e.getMessage(), e);
+            });
+  }
+
+  CompletableFuture<RaftStanding> standing(int seat, Duration timeout) {
+    return call(seat, STANDING, RaftCall.newBuilder(), timeout);
+  }
+
+  <R extends Message> void serve(Endpoint endpoint, Call<R> call, Function<RaftCall, R> handler) {
+    endpoint.serve(
+        method(call),
+        (caller, request) -> {
+          if (others.stream().noneMatch(seat -> name(seat).equals(caller.name()))) {
+            throw new Refusal(caller.name() + " is not a member of this Raft group.");
+          }
+          if (request.getGroup() != group) {
+            throw new Refusal(config.self() + " has another list of Raft members.");
+          }
+          return handler.apply(request);
+        });
+  }
+
+  private <R extends Message> Method<RaftCall, R> method(Call<R> call) {
+    return new Method<>(
+        call.name(), RaftCall.getDefaultInstance(), call.reply(), Set.of(config.role()));
+  }
+}

@@ -1,0 +1,22 @@
+package aloof.rpc;
+
+import aloof.proto.FromBank;
+import aloof.proto.ToBank;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** How a gateway opens its bank's one connection to the outside. */
+public interface Dialer {
+  Method<FromBank, ToBank> LINK =
+      new Method<>(
+          "consortium.Link",
+          FromBank.getDefaultInstance(),
+          ToBank.getDefaultInstance(),
+          Set.of(Role.GATEWAY));
+
+  /** The version of the messages on the link. Both ends must have the same. */
+  int VERSION = 1;
+
+  /** Never blocks or throws. A failure closes the link. */
+  Link<FromBank> dial(String address, Consumer<ToBank> receiver);
+}

@@ -1,0 +1,218 @@
+package aloof.rpc;
+
+import aloof.model.Unavailable;
+import com.google.common.base.Throwables;
+import com.google.protobuf.Message;
+import io.grpc.Grpc;
+import io.grpc.HandlerRegistry;
+import io.grpc.Metadata;
+import io.grpc.MethodDescriptor.MethodType;
+import io.grpc.Server;
+import io.grpc.ServerCall;
+import io.grpc.ServerCallHandler;
+import io.grpc.ServerMethodDefinition;
+import io.grpc.Status;
+import io.grpc.netty.shaded.io.grpc.netty.GrpcSslContexts;
+import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
+import io.grpc.netty.shaded.io.netty.channel.Channel;
+import io.grpc.netty.shaded.io.netty.channel.ChannelHandlerContext;
+import io.grpc.netty.shaded.io.netty.channel.ChannelInboundHandlerAdapter;
+import io.grpc.netty.shaded.io.netty.channel.ChannelOption;
+import io.grpc.netty.shaded.io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.grpc.netty.shaded.io.netty.handler.ssl.ClientAuth;
+import io.grpc.netty.shaded.io.netty.handler.ssl.SslContext;
+import io.grpc.netty.shaded.io.netty.handler.ssl.SslContextBuilder;
+import io.grpc.stub.ServerCallStreamObserver;
+import io.grpc.stub.ServerCalls;
+import io.grpc.stub.StreamObserver;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.net.SocketAddress;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Receives calls over gRPC and mutual TLS. A bank's node completes the handshake only with its own
+ * bank. A coordinator also admits the banks' gateways, but only to streams.
+ */
+public final class GrpcEndpoint implements Endpoint, AutoCloseable {
+  private final Caller self;
+  private final String address;
+  private final Server server;
+  private final Map<String, ServerMethodDefinition<?, ?>> methods = new ConcurrentHashMap<>();
+  private final Map<SocketAddress, Meter> meters = new ConcurrentHashMap<>();
+
+  public GrpcEndpoint(Credentials credentials, String host, int port, Traffic traffic) {
+    self = credentials.self();
+    address = host + ":" + port;
+    server =
+        NettyServerBuilder.forAddress(new InetSocketAddress(host, port))
+            .sslContext(tls(credentials))
+            .bossEventLoopGroup(Connection.LOOPS)
+            .workerEventLoopGroup(Connection.LOOPS)
+            .executor(Connection.CALLS)
+            .channelFactory(() -> listener(traffic))
+            .withOption(ChannelOption.SO_REUSEADDR, true)
+            .flowControlWindow(Connection.WINDOW_BYTES)
+            .maxInboundMessageSize(Network.MAX_MESSAGE_BYTES)
+            .fallbackHandlerRegistry(
+                new HandlerRegistry() {
+                  @Override
+                  public @Nullable ServerMethodDefinition<?, ?> lookupMethod(
+                      String path, @Nullable String authority) {
+                    return methods.get(path);
+                  }
+                })
+            .build();
+  }
+
+  private static SslContext tls(Credentials credentials) {
+    Caller self = credentials.self();
+    try {
+      return GrpcSslContexts.configure(
+              SslContextBuilder.forServer(credentials.privateKey(), credentials.certificate()))
+          .protocols("TLSv1.3")
+          .clientAuth(ClientAuth.REQUIRE)
+          .trustManager(
+              credentials.trustManager(
+                  peer ->
+                      peer.bank().equals(self.bank())
+                          || (self.role() == Role.COORDINATOR && peer.role() == Role.GATEWAY)))
+          .build();
+    } catch (SSLException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private NioServerSocketChannel listener(Traffic traffic) {
+    NioServerSocketChannel listener = new NioServerSocketChannel();
+    listener
+        .pipeline()
+        .addFirst(
+            new ChannelInboundHandlerAdapter() {
+              @Override
+              public void channelRead(ChannelHandlerContext context, Object accepted)
+                  throws Exception {
+                Channel socket = (Channel) accepted;
+                SocketAddress remote = socket.remoteAddress();
+                Meter meter = Connection.equip(socket, traffic);
+                meters.put(remote, meter);
+                var _ = socket.closeFuture().addListener(_ -> meters.remove(remote, meter));
+                super.channelRead(context, accepted);
+              }
+            });
+    return listener;
+  }
+
+  public void start() {
+    try {
+      server.start();
+    } catch (IOException e) {
+      throw new Unavailable(
+          "Can't listen on " + address + ": " + Throwables.getRootCause(e).getMessage() + ".", e);
+    }
+  }
+
+  public int port() {
+    return server.getPort();
+  }
+
+  @Override
+  public <Q extends Message, R extends Message> void serve(
+      Method<Q, R> method, BiFunction<Caller, Q, R> handler) {
+    register(
+        method,
+        MethodType.UNARY,
+        (caller, _) ->
+            ServerCalls.asyncUnaryCall(
+                (request, reply) -> {
+                  ignoreCancellation(reply);
+                  try {
+                    reply.onNext(handler.apply(caller, request));
+                    reply.onCompleted();
+                  } catch (RuntimeException e) {
+                    reply.onError(Protocol.toStatus(method.name(), e).asException());
+                  }
+                }));
+  }
+
+  /** Accepts streams. The acceptor gets each new link and returns the receiver of its messages. */
+  public <Q extends Message, R extends Message> void accept(
+      Method<Q, R> method, Function<Link<R>, Consumer<Q>> acceptor) {
+    register(
+        method,
+        MethodType.BIDI_STREAMING,
+        (caller, remote) ->
+            ServerCalls.asyncBidiStreamingCall(
+                outbound -> {
+                  ignoreCancellation(outbound);
+                  // The socket may have closed already, and then so will the link.
+                  var link = new StreamLink<R>(caller, meters.getOrDefault(remote, new Meter()));
+                  link.sendTo(outbound);
+                  return link.receiveWith(acceptor.apply(link));
+                }));
+  }
+
+  /** Without a cancel handler, gRPC throws at whoever writes to a caller that has left. */
+  private static void ignoreCancellation(StreamObserver<?> observer) {
+    ((ServerCallStreamObserver<?>) observer).setOnCancelHandler(() -> {});
+  }
+
+  private <Q extends Message, R extends Message> void register(
+      Method<Q, R> method,
+      MethodType type,
+      BiFunction<Caller, SocketAddress, ServerCallHandler<Q, R>> handlers) {
+    ServerCallHandler<Q, R> guarded =
+        (call, headers) -> {
+          var transport = call.getAttributes();
+          Caller caller =
+              Credentials.callerOf(
+                  Objects.requireNonNull(transport.get(Grpc.TRANSPORT_ATTR_SSL_SESSION)));
+          Status verdict = admit(method, type, caller, headers.get(Protocol.VERSION_HEADER));
+          if (!verdict.isOk()) {
+            call.close(verdict, new Metadata());
+            return new ServerCall.Listener<>() {};
+          }
+          return handlers
+              .apply(caller, Objects.requireNonNull(transport.get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR)))
+              .startCall(call, headers);
+        };
+    var definition = ServerMethodDefinition.create(Protocol.descriptor(method, type), guarded);
+    if (methods.putIfAbsent(Protocol.path(method), definition) != null) {
+      throw new IllegalStateException("Two methods are named " + method.name());
+    }
+  }
+
+  private Status admit(
+      Method<?, ?> method, MethodType type, Caller caller, @Nullable String version) {
+    if (!Protocol.VERSION.equals(version)) {
+      return Status.ABORTED.withDescription(
+          "%s speaks wire version %s and %s speaks %s: upgrade the older one."
+              .formatted(self.name(), Protocol.VERSION, caller.name(), version));
+    }
+    boolean crossSite = !caller.bank().equals(self.bank());
+    if (!method.callers().contains(caller.role()) || (crossSite && type == MethodType.UNARY)) {
+      return Status.PERMISSION_DENIED.withDescription(
+          "%s, with the role %s, may not call %s on %s."
+              .formatted(caller.name(), caller.role(), method.name(), self.name()));
+    }
+    return Status.OK;
+  }
+
+  @Override
+  public void close() {
+    try {
+      server.shutdownNow().awaitTermination(5, TimeUnit.SECONDS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+}

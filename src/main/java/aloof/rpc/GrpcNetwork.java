@@ -1,0 +1,213 @@
+package aloof.rpc;
+
+import aloof.model.Unavailable;
+import com.google.common.base.Suppliers;
+import com.google.common.net.HostAndPort;
+import com.google.protobuf.Message;
+import io.grpc.CallOptions;
+import io.grpc.ClientCall;
+import io.grpc.ConnectivityState;
+import io.grpc.Context;
+import io.grpc.ManagedChannel;
+import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
+import io.grpc.MethodDescriptor.MethodType;
+import io.grpc.Status;
+import io.grpc.netty.shaded.io.grpc.netty.GrpcSslContexts;
+import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
+import io.grpc.netty.shaded.io.netty.channel.ChannelOption;
+import io.grpc.netty.shaded.io.netty.channel.socket.nio.NioSocketChannel;
+import io.grpc.netty.shaded.io.netty.handler.ssl.SslContext;
+import io.grpc.netty.shaded.io.netty.handler.ssl.SslContextBuilder;
+import io.grpc.stub.ClientCalls;
+import io.grpc.stub.MetadataUtils;
+import io.grpc.stub.StreamObserver;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import javax.net.ssl.SSLException;
+
+/**
+ * Calls over gRPC and mutual TLS. The handshake confines {@link #call} to the holder's own side and
+ * {@link #open} to coordinators, so a wrong or forged address can't lead data anywhere else.
+ */
+public final class GrpcNetwork implements Network, AutoCloseable {
+  private static final long REDIAL_MILLIS = 250;
+  private static final int CONNECT_TIMEOUT_MILLIS = 2500;
+
+  private final SslContext ownSide;
+  private final Supplier<SslContext> coordinators;
+  private final Map<String, String> routes;
+  private final Traffic traffic;
+  private final Map<String, ManagedChannel> channels = new ConcurrentHashMap<>();
+  private final Set<Link<?>> links = ConcurrentHashMap.newKeySet();
+  private final Future<?> redialer;
+
+  public GrpcNetwork(Credentials credentials) {
+    this(credentials, Map.of(), new Traffic());
+  }
+
+  /**
+   * Makes a network that connects only when it is used.
+   *
+   * @param routes for some addresses, the relay that this process dials instead
+   */
+  public GrpcNetwork(Credentials credentials, Map<String, String> routes, Traffic traffic) {
+    String bank = credentials.self().bank();
+    this.ownSide = tls(credentials, peer -> peer.bank().equals(bank) && serves(peer.role()));
+    this.coordinators =
+        Suppliers.memoize(() -> tls(credentials, peer -> peer.role() == Role.COORDINATOR));
+    this.routes = Map.copyOf(routes);
+    this.traffic = traffic;
+    this.redialer =
+        Connection.LOOPS.scheduleWithFixedDelay(
+            this::redial, REDIAL_MILLIS, REDIAL_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  private static boolean serves(Role role) {
+    return role != Role.CLIENT && role != Role.OPERATOR;
+  }
+
+  private static SslContext tls(Credentials credentials, Predicate<Caller> admitted) {
+    try {
+      return GrpcSslContexts.configure(SslContextBuilder.forClient())
+          .protocols("TLSv1.3")
+          .keyManager(credentials.privateKey(), credentials.certificate())
+          .trustManager(credentials.trustManager(admitted))
+          .build();
+    } catch (SSLException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override
+  public <Q extends Message, R extends Message> CompletableFuture<R> call(
+      String address, Method<Q, R> method, Q request, Duration timeout) {
+    if (redialer.isCancelled()) {
+      return CompletableFuture.failedFuture(new Unavailable("This process is stopping."));
+    }
+    var call =
+        newCall(
+            channels.computeIfAbsent(address, _ -> dial(address, ownSide, new Meter())),
+            Protocol.descriptor(method, MethodType.UNARY),
+            CallOptions.DEFAULT.withDeadlineAfter(timeout));
+    CompletableFuture<R> reply = new CompletableFuture<>();
+    ClientCalls.asyncUnaryCall(
+        call,
+        request,
+        new StreamObserver<>() {
+          @Override
+          public void onNext(R message) {
+            reply.complete(message);
+          }
+
+          @Override
+          public void onError(Throwable error) {
+            reply.completeExceptionally(Protocol.fromStatus(address, Status.fromThrowable(error)));
+          }
+
+          @Override
+          public void onCompleted() {
+            reply.completeExceptionally(new Unavailable(address + " sent no reply."));
+          }
+        });
+    return reply;
+  }
+
+  /** Opens a stream to a coordinator, without blocking. A failure shows as the link closing. */
+  public <Q extends Message, R extends Message> Link<Q> open(
+      String address, Method<Q, R> method, Consumer<R> receiver) {
+    Meter meter = new Meter();
+    ManagedChannel channel = dial(address, coordinators.get(), meter);
+    StreamLink<Q> link = new StreamLink<>(null, meter);
+    links.add(link);
+    // Holding the link's lock keeps an early message's answer waiting until there is a way out.
+    synchronized (link) {
+      link.sendTo(
+          ClientCalls.asyncBidiStreamingCall(
+              newCall(
+                  channel,
+                  Protocol.descriptor(method, MethodType.BIDI_STREAMING),
+                  CallOptions.DEFAULT),
+              link.receiveWith(receiver)));
+    }
+    var _ =
+        link.closed()
+            .thenRun(
+                () -> {
+                  links.remove(link);
+                  channel.shutdown();
+                });
+    return link;
+  }
+
+  /**
+   * A call made inside a handler would otherwise be cancelled when that handler's own call ends.
+   */
+  private static <Q, R> ClientCall<Q, R> newCall(
+      ManagedChannel channel, MethodDescriptor<Q, R> method, CallOptions options) {
+    Context outer = Context.ROOT.attach();
+    try {
+      return channel.newCall(method, options);
+    } finally {
+      Context.ROOT.detach(outer);
+    }
+  }
+
+  private ManagedChannel dial(String address, SslContext tls, Meter meter) {
+    HostAndPort target = HostAndPort.fromString(routes.getOrDefault(address, address));
+    Metadata version = new Metadata();
+    version.put(Protocol.VERSION_HEADER, Protocol.VERSION);
+    return NettyChannelBuilder.forAddress(target.getHost(), target.getPort())
+        // Peers are known by their certificates, so any name will do, also for odd host names.
+        .overrideAuthority("aloof")
+        .sslContext(tls)
+        // Left to gRPC, one thread can end up with most of the connections.
+        .eventLoopGroup(Connection.LOOPS.next())
+        .executor(Connection.CALLS)
+        .offloadExecutor(Connection.CALLS)
+        .channelFactory(
+            () -> {
+              NioSocketChannel socket = new NioSocketChannel();
+              Connection.equip(socket, traffic);
+              socket.pipeline().addFirst(meter);
+              return socket;
+            })
+        .withOption(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+        .proxyDetector(_ -> null)
+        .disableRetry()
+        .disableServiceConfigLookUp()
+        .idleTimeout(10, TimeUnit.MINUTES)
+        .flowControlWindow(Connection.WINDOW_BYTES)
+        .maxInboundMessageSize(MAX_MESSAGE_BYTES)
+        .intercept(MetadataUtils.newAttachHeadersInterceptor(version))
+        .build();
+  }
+
+  /**
+   * Calls to a peer that is down fail at once, and gRPC would wait up to two minutes before trying
+   * it again. This cuts the wait short.
+   */
+  private void redial() {
+    for (ManagedChannel channel : channels.values()) {
+      if (channel.getState(false) == ConnectivityState.TRANSIENT_FAILURE) {
+        channel.resetConnectBackoff();
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    redialer.cancel(false);
+    links.forEach(Link::close);
+    channels.values().forEach(ManagedChannel::shutdownNow);
+  }
+}

@@ -1,0 +1,32 @@
+package aloof.rpc;
+
+import io.grpc.netty.shaded.io.netty.buffer.ByteBuf;
+import io.grpc.netty.shaded.io.netty.channel.ChannelDuplexHandler;
+import io.grpc.netty.shaded.io.netty.channel.ChannelHandler;
+import io.grpc.netty.shaded.io.netty.channel.ChannelHandlerContext;
+import io.grpc.netty.shaded.io.netty.channel.ChannelPromise;
+import java.util.concurrent.atomic.LongAdder;
+
+/** Counts a connection's bytes. It sits next to the socket, so it sees them as TLS wrote them. */
+@ChannelHandler.Sharable
+final class Meter extends ChannelDuplexHandler {
+  private final LongAdder sent = new LongAdder();
+  private final LongAdder received = new LongAdder();
+
+  Traffic.Bytes bytes() {
+    return new Traffic.Bytes(sent.sum(), received.sum());
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) throws Exception {
+    received.add(((ByteBuf) message).readableBytes());
+    super.channelRead(context, message);
+  }
+
+  @Override
+  public void write(ChannelHandlerContext context, Object message, ChannelPromise promise)
+      throws Exception {
+    sent.add(((ByteBuf) message).readableBytes());
+    super.write(context, message, promise);
+  }
+}

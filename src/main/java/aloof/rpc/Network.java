@@ -1,0 +1,19 @@
+package aloof.rpc;
+
+import com.google.protobuf.Message;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+
+/** Calls to other processes of the caller's own side: a bank's nodes, or the coordinators. */
+public interface Network {
+  /** The largest message that may be sent. */
+  int MAX_MESSAGE_BYTES = 64 << 20;
+
+  /**
+   * Calls the process at {@code host:port}, without blocking. The future fails with the handler's
+   * {@link aloof.model.Refusal}, and with {@link aloof.model.Unavailable} for anything else. A
+   * request may be lost, late or delivered twice.
+   */
+  <Q extends Message, R extends Message> CompletableFuture<R> call(
+      String address, Method<Q, R> method, Q request, Duration timeout);
+}

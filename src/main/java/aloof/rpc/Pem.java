@@ -1,0 +1,56 @@
+package aloof.rpc;
+
+import aloof.model.Refusal;
+import io.grpc.util.CertificateUtils;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.PrivateKey;
+import java.security.cert.CertificateEncodingException;
+import java.security.cert.X509Certificate;
+import java.util.Base64;
+import java.util.List;
+
+/** Certificates and PKCS#8 keys as PEM text. */
+public final class Pem {
+  private Pem() {}
+
+  public static List<X509Certificate> readCertificates(Path file) {
+    try (InputStream in = Files.newInputStream(file)) {
+      List<X509Certificate> all = List.of(CertificateUtils.getX509Certificates(in));
+      if (all.isEmpty()) {
+        throw new Refusal(file + " holds no certificate.");
+      }
+      return all;
+    } catch (IOException | GeneralSecurityException e) {
+      throw new Refusal("Can't read a PEM certificate from " + file + ".");
+    }
+  }
+
+  public static PrivateKey readKey(Path file) {
+    try (InputStream in = Files.newInputStream(file)) {
+      return CertificateUtils.getPrivateKey(in);
+    } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {
+      throw new Refusal("Can't read a PKCS#8 private key from " + file + ".");
+    }
+  }
+
+  public static String of(X509Certificate certificate) {
+    try {
+      return block("CERTIFICATE", certificate.getEncoded());
+    } catch (CertificateEncodingException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  public static String of(PrivateKey key) {
+    return block("PRIVATE KEY", key.getEncoded());
+  }
+
+  private static String block(String label, byte[] content) {
+    String body = Base64.getMimeEncoder(64, new byte[] {'\n'}).encodeToString(content);
+    return "-----BEGIN %s-----\n%s\n-----END %s-----\n".formatted(label, body, label);
+  }
+}

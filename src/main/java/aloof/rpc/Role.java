@@ -1,0 +1,14 @@
+package aloof.rpc;
+
+/** What a certificate's holder is. */
+public enum Role {
+  /** A bank's storage and search machine. */
+  NODE,
+  /** A node that is also a member of its bank's catalog, and so may speak for the bank. */
+  GATEWAY,
+  /** A command run by a bank's staff, such as a load. */
+  CLIENT,
+  COORDINATOR,
+  /** A command run for the consortium, such as starting a run. It belongs to no bank. */
+  OPERATOR
+}

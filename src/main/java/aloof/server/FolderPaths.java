@@ -1,0 +1,74 @@
+package aloof.server;
+
+import java.nio.file.Path;
+
+/**
+ * Where things are in a cluster's folder. A machine needs only {@code config/NAME.*} and {@code
+ * config/authorities.pem}. A site is a bank's name, or the empty string for the consortium.
+ */
+public record FolderPaths(Path dir) {
+  static final String AUTHORITIES = "authorities.pem";
+
+  public FolderPaths {
+    dir = dir.toAbsolutePath().normalize();
+  }
+
+  /** A certificate's file and its key's, which differ only in their endings. */
+  record KeyFiles(Path stem) {
+    Path certificate() {
+      return Path.of(stem + ".crt");
+    }
+
+    Path key() {
+      return Path.of(stem + ".key");
+    }
+  }
+
+  public Path cluster() {
+    return dir.resolve("cluster.conf");
+  }
+
+  public Path config(String name) {
+    return dir.resolve("config").resolve(name + ".conf");
+  }
+
+  public Path authorities() {
+    return dir.resolve("config").resolve(AUTHORITIES);
+  }
+
+  public Path data(String name) {
+    return dir.resolve("data").resolve(name);
+  }
+
+  public Path log(String name) {
+    return dir.resolve("logs").resolve(name + ".log");
+  }
+
+  Path pid(String name) {
+    return dir.resolve("pids").resolve(name);
+  }
+
+  Path token(String bank) {
+    return dir.resolve("keys").resolve(bank + ".token");
+  }
+
+  KeyFiles process(String name) {
+    return new KeyFiles(dir.resolve("config").resolve(name));
+  }
+
+  KeyFiles https(String name) {
+    return process(name + ".https");
+  }
+
+  KeyFiles client(String site) {
+    return new KeyFiles(dir.resolve("keys").resolve(clientName(site)));
+  }
+
+  KeyFiles authority(String site) {
+    return new KeyFiles(dir.resolve("authority").resolve(site.isEmpty() ? "consortium" : site));
+  }
+
+  static String clientName(String site) {
+    return site.isEmpty() ? "operator" : site + "-client";
+  }
+}

@@ -1,0 +1,2 @@
+/** Processes and their surroundings: config files, keys, folders, metrics and local clusters. */
+package aloof.server;

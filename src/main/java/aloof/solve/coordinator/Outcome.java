@@ -1,0 +1,17 @@
+package aloof.solve.coordinator;
+
+import aloof.model.Entry;
+import aloof.proto.Certificate;
+import java.util.List;
+
+/** How a {@link RunSolver} ended. */
+public sealed interface Outcome {
+  /** A list that every bank has certified, ready for the ledger. */
+  record Proposal(List<Entry> list, List<Certificate> certificates) implements Outcome {}
+
+  /** A bank's disclosure cap is reached, or clearly will be. The run is incomplete. */
+  record OutOfReach(String reason) implements Outcome {}
+
+  /** The keeper said to stop while these banks had not answered. */
+  record Stopped(List<String> awaited) implements Outcome {}
+}

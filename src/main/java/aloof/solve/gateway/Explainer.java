@@ -1,0 +1,111 @@
+package aloof.solve.gateway;
+
+import aloof.index.search.Search;
+import aloof.model.RecordId;
+import aloof.model.Score;
+import aloof.proto.Explanation;
+import aloof.proto.ShardFetch;
+import aloof.proto.ShardReply;
+import aloof.proto.ShardRequest;
+import aloof.solve.protocol.Bounded;
+import aloof.solve.protocol.Codec;
+import com.google.common.collect.Lists;
+import com.google.common.primitives.Doubles;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Says which features set a bank's own records apart from their neighbors in that bank. */
+final class Explainer {
+  private record Neighbor(double square, double[] point) {}
+
+  private final BankView view;
+  private final double[] scales;
+
+  Explainer(BankView view) {
+    this.view = view;
+    scales = view.schema().scales();
+  }
+
+  List<Explanation> explain(List<RecordId> ids) {
+    int batch = Math.max(1, Codec.batchLimit(scales.length, 0) / (view.k() + 1));
+    return Lists.partition(ids, batch).stream()
+        .flatMap(part -> explainBatch(part).stream())
+        .toList();
+  }
+
+  private List<Explanation> explainBatch(List<RecordId> ids) {
+    List<Bounded> records =
+        view.search()
+            .fetch(
+                ShardFetch.newBuilder()
+                    .addAllIds(Lists.transform(ids, RecordId::bytes))
+                    .setUnscaled(true));
+    List<BankSearch.Hunt> hunts =
+        records.stream()
+            .map(record -> new BankSearch.Hunt(scaled(record.point()), Double.POSITIVE_INFINITY, 0))
+            .toList();
+    view.search().probe(hunts, view.k() + 1, view.shards().groups(), 8);
+    var look =
+        Codec.look(
+                Lists.transform(hunts, hunt -> new Search.Query(hunt.point, hunt.square)),
+                view.k() + 1,
+                0)
+            .setWithNeighbors(true);
+    List<List<Neighbor>> found =
+        Stream.<List<Neighbor>>generate(ArrayList::new).limit(records.size()).toList();
+    for (ShardReply reply : view.shards().askAll(ShardRequest.newBuilder().setLook(look))) {
+      Iterator<double[]> points =
+          Codec.points(reply.getNeighbors(), reply.getDistances().getSquaresCount()).iterator();
+      List<double[]> lists = Codec.lists(reply.getDistances(), records.size(), true);
+      for (int r = 0; r < records.size(); r++) {
+        for (double square : lists.get(r)) {
+          found.get(r).add(new Neighbor(square, points.next()));
+        }
+      }
+    }
+    return IntStream.range(0, records.size())
+        .mapToObj(
+            r ->
+                describe(
+                    records.get(r),
+                    found.get(r).stream()
+                        .sorted(Comparator.comparingDouble(Neighbor::square))
+                        .skip(1)
+                        .limit(view.k())
+                        .toList()))
+        .toList();
+  }
+
+  private double[] scaled(double[] values) {
+    return IntStream.range(0, values.length).mapToDouble(f -> values[f] / scales[f]).toArray();
+  }
+
+  private Explanation describe(Bounded record, List<Neighbor> neighbors) {
+    double[] point = scaled(record.point());
+    double[] squares = neighbors.stream().mapToDouble(Neighbor::square).toArray();
+    double total = Arrays.stream(squares).sum();
+    var explanation =
+        Explanation.newBuilder()
+            .setId(record.id().bytes())
+            .addAllValues(Doubles.asList(record.point()))
+            .setOwnBankScore(Score.of(squares, view.k()));
+    for (int f = 0; f < point.length; f++) {
+      double gaps = 0;
+      double sum = 0;
+      for (Neighbor neighbor : neighbors) {
+        gaps += (neighbor.point[f] - point[f]) * (neighbor.point[f] - point[f]);
+        sum += neighbor.point[f];
+      }
+      explanation
+          .addShares(total == 0 ? 0 : gaps / total)
+          .addNeighborMeans(
+              neighbors.isEmpty() ? record.point()[f] : sum / neighbors.size() * scales[f]);
+    }
+    return explanation.build();
+  }
+}

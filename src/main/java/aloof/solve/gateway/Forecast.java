@@ -1,0 +1,206 @@
+package aloof.solve.gateway;
+
+import aloof.model.RecordId;
+import aloof.model.Schema;
+import com.google.common.collect.Lists;
+import com.google.common.math.Stats;
+import com.google.common.primitives.Doubles;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells from a sample whether a bank's open records can be settled within its disclosure cap and
+ * the run's time. Whenever the candidates have grown by half, it asks an {@link Projection} what
+ * more of the same would do, and has a bad projection confirmed by a {@link SpotCheck}. Giving up
+ * wrongly is much worse than giving up late.
+ */
+final class Forecast {
+  private static final int SAMPLE = 3000;
+
+  /** The most that a bank discloses before it draws the sample. */
+  private static final int ORDINARY = 2500;
+
+  private final BankView view;
+  private final DisclosureLog log;
+  private final Duration allowed;
+  private final List<Suspect> sample = new ArrayList<>();
+  private final Pace pace = new Pace();
+  private Projection.@Nullable Start start;
+  private @Nullable SpotCheck spotCheck;
+  private long busyNanos;
+  private long lastCap;
+
+  /** {@code allowed} is the time from the run's request to its deadline. */
+  Forecast(BankView view, DisclosureLog log, Duration allowed) {
+    this.view = view;
+    this.log = log;
+    this.allowed = allowed;
+  }
+
+  /**
+   * Whether bounds from home alone leave more records open than the cap allows. Climbing them all
+   * would then take long and settle few, so the bank should first see what disclosures achieve.
+   */
+  boolean crowded() {
+    long records = view.shards().records();
+    long cap = log.cap(records);
+    return cap < records
+        && view.cutoff().score() > 0
+        && Projection.low(open().size()) * records > (double) cap * sample.size();
+  }
+
+  /** Does one of the bank's steps, and notes how long it took. */
+  <T> T timed(Supplier<T> step) {
+    long before = view.scheduler().nanos();
+    T result = step.get();
+    busyNanos += view.scheduler().nanos() - before;
+    return result;
+  }
+
+  /** The reason to give up, if there is one. Called once a round. */
+  Optional<String> check() {
+    pace.observe(view.judged().candidates.size(), busyNanos / 1e9);
+    // An operator may raise the cap in mid-run, and a forecast for the old one is then void.
+    long cap = log.cap(view.shards().records());
+    if (cap != lastCap) {
+      spotCheck = null;
+      lastCap = cap;
+    }
+    if (spotCheck != null && spotCheck.finished()) {
+      if (spotCheck.confirms()) {
+        return Optional.of(spotCheck.reason);
+      }
+      spotCheck = null;
+    }
+    if (spotCheck == null) {
+      lookAhead(cap);
+    }
+    return Optional.empty();
+  }
+
+  /** Starts a spot check if the cap or the deadline looks out of reach. */
+  private void lookAhead(long cap) {
+    long records = view.shards().records();
+    long disclosed = view.judged().own.size();
+    int judged = view.judged().candidates.size();
+    // An ordinary run ends before this, and so never pays for the sample.
+    boolean early = disclosed < Math.min(ORDINARY, cap < records ? cap / 16 : ORDINARY);
+    Projection.Start last = start;
+    if (view.cutoff().score() == 0
+        || (sample.isEmpty() && early)
+        || (last != null && 2L * judged <= 3L * last.judged())) {
+      return;
+    }
+    List<Suspect> open = open();
+    start =
+        new Projection.Start(
+            open.stream()
+                .map(one -> new Projection.Open(one.point, one.bound, one.neighbors(view.k())))
+                .toList(),
+            (double) records / Math.max(1, sample.size()),
+            judged);
+    if (last == null || open.isEmpty()) {
+      return;
+    }
+    Projection projection = new Projection(last, view);
+    // All of the run's time counts as still to come, so that an outage can't tip the balance.
+    // An early pace is not trusted, since much of the work at home comes first.
+    double inTime = disclosed * (1 + pace.mostIn(allowed.toMillis() / 1e3) / judged);
+    boolean capped = projection.needsMoreThan((double) cap);
+    if (capped || (!early && inTime < cap && projection.needsMoreThan(inTime))) {
+      double budget = capped ? (double) cap : inTime;
+      String reason =
+          String.format(
+              Locale.ROOT,
+              "About %d%% of the records of %s still look as isolated as the list's last, and %s. %s",
+              Math.ceilDiv(100 * open.size(), sample.size()),
+              view.bank(),
+              capped
+                  ? String.format(Locale.ROOT, "its cap of %,d can't settle them", cap)
+                  : "they can't be settled before the deadline",
+              cause());
+      spotCheck =
+          new SpotCheck(
+              view,
+              open,
+              (budget - disclosed) / last.weight(),
+              projection.cutoffAt(budget),
+              reason);
+    }
+  }
+
+  /** Puts the records of a spot check, if one is under way, ahead of a survey's offers. */
+  List<Nominator.Nominee> withSpotCheck(List<Nominator.Nominee> offers, int wanted) {
+    if (spotCheck == null) {
+      return offers;
+    }
+    Set<RecordId> seen = new HashSet<>();
+    return Stream.concat(spotCheck.nominees().stream(), offers.stream())
+        .filter(nominee -> seen.add(nominee.record().id()))
+        .limit(wanted)
+        .toList();
+  }
+
+  /**
+   * What makes so many records look alike. It names a feature and a power of ten, never a value.
+   */
+  String cause() {
+    draw();
+    double[] spreads =
+        IntStream.range(0, view.schema().size())
+            .mapToDouble(
+                f ->
+                    sample.isEmpty()
+                        ? 0
+                        : Stats.of(sample.stream().mapToDouble(suspect -> suspect.point[f]))
+                            .populationVariance())
+            .toArray();
+    double most = Doubles.max(spreads);
+    double others = Arrays.stream(spreads).sum() - most;
+    if (spreads.length == 1 || most <= 9 * others) {
+      return "The scores have no long tail: use features that set records apart, a smaller top or a higher cap.";
+    }
+    Schema.Feature feature = view.schema().features().get(Doubles.indexOf(spreads, most));
+    double typical = others > 0 ? others / (spreads.length - 1) : 1;
+    return String.format(
+        Locale.ROOT,
+        "The feature '%s' rules the distance: a scale of about 1e%d would mend that.",
+        feature.name(),
+        Math.round(Math.log10(feature.scale() * Math.sqrt(most / typical))));
+  }
+
+  private void draw() {
+    if (!sample.isEmpty()) {
+      return;
+    }
+    List<Suspect> drawn =
+        view.search().sample(SAMPLE, 0).stream().map(record -> new Suspect(record, 0)).toList();
+    view.search()
+        .probe(
+            Lists.transform(drawn, suspect -> suspect.home),
+            view.k() + 1,
+            view.shards().groups(),
+            8);
+    drawn.forEach(suspect -> suspect.rescore(view.k()));
+    Suspect.searchExactly(
+        drawn.stream().filter(suspect -> !view.settled(suspect.id, suspect.bound)).toList(), view);
+    sample.addAll(drawn);
+  }
+
+  private List<Suspect> open() {
+    draw();
+    Suspect.learn(
+        sample.stream().filter(suspect -> !view.settled(suspect.id, suspect.bound)).toList(), view);
+    return sample.stream().filter(suspect -> !view.settled(suspect.id, suspect.bound)).toList();
+  }
+}

@@ -1,0 +1,36 @@
+package aloof.solve.gateway;
+
+import aloof.proto.ShardReply;
+import aloof.proto.ShardRequest;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** A bank's nodes, as its gateway's solver sees them. */
+public interface Machines {
+  /** How many nodes should hold each partition. */
+  int COPIES = 3;
+
+  /**
+   * The position pinned for a snapshot. May block. Refuses a snapshot that is unknown or retired.
+   */
+  long position(long snapshot);
+
+  int partitions();
+
+  /**
+   * The nodes to ask for a partition, best first: those that should hold it, then all others, which
+   * would fetch it. First choices are stable and spread evenly over the nodes.
+   */
+  List<String> holders(int partition);
+
+  /** False once a node has missed its heartbeats for about three seconds. Never blocks. */
+  boolean isUp(String node);
+
+  /** Whether this member is the bank's active gateway. Never blocks. */
+  default boolean leads() {
+    return true;
+  }
+
+  /** Calls {@link NodeSolver#handle} on a node. The timeout is long: a call may build an index. */
+  CompletableFuture<ShardReply> call(String node, ShardRequest request);
+}

@@ -1,0 +1,216 @@
+package aloof.solve.gateway;
+
+import aloof.kernel.FilteredPoints;
+import aloof.model.Score;
+import aloof.model.Squares;
+import com.google.common.collect.Lists;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Projects a window of a run's candidates into the future. It supposes that the bank discloses all
+ * of some budget and the others keep step, and that each candidate to come does as much as those in
+ * the window: to raise the cut-off, as a neighbor, and by the triangle bound. Records that are open
+ * even then can only be settled by disclosing them. Every count is read in the run's favor.
+ */
+final class Projection {
+  /** A sampled record that was open when the window began, and its nearest squares at that time. */
+  record Open(double[] point, double bound, double[] neighbors) {}
+
+  /**
+   * A window's beginning: the sample's open records, how many of the bank's records each stands
+   * for, and the number of candidates so far.
+   */
+  record Start(List<Open> open, double weight, int judged) {}
+
+  /** What the window did for a record: its nearer foreign squares, and its triangle bounds. */
+  private final class Helped implements FilteredPoints.Query {
+    final Open record;
+    final Squares.Smallest nearer = new Squares.Smallest(k, Squares.NONE);
+    final Squares.Smallest triangles = new Squares.Smallest(MOST_TRIANGLES, Squares.NONE);
+    private final Judged judged;
+
+    Helped(Open record, Judged judged) {
+      this.record = record;
+      this.judged = judged;
+    }
+
+    @Override
+    public double[] point() {
+      return record.point();
+    }
+
+    @Override
+    public double limit() {
+      double reach = record.bound() / k;
+      return Math.max(Squares.radius(record.neighbors(), k), reach * reach);
+    }
+
+    @Override
+    public void visit(int place, double square) {
+      if (judged.foreign(place) && square <= Squares.radius(record.neighbors(), k)) {
+        nearer.add(square);
+      }
+      // A record that was itself disclosed is paid for from the budget.
+      if (judged.foreign(place) || square > 0) {
+        triangles.add(judged.verdict(place) + k * Math.sqrt(square));
+      }
+    }
+  }
+
+  /** Later candidates are more ordinary, so they lie nearer to the open records. */
+  private static final double NEIGHBOR_GROWTH = 1.6;
+
+  /** Room for data that behaves unlike any that the projection was tried on. */
+  private static final double MARGIN = 1.1;
+
+  /** One record meets too few candidates to tell, so this many of like bounds pool theirs. */
+  private static final int POOL = 150;
+
+  /** A record that so many triangle bounds reach is as good as settled. */
+  private static final int MOST_TRIANGLES = 150;
+
+  /** Too few neighbors to tell how near more of them would be. */
+  private static final int FEW = 15;
+
+  private final int k;
+  private final double weight;
+  private final List<Helped> helped;
+  private final double[] listed;
+  private final double[] recent;
+  private final long ownBefore;
+  private final double windowsPerRecord;
+
+  Projection(Start start, BankView view) {
+    Judged judged = view.judged();
+    int from = start.judged();
+    int end = judged.candidates.size();
+    k = view.k();
+    weight = start.weight();
+    listed = verdicts(judged, 0, view.cutoff().score());
+    recent = verdicts(judged, from, view.cutoff().score());
+    ownBefore = own(judged, 0, from);
+    windowsPerRecord = windowsPerRecord(judged, from, end);
+    helped =
+        start.open().stream()
+            .sorted(Comparator.comparingDouble(Open::bound))
+            .map(record -> new Helped(record, judged))
+            .toList();
+    List<List<Helped>> parts = Lists.partition(helped, 64);
+    view.scheduler()
+        .parallel(parts.size(), part -> judged.points.within(parts.get(part), from, end));
+  }
+
+  private static double[] verdicts(Judged judged, int from, double least) {
+    return IntStream.range(from, judged.candidates.size())
+        .mapToDouble(judged::verdict)
+        .filter(verdict -> verdict >= least)
+        .sorted()
+        .toArray();
+  }
+
+  private static long own(Judged judged, int from, int end) {
+    return IntStream.range(from, end).filter(place -> !judged.foreign(place)).count();
+  }
+
+  /**
+   * How many such windows pass for each record that this bank discloses. It is infinite for a bank
+   * that has sent over twice its share, as a small one does at first: the others' records have yet
+   * to come, and nothing here tells what they will do.
+   */
+  private static double windowsPerRecord(Judged judged, int from, int end) {
+    long others =
+        IntStream.range(0, end)
+            .filter(judged::foreign)
+            .mapToObj(place -> judged.candidates.get(place).key().bank())
+            .distinct()
+            .count();
+    long own = own(judged, 0, end);
+    long ownRecent = own(judged, from, end);
+    if (others == 0 || ownRecent == 0 || 2 * (end - own) < others * own) {
+      return Double.POSITIVE_INFINITY;
+    }
+    double foreignPerOwn = Math.max((double) others, (double) (end - own) / own);
+    return Math.max(1.0 / ownRecent, foreignPerOwn / (end - from - ownRecent));
+  }
+
+  /** Whether the bank clearly has to disclose more than this many records in all. */
+  boolean needsMoreThan(double budget) {
+    double windows = left(budget) * windowsPerRecord;
+    double cutoff = cutoffAt(budget);
+    List<Helped> open = helped.stream().filter(one -> one.record.bound() > cutoff).toList();
+    if (open.isEmpty()) {
+      return false;
+    }
+    long covers =
+        open.stream()
+            .flatMapToDouble(one -> Arrays.stream(one.triangles.list()))
+            .filter(bound -> bound <= cutoff)
+            .count();
+    // The share that no triangle bound reaches is smallest if they fall evenly.
+    double uncovered = Math.exp(-windows * high(covers) / open.size());
+    return low(stillOpen(open, NEIGHBOR_GROWTH * windows, cutoff)) * uncovered * weight
+        > left(budget);
+  }
+
+  private double left(double budget) {
+    return Math.max(1, MARGIN * budget - ownBefore);
+  }
+
+  /**
+   * The lowest listed score that the candidates to come will not push off the list, or infinity if
+   * they may replace it all.
+   */
+  double cutoffAt(double budget) {
+    double windows = left(budget) * windowsPerRecord;
+    int under = 0;
+    for (int place = 0; place < listed.length; place++) {
+      while (under < recent.length && recent[under] < listed[place]) {
+        under++;
+      }
+      if (windows * high(recent.length - under) < place) {
+        return listed[place];
+      }
+    }
+    return Double.POSITIVE_INFINITY;
+  }
+
+  /** How many of the records that many windows of foreign neighbors leave over the cut-off. */
+  private long stillOpen(List<Helped> open, double windows, double cutoff) {
+    long met = open.stream().mapToLong(one -> one.nearer.list().length).sum();
+    if (windows * high(met) >= (double) k * open.size() && met < FEW) {
+      return 0;
+    }
+    double repeats = windows * high(met) / Math.max(1, met);
+    long count = 0;
+    int pools = Math.max(1, open.size() / POOL);
+    for (List<Helped> pool : Lists.partition(open, Math.ceilDiv(open.size(), pools))) {
+      double[] squares =
+          pool.stream().flatMapToDouble(one -> Arrays.stream(one.nearer.list())).sorted().toArray();
+      double[] coming =
+          IntStream.range(0, k)
+              .mapToLong(rank -> (long) (rank * pool.size() / repeats))
+              .filter(place -> place < squares.length)
+              .mapToDouble(place -> squares[(int) place])
+              .toArray();
+      count +=
+          pool.stream()
+              .map(one -> Squares.merge(one.record.neighbors(), coming, k))
+              .filter(neighbors -> Score.of(neighbors, k) > cutoff)
+              .count();
+    }
+    return count;
+  }
+
+  /** A count less three standard deviations. */
+  static double low(long count) {
+    return count - 3 * Math.sqrt((double) count);
+  }
+
+  /** A count plus three standard deviations, and what chance could hide in a count of none. */
+  private static double high(long count) {
+    return count + 3 * Math.sqrt((double) count) + 3;
+  }
+}

@@ -1,0 +1,392 @@
+package aloof.solve.gateway;
+
+import static aloof.solve.gateway.Machines.COPIES;
+
+import aloof.model.Unavailable;
+import aloof.proto.Question;
+import aloof.proto.RungCount;
+import aloof.proto.ShardReply;
+import aloof.proto.ShardRequest;
+import aloof.solve.node.ShardRun;
+import aloof.solve.protocol.Cutoff;
+import aloof.solve.protocol.Tallies;
+import aloof.task.Scheduler;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A bank's partitions at one position, and who answers for them. They are split once into groups,
+ * one for each first-choice node. A group's answer is either that node's, or one from a stand-in
+ * for each partition, never a mix, so every partition is covered exactly once whoever fails or
+ * lags.
+ *
+ * <p>Silence and lateness also come from overload, which a new stand-in's index would add to. So a
+ * node only becomes a stand-in while it has nothing else to do and the trouble lasts.
+ */
+final class Shards {
+  /** Some partitions on one node. */
+  record Shard(String node, List<Integer> partitions) {}
+
+  record Reply(Shard shard, ShardReply message) {}
+
+  /** Makes the step to send to one of a group's shards. */
+  interface Step {
+    ShardRequest.Builder make(int group, Shard shard);
+  }
+
+  private static final Duration POLL = Duration.ofMillis(200);
+
+  /**
+   * A stand-in must first build an index, so it only pays for a node that lags by more than this.
+   */
+  private static final Duration MIN_LAG = Duration.ofSeconds(5);
+
+  private static final class Group {
+    /** The first choice, until stand-ins have beaten it. */
+    @Nullable Shard whole;
+
+    final List<Integer> partitions = new ArrayList<>();
+    final Map<Integer, String> standIns = new HashMap<>();
+    long records = -1;
+    List<RungCount> tallies = List.of();
+  }
+
+  private final Question question;
+  private final Machines machines;
+  private final Scheduler scheduler;
+  private final long position;
+  private final Cutoff cutoff;
+  private final List<Group> groups;
+  private volatile boolean closed;
+  private volatile CompletableFuture<Boolean> news = new CompletableFuture<>();
+
+  Shards(Question question, Machines machines, Cutoff cutoff, Scheduler scheduler) {
+    this.question = question.toBuilder().clearAudit().build();
+    this.machines = machines;
+    this.cutoff = cutoff;
+    this.scheduler = scheduler;
+    position = machines.position(question.getSnapshot());
+    Map<String, Group> byNode = new LinkedHashMap<>();
+    for (int partition = 0; partition < machines.partitions(); partition++) {
+      byNode
+          .computeIfAbsent(machines.holders(partition).getFirst(), _ -> new Group())
+          .partitions
+          .add(partition);
+    }
+    byNode.forEach((node, group) -> group.whole = new Shard(node, List.copyOf(group.partitions)));
+    groups = List.copyOf(byNode.values());
+  }
+
+  int groups() {
+    return groups.size();
+  }
+
+  /** Whether every group has answered once. */
+  boolean counted() {
+    return groups.stream().allMatch(group -> group.records >= 0);
+  }
+
+  /** The bank's records, once they are {@link #counted}. */
+  long records() {
+    if (!counted()) {
+      throw new IllegalStateException("a partition is not counted");
+    }
+    return groups.stream().mapToLong(group -> group.records).sum();
+  }
+
+  Tallies tallies() {
+    Tallies all = new Tallies();
+    groups.forEach(group -> all.addAll(group.tallies));
+    return all;
+  }
+
+  /** Sends every group the same step. The replies cover each partition once. */
+  List<ShardReply> askAll(ShardRequest.Builder step) {
+    return ask(_ -> true, (_, _) -> step.clone()).stream()
+        .flatMap(List::stream)
+        .map(Reply::message)
+        .toList();
+  }
+
+  /**
+   * Asks the chosen groups at once, for as long as it takes. The others get an empty list of
+   * replies.
+   */
+  List<List<Reply>> ask(IntPredicate chosen, Step step) {
+    long start = scheduler.nanos();
+    List<List<Reply>> replies = new ArrayList<>(Collections.nCopies(groups.size(), List.of()));
+    List<Asking> open = new ArrayList<>();
+    Workload workload = new Workload();
+    IntStream.range(0, groups.size())
+        .filter(chosen)
+        .forEach(group -> open.add(new Asking(group, step, workload)));
+    int asked = open.size();
+    long patience = Long.MAX_VALUE;
+    while (true) {
+      if (closed) {
+        throw new Unavailable("Run " + question.getRun() + " has ended.");
+      }
+      CompletableFuture<Boolean> wake = new CompletableFuture<>();
+      news = wake;
+      // A node whose call has just failed looks idle until its own share is sent again.
+      for (boolean dealt : List.of(false, true)) {
+        workload.recruiting = dealt && (question.getRun() == 0 || machines.leads());
+        for (Iterator<Asking> each = open.iterator(); each.hasNext(); ) {
+          Asking asking = each.next();
+          List<Reply> answer = asking.poll(patience);
+          if (!answer.isEmpty()) {
+            replies.set(asking.number, answer);
+            note(asking.group, answer);
+            each.remove();
+          }
+        }
+      }
+      if (open.isEmpty()) {
+        return replies;
+      }
+      if (patience == Long.MAX_VALUE && (2 * open.size() <= asked || asked == 1)) {
+        // Judged against the bank's own median, so that a bank of slow machines doesn't double its
+        // work.
+        long median = scheduler.nanos() - start;
+        patience = Math.max(3 * median, median + Math.max(MIN_LAG.toNanos(), indexNanos()));
+      }
+      scheduler.await(wake, POLL);
+    }
+  }
+
+  /**
+   * The median time that the nodes say they took for their indexes. It shows how slow the machines
+   * are, even to a gateway that took over and got its first answers at once.
+   */
+  private long indexNanos() {
+    long[] times =
+        groups.stream()
+            .flatMap(group -> group.tallies.stream())
+            .filter(rung -> rung.getName().equals(ShardRun.INDEX))
+            .mapToLong(rung -> (long) (rung.getSeconds() * 1e9))
+            .sorted()
+            .toArray();
+    return times.length == 0 ? 0 : times[(times.length - 1) / 2];
+  }
+
+  private void note(Group group, List<Reply> answer) {
+    long records = answer.stream().mapToLong(reply -> reply.message.getRecords()).sum();
+    if (group.records >= 0 && group.records != records) {
+      throw new IllegalStateException("two nodes count the same partitions differently");
+    }
+    group.records = records;
+    Tallies all = new Tallies();
+    for (Reply reply : answer) {
+      all.addAll(reply.message.getRungsList());
+      cutoff.raise(reply.message.getCutoff());
+    }
+    group.tallies = all.list();
+  }
+
+  /** Ends any wait, and tells the nodes that they can drop the run. */
+  void close() {
+    closed = true;
+    ShardRequest forget = ShardRequest.newBuilder().setQuestion(question).setForget(true).build();
+    for (String node : machines.holders(0)) {
+      var _ = machines.call(node, forget);
+    }
+  }
+
+  /** Which nodes are working on one {@link #ask}. */
+  private static final class Workload {
+    private final Map<String, List<CompletableFuture<?>>> calls = new HashMap<>();
+
+    /** Not before every node has its own share, nor at a gateway that has been replaced. */
+    boolean recruiting;
+
+    void add(String node, CompletableFuture<?> reply) {
+      List<CompletableFuture<?>> open = calls.computeIfAbsent(node, _ -> new ArrayList<>());
+      open.removeIf(CompletableFuture::isDone);
+      open.add(reply);
+    }
+
+    boolean canStandIn(String node) {
+      return recruiting
+          && calls.getOrDefault(node, List.of()).stream().allMatch(CompletableFuture::isDone);
+    }
+  }
+
+  /** One group's part of one {@link #ask}. */
+  private final class Asking {
+    final int number;
+    final Group group;
+    private final Step step;
+    private final Workload workload;
+    private final @Nullable Calls whole;
+    private final List<Calls> parts = new ArrayList<>();
+
+    Asking(int number, Step step, Workload workload) {
+      this.workload = workload;
+      this.number = number;
+      this.step = step;
+      group = groups.get(number);
+      Shard first = group.whole;
+      whole =
+          first == null ? null : new Calls(first.partitions, () -> List.of(first.node), first.node);
+    }
+
+    /** The replies that cover the group, or none yet. */
+    List<Reply> poll(long patience) {
+      if (whole != null) {
+        Reply reply = whole.poll(Long.MAX_VALUE);
+        if (reply != null) {
+          return List.of(reply);
+        }
+        if (!whole.troubled(patience)) {
+          return List.of();
+        }
+      }
+      if (parts.isEmpty()) {
+        group.partitions.forEach(
+            partition ->
+                parts.add(
+                    new Calls(
+                        List.of(partition),
+                        () -> standIns(partition),
+                        group.standIns.get(partition))));
+      }
+      List<Reply> replies =
+          parts.stream().map(part -> part.poll(patience)).filter(Objects::nonNull).toList();
+      if (replies.size() < parts.size()) {
+        return List.of();
+      }
+      group.whole = null;
+      replies.forEach(
+          reply -> group.standIns.put(reply.shard.partitions.getFirst(), reply.shard.node));
+      return replies;
+    }
+
+    /**
+     * The last stand-in, then the other holders. The first choice is still being asked for the
+     * whole.
+     */
+    private List<String> standIns(int partition) {
+      List<String> nodes = new ArrayList<>(machines.holders(partition));
+      Shard first = group.whole;
+      if (first != null) {
+        nodes.remove(first.node);
+      }
+      String last = group.standIns.get(partition);
+      if (last != null && nodes.remove(last)) {
+        nodes.addFirst(last);
+      }
+      return nodes;
+    }
+
+    /**
+     * The calls for one set of partitions. Requests are safe to repeat, so the first reply wins.
+     */
+    private final class Calls {
+      private record Call(Shard shard, CompletableFuture<ShardReply> reply) {}
+
+      private final List<Integer> partitions;
+      private final Supplier<List<String>> nodes;
+
+      /** The node that has the index, or is meant to build it. */
+      private final @Nullable String usual;
+
+      private final List<Call> calls = new ArrayList<>();
+      private final long startedAt = scheduler.nanos();
+      private long sentAt;
+      private int sent;
+      private long wellAt = startedAt;
+
+      Calls(List<Integer> partitions, Supplier<List<String>> nodes, @Nullable String usual) {
+        this.usual = usual;
+        this.partitions = partitions;
+        this.nodes = nodes;
+      }
+
+      @Nullable Reply poll(long patience) {
+        for (Iterator<Call> each = calls.iterator(); each.hasNext(); ) {
+          Call call = each.next();
+          if (call.reply.isDone()) {
+            try {
+              return new Reply(call.shard, scheduler.join(call.reply));
+            } catch (Unavailable e) {
+              each.remove();
+            }
+          }
+        }
+        long waited = scheduler.nanos() - sentAt;
+        if (sent == 0 || (hopeful() ? waited / sent > patience : waited >= POLL.toNanos())) {
+          send();
+        }
+        return null;
+      }
+
+      private boolean hopeful() {
+        return calls.stream().anyMatch(call -> machines.isUp(call.shard.node));
+      }
+
+      boolean troubled(long patience) {
+        long now = scheduler.nanos();
+        boolean failing = sent > 2 && now - sentAt < MIN_LAG.toNanos();
+        if (!failing && nodes.get().stream().anyMatch(machines::isUp)) {
+          wellAt = now;
+          return now - startedAt > patience;
+        }
+        // Slow machines have long pauses. This waits half as long as a stand-in's index would take.
+        return now - wellAt >= indexNanos() / 8 || now - startedAt > patience;
+      }
+
+      /** The nodes that could be asked now, best first. */
+      private List<String> free() {
+        List<String> holders = machines.holders(partitions.getFirst());
+        List<String> copies = holders.subList(0, Math.min(COPIES, holders.size()));
+        // Fetching a copy burdens the holders too, so it is for when they fail or are away.
+        boolean fetch =
+            sent - calls.size() >= COPIES
+                || nodes.get().stream().filter(copies::contains).noneMatch(machines::isUp);
+        return nodes.get().stream()
+            .filter(machines::isUp)
+            .filter(
+                node ->
+                    node.equals(usual)
+                        || (workload.canStandIn(node) && (fetch || copies.contains(node))))
+            .filter(node -> calls.stream().noneMatch(call -> call.shard.node.equals(node)))
+            .toList();
+      }
+
+      private void send() {
+        List<String> free = free();
+        if (free.isEmpty()) {
+          return;
+        }
+        // After a failure try the next holder, but come back: a node without a copy must fetch one.
+        Shard shard =
+            new Shard(free.get((sent - calls.size()) % Math.min(COPIES, free.size())), partitions);
+        ShardRequest request =
+            step.make(number, shard)
+                .setQuestion(question)
+                .setPosition(position)
+                .addAllPartitions(partitions)
+                .setCutoff(cutoff.toMessage())
+                .build();
+        CompletableFuture<ShardReply> reply = machines.call(shard.node, request);
+        calls.add(new Call(shard, reply));
+        workload.add(shard.node, reply);
+        var _ = reply.whenComplete((_, _) -> news.complete(true));
+        sentAt = scheduler.nanos();
+        sent++;
+      }
+    }
+  }
+}

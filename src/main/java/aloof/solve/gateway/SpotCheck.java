@@ -1,0 +1,65 @@
+package aloof.solve.gateway;
+
+import aloof.model.Squares;
+import aloof.solve.protocol.Bounded;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * The last test before a bank gives up: it has a few of its open sampled records scored. The
+ * forecast supposes that the records to come score no better than the last ones did. That is false
+ * where the first candidates were isolated only at home, and the true outliers are still waiting.
+ */
+final class SpotCheck {
+  private static final int SIZE = 40;
+
+  /** What to report if the check bears the forecast out. */
+  final String reason;
+
+  private final BankView view;
+  private final double cutoff;
+  private final List<Suspect> chosen;
+
+  /**
+   * Chooses evenly among the {@code due} best of the open records, those that the budget would
+   * reach. {@code cutoff} is the highest that the forecast allowed for.
+   */
+  SpotCheck(BankView view, List<Suspect> open, double due, double cutoff, String reason) {
+    this.view = view;
+    this.cutoff = cutoff;
+    this.reason = reason;
+    List<Suspect> best =
+        open.stream().sorted(Suspect.BEST_FIRST).limit((long) Math.max(SIZE, due)).toList();
+    int size = Math.min(SIZE, best.size());
+    chosen = IntStream.range(0, size).mapToObj(i -> best.get(i * best.size() / size)).toList();
+  }
+
+  private Stream<Suspect> waiting() {
+    return chosen.stream().filter(suspect -> !view.settled(suspect.id, suspect.bound));
+  }
+
+  /** The records still to be scored. They are offered without a bound, so that they go first. */
+  List<Nominator.Nominee> nominees() {
+    return waiting()
+        .map(
+            suspect ->
+                new Nominator.Nominee(
+                    new Bounded(suspect.id, suspect.point, Double.POSITIVE_INFINITY),
+                    Squares.radius(suspect.neighbors(view.k()), view.k())))
+        .toList();
+  }
+
+  boolean finished() {
+    return waiting().findAny().isEmpty();
+  }
+
+  /** Whether the forecast stands. One high score may be chance. */
+  boolean confirms() {
+    return view.cutoff().score() <= cutoff
+        && chosen.stream()
+                .filter(suspect -> view.judged().own.getOrDefault(suspect.id, 0.0) > cutoff)
+                .count()
+            <= 1;
+  }
+}

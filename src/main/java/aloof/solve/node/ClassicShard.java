@@ -1,0 +1,105 @@
+package aloof.solve.node;
+
+import aloof.index.search.CandidateBounds;
+import aloof.index.search.Index;
+import aloof.index.search.Ranked;
+import aloof.index.search.Ranking;
+import aloof.index.search.Search;
+import aloof.kernel.ExactPoints;
+import aloof.model.Score;
+import aloof.model.Squares;
+import aloof.proto.Candidates;
+import aloof.proto.Question;
+import aloof.proto.ShardPeek;
+import aloof.proto.ShardReply;
+import aloof.solve.protocol.Bounded;
+import aloof.solve.protocol.Candidate;
+import aloof.solve.protocol.Cutoff;
+import aloof.task.Scheduler;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** A shard in the classic method, where only candidates tighten its records' bounds. */
+final class ClassicShard {
+  private final int k;
+  private final Index index;
+  private final Cutoff cutoff;
+  private final CandidateBounds bounds;
+  private final Set<Candidate.Key> absorbed = new HashSet<>();
+  private final ExactPoints points = new ExactPoints();
+
+  /** Slots whose records are all judged, or settled by an exact sum. */
+  private final BitSet done = new BitSet();
+
+  ClassicShard(Question question, Index index, Cutoff cutoff, Scheduler scheduler) {
+    this.k = question.getNeighbors();
+    this.index = index;
+    this.cutoff = cutoff;
+    bounds = new CandidateBounds(index, k, scheduler);
+  }
+
+  List<List<Search.Neighbor>> absorb(Candidates names, List<Search.Query> queries, int neighbors) {
+    BitSet fresh = new BitSet();
+    for (int q = 0; q < queries.size(); q++) {
+      if (absorbed.add(Candidate.key(names, q))) {
+        fresh.set(q);
+        points.add(queries.get(q).point());
+      }
+    }
+    return bounds.absorb(queries, fresh, neighbors);
+  }
+
+  /**
+   * Shows the best open records, with their bounds redone as the defining sum so that ties settle
+   * by id.
+   */
+  void peek(ShardPeek peek, ShardReply.Builder reply) {
+    Set<ByteString> judged = new HashSet<>(peek.getJudgedList());
+    Ranking waiting = bounds.open(cutoff.score());
+    List<Bounded> open = new ArrayList<>();
+    for (long most = peek.getWanted();
+        open.size() < peek.getWanted() && waiting.size() > 0;
+        most *= 2) {
+      for (long item : waiting.take(0, most)) {
+        int slot = Ranked.number(item);
+        if (!done.get(slot)) {
+          List<Bounded> records = records(slot, peek.getBank(), judged);
+          open.addAll(records);
+          done.set(slot, records.isEmpty());
+        }
+      }
+    }
+    open.sort(Bounded.BEST_FIRST);
+    int shown = Math.min(open.size(), peek.getWanted());
+    reply.setItems(Bounded.toMessage(open.subList(0, shown))).setAbsorbed(absorbed.size());
+    reply.setRest(Math.max(waiting.best(), shown < open.size() ? open.get(shown).bound() : -1));
+  }
+
+  private List<Bounded> records(int slot, String bank, Set<ByteString> judged) {
+    int[] refs = index.refs(slot);
+    double[] point = index.point(refs[0]);
+    Squares.Smallest nearest =
+        new Squares.Smallest(k + 1, refs.length > k ? new double[k + 1] : Squares.NONE);
+    points.within(point, 0, Double.POSITIVE_INFINITY, (_, square) -> nearest.add(square));
+    double ifOutside = Score.of(nearest.list(), k);
+    double ifCandidate = Score.of(Squares.withoutSelf(nearest.list()), k);
+    return Arrays.stream(refs)
+        .mapToObj(index::id)
+        .filter(id -> !judged.contains(id.bytes()))
+        .map(
+            id ->
+                new Bounded(
+                    id,
+                    point,
+                    Math.min(
+                        Ranking.unbounded(id),
+                        absorbed.contains(new Candidate.Key(bank, id)) ? ifCandidate : ifOutside)))
+        .filter(item -> !cutoff.settles(item.id(), item.bound()))
+        .toList();
+  }
+}

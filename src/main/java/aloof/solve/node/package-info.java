@@ -1,0 +1,2 @@
+/** On a node: bounds its records' scores and answers searches. */
+package aloof.solve.node;

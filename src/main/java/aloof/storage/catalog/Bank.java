@@ -1,0 +1,155 @@
+package aloof.storage.catalog;
+
+import aloof.model.Refusal;
+import aloof.model.Unavailable;
+import aloof.proto.BankHealth;
+import aloof.proto.BankLayout;
+import aloof.proto.BankMachine;
+import aloof.proto.CatalogCommand;
+import aloof.proto.CatalogHead;
+import aloof.proto.CatalogResult;
+import aloof.proto.LoadReceipt;
+import aloof.proto.ShardReply;
+import aloof.proto.ShardRequest;
+import aloof.proto.SnapshotPin;
+import aloof.raft.ReplicatedLog;
+import aloof.rpc.Network;
+import aloof.solve.gateway.Machines;
+import aloof.task.Scheduler;
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** The whole bank, as one member of its catalog sees it. The member need not lead. */
+public final class Bank implements Machines {
+  static final Duration RAFT_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration SOLVE_TIMEOUT = Duration.ofHours(6);
+
+  private final BankConfig config;
+  private final Catalog catalog;
+  private final Roster roster;
+  private final ReplicatedLog log;
+  private final Network network;
+  private final Scheduler scheduler;
+  private Placement placement = new Placement(BankLayout.getDefaultInstance());
+
+  public Bank(
+      BankConfig config,
+      Catalog catalog,
+      Roster roster,
+      ReplicatedLog log,
+      Network network,
+      Scheduler scheduler) {
+    this.config = config;
+    this.catalog = catalog;
+    this.roster = roster;
+    this.log = log;
+    this.network = network;
+    this.scheduler = scheduler;
+  }
+
+  /**
+   * Pins the newest position for a snapshot, or returns the one pinned before. Refuses a snapshot
+   * that is retired, or older than one already pinned.
+   */
+  public long pin(long snapshot) {
+    return submit(CatalogCommand.newBuilder().setPinSnapshot(snapshot)).getPosition();
+  }
+
+  /** Ends a snapshot for good, pinned or not. Rows that only it could see are then erased. */
+  public void retire(long snapshot) {
+    submit(CatalogCommand.newBuilder().setRetireSnapshot(snapshot));
+  }
+
+  /** The pinned snapshots that this member knows of, in rising order. */
+  public List<Long> pinned() {
+    return catalog.head().getPinsList().stream().map(SnapshotPin::getSnapshot).toList();
+  }
+
+  /** Never blocks. */
+  public BankHealth health() {
+    return roster.health(
+        catalog.head(), placement(), catalog.partitions(), config.members().size());
+  }
+
+  /** Newest first. */
+  public List<LoadReceipt> loads(int limit) {
+    return catalog.receipts(limit);
+  }
+
+  @Override
+  public long position(long snapshot) {
+    if (Catalog.pinned(catalog.head(), snapshot).isEmpty()) {
+      log.catchUp(RAFT_TIMEOUT);
+    }
+    return Catalog.pinned(catalog.head(), snapshot)
+        .orElseThrow(() -> new Refusal("Snapshot " + snapshot + " is unknown or retired."));
+  }
+
+  @Override
+  public int partitions() {
+    int partitions = placement().partitions();
+    if (partitions == 0) {
+      throw new Unavailable("The catalog of " + config.bank() + " is starting.");
+    }
+    return partitions;
+  }
+
+  @Override
+  public List<String> holders(int partition) {
+    return placement().candidates(partition).stream().map(BankMachine::getName).toList();
+  }
+
+  @Override
+  public boolean isUp(String node) {
+    return roster.isUp(node);
+  }
+
+  @Override
+  public boolean leads() {
+    return log.leaderTerm() != 0;
+  }
+
+  @Override
+  public CompletableFuture<ShardReply> call(String node, ShardRequest request) {
+    Optional<BankMachine> machine = placement().machine(node);
+    return machine.isEmpty()
+        ? CompletableFuture.failedFuture(new Unavailable("The machine " + node + " is unknown."))
+        : network.call(machine.get().getAddress(), BankCalls.SOLVE, request, SOLVE_TIMEOUT);
+  }
+
+  synchronized Placement placement() {
+    placement = placement.update(catalog.head().getLayout());
+    return placement;
+  }
+
+  CatalogResult submit(CatalogCommand.Builder command) {
+    found();
+    return commit(command);
+  }
+
+  /** Gives a new bank its first layout. Only the first such command has any effect. */
+  CatalogHead found() {
+    if (catalog.head().getRevision() == 0) {
+      var found = CatalogCommand.Found.newBuilder().setSchema(config.schema().toMessage());
+      config
+          .nodes()
+          .forEach((name, address) -> found.addMachinesBuilder().setName(name).setAddress(address));
+      commit(CatalogCommand.newBuilder().setFound(found));
+      log.catchUp(RAFT_TIMEOUT);
+    }
+    return catalog.head();
+  }
+
+  private CatalogResult commit(CatalogCommand.Builder command) {
+    command.setTimeMillis(scheduler.now().toEpochMilli());
+    try {
+      return CatalogResult.parseFrom(
+          log.submit(catalog, command.build().toByteString(), RAFT_TIMEOUT));
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+}

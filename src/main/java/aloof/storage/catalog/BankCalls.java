@@ -1,0 +1,85 @@
+package aloof.storage.catalog;
+
+import aloof.proto.BankHealth;
+import aloof.proto.BankVoid;
+import aloof.proto.CatalogCommand;
+import aloof.proto.CatalogQuery;
+import aloof.proto.CatalogReply;
+import aloof.proto.CatalogUpdate;
+import aloof.proto.HeldPieces;
+import aloof.proto.LoadCheckReply;
+import aloof.proto.LoadCheckRequest;
+import aloof.proto.LoadNote;
+import aloof.proto.LoadReceipts;
+import aloof.proto.LoadsQuery;
+import aloof.proto.NodeHeartbeat;
+import aloof.proto.NodeHeartbeatReply;
+import aloof.proto.NodeReport;
+import aloof.proto.PieceFiles;
+import aloof.proto.PieceRefs;
+import aloof.proto.PutPiecesReply;
+import aloof.proto.ShardReply;
+import aloof.proto.ShardRequest;
+import aloof.rpc.Method;
+import aloof.rpc.Role;
+import com.google.protobuf.Message;
+import java.time.Duration;
+import java.util.Set;
+
+/** Every call made inside a bank for storage, and who may make it. */
+public final class BankCalls {
+  /** For calls that carry or verify pieces. */
+  public static final Duration TRANSFER_TIMEOUT = Duration.ofMinutes(2);
+
+  public static final BankVoid VOID = BankVoid.getDefaultInstance();
+
+  private static final Set<Role> ALL = Set.of(Role.NODE, Role.GATEWAY, Role.CLIENT);
+  private static final Set<Role> NODES = Set.of(Role.NODE, Role.GATEWAY);
+
+  // Served by the catalog's members. CatalogService says who may send which command.
+  public static final Method<CatalogCommand, CatalogReply> COMMAND =
+      method(
+          "Command", CatalogCommand.getDefaultInstance(), CatalogReply.getDefaultInstance(), ALL);
+  public static final Method<CatalogQuery, CatalogUpdate> QUERY =
+      method("Query", CatalogQuery.getDefaultInstance(), CatalogUpdate.getDefaultInstance(), ALL);
+  public static final Method<NodeHeartbeat, NodeHeartbeatReply> HEARTBEAT =
+      method(
+          "Heartbeat",
+          NodeHeartbeat.getDefaultInstance(),
+          NodeHeartbeatReply.getDefaultInstance(),
+          NODES);
+  public static final Method<BankVoid, BankHealth> HEALTH =
+      method("Health", VOID, BankHealth.getDefaultInstance(), ALL);
+  public static final Method<LoadsQuery, LoadReceipts> LOADS =
+      method("Loads", LoadsQuery.getDefaultInstance(), LoadReceipts.getDefaultInstance(), ALL);
+  public static final Method<LoadNote, LoadNote> NOTE =
+      method("Note", LoadNote.getDefaultInstance(), LoadNote.getDefaultInstance(), ALL);
+
+  // Served by every node.
+  public static final Method<BankVoid, BankVoid> PING = method("Ping", VOID, VOID, ALL);
+  public static final Method<PieceFiles, PutPiecesReply> PUT =
+      method("Put", PieceFiles.getDefaultInstance(), PutPiecesReply.getDefaultInstance(), ALL);
+  public static final Method<PieceRefs, HeldPieces> HELD =
+      method("Held", PieceRefs.getDefaultInstance(), HeldPieces.getDefaultInstance(), ALL);
+  public static final Method<PieceRefs, PieceFiles> FETCH =
+      method("Fetch", PieceRefs.getDefaultInstance(), PieceFiles.getDefaultInstance(), NODES);
+  public static final Method<LoadCheckRequest, LoadCheckReply> CHECK =
+      method(
+          "Check", LoadCheckRequest.getDefaultInstance(), LoadCheckReply.getDefaultInstance(), ALL);
+  public static final Method<BankVoid, BankVoid> COMPACT = method("Compact", VOID, VOID, ALL);
+  public static final Method<BankVoid, NodeReport> SCRUB =
+      method("Scrub", VOID, NodeReport.getDefaultInstance(), ALL);
+  public static final Method<ShardRequest, ShardReply> SOLVE =
+      method(
+          "Solve",
+          ShardRequest.getDefaultInstance(),
+          ShardReply.getDefaultInstance(),
+          Set.of(Role.GATEWAY));
+
+  private BankCalls() {}
+
+  private static <Q extends Message, R extends Message> Method<Q, R> method(
+      String name, Q request, R reply, Set<Role> callers) {
+    return new Method<>("aloof.Bank/" + name, request, reply, callers);
+  }
+}

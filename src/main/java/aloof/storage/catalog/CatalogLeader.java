@@ -1,0 +1,80 @@
+package aloof.storage.catalog;
+
+import static aloof.solve.gateway.Machines.COPIES;
+
+import aloof.proto.BankHealth;
+import aloof.proto.BankMachine;
+import aloof.proto.BankMachine.State;
+import aloof.proto.CatalogCommand;
+import aloof.proto.WriteTicket;
+import aloof.raft.ReplicatedLog;
+import aloof.task.Scheduler;
+import java.time.Duration;
+import java.util.List;
+
+/** The catalog leader's duties: it admits machines, replaces silent ones and ends stale tickets. */
+public final class CatalogLeader {
+  private static final Duration LEAST_GRACE = Duration.ofSeconds(30);
+  private static final Duration MOST_GRACE = Duration.ofMinutes(15);
+
+  /** The more there is to copy, the longer it pays to wait for a machine: 100 s a gigabyte. */
+  private static final long GRACE_BYTES_PER_SECOND = 10_000_000;
+
+  private static final System.Logger LOG = System.getLogger("aloof.storage");
+
+  private final Bank bank;
+  private final Roster roster;
+  private final ReplicatedLog log;
+  private final Scheduler scheduler;
+
+  public CatalogLeader(Bank bank, Roster roster, ReplicatedLog log, Scheduler scheduler) {
+    this.bank = bank;
+    this.roster = roster;
+    this.log = log;
+    this.scheduler = scheduler;
+  }
+
+  public void step() {
+    if (log.leaderTerm() == 0) {
+      return;
+    }
+    for (WriteTicket ticket : bank.found().getOpenTicketsList()) {
+      if (ticket.getExpiresMillis() < scheduler.now().toEpochMilli()) {
+        bank.submit(CatalogCommand.newBuilder().setAbortTicket(ticket.getNumber()));
+      }
+    }
+    Placement placement = bank.placement();
+    for (BankMachine node : roster.present()) {
+      if (placement
+          .machine(node.getName())
+          .filter(known -> known.getState() != State.AWAY)
+          .filter(known -> known.getAddress().equals(node.getAddress()))
+          .isEmpty()) {
+        LOG.log(System.Logger.Level.INFO, "Taking in " + node.getName() + ".");
+        bank.submit(CatalogCommand.newBuilder().setPresent(node));
+      }
+    }
+    replaceSilent(placement);
+  }
+
+  private void replaceSilent(Placement placement) {
+    List<BankMachine> active =
+        placement.machines().stream().filter(m -> m.getState() == State.ACTIVE).toList();
+    List<String> down = roster.down(active);
+    // With many machines down the cause is likely the network, and copying would fill the rest.
+    if (down.isEmpty() || active.size() <= COPIES || 3 * down.size() > active.size() + 1) {
+      return;
+    }
+    BankHealth health = bank.health();
+    long share = health.getBytes() * COPIES / active.size();
+    Duration grace = LEAST_GRACE.plusSeconds(share / GRACE_BYTES_PER_SECOND);
+    for (String node : down) {
+      Duration silence = roster.silence(node);
+      if (silence.compareTo(grace) > 0 || silence.compareTo(MOST_GRACE) > 0) {
+        LOG.log(System.Logger.Level.WARNING, node + " is silent. Others now take its copies.");
+        bank.submit(CatalogCommand.newBuilder().setAway(node));
+        return;
+      }
+    }
+  }
+}

@@ -1,0 +1,97 @@
+package aloof.storage.catalog;
+
+import aloof.model.Refusal;
+import aloof.proto.CatalogCommand;
+import aloof.proto.CatalogHead;
+import aloof.proto.CatalogQuery;
+import aloof.proto.CatalogReply;
+import aloof.proto.CatalogResult;
+import aloof.proto.CatalogUpdate;
+import aloof.proto.LoadReceipts;
+import aloof.proto.NodeHeartbeat;
+import aloof.proto.NodeHeartbeatReply;
+import aloof.raft.ReplicatedLog;
+import aloof.rpc.Caller;
+import aloof.rpc.Endpoint;
+import aloof.rpc.Role;
+
+/** A member's answers to the bank's nodes and loaders. */
+public final class CatalogService {
+  private final Bank bank;
+  private final Catalog catalog;
+  private final Roster roster;
+  private final ReplicatedLog log;
+
+  public CatalogService(Bank bank, Catalog catalog, Roster roster, ReplicatedLog log) {
+    this.bank = bank;
+    this.catalog = catalog;
+    this.roster = roster;
+    this.log = log;
+  }
+
+  public void serve(Endpoint endpoint) {
+    endpoint.serve(BankCalls.COMMAND, this::command);
+    endpoint.serve(BankCalls.QUERY, (_, query) -> query(query));
+    endpoint.serve(BankCalls.HEARTBEAT, this::heartbeat);
+    endpoint.serve(
+        BankCalls.HEALTH,
+        (_, _) -> {
+          log.catchUp(Bank.RAFT_TIMEOUT);
+          return bank.health();
+        });
+    endpoint.serve(
+        BankCalls.LOADS,
+        (_, query) -> {
+          log.catchUp(Bank.RAFT_TIMEOUT);
+          return LoadReceipts.newBuilder().addAllReceipts(bank.loads(query.getLimit())).build();
+        });
+    endpoint.serve(
+        BankCalls.NOTE,
+        (_, note) -> {
+          log.catchUp(Bank.RAFT_TIMEOUT);
+          return catalog.note(note.getName());
+        });
+  }
+
+  private CatalogReply command(Caller caller, CatalogCommand command) {
+    boolean allowed =
+        switch (command.getKindCase()) {
+          case ABORT_TICKET -> true;
+          case BEGIN_COMPACTION, SWAP -> caller.role() != Role.CLIENT;
+          case BEGIN, COMMIT, EXPIRE, KEEP_MILLIS, RETIRE_MACHINE, READMIT_MACHINE ->
+              caller.role() != Role.NODE;
+          case FOUND, PIN_SNAPSHOT, RETIRE_SNAPSHOT, PRESENT, AWAY, KIND_NOT_SET -> false;
+        };
+    if (!allowed) {
+      throw new Refusal("A " + caller.role() + " may not send " + command.getKindCase() + ".");
+    }
+    CatalogResult result = bank.submit(command.toBuilder());
+    var reply = CatalogReply.newBuilder().setResult(result);
+    if (command.hasBegin() || command.hasBeginCompaction()) {
+      reply.setUpdate(
+          query(CatalogQuery.newBuilder().setMinPosition(result.getPosition()).build()));
+    }
+    return reply.build();
+  }
+
+  /** Any member's state was committed once, so it serves wherever it is new enough. */
+  private CatalogUpdate query(CatalogQuery query) {
+    CatalogHead head = bank.found();
+    if (query.getLatest()
+        || head.getRevision() < query.getMinRevision()
+        || head.getPosition() < query.getMinPosition()) {
+      log.catchUp(Bank.RAFT_TIMEOUT);
+    }
+    CatalogUpdate.Builder update = catalog.update(query);
+    return update.addAllDown(roster.down(update.getHead().getLayout().getMachinesList())).build();
+  }
+
+  private NodeHeartbeatReply heartbeat(Caller caller, NodeHeartbeat beat) {
+    roster.hear(caller.name(), beat);
+    CatalogHead head = catalog.head();
+    return NodeHeartbeatReply.newBuilder()
+        .setRevision(head.getRevision())
+        .addAllDown(roster.down(head.getLayout().getMachinesList()))
+        .build();
+  }
+}

@@ -1,0 +1,61 @@
+package aloof.storage.catalog;
+
+import aloof.proto.BankLayout;
+import aloof.proto.CatalogHead;
+import aloof.proto.PartitionPieces;
+import aloof.proto.PieceRef;
+import aloof.proto.RowExpiry;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** The catalog at one revision, with some of its partitions. Never changed. */
+public record CatalogView(
+    CatalogHead head, Placement placement, SortedMap<Integer, PartitionPieces> partitions) {
+  public static CatalogView empty() {
+    return new CatalogView(
+        CatalogHead.getDefaultInstance(),
+        new Placement(BankLayout.getDefaultInstance()),
+        new TreeMap<>());
+  }
+
+  public PartitionPieces partition(int partition) {
+    return Objects.requireNonNull(partitions.get(partition));
+  }
+
+  /** The pieces that a position sees, newest first. */
+  public List<PieceRef> pieces(int partition, long position) {
+    return partition(partition).getPiecesList().stream()
+        .filter(piece -> piece.getPosition() <= position)
+        .sorted(Comparator.comparingLong(PieceRef::getPosition).reversed())
+        .toList();
+  }
+
+  /** The first position at or after this one that can be read: a pinned one, or the newest. */
+  public long nextReadable(long position) {
+    return head.getPinsList().stream()
+        .mapToLong(pin -> pin.getPosition())
+        .filter(pinned -> pinned >= position)
+        .findFirst()
+        .orElse(head.getPosition());
+  }
+
+  /** At this position, the piece's rows with an earlier event time than the result are gone. */
+  public long expiredBefore(PieceRef piece, long position) {
+    long before = Long.MIN_VALUE;
+    for (RowExpiry expiry : head.getExpiriesList()) {
+      if (expiry.getPosition() > piece.getPosition() && expiry.getPosition() <= position) {
+        before = Math.max(before, expiry.getBeforeMillis());
+      }
+    }
+    return before;
+  }
+
+  /** Whether pieces written under this ticket can no longer be added to the catalog. */
+  public boolean ended(long ticket) {
+    return ticket <= head.getLastTicket()
+        && head.getOpenTicketsList().stream().noneMatch(open -> open.getNumber() == ticket);
+  }
+}

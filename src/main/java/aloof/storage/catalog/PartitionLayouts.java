@@ -1,0 +1,173 @@
+package aloof.storage.catalog;
+
+import static aloof.solve.gateway.Machines.COPIES;
+
+import aloof.model.Refusal;
+import aloof.proto.BankLayout;
+import aloof.proto.BankMachine;
+import aloof.proto.BankMachine.State;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Makes a bank's first layout, and the next one when its machines change. */
+final class PartitionLayouts {
+  private static final int PARTITIONS_PER_MACHINE = 4;
+
+  private PartitionLayouts() {}
+
+  /**
+   * Every machine is first, second and third choice equally often, and the partitions that share a
+   * first choice have different second choices, as far as there are machines.
+   */
+  static BankLayout found(List<BankMachine> machines) {
+    int count = machines.size();
+    int partitions = PARTITIONS_PER_MACHINE * count;
+    int[] homes = new int[Math.min(COPIES, count) * partitions];
+    for (int i = 0; i < homes.length; i++) {
+      int copy = i / partitions;
+      int turn = i % partitions / count;
+      int offset = copy == 0 ? 0 : 1 + (turn + (copy - 1) * ((count - 1) / 2)) % (count - 1);
+      homes[i] = (i + offset) % count;
+    }
+    return BankLayout.newBuilder()
+        .setEpoch(1)
+        .addAllMachines(machines)
+        .setPartitions(partitions)
+        .addAllHomes(Arrays.stream(homes).boxed().toList())
+        .build();
+  }
+
+  /** Takes in a node that sent a heartbeat: new, back, or at another address. */
+  static BankLayout present(BankLayout layout, BankMachine node) {
+    int index = indexOf(layout, node.getName());
+    if (index < 0) {
+      return rebalance(next(layout).addMachines(node));
+    }
+    State state = layout.getMachines(index).getState();
+    BankMachine now = node.toBuilder().setState(state == State.AWAY ? State.ACTIVE : state).build();
+    return now.equals(layout.getMachines(index))
+        ? layout
+        : next(layout).setMachines(index, now).build();
+  }
+
+  static BankLayout away(BankLayout layout, String name) {
+    int index = require(layout, name);
+    return layout.getMachines(index).getState() == State.ACTIVE
+        ? withState(layout, index, State.AWAY).build()
+        : layout;
+  }
+
+  static BankLayout retire(BankLayout layout, String name) {
+    int index = require(layout, name);
+    if (layout.getMachines(index).getState() == State.RETIRED) {
+      return layout;
+    }
+    if (serving(layout.getMachinesList()).size() <= COPIES) {
+      throw new Refusal("Retiring " + name + " would leave fewer than three machines.");
+    }
+    return rebalance(withState(layout, index, State.RETIRED));
+  }
+
+  static BankLayout readmit(BankLayout layout, String name) {
+    int index = require(layout, name);
+    return layout.getMachines(index).getState() == State.RETIRED
+        ? rebalance(withState(layout, index, State.ACTIVE))
+        : layout;
+  }
+
+  /** Evens out each choice over the serving machines, moving few partitions. */
+  private static BankLayout rebalance(BankLayout.Builder layout) {
+    List<Integer> serving = serving(layout.getMachinesList());
+    int partitions = layout.getPartitions();
+    int[] old = layout.getHomesList().stream().mapToInt(Integer::intValue).toArray();
+    int[] homes = new int[Math.min(COPIES, serving.size()) * partitions];
+    Arrays.fill(homes, -1);
+    for (int start = 0; start < homes.length; start += partitions) {
+      int[] load = new int[layout.getMachinesCount()];
+      for (int slot = start; slot < Math.min(start + partitions, old.length); slot++) {
+        if (serving.contains(old[slot]) && !hasCopy(homes, partitions, slot, old[slot])) {
+          homes[slot] = old[slot];
+          load[old[slot]]++;
+        }
+      }
+      // Each turn fills an empty slot or narrows a gap, until neither is possible.
+      for (boolean moved = true; moved; ) {
+        moved = false;
+        for (int slot : neediestFirst(homes, start, partitions, load)) {
+          int from = homes[slot];
+          int to = taker(homes, old, partitions, slot, serving, load);
+          if (to >= 0 && (from < 0 || load[from] > load[to] + 1)) {
+            homes[slot] = to;
+            load[to]++;
+            if (from >= 0) {
+              load[from]--;
+            }
+            moved = true;
+            break;
+          }
+        }
+      }
+    }
+    return layout.clearHomes().addAllHomes(Arrays.stream(homes).boxed().toList()).build();
+  }
+
+  /** One choice's slots: the empty ones, then those of the most loaded machines. */
+  private static List<Integer> neediestFirst(int[] homes, int start, int partitions, int[] load) {
+    return IntStream.range(start, start + partitions)
+        .boxed()
+        .sorted(
+            Comparator.comparingInt(
+                slot -> homes[slot] < 0 ? Integer.MIN_VALUE : -load[homes[slot]]))
+        .toList();
+  }
+
+  /** The least loaded machine that could take the slot, or -1. Having the data breaks a tie. */
+  private static int taker(
+      int[] homes, int[] old, int partitions, int slot, List<Integer> serving, int[] load) {
+    return serving.stream()
+        .filter(machine -> !hasCopy(homes, partitions, slot, machine))
+        .min(
+            Comparator.<Integer>comparingInt(machine -> load[machine])
+                .thenComparing(machine -> !hasCopy(old, partitions, slot, machine)))
+        .orElse(-1);
+  }
+
+  /** Whether the machine has any of the places of the partition that this slot belongs to. */
+  private static boolean hasCopy(int[] homes, int partitions, int slot, int machine) {
+    for (int i = slot % partitions; i < homes.length; i += partitions) {
+      if (homes[i] == machine) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static List<Integer> serving(List<BankMachine> machines) {
+    return IntStream.range(0, machines.size())
+        .filter(index -> machines.get(index).getState() != State.RETIRED)
+        .boxed()
+        .toList();
+  }
+
+  private static BankLayout.Builder withState(BankLayout layout, int index, State state) {
+    return next(layout).setMachines(index, layout.getMachines(index).toBuilder().setState(state));
+  }
+
+  private static BankLayout.Builder next(BankLayout layout) {
+    return layout.toBuilder().setEpoch(layout.getEpoch() + 1);
+  }
+
+  private static int require(BankLayout layout, String name) {
+    int index = indexOf(layout, name);
+    if (index < 0) {
+      throw new Refusal("This bank has no machine " + name + ". A new one joins by being started.");
+    }
+    return index;
+  }
+
+  private static int indexOf(BankLayout layout, String name) {
+    return layout.getMachinesList().stream().map(BankMachine::getName).toList().indexOf(name);
+  }
+}

@@ -1,0 +1,47 @@
+package aloof.storage.catalog;
+
+import aloof.proto.PieceRef;
+import aloof.proto.PieceRefs;
+import aloof.storage.piece.PieceBuilder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/** Groups, sums and batches lists of pieces. */
+public final class PieceLists {
+  private static final int MAX_BATCH_PIECES = 256;
+
+  private PieceLists() {}
+
+  public static PieceRefs refs(List<PieceRef> pieces) {
+    return PieceRefs.newBuilder().addAllPieces(pieces).build();
+  }
+
+  public static Map<Integer, List<PieceRef>> byPartition(List<PieceRef> pieces) {
+    return pieces.stream()
+        .collect(Collectors.groupingBy(PieceRef::getPartition, TreeMap::new, Collectors.toList()));
+  }
+
+  public static long bytes(List<PieceRef> pieces) {
+    return pieces.stream().mapToLong(PieceRef::getBytes).sum();
+  }
+
+  /** Splits pieces into groups that fit one message. */
+  public static List<List<PieceRef>> batches(List<PieceRef> pieces) {
+    List<List<PieceRef>> batches = new ArrayList<>();
+    long bytes = 0;
+    for (PieceRef piece : pieces) {
+      if (batches.isEmpty()
+          || bytes + piece.getBytes() > PieceBuilder.MAX_BYTES
+          || batches.getLast().size() == MAX_BATCH_PIECES) {
+        batches.add(new ArrayList<>());
+        bytes = 0;
+      }
+      batches.getLast().add(piece);
+      bytes += piece.getBytes();
+    }
+    return batches;
+  }
+}

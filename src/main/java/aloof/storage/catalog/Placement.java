@@ -1,0 +1,98 @@
+package aloof.storage.catalog;
+
+import aloof.proto.BankLayout;
+import aloof.proto.BankMachine;
+import aloof.proto.BankMachine.State;
+import aloof.storage.piece.IdKeys;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/** Which machines hold each partition, and which stand in for them. Immutable. */
+public final class Placement {
+  private final BankLayout layout;
+  private final int copies;
+  private final List<List<BankMachine>> ranked;
+
+  public Placement(BankLayout layout) {
+    this.layout = layout;
+    this.copies = layout.getPartitions() == 0 ? 0 : layout.getHomesCount() / layout.getPartitions();
+    this.ranked = IntStream.range(0, layout.getPartitions()).mapToObj(this::rank).toList();
+  }
+
+  /** This object again, unless the layout has changed. */
+  public Placement update(BankLayout latest) {
+    return latest.getEpoch() == epoch() ? this : new Placement(latest);
+  }
+
+  private List<BankMachine> rank(int partition) {
+    List<Integer> order = new ArrayList<>();
+    for (int copy = 0; copy < copies; copy++) {
+      order.add(layout.getHomes(copy * partitions() + partition));
+    }
+    // Each partition has its own order of stand-ins, so one machine's share spreads over many.
+    order.addAll(
+        IntStream.range(0, layout.getMachinesCount())
+            .boxed()
+            .filter(machine -> !order.contains(machine))
+            .sorted(
+                Comparator.comparingLong(machine -> IdKeys.mix((partition + 1L) << 32 | machine)))
+            .toList());
+    return order.stream()
+        .map(layout::getMachines)
+        .sorted(Comparator.comparingInt(BankMachine::getStateValue))
+        .toList();
+  }
+
+  public long epoch() {
+    return layout.getEpoch();
+  }
+
+  public int partitions() {
+    return layout.getPartitions();
+  }
+
+  /** Three, or all machines of a smaller bank. */
+  public int copies() {
+    return copies;
+  }
+
+  List<BankMachine> machines() {
+    return layout.getMachinesList();
+  }
+
+  public Optional<BankMachine> machine(String name) {
+    return machines().stream().filter(machine -> machine.getName().equals(name)).findFirst();
+  }
+
+  /** Every machine: the holders, then stand-ins, then those away, then the retired. */
+  public List<BankMachine> ranked(int partition) {
+    return ranked.get(partition);
+  }
+
+  /** The same without the retired, which take nothing new. */
+  public List<BankMachine> candidates(int partition) {
+    return ranked(partition).stream().filter(m -> m.getState() != State.RETIRED).toList();
+  }
+
+  /** The machines that should hold the partition now. */
+  public List<BankMachine> holders(int partition) {
+    return ranked(partition).subList(0, copies);
+  }
+
+  public boolean holds(String node, int partition) {
+    return holders(partition).stream().anyMatch(machine -> machine.getName().equals(node));
+  }
+
+  public List<Integer> partitionsOf(String node) {
+    return IntStream.range(0, partitions()).filter(p -> holds(node, p)).boxed().toList();
+  }
+
+  /** The partition's best machine that is not down. */
+  public Optional<BankMachine> firstUp(int partition, Collection<String> down) {
+    return holders(partition).stream().filter(m -> !down.contains(m.getName())).findFirst();
+  }
+}

@@ -1,0 +1,180 @@
+package aloof.storage.catalog;
+
+import static aloof.solve.gateway.Machines.COPIES;
+
+import aloof.proto.BankHealth;
+import aloof.proto.BankMachine;
+import aloof.proto.CatalogHead;
+import aloof.proto.MachineHealth;
+import aloof.proto.NodeHeartbeat;
+import aloof.proto.PartitionPieces;
+import aloof.proto.PieceRef;
+import aloof.task.Scheduler;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** What one member has heard from the bank's nodes. Each member has its own, in memory only. */
+public final class Roster {
+  private static final Duration DOWN_AFTER = Duration.ofMillis(3500);
+
+  /** Ticks come every second. The rest of a longer gap was a pause of this process. */
+  private static final Duration LONGEST_TICK = Duration.ofMillis(1250);
+
+  private record Heard(long nanos, long listened, NodeHeartbeat beat) {}
+
+  private final Scheduler scheduler;
+  private final Map<String, Heard> heard = new ConcurrentHashMap<>();
+  private long listeningSince;
+  private long listenedAtTick;
+  private long lastTick;
+
+  public Roster(Scheduler scheduler) {
+    this.scheduler = scheduler;
+    this.lastTick = scheduler.nanos();
+  }
+
+  /** Called every second. After a long pause of this process, others need time to reconnect. */
+  public synchronized void tick() {
+    long now = scheduler.nanos();
+    listenedAtTick = listened();
+    if (now - lastTick > DOWN_AFTER.toNanos()) {
+      listeningSince = listenedAtTick;
+    }
+    lastTick = now;
+  }
+
+  /** A clock that stands still while this process is paused and can hear no one. */
+  private synchronized long listened() {
+    return listenedAtTick + Math.min(scheduler.nanos() - lastTick, LONGEST_TICK.toNanos());
+  }
+
+  void hear(String node, NodeHeartbeat beat) {
+    heard.put(node, new Heard(scheduler.nanos(), listened(), beat));
+  }
+
+  synchronized Duration silence(String node) {
+    Heard last = heard.get(node);
+    return Duration.ofNanos(
+        listened() - Math.max(listeningSince, last == null ? 0 : last.listened()));
+  }
+
+  /** Gives the benefit of the doubt just after this member's own start. */
+  boolean isUp(String node) {
+    return silence(node).compareTo(DOWN_AFTER) < 0;
+  }
+
+  List<String> down(List<BankMachine> machines) {
+    return machines.stream().map(BankMachine::getName).filter(name -> !isUp(name)).toList();
+  }
+
+  /** The nodes that really were heard just now, by name, as they describe themselves. */
+  List<BankMachine> present() {
+    return heard.keySet().stream()
+        .sorted()
+        .flatMap(
+            name ->
+                recent(name).stream()
+                    .map(b -> BankMachine.newBuilder().setName(name).setAddress(b.getAddress())))
+        .map(BankMachine.Builder::build)
+        .toList();
+  }
+
+  private Optional<NodeHeartbeat> recent(String node) {
+    return Optional.ofNullable(heard.get(node))
+        .filter(last -> scheduler.nanos() - last.nanos() < DOWN_AFTER.toNanos())
+        .map(Heard::beat);
+  }
+
+  BankHealth health(
+      CatalogHead head, Placement placement, List<PartitionPieces> partitions, int members) {
+    if (head.getRevision() == 0) {
+      return BankHealth.newBuilder().setSummary("The bank's catalog is starting.").build();
+    }
+    var health =
+        BankHealth.newBuilder()
+            .setPosition(head.getPosition())
+            .setPartitions(partitions.size())
+            .setFewestCopies(placement.copies())
+            .setOpenLoads(
+                (int)
+                    head.getOpenTicketsList().stream().filter(t -> !t.getKey().isEmpty()).count());
+    for (BankMachine machine : placement.machines()) {
+      Heard last = heard.get(machine.getName());
+      NodeHeartbeat beat = last == null ? NodeHeartbeat.getDefaultInstance() : last.beat();
+      health.addMachines(
+          MachineHealth.newBuilder()
+              .setName(machine.getName())
+              .setAddress(machine.getAddress())
+              .setUp(recent(machine.getName()).isPresent())
+              .setMember(beat.getMember())
+              .setVoting(beat.getVoting())
+              .setRetired(machine.getState() == BankMachine.State.RETIRED)
+              .setReport(beat.getReport()));
+    }
+    List<MachineHealth> up =
+        health.getMachinesList().stream().filter(MachineHealth::getUp).toList();
+    for (PartitionPieces partition : partitions) {
+      List<MachineHealth> copies = up.stream().filter(node -> isWhole(node, partition)).toList();
+      long atHolders =
+          copies.stream()
+              .filter(n -> placement.holds(n.getName(), partition.getPartition()))
+              .count();
+      health
+          .setFewestCopies(Math.min(health.getFewestCopies(), copies.size()))
+          .setPartitionsShort(
+              health.getPartitionsShort() + (atHolders < placement.copies() ? 1 : 0))
+          .setPieces(health.getPieces() + partition.getPiecesCount())
+          .setBytes(
+              health.getBytes()
+                  + partition.getPiecesList().stream().mapToLong(PieceRef::getBytes).sum());
+    }
+    long serving = up.stream().filter(node -> !node.getRetired()).count();
+    long spareMembers = up.stream().filter(MachineHealth::getVoting).count() - (members / 2 + 1);
+    return judge(health, placement.copies(), serving, spareMembers).build();
+  }
+
+  /** A report stays true through later loads, unless one of them had to pass a holder by. */
+  private static boolean isWhole(MachineHealth node, PartitionPieces partition) {
+    return node.getReport().getRevision() >= partition.getDetourRevision()
+        && node.getReport().getWholePartitionsList().contains(partition.getPartition());
+  }
+
+  private static BankHealth.Builder judge(
+      BankHealth.Builder health, int copies, long serving, long spareMembers) {
+    if (spareMembers < 0) {
+      return health.setSummary("Most of the catalog's members are down, so loads and runs wait.");
+    }
+    if (health.getFewestCopies() == 0) {
+      return health.setSummary("Some records have no complete copy on a running machine.");
+    }
+    if (serving < Math.min(2, copies)) {
+      return health.setSummary("Fewer than two machines are up, so loads fail.");
+    }
+    health.setReady(true);
+    if (copies < COPIES) {
+      return health.setSummary(
+          "A bank of fewer than three machines is for trials: it can't survive a lost machine.");
+    }
+    String risk = "Another lost machine is not survivable: ";
+    if (spareMembers == 0) {
+      return health.setSummary(risk + "the catalog has no member to spare.");
+    }
+    if (health.getFewestCopies() < 2) {
+      return health.setSummary(risk + "some records have only one complete copy.");
+    }
+    if (serving < 3) {
+      return health.setSummary(risk + "loads need two machines.");
+    }
+    return health
+        .setSurvivable(true)
+        .setSummary(
+            health.getPartitionsShort() == 0
+                ? "Every record has three copies, and a lost machine is survivable."
+                : "Another lost machine is survivable, but "
+                    + health.getPartitionsShort()
+                    + " partitions are waiting for a copy.");
+  }
+}

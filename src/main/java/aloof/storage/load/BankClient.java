@@ -1,0 +1,167 @@
+package aloof.storage.load;
+
+import aloof.model.Refusal;
+import aloof.model.Schema;
+import aloof.model.Unavailable;
+import aloof.proto.BankHealth;
+import aloof.proto.BankMachine;
+import aloof.proto.BankVoid;
+import aloof.proto.CatalogCommand;
+import aloof.proto.CatalogQuery;
+import aloof.proto.CatalogResult;
+import aloof.proto.CatalogUpdate;
+import aloof.proto.LoadNote;
+import aloof.proto.LoadReceipt;
+import aloof.proto.LoadsQuery;
+import aloof.proto.NodeReport;
+import aloof.proto.RowExpiry;
+import aloof.proto.WriteTicket;
+import aloof.rpc.Method;
+import aloof.rpc.Network;
+import aloof.storage.catalog.BankCaller;
+import aloof.storage.catalog.BankCalls;
+import aloof.task.Scheduler;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Message;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * A bank's storage, for its own staff's programs. Calls block through failovers, and throw {@link
+ * aloof.model.Unavailable} after half a minute without an answer. Safe for many threads.
+ */
+public final class BankClient {
+  private static final Duration UPKEEP_TIMEOUT = Duration.ofHours(6);
+
+  private final BankCaller peers;
+  private final Scheduler scheduler;
+
+  /**
+   * @param members the addresses of the nodes that hold the bank's catalog
+   */
+  public BankClient(List<String> members, Network network, Scheduler scheduler) {
+    this.peers = new BankCaller(members, network, scheduler);
+    this.scheduler = scheduler;
+  }
+
+  public Schema schema() {
+    return Schema.from(state().getHead().getSchema());
+  }
+
+  /** Begins or resumes a load that adds rows, replacing any stored ones with the same ids. */
+  public Load load(String key) {
+    return new Load(key, false, peers, scheduler);
+  }
+
+  /** Begins or resumes a load of ids to remove. Repeated and unknown ids are no error. */
+  public Load delete(String key) {
+    return new Load(key, true, peers, scheduler);
+  }
+
+  /** The keys of the loads that are under way or can still be resumed. */
+  public List<String> openLoads() {
+    return state().getHead().getOpenTicketsList().stream()
+        .map(WriteTicket::getKey)
+        .filter(key -> !key.isEmpty())
+        .toList();
+  }
+
+  /** What the last committed load with such a {@link Load#note} left. */
+  public Optional<ByteString> note(String name) {
+    LoadNote note = peers.askCatalog(BankCalls.NOTE, LoadNote.newBuilder().setName(name).build());
+    return note.getName().isEmpty() ? Optional.empty() : Optional.of(note.getValue());
+  }
+
+  /** Removes the stored rows with an earlier event time, and returns the position. */
+  public long expire(Instant before) {
+    var expiry =
+        RowExpiry.newBuilder()
+            .setKey(Long.toHexString(scheduler.randomLong()))
+            .setBeforeMillis(before.toEpochMilli());
+    return command(CatalogCommand.newBuilder().setExpire(expiry)).getPosition();
+  }
+
+  /** From now on, each cut of a snapshot first expires rows older than this. Zero ends the rule. */
+  public void keepFor(Duration age) {
+    if (age.isNegative()) {
+      throw new Refusal("The age to keep records for can't be negative.");
+    }
+    command(CatalogCommand.newBuilder().setKeepMillis(age.toMillis()));
+  }
+
+  /** The age set by {@link #keepFor}. */
+  public Duration keptFor() {
+    return Duration.ofMillis(state().getHead().getKeepMillis());
+  }
+
+  /** Does now what happens by itself in time: merges small pieces and erases unseen rows. */
+  public void compact() {
+    onRunningMachines(BankCalls.COMPACT);
+    // The second turn deletes the files that the others' compactions have replaced.
+    onRunningMachines(BankCalls.COMPACT);
+  }
+
+  /** Has every running machine verify all its copies now, and says how many it replaced. */
+  public long scrub() {
+    return onRunningMachines(BankCalls.SCRUB).stream().mapToLong(NodeReport::getRepaired).sum();
+  }
+
+  /** Moves a machine's partitions to the others. {@link #health} shows when they have them. */
+  public void retireMachine(String name) {
+    command(CatalogCommand.newBuilder().setRetireMachine(name));
+  }
+
+  /** Gives a retired machine a share of the partitions again. */
+  public void readmitMachine(String name) {
+    command(CatalogCommand.newBuilder().setReadmitMachine(name));
+  }
+
+  public BankHealth health() {
+    return peers.askCatalog(BankCalls.HEALTH, BankCalls.VOID);
+  }
+
+  /** Waits until every partition is complete on all its holders. */
+  public BankHealth awaitCopies(Duration limit) {
+    long start = scheduler.nanos();
+    BankHealth health = health();
+    for (; health.getPartitionsShort() > 0; health = health()) {
+      if (scheduler.nanos() - start > limit.toNanos()) {
+        throw new Unavailable(
+            health.getPartitionsShort() + " partitions still lack a copy. The copying goes on.");
+      }
+      scheduler.sleep(Duration.ofMillis(500));
+    }
+    return health;
+  }
+
+  /** Newest first. */
+  public List<LoadReceipt> loads(int limit) {
+    var query = LoadsQuery.newBuilder().setLimit(limit).build();
+    return peers.askCatalog(BankCalls.LOADS, query).getReceiptsList();
+  }
+
+  private <R extends Message> List<R> onRunningMachines(Method<BankVoid, R> method) {
+    CatalogUpdate state = state();
+    return state.getHead().getLayout().getMachinesList().stream()
+        .filter(machine -> !state.getDownList().contains(machine.getName()))
+        .map(BankMachine::getAddress)
+        .map(
+            address ->
+                scheduler.fork(
+                    "upkeep", () -> peers.call(address, method, BankCalls.VOID, UPKEEP_TIMEOUT)))
+        .toList()
+        .stream()
+        .map(scheduler::join)
+        .toList();
+  }
+
+  private CatalogUpdate state() {
+    return peers.askCatalog(BankCalls.QUERY, CatalogQuery.newBuilder().setLatest(true).build());
+  }
+
+  private CatalogResult command(CatalogCommand.Builder command) {
+    return peers.askCatalog(BankCalls.COMMAND, command.build()).getResult();
+  }
+}

@@ -1,0 +1,226 @@
+package aloof.storage.load;
+
+import aloof.model.Refusal;
+import aloof.model.Schema;
+import aloof.model.Unavailable;
+import aloof.proto.CatalogCommand;
+import aloof.proto.CatalogReply;
+import aloof.proto.CatalogResult;
+import aloof.proto.LoadNote;
+import aloof.proto.LoadReceipt;
+import aloof.proto.PieceFile;
+import aloof.proto.PieceRef;
+import aloof.storage.catalog.BankCaller;
+import aloof.storage.catalog.BankCalls;
+import aloof.storage.catalog.Catalog;
+import aloof.storage.piece.Batch;
+import aloof.storage.piece.PieceBuilder;
+import aloof.storage.piece.PieceName;
+import aloof.task.Scheduler;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * One all-or-nothing load, for one thread. Rows become pieces, which are stored as they fill up,
+ * but no snapshot sees them before {@link #commit}. After a failure, repeat the load with its key.
+ */
+public final class Load implements AutoCloseable {
+  private static final int MAX_NOTE_BYTES = 64 << 10;
+
+  private static final Duration RENEW_AFTER = Duration.ofHours(1);
+
+  private final String key;
+  private final boolean deletion;
+  private final BankCaller peers;
+  private final Scheduler scheduler;
+  private final CatalogResult begun;
+  private final Uploader uploader;
+  private final RowRouter router;
+  private final int maxSending;
+  private final List<CompletableFuture<List<PieceRef>>> sending = new ArrayList<>();
+  private final List<PieceRef> pieces = new ArrayList<>();
+  private final Map<String, LoadNote> notes = new TreeMap<>();
+  private long renewedNanos;
+  private boolean ended;
+
+  Load(String key, boolean deletion, BankCaller peers, Scheduler scheduler) {
+
+    this.key = key;
+    this.deletion = deletion;
+    this.peers = peers;
+    this.scheduler = scheduler;
+    CatalogReply reply = command(CatalogCommand.newBuilder().setBegin(key));
+    var head = reply.getUpdate().getHead();
+    this.begun = reply.getResult();
+    this.renewedNanos = scheduler.nanos();
+    this.uploader =
+        new Uploader(begun.getTicket(), begun.getResumed(), reply.getUpdate(), peers, scheduler);
+    this.router =
+        new RowRouter(
+            Schema.from(head.getSchema()),
+            head.getLayout().getPartitions(),
+            deletion,
+            draft -> send(List.of(draft)));
+    this.maxSending = Math.clamp(scheduler.cores(), 4, 16);
+  }
+
+  /**
+   * The receipt, if this key was committed before. The rows may be added all the same: nothing is
+   * stored, and {@link #commit} refuses them if they differ from the first time.
+   */
+  public Optional<LoadReceipt> committed() {
+    return begun.hasReceipt() ? Optional.of(begun.getReceipt()) : Optional.empty();
+  }
+
+  /** Whether the key was begun before. Add all rows again: stored pieces aren't sent twice. */
+  public boolean resumed() {
+    return begun.getResumed();
+  }
+
+  /** Copies the rows. Blocks while the bank's machines are behind. */
+  public void add(Batch batch) {
+    guarded(
+        () -> {
+          router.add(batch);
+          return batch;
+        });
+  }
+
+  /** Keeps a small value in the catalog, if and when this load commits. */
+  public void note(String name, ByteString value) {
+    if (name.isEmpty() || name.length() + value.size() > MAX_NOTE_BYTES) {
+      throw new Refusal("A load's note needs a name and has at most 64 KiB.");
+    }
+    notes.put(name, LoadNote.newBuilder().setName(name).setValue(value).build());
+  }
+
+  /** Returns once the load is durable and in every later snapshot. */
+  public LoadReceipt commit() {
+    LoadReceipt receipt = guarded(this::finish);
+    ended = true;
+    return receipt;
+  }
+
+  /** Gives the load up, which frees its pieces. It has no effect once the load is committed. */
+  public void abort() {
+    ended = true;
+    try {
+      command(CatalogCommand.newBuilder().setAbortTicket(begun.getTicket()));
+    } catch (Unavailable e) {
+      // It can't commit by itself, and its ticket runs out within a day.
+    }
+  }
+
+  /** Takes no more rows. A load that is neither committed nor aborted can be resumed for a day. */
+  @Override
+  public void close() {
+    ended = true;
+  }
+
+  /** Any failure ends this object, so that a load with rows missing can never commit. */
+  private <T> T guarded(Supplier<T> step) {
+    if (ended) {
+      throw new IllegalStateException("The load has ended.");
+    }
+    ended = true;
+    try {
+      T result = step.get();
+      ended = false;
+      return result;
+    } catch (Refusal | Uploader.DisksFull e) {
+      abort();
+      throw e;
+    }
+  }
+
+  private LoadReceipt finish() {
+    sendRest();
+    awaitSending(0);
+    pieces.sort(Comparator.comparing(PieceName::of));
+    Hasher hasher = Hashing.sha256().newHasher();
+    pieces.forEach(piece -> hasher.putBytes(piece.getDigest().toByteArray()));
+    String digest = hasher.hash().toString();
+    if (begun.hasReceipt()) {
+      return Catalog.repeat(begun.getReceipt(), digest);
+    }
+    // A deletion may name the same ids twice, and so make the same piece twice.
+    List<PieceRef> distinct = deletion ? pieces.stream().distinct().toList() : pieces;
+    long replaced = new LoadReview(distinct, uploader, peers, scheduler).run();
+    var commit =
+        CatalogCommand.Commit.newBuilder()
+            .setWritten(uploader.written(distinct))
+            .addAllNotes(notes.values())
+            .setReceipt(
+                LoadReceipt.newBuilder()
+                    .setKey(key)
+                    .setRows(router.rows())
+                    .setAdded(deletion ? 0 : router.rows() - replaced)
+                    .setReplaced(replaced)
+                    .setDigest(digest)
+                    .setDeletion(deletion));
+    return command(CatalogCommand.newBuilder().setCommit(commit)).getResult().getReceipt();
+  }
+
+  private void sendRest() {
+    List<RowRouter.Draft> rest = router.drain();
+    // Loaders that finish together would otherwise all turn to the same machines.
+    Collections.rotate(rest, Math.floorMod(scheduler.randomLong(), rest.size() + 1));
+    while (!rest.isEmpty()) {
+      List<RowRouter.Draft> group = new ArrayList<>();
+      long bytes = 0;
+      while (!rest.isEmpty() && bytes < PieceBuilder.MAX_BYTES / 4) {
+        group.add(rest.removeLast());
+        bytes += group.getLast().rows().bytes();
+      }
+      send(group);
+    }
+  }
+
+  private void send(List<RowRouter.Draft> drafts) {
+    awaitSending(maxSending - 1);
+    if (scheduler.nanos() - renewedNanos > RENEW_AFTER.toNanos()) {
+      command(CatalogCommand.newBuilder().setBegin(key));
+      renewedNanos = scheduler.nanos();
+    }
+    sending.add(
+        scheduler.fork(
+            "load",
+            () -> {
+              List<PieceFile> files =
+                  drafts.stream()
+                      .map(draft -> draft.rows().encode(draft.partition(), uploader.ticket()))
+                      .toList();
+              if (!begun.hasReceipt()) {
+                uploader.store(files);
+              }
+              return files.stream().map(PieceFile::getRef).toList();
+            }));
+  }
+
+  private void awaitSending(int atMost) {
+    while (sending.size() > atMost) {
+      var any = CompletableFuture.anyOf(sending.toArray(CompletableFuture<?>[]::new));
+      scheduler.await(any, Duration.ofHours(1));
+      for (int i = sending.size() - 1; i >= 0; i--) {
+        if (sending.get(i).isDone()) {
+          pieces.addAll(scheduler.join(sending.remove(i)));
+        }
+      }
+    }
+  }
+
+  private CatalogReply command(CatalogCommand.Builder command) {
+    return peers.askCatalog(BankCalls.COMMAND, command.build());
+  }
+}

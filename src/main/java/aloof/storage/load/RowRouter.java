@@ -1,0 +1,144 @@
+package aloof.storage.load;
+
+import aloof.model.Limits;
+import aloof.model.Refusal;
+import aloof.model.Schema;
+import aloof.storage.piece.Batch;
+import aloof.storage.piece.IdKeys;
+import aloof.storage.piece.PieceBuilder;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+
+/**
+ * Checks a load's rows and sorts them into pieces by partition, in bounded memory. Where a piece
+ * ends depends only on the order of the rows, so a resumed load makes the same pieces again.
+ */
+final class RowRouter {
+  private static final long MAX_BUFFERED_BYTES = 256 << 20;
+
+  /** The rows of a finished piece. */
+  record Draft(int partition, PieceBuilder rows) {}
+
+  private final Schema schema;
+  private final boolean deletion;
+  private final Consumer<Draft> finished;
+  private final PieceBuilder[] buffers;
+  private final double[] scales;
+
+  /** For each feature, a size up to which a value is surely within the limit after scaling. */
+  private final float[] safeSizes;
+
+  private long bufferedBytes;
+  private long rows;
+
+  RowRouter(Schema schema, int partitions, boolean deletion, Consumer<Draft> finished) {
+    this.schema = schema;
+    this.deletion = deletion;
+    this.finished = finished;
+    this.buffers = new PieceBuilder[partitions];
+    Arrays.setAll(buffers, _ -> new PieceBuilder(schema, deletion));
+    this.scales = schema.scales();
+    this.safeSizes = new float[scales.length];
+    for (int f = 0; f < scales.length; f++) {
+      safeSizes[f] = (float) Math.min(Float.MAX_VALUE, Limits.MAX_VALUE * scales[f] / 4);
+    }
+  }
+
+  long rows() {
+    return rows;
+  }
+
+  void add(Batch batch) {
+    if ((schema.textIds() ? batch.textIds() : batch.ids()) == null) {
+      throw new Refusal("This bank's ids are " + (schema.textIds() ? "text." : "integers."));
+    }
+    if (!deletion && (batch.floats() == null) == (batch.doubles() == null)) {
+      throw new Refusal("A batch of rows needs either float32 or float64 values.");
+    }
+    for (int row = 0; row < batch.rows(); row++) {
+      add(batch, row);
+    }
+  }
+
+  private void add(Batch batch, int row) {
+    rows++;
+    byte[] text = schema.textIds() && batch.textIds() != null ? batch.textIds()[row] : null;
+    if (text != null && (text.length == 0 || text.length > Limits.MAX_ID_BYTES)) {
+      throw new Refusal("The id in row " + rows + " must have 1 to 64 bytes.");
+    }
+    long key = text != null ? IdKeys.of(text) : Objects.requireNonNull(batch.ids())[row];
+    int partition = IdKeys.partition(key, buffers.length);
+    PieceBuilder buffer = buffers[partition];
+    bufferedBytes -= buffer.bytes();
+    buffer.addId(key, text, deletion || batch.times() == null ? Batch.NO_TIME : batch.times()[row]);
+    if (!deletion) {
+      addValues(batch, row * scales.length, buffer);
+    }
+    bufferedBytes += buffer.bytes();
+    if (buffer.full()) {
+      finished.accept(take(partition));
+    } else if (bufferedBytes > MAX_BUFFERED_BYTES) {
+      finished.accept(take(largest()));
+    }
+  }
+
+  private void addValues(Batch batch, int from, PieceBuilder buffer) {
+    float[] floats = batch.floats();
+    double[] doubles = batch.doubles();
+    if (floats != null) {
+      for (int f = 0; f < scales.length; f++) {
+        if (!(Math.abs(floats[from + f]) <= safeSizes[f])) {
+          check(floats[from + f], f);
+        }
+      }
+      buffer.addValues(floats, from);
+    } else if (doubles != null) {
+      for (int f = 0; f < scales.length; f++) {
+        if (!(Math.abs(doubles[from + f]) <= safeSizes[f])) {
+          check(doubles[from + f], f);
+        }
+      }
+      buffer.addValues(doubles, from);
+    }
+  }
+
+  private void check(double value, int feature) {
+    if (!(Math.abs(value / scales[feature]) <= Limits.MAX_VALUE)) {
+      throw new Refusal(
+          "The value of '"
+              + schema.features().get(feature).name()
+              + "' in row "
+              + rows
+              + " is not a finite number up to 1e30 in size after scaling.");
+    }
+  }
+
+  private int largest() {
+    int largest = 0;
+    for (int p = 1; p < buffers.length; p++) {
+      largest = buffers[p].bytes() > buffers[largest].bytes() ? p : largest;
+    }
+    return largest;
+  }
+
+  private Draft take(int partition) {
+    Draft draft = new Draft(partition, buffers[partition]);
+    bufferedBytes -= draft.rows().bytes();
+    buffers[partition] = new PieceBuilder(schema, deletion);
+    return draft;
+  }
+
+  /** Takes what is still buffered. */
+  List<Draft> drain() {
+    List<Draft> drafts = new ArrayList<>();
+    for (int p = 0; p < buffers.length; p++) {
+      if (buffers[p].rows() > 0) {
+        drafts.add(take(p));
+      }
+    }
+    return drafts;
+  }
+}

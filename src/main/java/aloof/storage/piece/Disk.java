@@ -1,0 +1,37 @@
+package aloof.storage.piece;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.util.List;
+
+/**
+ * One flat folder of files that are written once. After a power loss, only what was synced can be
+ * counted on, and any byte may come back damaged.
+ */
+public interface Disk {
+  /** The files' names, in rising order. */
+  List<String> list() throws IOException;
+
+  /** Creates a file, which is not yet durable. */
+  void write(String name, ByteString bytes) throws IOException;
+
+  /** Makes a file's bytes durable. Its name needs {@link #syncFolder} too. */
+  void sync(String name) throws IOException;
+
+  /** Renames atomically, replacing any file of that name. */
+  void rename(String from, String to) throws IOException;
+
+  /** Deletes a file if it exists. */
+  void delete(String name) throws IOException;
+
+  /** Makes creations, renames and deletions durable. */
+  void syncFolder() throws IOException;
+
+  ByteString read(String name) throws IOException;
+
+  /** A file's bytes, readable for as long as they are reachable, also after a deletion. */
+  MemorySegment map(String name) throws IOException;
+
+  long freeBytes() throws IOException;
+}

@@ -1,0 +1,124 @@
+package aloof.storage.piece;
+
+import static java.nio.file.StandardOpenOption.READ;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import java.io.FileInputStream;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.nio.channels.FileChannel;
+import java.nio.file.FileStore;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * The real disk. It reads and writes through streams, because a channel keeps a direct buffer as
+ * large as its largest transfer for every thread that has used it.
+ */
+public final class FileDisk implements Disk {
+  /** Smaller files go on the heap, since a process may have only 65,530 mappings. */
+  private static final int MAP_FROM_BYTES = 32 << 10;
+
+  /** Only a collection unmaps a deleted file and so frees its space. This much may wait for one. */
+  private static final long MAX_LINGERING_BYTES = 512 << 20;
+
+  private final Path folder;
+  private final FileStore volume;
+  private final Map<String, Long> mappedBytes = new ConcurrentHashMap<>();
+  private final AtomicLong lingeringBytes = new AtomicLong();
+
+  public FileDisk(Path folder) {
+    this.folder = folder.toAbsolutePath();
+    try {
+      Files.createDirectories(this.folder);
+      force(this.folder.resolve(".."));
+      volume = Files.getFileStore(this.folder);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override
+  public List<String> list() throws IOException {
+    try (var files = Files.list(folder)) {
+      return files.map(file -> folder.relativize(file).toString()).sorted().toList();
+    }
+  }
+
+  @Override
+  public void write(String name, ByteString bytes) throws IOException {
+    try (var out = new FileOutputStream(folder.resolve(name).toFile())) {
+      bytes.newInput().transferTo(out);
+    }
+  }
+
+  @Override
+  public void sync(String name) throws IOException {
+    force(folder.resolve(name));
+  }
+
+  @Override
+  public void rename(String from, String to) throws IOException {
+    Files.move(folder.resolve(from), folder.resolve(to), StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  @Override
+  public void delete(String name) throws IOException {
+    Files.deleteIfExists(folder.resolve(name));
+    Long mapped = mappedBytes.remove(name);
+    if (mapped != null && lingeringBytes.addAndGet(mapped) > MAX_LINGERING_BYTES) {
+      lingeringBytes.set(0);
+      System.gc();
+    }
+  }
+
+  @Override
+  public void syncFolder() throws IOException {
+    force(folder);
+  }
+
+  @Override
+  public ByteString read(String name) throws IOException {
+    return UnsafeByteOperations.unsafeWrap(readArray(name));
+  }
+
+  @Override
+  public MemorySegment map(String name) throws IOException {
+    try (FileChannel file = FileChannel.open(folder.resolve(name), READ)) {
+      long size = file.size();
+      if (size < MAP_FROM_BYTES) {
+        return MemorySegment.ofArray(readArray(name));
+      }
+      mappedBytes.put(name, size);
+      MemorySegment mapped = file.map(FileChannel.MapMode.READ_ONLY, 0, size, Arena.ofAuto());
+      Paging.onlyOnDemand(mapped);
+      return mapped;
+    }
+  }
+
+  @Override
+  public long freeBytes() throws IOException {
+    return volume.getUsableSpace();
+  }
+
+  private byte[] readArray(String name) throws IOException {
+    try (var in = new FileInputStream(folder.resolve(name).toFile())) {
+      return in.readAllBytes();
+    }
+  }
+
+  private static void force(Path path) throws IOException {
+    try (FileChannel file = FileChannel.open(path, READ)) {
+      file.force(true);
+    }
+  }
+}

@@ -1,0 +1,60 @@
+package aloof.storage.piece;
+
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandle;
+
+/**
+ * Tells the system how mapped files are read. Left to guess, it reads up to megabytes around every
+ * row that is not in memory, which pushes out the rest when the records exceed the memory.
+ */
+final class Paging {
+  private static final int RANDOM = 1;
+  private static final int WILL_NEED = 3;
+
+  /** Advice must start on a page. Where pages are larger, most of it would be refused. */
+  private static final long ALIGNMENT = 4096;
+
+  private Paging() {}
+
+  /** From now on a read fetches only its own pages, and those named to {@link #expect}. */
+  static void onlyOnDemand(MemorySegment file) {
+    advise(file, RANDOM);
+  }
+
+  /** Starts to fetch some bytes, without waiting for them. */
+  static void expect(MemorySegment file, long at, long length) {
+    if (file.isMapped()) {
+      long start = at - at % ALIGNMENT;
+      advise(file.asSlice(start, at + length - start), WILL_NEED);
+    }
+  }
+
+  static boolean isResident(MemorySegment file, long at, long length) {
+    return !file.isMapped() || file.asSlice(at, length).isLoaded();
+  }
+
+  /** Advice that is not taken costs only time, so the result is ignored. */
+  private static void advise(MemorySegment part, int advice) {
+    try {
+      var _ = (int) Native.ADVISE.invokeExact(part, part.byteSize(), advice);
+    } catch (Throwable e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  /** Linked on first use, which small clusters never reach. */
+  private static final class Native {
+    @SuppressWarnings("restricted")
+    static final MethodHandle ADVISE =
+        Linker.nativeLinker()
+            .downcallHandle(
+                Linker.nativeLinker().defaultLookup().findOrThrow("posix_madvise"),
+                FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_LONG, JAVA_INT));
+  }
+}

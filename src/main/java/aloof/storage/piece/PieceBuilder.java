@@ -1,0 +1,278 @@
+package aloof.storage.piece;
+
+import static aloof.storage.piece.PieceShape.DOUBLE;
+import static aloof.storage.piece.PieceShape.FLOAT;
+import static aloof.storage.piece.PieceShape.INT;
+import static aloof.storage.piece.PieceShape.LONG;
+import static aloof.storage.piece.PieceShape.crc;
+
+import aloof.model.RecordId;
+import aloof.model.Refusal;
+import aloof.model.Rows;
+import aloof.model.Schema;
+import aloof.proto.PieceFile;
+import aloof.proto.PieceRef;
+import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Gathers rows or tombstones, and encodes them as one piece. For one thread at a time. */
+public final class PieceBuilder {
+  /** A piece ends about here, so that it fits a message and a repair or rewrite is small. */
+  public static final int MAX_BYTES = 8 << 20;
+
+  private static final int SLAB_VALUES = 4096;
+
+  private final Schema schema;
+  private final int features;
+  private final int slabRows;
+
+  // Values sit in slabs, so that growing copies nothing. They stay float32 until one can't.
+  private final List<float[]> narrowSlabs = new ArrayList<>();
+  private final List<double[]> wideSlabs = new ArrayList<>();
+  private final List<byte[]> texts = new ArrayList<>();
+  private long[] keys = new long[16];
+  private long[] times = new long[16];
+  private boolean wide;
+  private boolean timed;
+  private int rows;
+  private int textBytes;
+
+  public PieceBuilder(Schema schema, boolean tombstones) {
+    this.schema = schema;
+    this.features = tombstones ? 0 : schema.size();
+    this.slabRows = SLAB_VALUES / schema.size();
+  }
+
+  public static Refusal repeated(Schema schema, RecordId id) {
+    return new Refusal("The id " + schema.format(id) + " appears twice in this load.");
+  }
+
+  public int rows() {
+    return rows;
+  }
+
+  /** About the memory held, which is a little more than the encoded size. */
+  public int bytes() {
+    return rows * (features * (wide ? 8 : 4) + 24) + texts.size() * 24 + textBytes;
+  }
+
+  public boolean full() {
+    return rows == PieceShape.MAX_ROWS || bytes() >= MAX_BYTES;
+  }
+
+  /** Starts a row. Unless this is a piece of tombstones, its values must follow. */
+  public void addId(long key, byte @Nullable [] text, long time) {
+    if (rows == keys.length) {
+      keys = Arrays.copyOf(keys, 2 * rows);
+      times = Arrays.copyOf(times, 2 * rows);
+    }
+    keys[rows] = key;
+    times[rows++] = time;
+    timed |= time != Batch.NO_TIME;
+    if (text != null) {
+      texts.add(text.clone());
+      textBytes += text.length;
+    }
+  }
+
+  public void addValues(float[] values, int from) {
+    int at = (rows - 1) % slabRows * features;
+    if (wide) {
+      double[] slab = wideSlab();
+      for (int f = 0; f < features; f++) {
+        slab[at + f] = values[from + f];
+      }
+    } else {
+      System.arraycopy(values, from, narrowSlab(), at, features);
+    }
+  }
+
+  public void addValues(double[] values, int from) {
+    int at = (rows - 1) % slabRows * features;
+    if (!wide) {
+      float[] slab = narrowSlab();
+      boolean exact = true;
+      for (int f = 0; f < features; f++) {
+        slab[at + f] = (float) values[from + f];
+        exact &= slab[at + f] == values[from + f];
+      }
+      if (exact) {
+        return;
+      }
+      widen();
+    }
+    System.arraycopy(values, from, wideSlab(), at, features);
+  }
+
+  private float[] narrowSlab() {
+    if (rows > narrowSlabs.size() * slabRows) {
+      narrowSlabs.add(new float[slabRows * features]);
+    }
+    return narrowSlabs.getLast();
+  }
+
+  private double[] wideSlab() {
+    if (rows > wideSlabs.size() * slabRows) {
+      wideSlabs.add(new double[slabRows * features]);
+    }
+    return wideSlabs.getLast();
+  }
+
+  private void widen() {
+    for (float[] narrow : narrowSlabs) {
+      double[] slab = new double[narrow.length];
+      Arrays.setAll(slab, i -> narrow[i]);
+      wideSlabs.add(slab);
+    }
+    narrowSlabs.clear();
+    wide = true;
+  }
+
+  /** Encodes at least one row. Refuses an id that two rows share; tombstones may repeat. */
+  public PieceFile encode(int partition, long ticket) {
+    int flags =
+        (wide ? PieceShape.WIDE : 0)
+            | (schema.textIds() ? PieceShape.TEXT : 0)
+            | (timed ? PieceShape.TIMED : 0);
+    int[] order = orderByKey();
+    int keptTextBytes = texts.isEmpty() ? 0 : Arrays.stream(order).map(this::textLength).sum();
+    var shape = new PieceShape(flags, order.length, features, keptTextBytes);
+    byte[] file = new byte[shape.size()];
+    writeIds(shape, order, MemorySegment.ofArray(file));
+    if (features > 0) {
+      writeValues(shape, order, file);
+    }
+    var ref =
+        PieceRef.newBuilder()
+            .setPartition(partition)
+            .setTicket(ticket)
+            .setDigest(writeHeader(shape, file))
+            .setRows(order.length)
+            .setBytes(file.length);
+    return PieceFile.newBuilder()
+        .setRef(ref)
+        .setBytes(UnsafeByteOperations.unsafeWrap(file))
+        .build();
+  }
+
+  private int textLength(int row) {
+    return texts.get(row).length;
+  }
+
+  /** The rows' numbers by rising key, one for each id. */
+  private int[] orderByKey() {
+    int[] order = new int[rows];
+    int rising = 1;
+    while (rising < rows && keys[rising - 1] < keys[rising]) {
+      rising++;
+    }
+    if (rising == rows) {
+      Arrays.setAll(order, row -> row);
+      return order;
+    }
+    long[] sorted = Arrays.copyOf(keys, rows);
+    Arrays.sort(sorted);
+    Arrays.fill(order, -1);
+    for (int row = 0; row < rows; row++) {
+      int at = firstIndexOf(sorted, keys[row]);
+      while (order[at] >= 0 && schema.textIds() && !sameText(order[at], row)) {
+        at++;
+      }
+      if (order[at] >= 0 && features > 0) {
+        throw repeated(
+            schema,
+            schema.textIds()
+                ? new RecordId(ByteString.copyFrom(texts.get(row)))
+                : RecordId.of(keys[row]));
+      }
+      order[at] = row;
+    }
+    return Arrays.stream(order).filter(row -> row >= 0).toArray();
+  }
+
+  private boolean sameText(int row, int other) {
+    return Arrays.equals(texts.get(row), texts.get(other));
+  }
+
+  private static int firstIndexOf(long[] sorted, long key) {
+    int low = 0;
+    for (int left = sorted.length; left > 1; left -= left / 2) {
+      low += sorted[low + left / 2 - 1] < key ? left / 2 : 0;
+    }
+    return low;
+  }
+
+  private void writeIds(PieceShape shape, int[] order, MemorySegment file) {
+    long keysAt = shape.keys();
+    long checksAt = shape.keyChecks();
+    long earliest = Batch.NO_TIME;
+    int textEnd = 0;
+    for (int row = 0; row < order.length; row++) {
+      long key = keys[order[row]];
+      file.set(LONG, keysAt + 8L * row, key);
+      file.set(INT, checksAt + 4L * row, IdKeys.check(key, row));
+      if (timed) {
+        file.set(LONG, shape.times() + 8L * row, times[order[row]]);
+        earliest = Math.min(earliest, times[order[row]]);
+      }
+      if (schema.textIds()) {
+        byte[] text = texts.get(order[row]);
+        file.asSlice((long) shape.text() + textEnd).copyFrom(MemorySegment.ofArray(text));
+        textEnd += text.length;
+        file.set(INT, shape.textEnds() + 4L * row, textEnd);
+      }
+    }
+    file.set(LONG, PieceShape.MIN_KEY, keys[order[0]]);
+    file.set(LONG, PieceShape.MAX_KEY, keys[order[order.length - 1]]);
+    file.set(LONG, PieceShape.MIN_TIME, earliest);
+  }
+
+  private void writeValues(PieceShape shape, int[] order, byte[] bytes) {
+    MemorySegment file = MemorySegment.ofArray(bytes);
+    int rowBytes = shape.rowBytes();
+    int valuesAt = shape.values();
+    long checksAt = shape.rowChecks();
+    for (int chunk = 0; chunk < shape.chunks(); chunk++) {
+      int first = chunk * Rows.CHUNK;
+      int end = Math.min(order.length, first + Rows.CHUNK);
+      for (int row = first; row < end; row++) {
+        int slab = order[row] / slabRows;
+        int from = order[row] % slabRows * features;
+        int at = valuesAt + row * rowBytes;
+        if (wide) {
+          MemorySegment.copy(wideSlabs.get(slab), from, file, DOUBLE, at, features);
+        } else {
+          MemorySegment.copy(narrowSlabs.get(slab), from, file, FLOAT, at, features);
+        }
+        file.set(INT, checksAt + 4L * row, crc(bytes, at, rowBytes) ^ row);
+      }
+      int checksum = crc(bytes, valuesAt + first * rowBytes, (end - first) * rowBytes);
+      file.set(INT, PieceShape.CHUNK_CHECKSUMS + 4L * chunk, checksum);
+    }
+  }
+
+  /** Completes the header and returns the digest. */
+  private static ByteString writeHeader(PieceShape shape, byte[] bytes) {
+    MemorySegment file = MemorySegment.ofArray(bytes);
+    shape.writeTo(file);
+    int body = shape.headerChecksum() + 4;
+    int timeBytes = shape.keyChecks() - shape.times();
+    file.set(INT, PieceShape.KEYS_CHECKSUM, crc(bytes, shape.keys(), 8 * shape.rows()));
+    file.set(INT, PieceShape.TIMES_CHECKSUM, crc(bytes, shape.times(), timeBytes));
+    file.set(INT, PieceShape.BODY_CHECKSUM, crc(bytes, body, bytes.length - body));
+    Hashing.sha256()
+        .newHasher()
+        .putBytes(bytes, 0, PieceShape.KEYS_CHECKSUM)
+        .putBytes(bytes, body, bytes.length - body)
+        .hash()
+        .writeBytesTo(bytes, PieceShape.DIGEST, PieceShape.DIGEST_BYTES);
+    file.set(INT, shape.headerChecksum(), crc(bytes, 0, shape.headerChecksum()));
+    return ByteString.copyFrom(bytes, PieceShape.DIGEST, PieceShape.DIGEST_BYTES);
+  }
+}

@@ -1,0 +1,64 @@
+package aloof.storage.piece;
+
+import aloof.proto.PieceRef;
+import com.google.protobuf.ByteString;
+import java.util.Comparator;
+import java.util.HexFormat;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Names a piece and its file.
+ *
+ * @param ticket the catalog's number for the load or compaction that wrote it, which tells a node
+ *     whether an unlisted file may still be committed
+ */
+public record PieceName(int partition, long ticket, ByteString digest)
+    implements Comparable<PieceName> {
+  private static final Pattern FILE =
+      Pattern.compile("(\\d{1,9})-(\\d{1,18})-([0-9a-f]{32})\\.piece");
+  private static final Comparator<PieceName> ORDER =
+      Comparator.comparingInt(PieceName::partition)
+          .thenComparingLong(PieceName::ticket)
+          .thenComparing(PieceName::digest, ByteString.unsignedLexicographicalComparator());
+
+  public static PieceName of(PieceRef ref) {
+    return new PieceName(ref.getPartition(), ref.getTicket(), ref.getDigest());
+  }
+
+  static Optional<PieceName> ofFile(String file) {
+    Matcher parts = FILE.matcher(file);
+    if (!parts.matches()) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        new PieceName(
+            Integer.parseInt(parts.group(1)),
+            Long.parseLong(parts.group(2)),
+            ByteString.fromHex(parts.group(3))));
+  }
+
+  /** Enough to ask another machine for the piece. */
+  public PieceRef toRef() {
+    return PieceRef.newBuilder()
+        .setPartition(partition)
+        .setTicket(ticket)
+        .setDigest(digest)
+        .build();
+  }
+
+  public String file() {
+    return this + ".piece";
+  }
+
+  @Override
+  public int compareTo(PieceName other) {
+    return ORDER.compare(this, other);
+  }
+
+  @Override
+  public String toString() {
+    return partition + "-" + ticket + "-" + HexFormat.of().formatHex(digest.toByteArray());
+  }
+}

@@ -1,0 +1,159 @@
+package aloof.storage.piece;
+
+import aloof.model.Rows;
+import com.google.protobuf.ByteString;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.ByteOrder;
+import java.util.zip.CRC32C;
+
+/**
+ * Where everything lies in a piece's file. All numbers are little-endian, and checksums are CRC32C.
+ *
+ * <pre>
+ *  0  "ALOF", version, flags (1 float64, 2 text ids, 4 times), rows, features, text bytes: int32
+ * 24  checksums of the keys, of the times and of the whole body: int32
+ * 40  smallest key, largest key, earliest time: int64
+ * 64  digest: the first 16 bytes of the SHA-256 of bytes 0 to 23 and the body
+ * 80  a checksum for each 512 rows of values, then the checksum of the header up to here
+ * body, from the next multiple of 64:
+ *     values      row after row, float32 or float64, padded to 8 bytes
+ *     keys        int64, rising
+ *     times       int64, if flagged
+ *     key checks  int32, of a key and its row number
+ *     row checks  int32, a row's checksum xor its number
+ *     text ends   int32, then the text ids' bytes, if flagged
+ * </pre>
+ *
+ * A piece without features holds tombstones.
+ */
+record PieceShape(int flags, int rows, int features, int textBytes) {
+  static final ValueLayout.OfInt INT =
+      ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
+  static final ValueLayout.OfLong LONG =
+      ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
+  static final ValueLayout.OfFloat FLOAT =
+      ValueLayout.JAVA_FLOAT_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
+  static final ValueLayout.OfDouble DOUBLE =
+      ValueLayout.JAVA_DOUBLE_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
+
+  static final int MAX_ROWS = 1 << 16;
+  static final int WIDE = 1;
+  static final int TEXT = 2;
+  static final int TIMED = 4;
+
+  static final int KEYS_CHECKSUM = 24;
+  static final int TIMES_CHECKSUM = 28;
+  static final int BODY_CHECKSUM = 32;
+  static final int MIN_KEY = 40;
+  static final int MAX_KEY = 48;
+  static final int MIN_TIME = 56;
+  static final int DIGEST = 64;
+  static final int DIGEST_BYTES = 16;
+  static final int CHUNK_CHECKSUMS = 80;
+
+  private static final int MAGIC = 0x464f4c41;
+  private static final int VERSION = 1;
+  private static final int MAX_HEADER_BYTES = 640;
+
+  boolean has(int flag) {
+    return (flags & flag) != 0;
+  }
+
+  int rowBytes() {
+    return features * (has(WIDE) ? 8 : 4);
+  }
+
+  int chunks() {
+    return Math.ceilDiv(rows, Rows.CHUNK);
+  }
+
+  int headerChecksum() {
+    return CHUNK_CHECKSUMS + 4 * chunks();
+  }
+
+  int values() {
+    return (headerChecksum() + 4 + 63) & ~63;
+  }
+
+  int keys() {
+    return (values() + rows * rowBytes() + 7) & ~7;
+  }
+
+  int times() {
+    return keys() + 8 * rows;
+  }
+
+  int keyChecks() {
+    return times() + (has(TIMED) ? 8 * rows : 0);
+  }
+
+  int rowChecks() {
+    return keyChecks() + 4 * rows;
+  }
+
+  int textEnds() {
+    return rowChecks() + 4 * rows;
+  }
+
+  int text() {
+    return textEnds() + (has(TEXT) ? 4 * rows : 0);
+  }
+
+  int size() {
+    return text() + textBytes;
+  }
+
+  void writeTo(MemorySegment file) {
+    int[] fields = {MAGIC, VERSION, flags, rows, features, textBytes};
+    MemorySegment.copy(fields, 0, file, INT, 0, fields.length);
+  }
+
+  /** A private copy of a file's header, so that what was checked can't change. */
+  static byte[] copyHeader(MemorySegment file) {
+    return file.asSlice(0, Math.min(file.byteSize(), MAX_HEADER_BYTES))
+        .toArray(ValueLayout.JAVA_BYTE);
+  }
+
+  /** Reads a header, and throws unless it is sound and belongs to the named piece. */
+  static PieceShape read(PieceName name, byte[] header, long fileBytes) {
+    MemorySegment fields = MemorySegment.ofArray(header);
+    if (header.length < CHUNK_CHECKSUMS || fields.get(INT, 0) != MAGIC) {
+      throw new Damage(name, "it is not a piece");
+    }
+    if (fields.get(INT, 4) != VERSION) {
+      throw new Damage(name, "its format is " + fields.get(INT, 4) + ", not " + VERSION);
+    }
+    var shape =
+        new PieceShape(
+            fields.get(INT, 8), fields.get(INT, 12), fields.get(INT, 16), fields.get(INT, 20));
+    int end = shape.headerChecksum();
+    if (shape.rows < 1 || end + 4 > header.length || fields.get(INT, end) != crc(header, 0, end)) {
+      throw new Damage(name, "its header fails its checksum");
+    }
+    if (!ByteString.copyFrom(header, DIGEST, DIGEST_BYTES).equals(name.digest())) {
+      throw new Damage(name, "it holds another piece");
+    }
+    if (fileBytes != shape.size()) {
+      throw new Damage(name, "it has " + fileBytes + " bytes, not " + shape.size());
+    }
+    return shape;
+  }
+
+  /** Throws unless these are exactly the bytes of the named piece. */
+  static void verify(PieceName name, ByteString file) {
+    byte[] header = file.substring(0, Math.min(file.size(), MAX_HEADER_BYTES)).toByteArray();
+    PieceShape shape = read(name, header, file.size());
+    CRC32C body = new CRC32C();
+    file.substring(shape.headerChecksum() + 4).asReadOnlyByteBufferList().forEach(body::update);
+    if ((int) body.getValue() != MemorySegment.ofArray(header).get(INT, BODY_CHECKSUM)) {
+      throw new Damage(name, "its body fails its checksum");
+    }
+  }
+
+  static int crc(byte[] bytes, int from, int length) {
+    CRC32C crc = new CRC32C();
+    crc.update(bytes, from, length);
+    return (int) crc.getValue();
+  }
+}

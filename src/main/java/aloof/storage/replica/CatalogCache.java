@@ -1,0 +1,113 @@
+package aloof.storage.replica;
+
+import aloof.model.Refusal;
+import aloof.model.Schema;
+import aloof.model.Unavailable;
+import aloof.proto.CatalogQuery;
+import aloof.proto.CatalogUpdate;
+import aloof.proto.NodeHeartbeatReply;
+import aloof.proto.PartitionPieces;
+import aloof.storage.catalog.BankCaller;
+import aloof.storage.catalog.BankCalls;
+import aloof.storage.catalog.CatalogView;
+import java.util.Collection;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/**
+ * A node's knowledge of the catalog, for the partitions it has had to do with. It is never stored,
+ * so a node with an old disk can't act on an old catalog.
+ */
+public final class CatalogCache {
+  private final Schema schema;
+  private final BankCaller peers;
+  private volatile CatalogView view = CatalogView.empty();
+  private long heardRevision;
+  private List<String> down = List.of();
+
+  public CatalogCache(Schema schema, BankCaller peers) {
+    this.schema = schema;
+    this.peers = peers;
+  }
+
+  /** Never blocks, and never goes back. */
+  public CatalogView view() {
+    return view;
+  }
+
+  synchronized List<String> down() {
+    return down;
+  }
+
+  public synchronized void hear(NodeHeartbeatReply reply) {
+    if (reply.getRevision() >= heardRevision) {
+      heardRevision = reply.getRevision();
+      down = reply.getDownList();
+    }
+  }
+
+  private synchronized long heardRevision() {
+    return heardRevision;
+  }
+
+  /** A view of these partitions that is as new as the last heartbeat's answer. */
+  CatalogView current(Collection<Integer> partitions) {
+    CatalogView known = view;
+    long revision = Math.max(1, heardRevision());
+    return known.head().getRevision() >= revision && covers(known, partitions)
+        ? known
+        : refresh(CatalogQuery.newBuilder().setMinRevision(revision), partitions);
+  }
+
+  /** A view of these partitions that has reached the position. */
+  CatalogView reaching(long position, Collection<Integer> partitions) {
+    CatalogView known = view;
+    return known.head().getRevision() > 0
+            && known.head().getPosition() >= position
+            && covers(known, partitions)
+        ? known
+        : refresh(CatalogQuery.newBuilder().setMinPosition(position), partitions);
+  }
+
+  /** A view of these partitions with everything that was committed before this call. */
+  CatalogView latest(Collection<Integer> partitions) {
+    return refresh(CatalogQuery.newBuilder().setLatest(true), partitions);
+  }
+
+  private static boolean covers(CatalogView view, Collection<Integer> partitions) {
+    return view.partitions().keySet().containsAll(partitions);
+  }
+
+  private CatalogView refresh(CatalogQuery.Builder query, Collection<Integer> partitions) {
+    CatalogView base = view;
+    query.setMinRevision(Math.max(query.getMinRevision(), base.head().getRevision()));
+    SortedMap<Integer, PartitionPieces> lists = new TreeMap<>(base.partitions());
+    SortedSet<Integer> wanted = new TreeSet<>(partitions);
+    wanted.addAll(lists.keySet());
+    for (int partition : wanted) {
+      PartitionPieces known = lists.getOrDefault(partition, PartitionPieces.getDefaultInstance());
+      query.addKnownBuilder().setPartition(partition).setRevision(known.getRevision());
+    }
+    CatalogUpdate update = peers.askCatalog(BankCalls.QUERY, query.build());
+    if (update.getHead().getRevision() < query.getMinRevision()
+        || update.getHead().getPosition() < query.getMinPosition()) {
+      throw new Unavailable("The catalog is behind what this machine was told.");
+    }
+    if (!update.getHead().getSchema().equals(schema.toMessage())) {
+      throw new Refusal("This machine's schema differs from the one its bank was founded with.");
+    }
+    update.getPartitionsList().forEach(list -> lists.put(list.getPartition(), list));
+    CatalogView fresh =
+        new CatalogView(
+            update.getHead(), base.placement().update(update.getHead().getLayout()), lists);
+    synchronized (this) {
+      if (fresh.head().getRevision() >= view.head().getRevision()) {
+        view = fresh;
+      }
+    }
+    return fresh;
+  }
+}

@@ -1,0 +1,84 @@
+package aloof.storage.replica;
+
+import aloof.model.Unavailable;
+import aloof.proto.BankMachine;
+import aloof.proto.PieceFile;
+import aloof.proto.PieceRef;
+import aloof.storage.catalog.BankCaller;
+import aloof.storage.catalog.BankCalls;
+import aloof.storage.catalog.CatalogView;
+import aloof.storage.catalog.PieceLists;
+import aloof.storage.piece.Piece;
+import aloof.storage.piece.PieceName;
+import aloof.storage.piece.PieceStore;
+import java.io.IOException;
+import java.util.List;
+
+/** Gets a node the pieces it needs, from its own disk or else from the bank's other machines. */
+public final class Copies {
+
+  private final String self;
+  private final PieceStore store;
+  private final CatalogCache follower;
+  private final BankCaller peers;
+
+  public Copies(String self, PieceStore store, CatalogCache follower, BankCaller peers) {
+    this.self = self;
+    this.store = store;
+    this.follower = follower;
+    this.peers = peers;
+  }
+
+  List<PieceRef> missing(List<PieceRef> pieces) {
+    return pieces.stream().filter(piece -> !store.holds(PieceName.of(piece))).toList();
+  }
+
+  /** Fetches those of one partition's pieces that are missing or known to be damaged. */
+  void ensure(CatalogView view, List<PieceRef> pieces) {
+    PieceLists.batches(missing(pieces)).forEach(batch -> fetch(view, batch));
+  }
+
+  List<Piece> open(CatalogView view, List<PieceRef> pieces) {
+    ensure(view, pieces);
+    return pieces.stream().map(piece -> store.open(PieceName.of(piece))).toList();
+  }
+
+  /** Fetches one of {@link PieceLists#batches}, all of one partition. */
+  void fetch(CatalogView view, List<PieceRef> batch) {
+    List<BankMachine> sources = view.placement().ranked(batch.getFirst().getPartition());
+    for (BankMachine source : peers.bestFirst(sources, follower.down())) {
+      List<PieceRef> missing = missing(batch);
+      if (!missing.isEmpty() && !source.getName().equals(self)) {
+        fetchFrom(source, missing);
+      }
+    }
+    List<PieceRef> missing = missing(batch);
+    if (!missing.isEmpty()) {
+      throw new Unavailable(
+          "No running machine has a sound copy of " + PieceName.of(missing.getFirst()) + ".");
+    }
+  }
+
+  private void fetchFrom(BankMachine source, List<PieceRef> pieces) {
+    List<PieceFile> files;
+    try {
+      files =
+          peers
+              .call(
+                  source.getAddress(),
+                  BankCalls.FETCH,
+                  PieceLists.refs(pieces),
+                  BankCalls.TRANSFER_TIMEOUT)
+              .getFilesList();
+    } catch (Unavailable e) {
+      return; // The next machine may have them.
+    }
+    try {
+      if (!files.isEmpty()) {
+        store.put(files);
+      }
+    } catch (IOException e) {
+      throw new Unavailable(self + " can't store a copy: " + e.getMessage(), e);
+    }
+  }
+}

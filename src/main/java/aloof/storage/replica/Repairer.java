@@ -1,0 +1,136 @@
+package aloof.storage.replica;
+
+import aloof.model.Unavailable;
+import aloof.proto.NodeReport;
+import aloof.proto.PartitionPieces;
+import aloof.proto.PieceRef;
+import aloof.storage.catalog.CatalogView;
+import aloof.storage.catalog.PieceLists;
+import aloof.storage.piece.PieceName;
+import aloof.storage.piece.PieceStore;
+import aloof.task.Scheduler;
+import com.google.protobuf.ByteString;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.LongConsumer;
+
+/** Keeps a node's copies complete and sound: it finds damage, and fetches what is missing. */
+public final class Repairer {
+  private static final long SCRUB_NANOS_PER_BYTE = 125;
+  private static final long SCRUB_LEAST_BYTES = 4096;
+  private static final Duration SCRUB_LEAST_SLEEP = Duration.ofMillis(100);
+
+  private final String self;
+  private final PieceStore store;
+  private final CatalogCache follower;
+  private final Copies copies;
+  private final Throttle pace;
+  private final Scheduler scheduler;
+
+  public Repairer(
+      String self,
+      PieceStore store,
+      CatalogCache follower,
+      Copies copies,
+      Throttle pace,
+      Scheduler scheduler) {
+    this.self = self;
+    this.store = store;
+    this.follower = follower;
+    this.copies = copies;
+    this.pace = pace;
+    this.scheduler = scheduler;
+  }
+
+  /** Fetches what this node should hold and doesn't. */
+  public void restore(LongConsumer pacing) {
+    List<Integer> own = follower.current(List.of()).placement().partitionsOf(self);
+    Unavailable failure = null;
+    for (int partition : own) {
+      CatalogView view = follower.current(own);
+      // Backwards, because a run that needs the same partition fetches from the other end.
+      List<PieceRef> missing = copies.missing(view.pieces(partition, Long.MAX_VALUE).reversed());
+      for (List<PieceRef> batch : PieceLists.batches(missing)) {
+        pacing.accept(PieceLists.bytes(batch));
+        try {
+          copies.fetch(view, batch);
+        } catch (Unavailable e) {
+          failure = e;
+        }
+      }
+    }
+    if (failure != null) {
+      throw failure;
+    }
+    restoreUncommitted();
+  }
+
+  /**
+   * An open load's pieces are in no list yet, but it counts them as stored. One that no machine has
+   * sound waits for the load's resumption or its end.
+   */
+  private void restoreUncommitted() {
+    CatalogView view = follower.view();
+    for (PieceName name : store.damagedNames()) {
+      if (!view.ended(name.ticket()) && name.partition() < view.placement().partitions()) {
+        try {
+          copies.fetch(view, List.of(name.toRef()));
+        } catch (Unavailable _) {
+          // No acknowledged record is at stake, so a scrub doesn't fail for it.
+        }
+      }
+    }
+  }
+
+  /** Reads every file at 8 MB/s, then rests for ten times as long. */
+  public void scrubSlowly() {
+    long start = scheduler.nanos();
+    long owedNanos = 0;
+    for (PieceName name : store.names()) {
+      long bytes =
+          Math.max(SCRUB_LEAST_BYTES, store.readVerified(name).map(ByteString::size).orElse(0));
+      pace.spend(bytes);
+      owedNanos += bytes * SCRUB_NANOS_PER_BYTE;
+      if (owedNanos > SCRUB_LEAST_SLEEP.toNanos()) {
+        scheduler.sleep(Duration.ofNanos(owedNanos));
+        owedNanos = 0;
+      }
+    }
+    scheduler.sleep(Duration.ofNanos(10 * (scheduler.nanos() - start)));
+  }
+
+  /** The report counts only the repairs made during this call. */
+  public NodeReport scrubNow() {
+    long before = store.repairedCount();
+    store.names().forEach(store::readVerified);
+    follower.latest(List.of());
+    restore(_ -> {});
+    return report().toBuilder().setRepaired(store.repairedCount() - before).build();
+  }
+
+  /** Never blocks on another machine. */
+  public NodeReport report() {
+    CatalogView view = follower.view();
+    var report =
+        NodeReport.newBuilder()
+            .setRevision(view.head().getRevision())
+            .setFreeBytes(store.freeBytes())
+            .setDamaged(store.damagedCount())
+            .setRepaired(store.repairedCount());
+    for (PartitionPieces partition : view.partitions().values()) {
+      List<PieceRef> all = partition.getPiecesList();
+      List<PieceRef> missing = copies.missing(all);
+      report
+          .setPieces(report.getPieces() + all.size() - missing.size())
+          .setBytes(report.getBytes() + PieceLists.bytes(all) - PieceLists.bytes(missing));
+      boolean holder = view.placement().holds(self, partition.getPartition());
+      if (holder) {
+        report.setMissing(report.getMissing() + missing.size());
+      }
+      if (missing.isEmpty() && (holder || !all.isEmpty())) {
+        report.addWholePartitions(partition.getPartition());
+      }
+    }
+    return report.build();
+  }
+}

@@ -1,0 +1,143 @@
+package aloof.storage.replica;
+
+import aloof.model.Unavailable;
+import aloof.proto.BankMachine;
+import aloof.proto.HeldPieces;
+import aloof.proto.PieceRef;
+import aloof.storage.catalog.BankCaller;
+import aloof.storage.catalog.BankCalls;
+import aloof.storage.catalog.CatalogView;
+import aloof.storage.catalog.PieceLists;
+import aloof.storage.catalog.Placement;
+import aloof.storage.piece.PieceName;
+import aloof.storage.piece.PieceStore;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+
+/** The only class that deletes pieces: those the catalog is done with, and spare copies. */
+public final class Sweeper {
+  /** A copy that was fetched for a run stays this long after its last use. */
+  private static final Duration SPARE_LIFE = Duration.ofMinutes(10);
+
+  private final String self;
+  private final PieceStore store;
+  private final CatalogCache follower;
+  private final NodeHoldings holdings;
+  private final BankCaller peers;
+  private final Throttle pace;
+
+  public Sweeper(
+      String self,
+      PieceStore store,
+      CatalogCache follower,
+      NodeHoldings holdings,
+      BankCaller peers,
+      Throttle pace) {
+    this.self = self;
+    this.store = store;
+    this.follower = follower;
+    this.holdings = holdings;
+    this.peers = peers;
+    this.pace = pace;
+  }
+
+  /** Deletes the pieces of aborted loads, and those that a compaction has replaced. */
+  public void dropUnlisted() {
+    Map<Integer, List<PieceName>> files = filesByPartition();
+    CatalogView view = follower.current(files.keySet());
+    files.forEach(
+        (partition, names) -> {
+          Set<PieceName> listed =
+              view.partition(partition).getPiecesList().stream()
+                  .map(PieceName::of)
+                  .collect(Collectors.toSet());
+          delete(
+              names.stream()
+                  .filter(name -> !listed.contains(name) && view.ended(name.ticket()))
+                  .toList(),
+              () -> true);
+        });
+  }
+
+  /** Deletes copies of other machines' partitions, once each holder has verified its own. */
+  public void dropSpares() {
+    Map<Integer, List<PieceName>> files = filesByPartition();
+    CatalogView view = follower.current(files.keySet());
+    Placement placement = view.placement();
+    boolean retired =
+        placement.machine(self).filter(m -> m.getState() == BankMachine.State.RETIRED).isPresent();
+    for (var partition : files.entrySet()) {
+      int p = partition.getKey();
+      if (placement.holds(self, p)
+          || (!retired && holdings.readWithin(p, SPARE_LIFE.toNanos()))
+          || placement.holders(p).stream().anyMatch(m -> follower.down().contains(m.getName()))) {
+        continue;
+      }
+      Set<PieceName> here = new HashSet<>(partition.getValue());
+      List<PieceRef> spares =
+          view.partition(p).getPiecesList().stream()
+              .filter(piece -> here.contains(PieceName.of(piece)))
+              .toList();
+      for (List<PieceRef> batch : PieceLists.batches(spares)) {
+        List<PieceRef> safe = heldByAll(placement, batch);
+        delete(
+            safe.stream().map(PieceName::of).toList(),
+            () -> follower.view().placement().epoch() == placement.epoch());
+        if (safe.size() < batch.size()) {
+          break; // The holders are still fetching.
+        }
+      }
+    }
+  }
+
+  /**
+   * Only a holder that knows the same layout counts. Otherwise two machines could each delete their
+   * copy on the strength of the other's.
+   */
+  private List<PieceRef> heldByAll(Placement placement, List<PieceRef> batch) {
+    pace.spend(PieceLists.bytes(batch));
+    List<PieceRef> safe = new ArrayList<>(batch);
+    for (BankMachine holder : placement.holders(batch.getFirst().getPartition())) {
+      HeldPieces held =
+          peers.call(
+              holder.getAddress(),
+              BankCalls.HELD,
+              PieceLists.refs(safe),
+              BankCalls.TRANSFER_TIMEOUT);
+      safe.retainAll(held.getLayoutEpoch() == placement.epoch() ? held.getPiecesList() : List.of());
+    }
+    return safe;
+  }
+
+  /** Files that name a partition this bank doesn't have are not ours to judge. */
+  private Map<Integer, List<PieceName>> filesByPartition() {
+    int partitions = follower.current(List.of()).placement().partitions();
+    return store.names().stream()
+        .filter(name -> name.partition() < partitions)
+        .collect(Collectors.groupingBy(PieceName::partition, TreeMap::new, Collectors.toList()));
+  }
+
+  /** The pieces are of one partition. */
+  private void delete(List<PieceName> names, BooleanSupplier condition) {
+    if (names.isEmpty()) {
+      return;
+    }
+    holdings.forget(names.getFirst().partition());
+    try {
+      for (PieceName name : names) {
+        store.deleteIf(name, condition);
+      }
+      store.syncDeletions();
+    } catch (IOException e) {
+      throw new Unavailable("A piece can't be deleted: " + e.getMessage(), e);
+    }
+  }
+}

@@ -1,0 +1,137 @@
+package aloof.synthetic;
+
+import static aloof.synthetic.Generator.FEATURES;
+
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/** Draws one workload's records. A position numbers a record among those of all banks. */
+final class Distribution {
+  private static final int PLANTS = 1500;
+  private static final int VISITORS = 6000;
+
+  // 33 whole groups fill ranks 1 to 990, so the 34th lies across rank 1,000.
+  private static final int TIED_GROUPS = 40;
+  private static final int TIED_RECORDS = 30 * TIED_GROUPS;
+  private static final int BURSTS = 20;
+  private static final Weights BURST_SIZES = Weights.zipf(BURSTS);
+
+  private static final int[] CATEGORIES = {2, 3, 4, 5, 6, 8, 12};
+  private static final Weights[] FIELDS =
+      Arrays.stream(CATEGORIES).mapToObj(Weights::zipf).toArray(Weights[]::new);
+  private static final double MONTH_MILLIS = 30 * 86_400_000.0;
+
+  private final Workload workload;
+  private final long seed;
+  private final Weights[] groups;
+  private final StratifiedMarks plants;
+  private final StratifiedMarks visitors;
+
+  Distribution(Workload workload, long seed, long records, int banks) {
+    this.workload = workload;
+    this.seed = seed;
+    groups =
+        IntStream.range(0, banks)
+            .mapToObj(
+                bank ->
+                    workload == Workload.SEGMENTS
+                        ? new Weights(Groups.COUNT, group -> group % banks == bank ? 1 : 0)
+                        : Groups.weights(bank))
+            .toArray(Weights[]::new);
+    plants =
+        StratifiedMarks.of(~seed, workload == Workload.DUPLICATES ? TIED_RECORDS : PLANTS, records);
+    visitors = StratifiedMarks.of(~seed - 1, Math.min(VISITORS, records / 10), records);
+  }
+
+  /** The positions in [from, to) of records that were made to be outliers. */
+  LongStream planted(long from, long to) {
+    return switch (workload) {
+      case PLANTED, SEGMENTS -> plants.between(from, to);
+      case DUPLICATES -> plants.between(from, to).filter(at -> plants.markAt(at) < TIED_RECORDS);
+      default -> LongStream.empty();
+    };
+  }
+
+  void draw(int bank, long position, SplitMix dice, float[] into) {
+    dice.restart(seed, position);
+    switch (workload) {
+      case CARDS, TINY_BANK -> card(bank, dice, into);
+      case PLANTED -> plant(groups[bank].draw(dice), position, 1.2, dice, into);
+      case GAUSS -> {
+        Arrays.fill(into, 0);
+        jitter(1, dice, into);
+      }
+      case UNIFORM -> {
+        for (int f = 0; f < FEATURES; f++) {
+          into[f] = dice.nextFloat();
+        }
+      }
+      case DUPLICATES -> duplicate(bank, position, dice, into);
+      case ONE_HOT -> oneHot(dice, into);
+      case TIMESTAMP -> {
+        card(bank, dice, into);
+        into[0] = (float) Math.floor(dice.nextDouble() * MONTH_MILLIS);
+      }
+      case SEGMENTS -> {
+        boolean visitor = visitors.markAt(position) >= 0;
+        int group = visitor ? dice.nextInt(Groups.COUNT) : groups[bank].draw(dice);
+        // Plants lie nearer their group than visitors lie to any group of their own bank.
+        plant(group, position, 0.7, dice, into);
+      }
+    }
+  }
+
+  /** Heavy tails, with 6 flags and 8 counts. */
+  private void card(int bank, SplitMix dice, float[] into) {
+    int group = groups[bank].draw(dice);
+    Groups.draw(group, (float) StrictMath.exp(0.35 * dice.nextGaussian()), dice, into);
+    for (int f = 0; f < 6; f++) {
+      into[f] = into[f] > 0.8f ? 2 : 0;
+    }
+    for (int f = 6; f < 14; f++) {
+      into[f] = (float) Math.max(0, Math.round(into[f]));
+    }
+  }
+
+  private void plant(int group, long position, double spread, SplitMix dice, float[] into) {
+    Groups.draw(group, 1, dice, into);
+    if (plants.markAt(position) >= 0) {
+      jitter(spread, dice, into);
+    }
+  }
+
+  private void duplicate(int bank, long position, SplitMix dice, float[] into) {
+    long mark = plants.markAt(position);
+    double kind = dice.nextDouble();
+    // Copies share a stream. Those streams are negative, which no position is.
+    if (mark >= 0 && mark < TIED_RECORDS) {
+      Arrays.fill(into, 0);
+      jitter(12, new SplitMix(seed, -1 - mark % TIED_GROUPS), into);
+    } else if (kind < 0.5) {
+      boolean exact = kind < 0.3;
+      int burst = BURST_SIZES.draw(dice) + (exact ? 0 : BURSTS);
+      Groups.draw(burst, 1, new SplitMix(seed, -1L - TIED_GROUPS - burst), into);
+      if (!exact) {
+        jitter(1e-3, dice, into);
+      }
+    } else {
+      Groups.draw(groups[bank].draw(dice), 1, dice, into);
+    }
+  }
+
+  private static void oneHot(SplitMix dice, float[] into) {
+    Arrays.fill(into, 0);
+    int first = 0;
+    for (int field = 0; field < FIELDS.length; field++) {
+      into[first + FIELDS[field].draw(dice)] = 1;
+      first += CATEGORIES[field];
+    }
+  }
+
+  private static void jitter(double spread, SplitMix dice, float[] into) {
+    for (int f = 0; f < FEATURES; f++) {
+      into[f] += (float) (spread * dice.nextGaussian());
+    }
+  }
+}

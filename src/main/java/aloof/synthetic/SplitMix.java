@@ -1,0 +1,30 @@
+package aloof.synthetic;
+
+import java.util.random.RandomGenerator;
+
+/** SplitMix64 that can jump to any record's own stream, so that no record depends on another. */
+final class SplitMix implements RandomGenerator {
+  private static final long GOLDEN_GAMMA = 0x9e3779b97f4a7c15L;
+
+  private long state;
+
+  SplitMix(long seed, long stream) {
+    restart(seed, stream);
+  }
+
+  void restart(long seed, long stream) {
+    state = mix(mix(seed + GOLDEN_GAMMA) + stream * GOLDEN_GAMMA);
+  }
+
+  @Override
+  public long nextLong() {
+    state += GOLDEN_GAMMA;
+    return mix(state);
+  }
+
+  private static long mix(long z) {
+    z = (z ^ (z >>> 30)) * 0xbf58476d1ce4e5b9L;
+    z = (z ^ (z >>> 27)) * 0x94d049bb133111ebL;
+    return z ^ (z >>> 31);
+  }
+}

@@ -1,0 +1,34 @@
+package aloof.synthetic;
+
+import aloof.model.Refusal;
+import java.util.Arrays;
+import java.util.Locale;
+
+/** The kinds of synthetic data. docs/workloads.md describes them. */
+public enum Workload {
+  CARDS,
+  PLANTED,
+  GAUSS,
+  UNIFORM,
+  DUPLICATES,
+  ONE_HOT,
+  TIMESTAMP,
+  TINY_BANK,
+  SEGMENTS;
+
+  /** The workload with this name on the command line, such as {@code one-hot}. */
+  public static Workload named(String name) {
+    for (Workload workload : values()) {
+      if (workload.toString().equalsIgnoreCase(name)) {
+        return workload;
+      }
+    }
+    throw new Refusal(
+        "There is no workload '" + name + "'; choose from " + Arrays.toString(values()) + ".");
+  }
+
+  @Override
+  public String toString() {
+    return name().toLowerCase(Locale.ROOT).replace('_', '-');
+  }
+}

@@ -1,0 +1,2 @@
+/** Generated workloads, of which any machine can make any slice alone. */
+package aloof.synthetic;

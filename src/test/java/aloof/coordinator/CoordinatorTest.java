@@ -1,0 +1,206 @@
+package aloof.coordinator;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import aloof.gateway.ConsortiumClient;
+import aloof.gateway.HeldLink;
+import aloof.ledger.RunResult;
+import aloof.model.Schema;
+import aloof.model.Unavailable;
+import aloof.proto.ChangeSettings;
+import aloof.proto.FromBank;
+import aloof.proto.LeaderRequest;
+import aloof.proto.LinkHello;
+import aloof.proto.Question;
+import aloof.proto.RunAccount;
+import aloof.proto.RunRecord;
+import aloof.proto.SnapshotRecord;
+import aloof.proto.SnapshotRecord.State;
+import aloof.proto.SyncReply;
+import aloof.proto.SyncRequest;
+import aloof.proto.ToBank;
+import aloof.raft.MemoryLog;
+import aloof.rpc.Caller;
+import aloof.rpc.Dialer;
+import aloof.rpc.Role;
+import aloof.sim.SimNetwork;
+import aloof.sim.SimProcess;
+import aloof.sim.Simulation;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A coordinator in virtual time, with the test playing the gateways. */
+class CoordinatorTest {
+  private static final Schema SCHEMA = Schema.numbered(2, false);
+
+  private final Simulation sim = new Simulation(1);
+  private final SimNetwork network = new SimNetwork(sim);
+  private final SimProcess client = sim.process("client");
+  private Coordinator coordinator;
+  private ConsortiumClient operator;
+
+  private final class Played {
+    final HeldLink<ToBank> link;
+    final Consumer<FromBank> inbound;
+
+    Played(String bank, UnaryOperator<LinkHello.Builder> change) {
+      link = new HeldLink<>(new Caller(Role.GATEWAY, bank, bank + "-node"));
+      inbound = coordinator.accept(link);
+      var hello = LinkHello.newBuilder().setVersion(Dialer.VERSION).setSchema(SCHEMA.toMessage());
+      inbound.accept(FromBank.newBuilder().setHello(change.apply(hello.setTerm(5))).build());
+      sim.runFor(Duration.ofSeconds(1));
+    }
+
+    Played(String bank) {
+      this(bank, hello -> hello);
+    }
+
+    /** Answers the next sync, pinning everything at one position. */
+    SyncRequest sync(long position) {
+      ToBank request = link.take(sim, ToBank::hasSync);
+      var reply = SyncReply.newBuilder().setRevision(request.getSync().getPage().getRevision());
+      request.getSync().getPinList().forEach(_ -> reply.addPositions(position));
+      inbound.accept(FromBank.newBuilder().setCall(request.getCall()).setSynced(reply).build());
+      return request.getSync();
+    }
+
+    String refusal() {
+      return link.take(sim, ToBank::hasRefusal).getRefusal();
+    }
+  }
+
+  @BeforeEach
+  void start() {
+    SimProcess process = sim.process("coordinator");
+    var config = new Coordinator.Config("coordinator", SCHEMA, List.of("a", "b"));
+    var port = network.attach(process, "coordinator:1", new Caller(Role.COORDINATOR, "", "c"));
+    coordinator = new Coordinator(config, new MemoryLog(), port, process);
+    coordinator.start();
+    operator =
+        new ConsortiumClient(
+            network.attach(client, "client:1", new Caller(Role.OPERATOR, "", "client")),
+            List.of("coordinator:1"),
+            client);
+  }
+
+  private CompletableFuture<SnapshotRecord> cut(Duration deadline) {
+    var cut = client.fork("cut", () -> operator.snapshot(operator.newKey(), deadline));
+    sim.runFor(Duration.ofSeconds(1));
+    return cut;
+  }
+
+  @Test
+  void aStaleGatewayNeverDisplacesTheRealOne() {
+    Played real = new Played("a");
+    assertTrue(new Played("a", hello -> hello.setTerm(4)).link.closed().isDone());
+    assertFalse(real.link.closed().isDone());
+    assertFalse(new Played("a", hello -> hello.setTerm(6)).link.closed().isDone());
+    assertTrue(real.link.closed().isDone());
+  }
+
+  @Test
+  void refusesAStrangerAnotherSchemaAnotherVersionAndAnotherLedger() {
+    var scaled = SCHEMA.toMessage().toBuilder().setScales(1, 100);
+    assertTrue(new Played("c").refusal().contains("not a member"));
+    assertTrue(new Played("a", hello -> hello.setSchema(scaled)).refusal().contains("schema"));
+    assertTrue(new Played("a", hello -> hello.setVersion(99)).refusal().contains("version 99"));
+    assertTrue(new Played("a", hello -> hello.setLedgerId(2)).refusal().contains("another ledger"));
+    assertEquals(List.of("a", "b"), operator.overview().getUnreachableList());
+  }
+
+  @Test
+  void aBankThatWasAwayPinsTheOpenCutsInOrderAndNotTheAbandonedOne() {
+    Played a = new Played("a");
+    var first = cut(Duration.ofHours(1));
+    a.sync(10);
+    var hurried = cut(Duration.ofSeconds(20));
+    a.sync(11);
+    var third = cut(Duration.ofHours(1));
+    a.sync(12);
+    assertEquals(List.of("b"), client.join(hurried).getWaitingForList());
+    assertEquals(State.ABANDONED, client.join(hurried).getState());
+    assertFalse(first.isDone());
+
+    assertEquals(List.of(1L, 3L), new Played("b").sync(7).getPinList());
+    assertEquals(List.of(10L, 7L), client.join(first).getPositionsList());
+    assertEquals(List.of(12L, 7L), client.join(third).getPositionsList());
+  }
+
+  @Test
+  void aSnapshotIsRetiredWhenItsRetentionEndsAndAnAbsentBankHearsOfIt() {
+    assertEquals(
+        Duration.ofDays(30).toMillis(), operator.overview().getSettings().getRetentionMillis());
+    operator.change(ChangeSettings.newBuilder().setRetentionMillis(600_000).build());
+    var cut = cut(Duration.ofMinutes(1));
+    new Played("a").sync(1);
+    Played b = new Played("b");
+    long revision = b.sync(1).getPage().getRevision();
+    b.link.close();
+    client.join(cut);
+    sim.runFor(Duration.ofSeconds(590));
+    assertEquals(State.READY, operator.snapshots(1).getFirst().getState());
+    sim.runFor(Duration.ofSeconds(10));
+    SyncRequest news = new Played("b", hello -> hello.setRevision(revision)).sync(1);
+    assertEquals(State.RETIRED, news.getPage().getSnapshots(0).getState());
+  }
+
+  private RunRecord startRun() {
+    return operator.start(
+        "k", Question.newBuilder().setTop(1).setNeighbors(1).build(), Duration.ofMinutes(1));
+  }
+
+  @Test
+  void aLateRunNamesTheUnreachableBankThoughAnotherIsBusyAndHasItsWork() {
+    RunRecord started = startRun();
+    Played a = new Played("a");
+    a.sync(1);
+    assertEquals(
+        started.getQuestion(), a.link.take(sim, ToBank::hasSolve).getSolve().getQuestion());
+    RunResult result = operator.await(started, _ -> {});
+    assertEquals(RunRecord.Status.INCOMPLETE, result.run().getStatus());
+    assertEquals(List.of("b"), result.run().getWaitingForList());
+    assertEquals(List.of(), result.list());
+  }
+
+  @Test
+  void aLateRunNamesTheBusyBanksIfAllAreLinkedAndKeepsTheirOwnCounts() {
+    RunRecord started = startRun();
+    new Played("a").sync(1);
+    Played b = new Played("b");
+    b.sync(1);
+    var account = RunAccount.newBuilder().setRun(1).setBytesSent(1L << 33).setDisclosedRecords(5);
+    b.inbound.accept(FromBank.newBuilder().addAccounts(account).build());
+    b.inbound.accept(
+        FromBank.newBuilder().addAccounts(account.setBytesSent(1).setDisclosedRecords(4)).build());
+    RunRecord run = operator.await(started, _ -> {}).run();
+    assertEquals("The deadline passed with a, b still working.", run.getReason());
+    assertEquals(List.of("a", "b"), run.getWaitingForList());
+    assertEquals(1L << 33, run.getTally().getBanks(1).getBytesSent());
+    assertEquals(5, RunResult.disclosedRecords(run));
+  }
+
+  @Test
+  void aBankMayNotChangeTheRetention() {
+    Played a = new Played("a");
+    var change = ChangeSettings.newBuilder().setKey("k").setRetentionMillis(1000);
+    a.inbound.accept(
+        FromBank.newBuilder().setRequest(LeaderRequest.newBuilder().setSettings(change)).build());
+    assertTrue(a.refusal().contains("operator"));
+  }
+
+  @Test
+  void aClientGivesUpOnSilenceWithOneSentence() {
+    network.isolate("coordinator");
+    assertEquals(
+        "No coordinator can be reached through coordinator:1.",
+        assertThrows(Unavailable.class, operator::overview).getMessage());
+  }
+}

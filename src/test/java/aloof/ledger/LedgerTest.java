@@ -1,0 +1,316 @@
+package aloof.ledger;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import aloof.coordinator.LeaderTerm;
+import aloof.model.Entry;
+import aloof.model.RecordId;
+import aloof.model.Refusal;
+import aloof.model.Schema;
+import aloof.proto.ChangeSettings;
+import aloof.proto.CutSnapshot;
+import aloof.proto.LedgerCommand;
+import aloof.proto.NightlySchedule;
+import aloof.proto.Question;
+import aloof.proto.RunRecord;
+import aloof.proto.RunRecord.Status;
+import aloof.proto.SnapshotRecord.State;
+import aloof.proto.StartRun;
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class LedgerTest {
+  private static final List<Entry> LIST = List.of(entry("a", 0, 9), entry("b", 1, 8));
+
+  private Ledger ledger = new Ledger(() -> {});
+  private long term = 1;
+
+  @BeforeEach
+  void found() {
+    lead("a", "b");
+  }
+
+  private static Entry entry(String bank, long id, double score) {
+    return new Entry(bank, RecordId.of(id), score);
+  }
+
+  /** Applies each command twice, with a save and a restore between, as a log may. */
+  private long apply(LedgerCommand.Builder command) {
+    ByteString bytes =
+        command
+            .setFormat(Stored.FORMAT)
+            .setTerm(term)
+            .setRequestedBy("operator")
+            .build()
+            .toByteString();
+    ByteString result = ledger.apply(1, bytes);
+    ByteString state = ledger.save();
+    ledger = new Ledger(() -> {});
+    ledger.restore(state);
+    assertEquals(result, ledger.apply(2, bytes));
+    assertEquals(state, ledger.save());
+    return result.asReadOnlyByteBuffer().getLong();
+  }
+
+  private void refused(String words, LedgerCommand.Builder command) {
+    ByteString before = ledger.save();
+    String message = String.valueOf(assertThrows(Refusal.class, () -> apply(command)).getMessage());
+    assertTrue(message.contains(words), message);
+    assertEquals(before, ledger.save());
+  }
+
+  private void lead(String... banks) {
+    apply(
+        LeaderTerm.command()
+            .setLead(
+                LedgerCommand.Lead.newBuilder()
+                    .setLedgerId(term)
+                    .setSchema(Schema.numbered((int) term, false).toMessage())
+                    .addAllBanks(List.of(banks))));
+  }
+
+  private static LedgerCommand.Builder start(String key, long snapshot, int top) {
+    return LeaderTerm.command()
+        .setStart(
+            StartRun.newBuilder()
+                .setKey(key)
+                .setDeadlineMillis(1000)
+                .setQuestion(
+                    Question.newBuilder().setSnapshot(snapshot).setTop(top).setNeighbors(3)));
+  }
+
+  private long pinnedRun(String key) {
+    long run = apply(start(key, 0, 2));
+    pin(ledger.run(run).getQuestion().getSnapshot());
+    return run;
+  }
+
+  private void pin(long snapshot) {
+    var pinned = LedgerCommand.Pinned.newBuilder().setSnapshot(snapshot);
+    apply(LeaderTerm.command().setPinned(pinned.addPositions(4).addPositions(5)));
+  }
+
+  private LedgerCommand.Builder commit(long run, List<Entry> list) {
+    var commit = LedgerCommand.Commit.newBuilder().setRun(run).setList(Stored.pack(list));
+    commit.setTally(ledger.run(run).getTally());
+    for (String bank : List.of("a", "b")) {
+      commit
+          .addCertificatesBuilder()
+          .setBank(bank)
+          .setRun(run)
+          .setSnapshot(ledger.run(run).getQuestion().getSnapshot())
+          .setDigest(Entry.digest(list))
+          .setRecords(3_000_000_000L);
+    }
+    return LeaderTerm.command().setCommit(commit);
+  }
+
+  private void refusedWith(String words, long run, Consumer<LedgerCommand.Commit.Builder> damage) {
+    LedgerCommand.Builder command = commit(run, LIST);
+    damage.accept(command.getCommitBuilder());
+    refused(words, command);
+  }
+
+  private static LedgerCommand.Builder end(long run, Status status) {
+    return LeaderTerm.command()
+        .setEnd(LedgerCommand.End.newBuilder().setRun(run).setStatus(status));
+  }
+
+  @Test
+  void commitsACertifiedListAndCountsPastFourBillion() {
+    long run = pinnedRun("k");
+    apply(commit(run, LIST));
+    RunRecord record = ledger.history().latestCommitted().orElseThrow();
+    assertEquals(LIST, ledger.history().list(record));
+    assertEquals(Entry.digest(LIST), record.getDigest());
+    assertEquals(6_000_000_000L, RunResult.records(record));
+  }
+
+  @Test
+  void refusesAListThatIsNotCertifiedByEveryBank() {
+    long run = pinnedRun("k");
+    refusedWith("b has not certified", run, c -> c.removeCertificates(1));
+    refusedWith("a has not certified", run, c -> c.getCertificatesBuilder(1).setBank("a"));
+    refusedWith("another list", run, c -> c.getCertificatesBuilder(1).setDigest("00"));
+    refusedWith("another list", run, c -> c.getCertificatesBuilder(1).setRun(run + 1));
+    refusedWith("another list", run, c -> c.getCertificatesBuilder(1).setSnapshot(7));
+    refusedWith("stranger", run, c -> c.addCertificatesBuilder().setBank("c"));
+    refusedWith("more records of b", run, c -> c.getCertificatesBuilder(1).setRecords(0));
+    refusedWith("too few", run, c -> c.getCertificatesBuilderList().forEach(b -> b.setRecords(1)));
+  }
+
+  @Test
+  void refusesAMalformedList() {
+    long run = pinnedRun("k");
+    refused("length", commit(run, LIST.subList(0, 1)));
+    refused("out of order", commit(run, LIST.reversed()));
+    refused("twice", commit(run, List.of(entry("a", 0, 9), entry("a", 0, 8))));
+    refused("unknown bank", commit(run, List.of(entry("a", 0, 9), entry("c", 0, 8))));
+    refused("not ready", commit(apply(start("unpinned", 0, 2)), LIST));
+  }
+
+  @Test
+  void refusesASecondListThatDiffers() {
+    apply(commit(pinnedRun("first"), LIST));
+    long again = apply(start("again", 1, 2));
+    refused("differs", commit(again, List.of(entry("a", 0, 9), entry("b", 1, 7))));
+    apply(commit(again, LIST));
+    assertEquals(1, ledger.history().page(0, Long.MAX_VALUE).getListsCount());
+  }
+
+  @Test
+  void fencesOutADeposedLeaderAndKeepsItsSchemaAndBanks() {
+    long run = pinnedRun("k");
+    term = 2;
+    lead("a");
+    assertEquals(List.of("a", "b"), ledger.banks());
+    assertEquals(1, ledger.schema().getNamesCount());
+    assertEquals(1, ledger.history().ledgerId());
+    term = 1;
+    refused(Ledger.DEPOSED, commit(run, LIST));
+    refused(Ledger.DEPOSED, end(run, Status.INCOMPLETE));
+    refused(Ledger.DEPOSED, LeaderTerm.command().setLead(LedgerCommand.Lead.getDefaultInstance()));
+  }
+
+  @Test
+  void aRunEndsOnce() {
+    long cancelled = pinnedRun("cancelled");
+    apply(end(cancelled, Status.CANCELLED));
+    refused("has ended", commit(cancelled, LIST));
+    long committed = pinnedRun("committed");
+    refused("without a list", end(committed, Status.COMMITTED));
+    apply(commit(committed, LIST));
+    apply(end(committed, Status.INCOMPLETE));
+    assertEquals(Status.COMMITTED, ledger.run(committed).getStatus());
+  }
+
+  @Test
+  void aKeyStartsOneRun() {
+    long run = pinnedRun("k");
+    apply(commit(run, LIST));
+    assertEquals(run, apply(start("k", 0, 2)));
+    refused("asked something else", start("k", 0, 3));
+    refused("1 to 200", start("", 0, 2));
+    assertEquals(1, ledger.history().snapshots(10).size());
+  }
+
+  @Test
+  void refusesQuestionsPastALimit() {
+    refused("100,000", start("k", 0, 100_001));
+    refused("no snapshot 9", start("k", 9, 2));
+    for (int i = 0; i < Ledger.MAX_RUNNING; i++) {
+      apply(start("k" + i, 0, 2));
+    }
+    refused("At most 64", start("one more", 0, 2));
+  }
+
+  @Test
+  void anAbandonedVersionIsNeverUsedAgain() {
+    apply(end(apply(start("k", 0, 2)), Status.INCOMPLETE));
+    pin(1);
+    assertEquals(State.ABANDONED, ledger.snapshot(1).getState());
+    refused("Snapshot 1 was abandoned", start("rerun", 1, 2));
+    assertEquals(2, apply(LeaderTerm.command().setCut(CutSnapshot.newBuilder().setKey("c"))));
+  }
+
+  @Test
+  void aRetiredSnapshotIsRefusedByNameAndItsListIsKept() {
+    long run = pinnedRun("k");
+    refused("used by a run", LeaderTerm.command().setRetire(1));
+    apply(commit(run, LIST));
+    apply(LeaderTerm.command().setRetire(1));
+    refused("Snapshot 1 was retired", start("rerun", 1, 2));
+    assertEquals(LIST, ledger.history().list(ledger.run(run)));
+  }
+
+  private static LedgerCommand.Builder audit(String key, long run, int top) {
+    LedgerCommand.Builder command = start(key, 1, top);
+    command
+        .getStartBuilder()
+        .getQuestionBuilder()
+        .setMethod(Question.Method.AUDIT)
+        .getAuditBuilder()
+        .setRun(run)
+        .addSuspects(LIST.getFirst().toMessage());
+    return command;
+  }
+
+  @Test
+  void anAuditNeedsTheQuestionOfACommittedRun() {
+    long run = pinnedRun("k");
+    refused("no committed list", audit("a", run, 2));
+    apply(commit(run, LIST));
+    refused("snapshot, top and neighbors", audit("a", run, 1));
+    LedgerCommand.Builder planless = audit("a", run, 2);
+    planless.getStartBuilder().getQuestionBuilder().clearAudit();
+    refused("aloof audit", planless);
+  }
+
+  @Test
+  void anAuditPassesOrNamesTheFirstDifferenceAndNeverPublishes() {
+    long run = pinnedRun("k");
+    apply(commit(run, LIST));
+    long passed = apply(audit("passed", run, 2));
+    refusedWith("b has not certified", passed, c -> c.removeCertificates(1));
+    refused("without a list", end(passed, Status.PASSED));
+    apply(commit(passed, LIST));
+    assertEquals(Status.PASSED, ledger.run(passed).getStatus());
+    assertEquals(passed, apply(audit("passed", run, 2)));
+
+    long failed = apply(audit("failed", run, 2));
+    apply(commit(failed, List.of(LIST.getFirst(), entry("a", 7, 8.5))));
+    assertEquals(Status.FAILED, ledger.run(failed).getStatus());
+    assertEquals(
+        "At rank 2 the committed list has id 1 of b with score 8.0, but the audit found id 7 of a with score 8.5.",
+        ledger.run(failed).getReason());
+
+    assertEquals(ledger.run(run), ledger.history().latestCommitted().orElseThrow());
+    assertEquals(ledger.run(run), ledger.history().lastEnded().orElseThrow());
+    for (long audit : List.of(passed, failed)) {
+      assertEquals(List.of(), ledger.history().list(ledger.run(audit)));
+      assertEquals(0, ledger.run(audit).getQuestion().getAudit().getSuspectsCount());
+    }
+  }
+
+  @Test
+  void savedRoundsKeepTheBestScoresOnce() {
+    long run = pinnedRun("k");
+    var save = LedgerCommand.Save.newBuilder().setRun(run);
+    apply(
+        LeaderTerm.command().setSave(save.setRound(2).setScored(Stored.pack(LIST.subList(0, 1)))));
+    var late = List.of(entry("a", 5, 1), LIST.get(1), LIST.get(0));
+    apply(LeaderTerm.command().setSave(save.setRound(1).setScored(Stored.pack(late))));
+    assertEquals(LIST, ledger.saved(run).best());
+    assertEquals(2, ledger.saved(run).round());
+  }
+
+  @Test
+  void theScheduleFiresOnceAndRecordsAMissedNight() {
+    var schedule =
+        NightlySchedule.newBuilder()
+            .setNextAt(1000)
+            .setDeadlineMillis(500)
+            .setQuestion(Question.newBuilder().setTop(2).setNeighbors(3));
+    var set =
+        LeaderTerm.command()
+            .setSettings(ChangeSettings.newBuilder().setKey("s").setSchedule(schedule));
+    apply(set);
+    var fire = LedgerCommand.Fire.newBuilder().setDueAt(1000).setNextAt(2000);
+    apply(LeaderTerm.command().setNow(1001).setFire(fire));
+    apply(set);
+    term = 2;
+    lead();
+    apply(LeaderTerm.command().setNow(1100).setFire(fire));
+    assertEquals(1, ledger.history().runs(10).size());
+    assertEquals(1500, ledger.run(1).getDeadline());
+
+    apply(LeaderTerm.command().setNow(2600).setFire(fire.setDueAt(2000).setNextAt(3000)));
+    assertEquals(Status.INCOMPLETE, ledger.run(2).getStatus());
+    assertEquals(3000, ledger.settings().getSchedule().getNextAt());
+  }
+}

@@ -1,0 +1,158 @@
+package aloof.solve.gateway;
+
+import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import aloof.proto.Question;
+import aloof.proto.RungCount;
+import aloof.proto.ShardReply;
+import aloof.proto.ShardRequest;
+import aloof.sim.SimProcess;
+import aloof.sim.Simulation;
+import aloof.solve.protocol.Cutoff;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Who is asked to stand in, in a bank whose nodes need a simulated minute for their own share. */
+class ShardsTest {
+  private static final int NODES = 8;
+  private static final int PARTITIONS = 4 * NODES;
+  private static final Duration A_PARTITION = ofSeconds(15);
+
+  private final Simulation sim = new Simulation(1);
+  private final List<Shards.Shard> standIns = new ArrayList<>();
+  private Predicate<String> silent = _ -> false;
+  private Predicate<String> stuck = _ -> false;
+
+  /** Nodes that did their share for an earlier gateway. */
+  private Predicate<String> ready = _ -> false;
+
+  private boolean leads = true;
+
+  private final class SlowMachines implements Machines {
+    private final Map<String, Long> busyUntil = new HashMap<>();
+
+    @Override
+    public long position(long snapshot) {
+      return snapshot;
+    }
+
+    @Override
+    public int partitions() {
+      return PARTITIONS;
+    }
+
+    /** Each of a node's four partitions has another second holder. */
+    @Override
+    public List<String> holders(int partition) {
+      return IntStream.range(0, NODES)
+          .map(rank -> rank == 0 ? 0 : 1 + (rank - 1 + partition / NODES) % (NODES - 1))
+          .mapToObj(offset -> Integer.toString((partition + offset) % NODES))
+          .toList();
+    }
+
+    @Override
+    public boolean isUp(String node) {
+      return !silent.test(node);
+    }
+
+    @Override
+    public boolean leads() {
+      return leads;
+    }
+
+    @Override
+    public CompletableFuture<ShardReply> call(String node, ShardRequest request) {
+      int partitions = request.getPartitionsCount();
+      if (partitions == 1) {
+        standIns.add(new Shards.Shard(node, request.getPartitionsList()));
+      }
+      long work = partitions * A_PARTITION.toNanos();
+      // As released nodes report it, since a bank is upgraded one machine at a time.
+      ShardReply answer =
+          ShardReply.newBuilder()
+              .setRecords(partitions)
+              .addRungs(RungCount.newBuilder().setName("index").setSeconds(work / 1e9))
+              .build();
+      var reply = new CompletableFuture<ShardReply>();
+      if (partitions > 1 && ready.test(node)) {
+        reply.complete(answer);
+      } else if (!stuck.test(node)) {
+        long end = Math.max(sim.nanos(), busyUntil.getOrDefault(node, 0L)) + work;
+        busyUntil.put(node, end);
+        sim.after(Duration.ofNanos(end - sim.nanos()), () -> reply.complete(answer));
+      }
+      return reply;
+    }
+  }
+
+  private void assertAnsweredWithin(int seconds) {
+    SimProcess gateway = sim.process("gateway");
+    var shards =
+        new Shards(Question.getDefaultInstance(), new SlowMachines(), new Cutoff(), gateway);
+    var replies = gateway.fork("ask", () -> shards.askAll(ShardRequest.newBuilder()));
+    assertTrue(sim.runUntil(replies::isDone, ofSeconds(seconds)), "stand-ins: " + standIns);
+    assertEquals(PARTITIONS, shards.records());
+  }
+
+  @Test
+  void silenceWhileAllAreBusyAddsNoWork() {
+    sim.after(ofSeconds(4), () -> silent = node -> !node.equals("6"));
+    sim.after(ofSeconds(8), () -> silent = node -> node.equals("6"));
+    sim.after(ofSeconds(12), () -> silent = _ -> false);
+    assertAnsweredWithin(61);
+    assertEquals(List.of(), standIns);
+  }
+
+  @Test
+  void aNewGatewayIsNotMisledByAnswersThatWereReady() {
+    ready = node -> Integer.parseInt(node) < 5;
+    sim.after(ofSeconds(10), () -> silent = node -> node.equals("6"));
+    sim.after(ofSeconds(15), () -> silent = _ -> false);
+    assertAnsweredWithin(61);
+    assertEquals(List.of(), standIns);
+  }
+
+  @Test
+  void aReplacedGatewayAsksNoStandInUntilItLeadsAgain() {
+    leads = false;
+    silent = node -> node.equals("0");
+    sim.after(
+        ofSeconds(100),
+        () -> {
+          assertEquals(List.of(), standIns);
+          leads = true;
+        });
+    assertAnsweredWithin(100 + 15 + 1);
+    assertEquals(4, standIns.size());
+  }
+
+  @Test
+  void aDeadNodeAddsOnePartitionToFourOthers() {
+    silent = node -> node.equals("0");
+    assertAnsweredWithin(60 + 15 + 1);
+    assertEquals(4, standIns.size());
+  }
+
+  @Test
+  void aStuckNodeThatSendsHeartbeatsIsReplaced() {
+    stuck = node -> node.equals("0");
+    assertAnsweredWithin(3 * 60 + 15 + 1);
+    assertEquals(4, standIns.size());
+  }
+
+  @Test
+  void othersFetchAPartitionWhoseHoldersAreAllSilent() {
+    silent = List.of("0", "1", "2")::contains;
+    assertAnsweredWithin(60 + 4 * 15);
+    assertEquals(12, standIns.size());
+  }
+}

@@ -1,0 +1,45 @@
+package aloof.storage.catalog;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import aloof.proto.NodeHeartbeat;
+import aloof.sim.Simulation;
+import org.junit.jupiter.api.Test;
+
+class RosterTest {
+  private final Simulation sim = new Simulation(1);
+  private final Roster roster = new Roster(sim.process("member"));
+
+  private void listen(int seconds) {
+    for (int second = 0; second < seconds; second++) {
+      sim.runFor(ofSeconds(1));
+      roster.tick();
+    }
+  }
+
+  @Test
+  void fourSecondsOfSilenceMeanDown() {
+    listen(10);
+    roster.hear("node", NodeHeartbeat.getDefaultInstance());
+    listen(3);
+    assertTrue(roster.isUp("node"));
+    listen(1);
+    assertFalse(roster.isUp("node"));
+  }
+
+  @Test
+  void aMembersOwnPauseCondemnsNoOne() {
+    listen(10);
+    roster.hear("node", NodeHeartbeat.getDefaultInstance());
+    listen(1);
+    sim.runFor(ofMillis(3400));
+    assertTrue(roster.isUp("node"));
+    roster.tick();
+    assertTrue(roster.isUp("node"));
+    listen(2);
+    assertFalse(roster.isUp("node"));
+  }
+}

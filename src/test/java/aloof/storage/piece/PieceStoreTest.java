@@ -1,0 +1,104 @@
+package aloof.storage.piece;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertSame;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import aloof.model.RecordId;
+import aloof.model.Schema;
+import aloof.proto.PieceFile;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** On the real disk, with a piece large enough to be mapped. */
+class PieceStoreTest {
+  private static final int ROWS = 10_000;
+
+  @TempDir Path folder;
+  private PieceStore store;
+  private PieceFile file;
+  private PieceName name;
+
+  @BeforeEach
+  void storeOnePiece() throws IOException {
+    Map<RecordId, double[]> rows = new TreeMap<>();
+    for (int id = 0; id < ROWS; id++) {
+      rows.put(RecordId.of(id), new double[] {id});
+    }
+    file = TestPieces.encode(Schema.numbered(1, false), rows);
+    name = PieceName.of(file.getRef());
+    store = new PieceStore(new FileDisk(folder));
+    store.put(List.of(file));
+  }
+
+  private static float last(Piece piece) {
+    float[] values = new float[ROWS];
+    piece.read(0, ROWS, values);
+    return values[ROWS - 1];
+  }
+
+  @Test
+  void aRestartKeepsPiecesAndDropsUnfinishedFiles() throws IOException {
+    Files.writeString(folder.resolve("9.tmp"), "half");
+    Files.writeString(folder.resolve("README"), "someone else's");
+    PieceStore again = new PieceStore(new FileDisk(folder));
+    assertEquals(List.of(name), again.names());
+    assertEquals(ROWS - 1, last(again.open(name)));
+    assertEquals(List.of(name.file(), "README"), new FileDisk(folder).list());
+  }
+
+  @Test
+  void damageUnderAReaderIsFoundAndTheSameObjectWorksAfterRepair() throws IOException {
+    Piece piece = store.open(name);
+    assertEquals(ROWS - 1, last(piece));
+    try (var bytes = new RandomAccessFile(folder.resolve(name.file()).toFile(), "rw")) {
+      bytes.seek(5000);
+      bytes.write(0x55);
+    }
+    assertThrows(Damage.class, () -> last(piece));
+    assertFalse(store.holds(name));
+    assertTrue(store.readVerified(name).isEmpty());
+    store.put(List.of(file));
+    assertSame(piece, store.open(name));
+    assertEquals(ROWS - 1, last(piece));
+    assertEquals(1, store.repairedCount());
+  }
+
+  @Test
+  void aFileThatVanishedIsNotHeldUntilItIsBack() throws IOException {
+    Files.delete(folder.resolve(name.file()));
+    assertThrows(Damage.class, () -> store.open(name));
+    assertFalse(store.holds(name));
+    Files.write(folder.resolve(name.file()), file.getBytes().toByteArray());
+    assertTrue(store.readVerified(name).isPresent());
+    assertEquals(ROWS - 1, last(store.open(name)));
+  }
+
+  @Test
+  void aDeletedPieceStaysReadableForThoseWhoHaveIt() throws IOException {
+    Piece piece = store.open(name);
+    store.deleteIf(name, () -> false);
+    assertTrue(store.holds(name));
+    store.deleteIf(name, () -> true);
+    assertEquals(List.of(), new FileDisk(folder).list());
+    assertEquals(ROWS - 1, last(piece));
+  }
+
+  @Test
+  void aBadCopyNeverReplacesAGoodOne() throws IOException {
+    PieceFile bad = file.toBuilder().setBytes(file.getBytes().substring(0, 999)).build();
+    assertThrows(Damage.class, () -> store.put(List.of(bad)));
+    assertEquals(file.getBytes(), store.readVerified(name).orElseThrow());
+    assertEquals(List.of(name.file()), new FileDisk(folder).list());
+  }
+}

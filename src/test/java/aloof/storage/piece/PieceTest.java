@@ -1,0 +1,178 @@
+package aloof.storage.piece;
+
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import aloof.model.RecordId;
+import aloof.model.Refusal;
+import aloof.model.Schema;
+import aloof.proto.PieceFile;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class PieceTest {
+  private static RecordId id(Schema schema, long number) {
+    return schema.textIds() ? RecordId.of("tx-é" + number) : RecordId.of(number);
+  }
+
+  /** Only the last row of a wide piece needs float64, so the builder has to widen the rest. */
+  private static Map<RecordId, double[]> rows(Schema schema, int count, boolean wide) {
+    Random random = new Random(count);
+    Map<RecordId, double[]> rows = new LinkedHashMap<>();
+    for (int row = 0; row < count; row++) {
+      double[] values = new double[schema.size()];
+      Arrays.setAll(values, _ -> (float) random.nextGaussian());
+      values[0] = wide && row == count - 1 ? 0.1 : row % 2 == 0 ? -0.0 : Float.MIN_VALUE;
+      long number = row == 0 ? Long.MIN_VALUE : row == 1 ? Long.MAX_VALUE : random.nextLong() & ~1;
+      rows.put(id(schema, number), values);
+    }
+    return rows;
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "1, 1, false, false", "1, 512, true, false", "7, 1500, false, false",
+    "7, 1500, true, true", "41, 513, false, true", "1024, 9, true, false"
+  })
+  void keepsEveryBit(int features, int count, boolean wide, boolean text) {
+    Schema schema = Schema.numbered(features, text);
+    Map<RecordId, double[]> rows = rows(schema, count, wide);
+    Piece piece = TestPieces.open(TestPieces.encode(schema, rows));
+    assertEquals(wide, piece.wide());
+    assertEquals(count, piece.count());
+    double[] all = new double[count * features];
+    piece.read(0, count, all);
+    long[] times = piece.times();
+    int place = 0;
+    for (var given : rows.entrySet()) {
+      int row = piece.find(given.getKey());
+      assertEquals(given.getKey(), piece.id(row));
+      assertEquals(place++, times[row]);
+      double[] one = new double[features];
+      piece.read(row, 1, one);
+      assertArrayEquals(given.getValue(), one);
+      assertArrayEquals(one, Arrays.copyOfRange(all, row * features, (row + 1) * features));
+      assertEquals(-1, piece.find(id(schema, 2L * place + 1)));
+    }
+    assertEquals(count / 2, piece.olderThan(count / 2).cardinality());
+    if (!wide) {
+      int from = count / 3;
+      float[] rest = new float[(count - from) * features];
+      piece.read(from, count - from, rest);
+      for (int i = 0; i < rest.length; i++) {
+        assertEquals(all[from * features + i], rest[i]);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFlippedBitAnywhereIsNoticedOrHarmless(boolean text) {
+    Schema schema = Schema.numbered(3, text);
+    Map<RecordId, double[]> rows = rows(schema, 9, text);
+    PieceFile file = TestPieces.encode(schema, rows);
+    List<Function<Piece, Object>> reads = new ArrayList<>();
+    reads.add(piece -> values(piece, 0, 9));
+    reads.add(piece -> Arrays.toString(piece.times()));
+    reads.add(
+        piece -> {
+          long[] keys = new long[9];
+          piece.readKeys(keys);
+          return Arrays.toString(keys);
+        });
+    int next = 0;
+    for (RecordId id : rows.keySet()) {
+      int row = next++;
+      reads.add(piece -> values(piece, row, 1));
+      reads.add(piece -> piece.id(row));
+      reads.add(piece -> piece.find(id));
+      reads.add(piece -> piece.find(id(schema, 2L * row + 1)));
+    }
+    List<Object> expected = reads.stream().map(read -> read.apply(TestPieces.open(file))).toList();
+    for (int bit = 0; bit < 8 * file.getBytes().size(); bit++) {
+      byte[] bytes = file.getBytes().toByteArray();
+      bytes[bit / 8] ^= (byte) (1 << bit % 8);
+      assertThrows(
+          Damage.class,
+          () -> PieceShape.verify(PieceName.of(file.getRef()), ByteString.copyFrom(bytes)));
+      for (int i = 0; i < reads.size(); i++) {
+        try {
+          assertEquals(
+              expected.get(i), reads.get(i).apply(TestPieces.open(file, bytes)), "bit " + bit);
+        } catch (Damage noticed) {
+          // The other acceptable outcome.
+        }
+      }
+    }
+  }
+
+  private static String values(Piece piece, int from, int rows) {
+    double[] values = new double[3 * rows];
+    piece.read(from, rows, values);
+    return Arrays.toString(values);
+  }
+
+  @Test
+  void refusesAnotherPiecesFileAndAShortOne() {
+    Schema schema = Schema.numbered(2, false);
+    PieceFile file = TestPieces.encode(schema, rows(schema, 5, false));
+    byte[] other = TestPieces.encode(schema, rows(schema, 6, false)).getBytes().toByteArray();
+    assertThrows(Damage.class, () -> TestPieces.open(file, other));
+    for (int length = 0; length < file.getBytes().size(); length++) {
+      byte[] start = file.getBytes().substring(0, length).toByteArray();
+      assertThrows(Damage.class, () -> TestPieces.open(file, start));
+    }
+  }
+
+  @Test
+  void refusesARepeatedIdButNotARepeatedTombstone() {
+    Schema schema = Schema.numbered(1, false);
+    PieceBuilder rows = new PieceBuilder(schema, false);
+    PieceBuilder tombstones = new PieceBuilder(schema, true);
+    for (long id : new long[] {5, -3, 9, 5}) {
+      rows.addId(id, null, Batch.NO_TIME);
+      rows.addValues(new float[] {1}, 0);
+      tombstones.addId(id, null, Batch.NO_TIME);
+    }
+    assertEquals(
+        "The id 5 appears twice in this load.",
+        assertThrows(Refusal.class, () -> rows.encode(0, 1)).getMessage());
+    Piece piece = TestPieces.open(tombstones.encode(0, 1));
+    assertTrue(piece.tombstones());
+    assertEquals(3, piece.count());
+  }
+
+  @Test
+  void textsThatShareAKeyAreNotRepeats() {
+    PieceBuilder builder = new PieceBuilder(Schema.numbered(1, true), false);
+    for (byte letter : new byte[] {'a', 'b', 'c'}) {
+      builder.addId(42, new byte[] {letter}, Batch.NO_TIME);
+      builder.addValues(new float[] {1}, 0);
+    }
+    assertEquals(3, builder.encode(0, 1).getRef().getRows());
+  }
+
+  /** Stored files outlive versions. A change to any of these needs a new format number. */
+  @Test
+  void theFormatIsStable() {
+    Schema schema = Schema.numbered(2, true);
+    PieceFile file = TestPieces.encode(schema, rows(schema, 3, false));
+    assertEquals(
+        "968e12cd5573e8a6b4a964d8755343c2",
+        HexFormat.of().formatHex(file.getRef().getDigest().toByteArray()));
+    assertEquals(226, IdKeys.partition(123456789, 240));
+  }
+}

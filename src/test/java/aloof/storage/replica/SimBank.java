@@ -1,0 +1,282 @@
+package aloof.storage.replica;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import aloof.model.LiveRows;
+import aloof.model.RecordId;
+import aloof.model.Schema;
+import aloof.node.BankNode;
+import aloof.proto.LoadReceipt;
+import aloof.rpc.Caller;
+import aloof.rpc.Endpoint;
+import aloof.rpc.Network;
+import aloof.rpc.Role;
+import aloof.sim.SimDisk;
+import aloof.sim.SimNetwork;
+import aloof.sim.SimProcess;
+import aloof.sim.SimRaft;
+import aloof.sim.Simulation;
+import aloof.storage.catalog.Bank;
+import aloof.storage.catalog.BankConfig;
+import aloof.storage.load.BankClient;
+import aloof.storage.load.Load;
+import aloof.storage.piece.Batch;
+import aloof.storage.piece.Disk;
+import com.google.protobuf.ByteString;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/** One simulated bank of production nodes. A node's address is its name. */
+final class SimBank {
+  /** A record as it was given. */
+  record Row(List<Double> values, long time) {
+    static Row of(double... values) {
+      return new Row(Arrays.stream(values).boxed().toList(), Batch.NO_TIME);
+    }
+  }
+
+  final Simulation sim;
+  final SimNetwork network;
+  final Schema schema;
+  final String name;
+  final Steps steps = new Steps();
+  final NavigableMap<String, SimDisk> disks = new TreeMap<>();
+  final BankClient client;
+  private final BankConfig config;
+  private final SimRaft group;
+  private final Map<String, SimProcess> processes = new TreeMap<>();
+  private final Map<String, BankNode> nodes = new TreeMap<>();
+  private int loads;
+  private long snapshots;
+
+  SimBank(long seed, int size, Schema schema) {
+    this(new Simulation(seed), "bank", size, schema);
+  }
+
+  SimBank(Simulation sim, String name, int size, Schema schema) {
+    this.sim = sim;
+    this.name = name;
+    this.network = new SimNetwork(sim);
+    this.schema = schema;
+    NavigableMap<String, String> addresses = new TreeMap<>();
+    IntStream.range(0, size).forEach(i -> addresses.put(name(i), name(i)));
+    config = new BankConfig(name, schema, addresses, addresses.keySet().stream().limit(3).toList());
+    group = new SimRaft(sim, network, config.members());
+    addresses.keySet().forEach(this::start);
+    client = client(sim.process(name + "-client"));
+    awaitHealthy();
+  }
+
+  String name(int node) {
+    return name + "-" + (char) ('a' + node);
+  }
+
+  BankClient client(SimProcess process) {
+    var port = network.attach(process, process.name(), new Caller(Role.CLIENT, name, "loader"));
+    return new BankClient(config.members(), steps.watch(Network.class, port, process), process);
+  }
+
+  /** Starts a node, old or new, unless it is running. */
+  void start(String node) {
+    if (processes.containsKey(node) && !process(node).crashed()) {
+      return;
+    }
+    SimProcess process = sim.process(node);
+    boolean member = config.members().contains(node);
+    var port =
+        network.attach(process, node, new Caller(member ? Role.GATEWAY : Role.NODE, name, node));
+    SimRaft.Log log = member ? group.join(process) : null;
+    Disk disk = disks.computeIfAbsent(node, _ -> new SimDisk(sim)).mount(process);
+    BankNode made =
+        new BankNode(
+            config,
+            node,
+            node,
+            steps.watch(Disk.class, disk, process),
+            log,
+            steps.watch(Network.class, port, process),
+            steps.watch(Endpoint.class, port, process),
+            process);
+    if (member) {
+      log.start();
+    }
+    made.start();
+    processes.put(node, process);
+    nodes.put(node, made);
+  }
+
+  void startAll() {
+    List.copyOf(disks.keySet()).forEach(this::start);
+  }
+
+  SimProcess process(String node) {
+    return processes.get(node);
+  }
+
+  BankNode node(String node) {
+    return nodes.get(node);
+  }
+
+  void cutPower(String node) {
+    process(node).crash();
+    disks.get(node).losePower();
+  }
+
+  /** Stops a node and gives it other pieces. A member also loses its catalog. */
+  void replaceDisk(String node, Map<String, ByteString> image) {
+    process(node).crash();
+    disks.get(node).restore(image);
+    if (config.members().contains(node)) {
+      group.wipe(node);
+    }
+  }
+
+  String leader() {
+    return group.leader().orElseThrow();
+  }
+
+  /** A running member, the leader if there is one. */
+  String member() {
+    return group
+        .leader()
+        .filter(leader -> process(leader).running())
+        .orElseGet(
+            () -> config.members().stream().filter(m -> process(m).running()).findFirst().get());
+  }
+
+  Bank bank() {
+    return node(member()).bank();
+  }
+
+  void awaitHealthy() {
+    sim.runFor(Duration.ofSeconds(5));
+    assertTrue(client.awaitCopies(Duration.ofMinutes(5)).getReady());
+  }
+
+  /** Cuts the next snapshot, counting from 1, and returns its position. */
+  long pin() {
+    return bank().pin(++snapshots);
+  }
+
+  RecordId id(long number) {
+    return schema.textIds() ? RecordId.of("id-" + number) : RecordId.of(number);
+  }
+
+  /** Rows with these ids, whose first value is the id and whose others are the given one. */
+  NavigableMap<RecordId, Row> rows(int from, int to, double value) {
+    NavigableMap<RecordId, Row> rows = new TreeMap<>();
+    for (int id = from; id < to; id++) {
+      double[] values = new double[schema.size()];
+      Arrays.fill(values, value);
+      values[0] = id;
+      rows.put(id(id), Row.of(values));
+    }
+    return rows;
+  }
+
+  Batch batch(Map<RecordId, Row> rows) {
+    Batch ids = batchOfIds(rows.keySet());
+    return new Batch(
+        rows.size(),
+        ids.ids(),
+        ids.textIds(),
+        null,
+        rows.values().stream().flatMap(row -> row.values().stream()).mapToDouble(v -> v).toArray(),
+        rows.values().stream().mapToLong(Row::time).toArray());
+  }
+
+  Batch batchOfIds(Collection<RecordId> ids) {
+    return schema.textIds()
+        ? new Batch(
+            ids.size(),
+            null,
+            ids.stream().map(id -> id.bytes().toByteArray()).toArray(byte[][]::new),
+            null,
+            null,
+            null)
+        : Batch.ofIds(ids.stream().mapToLong(RecordId::asLong).toArray());
+  }
+
+  LoadReceipt load(Map<RecordId, Row> rows) {
+    return load(client, "load " + ++loads, rows);
+  }
+
+  LoadReceipt load(BankClient from, String key, Map<RecordId, Row> rows) {
+    try (Load load = from.load(key)) {
+      load.add(batch(rows));
+      return load.commit();
+    }
+  }
+
+  LoadReceipt delete(Collection<RecordId> ids) {
+    try (Load load = client.delete("delete " + ++loads)) {
+      load.add(batchOfIds(ids));
+      return load.commit();
+    }
+  }
+
+  /** Everything that one node answers for the whole bank at a position. */
+  NavigableMap<RecordId, List<Double>> read(String node, long position) {
+    List<Integer> partitions = IntStream.range(0, 4 * config.nodes().size()).boxed().toList();
+    NavigableMap<RecordId, List<Double>> found = new TreeMap<>();
+    double[] values = new double[schema.size()];
+    for (LiveRows live : node(node).holdings().read(position, partitions)) {
+      for (int row = 0; row < live.rows().count(); row++) {
+        if (!live.dead().get(row)) {
+          live.rows().read(row, 1, values);
+          assertNull(
+              found.put(live.rows().id(row), Row.of(values).values()), "an id is live twice");
+        }
+      }
+    }
+    return found;
+  }
+
+  void assertReads(Map<RecordId, Row> expected, String node, long position) {
+    NavigableMap<RecordId, List<Double>> values = new TreeMap<>();
+    expected.forEach((id, row) -> values.put(id, row.values()));
+    assertEquals(values, read(node, position), node + " at position " + position);
+  }
+
+  /** Cuts a snapshot, and has every running node read all of it. */
+  void assertHolds(Map<RecordId, Row> expected) {
+    long position = pin();
+    disks.keySet().stream()
+        .filter(node -> process(node).running())
+        .forEach(node -> assertReads(expected, node, position));
+  }
+
+  /** How many disks hold each file. */
+  Map<String, Integer> copies() {
+    Map<String, Integer> copies = new TreeMap<>();
+    disks
+        .values()
+        .forEach(disk -> disk.names().forEach(file -> copies.merge(file, 1, Integer::sum)));
+    return copies;
+  }
+
+  /** The disks hold each listed piece three times, and nothing else. */
+  void assertTidy() {
+    assertEquals(client.health().getPieces(), copies().size());
+    copies().forEach((file, count) -> assertEquals(3, count, file));
+  }
+
+  void assertEveryFileHasThreeCopies() {
+    copies().forEach((file, count) -> assertTrue(count >= 3 || file.endsWith(".tmp"), file));
+  }
+
+  long diskBytes() {
+    return disks.values().stream()
+        .flatMap(disk -> disk.image().values().stream())
+        .mapToLong(ByteString::size)
+        .sum();
+  }
+}

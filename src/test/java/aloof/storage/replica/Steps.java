@@ -1,0 +1,77 @@
+package aloof.storage.replica;
+
+import aloof.rpc.Caller;
+import aloof.rpc.Method;
+import aloof.sim.SimProcess;
+import aloof.storage.catalog.BankCalls;
+import com.google.common.reflect.Reflection;
+import java.lang.reflect.InvocationTargetException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+
+/**
+ * Counts the steps of storage work, and can strike between two of them. A step is a change to a
+ * disk, a request sent, or a request handled but not yet answered.
+ */
+final class Steps {
+  private static final Set<String> DISK_CHANGES =
+      Set.of("write", "sync", "rename", "delete", "syncFolder");
+  private static final Set<Method<?, ?>> CALLS =
+      Set.of(BankCalls.COMMAND, BankCalls.PUT, BankCalls.CHECK);
+
+  final List<String> taken = new ArrayList<>();
+  private int strikeAt = -1;
+  private Consumer<SimProcess> fault;
+
+  /** Counts anew. The fault must crash the process that has just taken that step. */
+  void strikeAfter(int step, Consumer<SimProcess> fault) {
+    taken.clear();
+    this.strikeAt = step;
+    this.fault = fault;
+  }
+
+  boolean struck() {
+    return taken.size() >= strikeAt;
+  }
+
+  void disarm() {
+    strikeAt = -1;
+  }
+
+  @SuppressWarnings("unchecked")
+  <T> T watch(Class<T> type, T target, SimProcess process) {
+    return Reflection.newProxy(
+        type,
+        (_, method, arguments) -> {
+          if (method.getName().equals("serve") && CALLS.contains(arguments[0])) {
+            var handler = (BiFunction<Caller, Object, Object>) arguments[1];
+            arguments[1] = handler.andThen(reply -> take("handle", process, reply));
+          }
+          try {
+            Object result = method.invoke(target, arguments);
+            if (DISK_CHANGES.contains(method.getName())) {
+              return take(method.getName(), process, result);
+            }
+            return method.getName().equals("call") && CALLS.contains(arguments[1])
+                ? take(((Method<?, ?>) arguments[1]).name(), process, result)
+                : result;
+          } catch (InvocationTargetException e) {
+            throw e.getCause();
+          }
+        });
+  }
+
+  private Object take(String step, SimProcess process, Object result) {
+    taken.add(step);
+    if (taken.size() == strikeAt) {
+      fault.accept(process);
+      // A crashed process's task never wakes.
+      process.sleep(Duration.ofSeconds(1));
+    }
+    return result;
+  }
+}

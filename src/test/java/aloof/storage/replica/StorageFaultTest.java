@@ -1,0 +1,263 @@
+package aloof.storage.replica;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import aloof.model.Schema;
+import aloof.model.Unavailable;
+import aloof.sim.SimDisk;
+import aloof.storage.load.Load;
+import aloof.storage.piece.Batch;
+import com.google.protobuf.ByteString;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Machines die, lose their disks, come and go. All times are simulated. */
+class StorageFaultTest {
+  private static final Schema SCHEMA = Schema.numbered(2, false);
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 6})
+  void loadsAreAcknowledgedWithinTenSecondsOfAnyOneFailure(int size) {
+    for (int victim = 0; victim < size; victim++) {
+      for (int kind = 0; kind < 3; kind++) {
+        SimBank bank = new SimBank(10L * victim + kind, size, SCHEMA);
+        List<Consumer<String>> faults =
+            List.of(bank::cutPower, node -> bank.process(node).pause(), bank.network::isolate);
+        faults.get(kind).accept(bank.name(victim));
+        long start = bank.sim.nanos();
+        bank.load(bank.rows(0, 100, 1));
+        Duration took = Duration.ofNanos(bank.sim.nanos() - start);
+        assertTrue(took.toSeconds() < 10, "fault " + kind + " of node " + victim + ": " + took);
+        bank.copies().forEach((file, count) -> assertEquals(Math.min(3, size - 1), count, file));
+        bank.assertReads(bank.rows(0, 100, 1), bank.name((victim + 1) % size), bank.pin());
+      }
+    }
+  }
+
+  @Test
+  void aLoadFailsWithOnlyOneMachineToWriteTo() {
+    SimBank bank = new SimBank(1, 3, SCHEMA);
+    var loader = bank.sim.process("loader");
+    bank.network.cut("loader", bank.name(1));
+    bank.network.cut("loader", bank.name(2));
+    assertThrows(Unavailable.class, () -> bank.load(bank.client(loader), "k", bank.rows(0, 9, 1)));
+    bank.assertHolds(Map.of());
+    bank.network.heal();
+    bank.load(bank.client(loader), "k", bank.rows(0, 9, 1));
+    bank.assertHolds(bank.rows(0, 9, 1));
+  }
+
+  @Test
+  void disksLostOneAfterAnotherDuringALoadDoNotLeaveItWithOneCopy() {
+    SimBank bank = new SimBank(11, 3, SCHEMA);
+    Load load = bank.client.load("slow");
+    load.add(Batch.of(LongStream.range(0, 800_000).toArray(), new float[1_600_000]));
+    bank.sim.runFor(Duration.ofSeconds(5));
+    assertFalse(bank.copies().isEmpty());
+    for (String node : List.of(bank.name(0), bank.name(1))) {
+      bank.replaceDisk(node, Map.of());
+      bank.start(node);
+      bank.awaitHealthy();
+    }
+    load.commit();
+    bank.copies().forEach((file, count) -> assertTrue(count >= 2 || file.endsWith(".tmp"), file));
+  }
+
+  @Test
+  void fullDisksFailALoadCleanly() {
+    SimBank bank = new SimBank(2, 3, SCHEMA);
+    bank.load(bank.rows(0, 50, 1));
+    bank.disks.get(bank.name(0)).full(true);
+    bank.load(bank.rows(50, 100, 1));
+    bank.disks.get(bank.name(1)).full(true);
+    assertEquals(
+        "Nothing was stored: the disk is full or failing on bank-a, bank-b.",
+        assertThrows(Unavailable.class, () -> bank.load(bank.rows(0, 200, 2))).getMessage());
+    bank.disks.values().forEach(disk -> disk.full(false));
+    bank.awaitHealthy();
+    bank.assertTidy();
+    bank.assertHolds(bank.rows(0, 100, 1));
+  }
+
+  @Test
+  void anIdDeletedWhileACopyWasDownStaysDeleted() {
+    SimBank bank = new SimBank(3, 3, SCHEMA);
+    bank.load(bank.rows(0, 101, 0));
+    bank.cutPower(bank.name(2));
+    bank.delete(List.of(bank.id(0)));
+    // Even the tombstone is gone by the time the copy returns.
+    bank.sim.runFor(Duration.ofSeconds(30));
+    long position = bank.pin();
+    bank.start(bank.name(2));
+    bank.assertReads(bank.rows(1, 101, 0), bank.name(2), position);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anEmptyOrOldDiskWaitsForTheOnlyCopy(boolean empty) {
+    SimBank bank = new SimBank(4, 3, SCHEMA);
+    String a = bank.name(0);
+    String b = bank.name(1);
+    String c = bank.name(2);
+    bank.load(bank.rows(0, 101, 0));
+    Map<String, ByteString> old = empty ? Map.of() : bank.disks.get(b).image();
+    bank.process(c).pause();
+    bank.load(bank.rows(101, 102, 0));
+    long position = bank.pin();
+    bank.process(a).pause();
+    bank.replaceDisk(b, old);
+    bank.start(b);
+    bank.process(c).resume();
+    assertThrows(Unavailable.class, () -> bank.read(b, position));
+    assertThrows(Unavailable.class, () -> bank.read(c, position));
+    bank.process(a).resume();
+    bank.assertReads(bank.rows(0, 102, 0), b, position);
+    bank.assertReads(bank.rows(0, 102, 0), c, position);
+  }
+
+  @Test
+  void aNodeWithTheCatalogButWithoutAPieceDoesNotAnswer() {
+    SimBank bank = new SimBank(5, 3, SCHEMA);
+    bank.load(bank.rows(0, 101, 0));
+    long position = bank.pin();
+    for (String node : bank.disks.keySet()) {
+      bank.cutPower(node);
+      Map<String, ByteString> image = bank.disks.get(node).image();
+      image.remove(bank.disks.get(node).names().getFirst());
+      bank.disks.get(node).restore(image);
+    }
+    bank.startAll();
+    bank.sim.runFor(Duration.ofSeconds(10));
+    Unavailable failure = assertThrows(Unavailable.class, () -> bank.read(bank.name(0), position));
+    assertTrue(failure.getMessage().startsWith("No running machine has a sound copy"));
+    assertFalse(bank.client.health().getReady());
+  }
+
+  @Test
+  void survivesPowerLossRightAfterTheAcknowledgementAndAFlippedBit() {
+    for (int seed = 0; seed < 10; seed++) {
+      SimBank bank = new SimBank(seed, 3, SCHEMA);
+      bank.load(bank.rows(0, 102, 0));
+      bank.disks.keySet().forEach(bank::cutPower);
+      bank.assertEveryFileHasThreeCopies();
+      SimDisk disk = bank.disks.get(bank.name(0));
+      disk.flipBit(bank.sim.pick(disk.names()));
+      bank.startAll();
+      bank.awaitHealthy();
+      bank.assertHolds(bank.rows(0, 102, 0));
+      assertFalse(disk.names().stream().anyMatch(disk::damaged));
+    }
+  }
+
+  @Test
+  void theScrubRepairsDamageThatNobodyReads() {
+    SimBank bank = new SimBank(6, 3, SCHEMA);
+    bank.load(bank.rows(0, 100, 0));
+    bank.sim.runFor(Duration.ofSeconds(20));
+    SimDisk disk = bank.disks.get(bank.name(1));
+    disk.names().forEach(disk::flipBit);
+    bank.sim.runFor(Duration.ofSeconds(30));
+    assertEquals(bank.disks.get(bank.name(0)).image(), disk.image());
+    assertEquals(12, bank.node(bank.name(1)).report().getRepaired());
+    disk.flipBit(disk.names().getLast());
+    assertEquals(1, bank.client.scrub());
+    assertFalse(disk.names().stream().anyMatch(disk::damaged));
+  }
+
+  @Test
+  void damageInAnUnfinishedLoadIsRepairedWhileItStaysOpen() {
+    SimBank bank = new SimBank(6, 3, SCHEMA);
+    Load load = bank.client.load("unfinished");
+    for (int from = 0; bank.copies().isEmpty(); from += 100_000) {
+      load.add(bank.batch(bank.rows(from, from + 100_000, 0)));
+      bank.sim.runFor(Duration.ofSeconds(5));
+    }
+    SimDisk disk = bank.disks.get(bank.name(1));
+    disk.flipBit(disk.names().getFirst());
+    bank.sim.runFor(Duration.ofMinutes(1));
+    assertEquals(1, bank.client.health().getOpenLoads());
+    assertEquals(0, bank.node(bank.name(1)).report().getDamaged());
+    assertFalse(disk.names().stream().anyMatch(disk::damaged));
+    bank.assertEveryFileHasThreeCopies();
+  }
+
+  @Test
+  void aShortAbsenceCopiesNothingAndALongOneRestoresThreeCopies() {
+    SimBank bank = new SimBank(7, 6, SCHEMA);
+    bank.load(bank.rows(0, 500, 0));
+    String lost = bank.name(4);
+    bank.cutPower(lost);
+    bank.steps.taken.clear();
+    bank.sim.runFor(Duration.ofSeconds(25));
+    assertFalse(bank.steps.taken.contains("write"));
+    assertEquals(2, bank.client.health().getFewestCopies());
+    assertFalse(bank.bank().isUp(lost));
+
+    Map<String, ByteString> image = bank.disks.get(lost).image();
+    bank.replaceDisk(lost, Map.of());
+    bank.awaitHealthy();
+    bank.assertTidy();
+
+    // Back again, it takes its partitions, and the stand-ins let their copies go.
+    bank.load(bank.rows(500, 600, 0));
+    bank.replaceDisk(lost, image);
+    bank.start(lost);
+    bank.sim.runFor(Duration.ofSeconds(20));
+    bank.assertTidy();
+    assertTrue(bank.disks.get(lost).names().containsAll(image.keySet()));
+    bank.assertHolds(bank.rows(0, 600, 0));
+  }
+
+  @Test
+  void healthSaysWhetherAnotherLossIsSurvivable() {
+    SimBank bank = new SimBank(8, 3, SCHEMA);
+    assertTrue(bank.client.health().getSurvivable());
+    bank.cutPower(bank.name(2));
+    bank.load(bank.rows(0, 100, 0));
+    bank.sim.runFor(Duration.ofSeconds(5));
+    assertTrue(bank.client.health().getReady());
+    assertFalse(bank.client.health().getSurvivable());
+    bank.disks.get(bank.name(2)).full(true);
+    bank.start(bank.name(2));
+    bank.sim.runFor(Duration.ofSeconds(10));
+    assertEquals(2, bank.client.health().getFewestCopies());
+    bank.disks.get(bank.name(2)).full(false);
+    bank.awaitHealthy();
+    assertTrue(bank.client.health().getSurvivable());
+  }
+
+  @Test
+  void machinesJoinAndRetireWithoutEverLeavingFewerThanThreeCopies() {
+    SimBank bank = new SimBank(9, 3, SCHEMA);
+    bank.load(bank.rows(0, 500, 0));
+    bank.sim.always(bank::assertEveryFileHasThreeCopies);
+    bank.start(bank.name(3));
+    bank.start(bank.name(4));
+    bank.sim.runFor(Duration.ofSeconds(20));
+    bank.assertTidy();
+    assertFalse(bank.disks.get(bank.name(4)).names().isEmpty());
+
+    for (int turn = 0; turn < 30; turn++) {
+      String node = bank.name(turn % 5);
+      bank.client.retireMachine(node);
+      bank.sim.runFor(bank.sim.millis(0, 5000));
+      bank.client.readmitMachine(node);
+    }
+    bank.client.retireMachine(bank.name(3));
+    bank.client.awaitCopies(Duration.ofMinutes(1));
+    bank.sim.runFor(Duration.ofSeconds(10));
+    assertEquals(List.of(), bank.disks.get(bank.name(3)).names());
+    bank.cutPower(bank.name(3));
+    bank.assertTidy();
+    bank.assertHolds(bank.rows(0, 500, 0));
+  }
+}

@@ -1,0 +1,88 @@
+package aloof.storage.replica;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import aloof.storage.load.BankClient;
+import aloof.storage.load.Load;
+import aloof.storage.piece.Batch;
+import aloof.testing.Eventually;
+import aloof.testing.Result;
+import aloof.testing.TestCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** An operator's day with one bank of real processes. */
+class StoreCommandsTest {
+  private static final String SPARE = "bank-01-node-04";
+
+  private TestCluster cluster;
+
+  private Result run(Object... arguments) {
+    return cluster.run(
+        Stream.concat(Arrays.stream(arguments), Stream.of("--bank", "bank-01")).toArray());
+  }
+
+  static List<Path> pieces(TestCluster cluster, String node) {
+    try (var files = Files.list(cluster.dataDir(node).resolve("pieces"))) {
+      return files.filter(file -> file.toString().endsWith(".piece")).sorted().toList();
+    } catch (IOException e) {
+      throw new AssertionError(e);
+    }
+  }
+
+  static BankClient client(TestCluster cluster, String bank) {
+    var folder = cluster.folder();
+    return new BankClient(folder.gateways(bank), folder.bank(bank), folder.scheduler());
+  }
+
+  @Test
+  void repairsRetiresExpiresAndErases(@TempDir Path dir) throws IOException {
+    try (TestCluster started = TestCluster.start(dir, 1, 4, "--features", "2")) {
+      cluster = started;
+      BankClient client = client(cluster, "bank-01");
+      long[] times = new long[500];
+      Arrays.fill(times, Instant.parse("2020-06-01T00:00:00Z").toEpochMilli());
+      Load load = client.load("june");
+      load.add(
+          new Batch(500, LongStream.range(0, 500).toArray(), null, new float[1000], null, times));
+      load.commit();
+      client.load("left open").close();
+
+      var loads = run("loads", "--json").ok().json();
+      assertEquals(500, loads.get("loads").get(0).get("new").asInt());
+      assertEquals("left open", loads.get("unfinished").get(0).asString());
+      assertFalse(run("loads", "--abort", "left open").ok().out().contains("Unfinished"));
+
+      Eventually.holds("three copies", () -> client.health().getPartitionsShort() == 0);
+      Path piece = pieces(cluster, SPARE).getFirst();
+      byte[] sound = Files.readAllBytes(piece);
+      Files.write(piece, new byte[sound.length]);
+      run("scrub").ok();
+      assertEquals(-1, Arrays.mismatch(sound, Files.readAllBytes(piece)));
+
+      assertTrue(run("machines", "--retire", SPARE).ok().err().contains("can be switched off"));
+      Eventually.holds("an empty disk", () -> pieces(cluster, SPARE).isEmpty());
+      cluster.kill(SPARE);
+      Eventually.holds("its absence", () -> !client.health().getMachines(3).getUp());
+      Eventually.holds("a healthy bank", () -> client.health().getSurvivable());
+      assertEquals(16, run("machines", "--json").ok().json().get("pieces").asInt());
+      assertTrue(run("machines", "--retire", "bank-01-node-01").exits(2).err().contains("three"));
+
+      run("expire", "--before", "yesterday").exits(2);
+      assertTrue(run("expire", "--keep", "90d").ok().out().contains("older than 90d"));
+      run("expire", "--before", "2020-06-02").ok();
+      assertTrue(run("compact").ok().out().contains(" 0 pieces"));
+      assertEquals(List.of(), pieces(cluster, "bank-01-node-02"));
+    }
+  }
+}
