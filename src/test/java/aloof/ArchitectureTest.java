@@ -22,6 +22,7 @@ class ArchitectureTest {
           "rpc",
           "raft",
           "storage.piece",
+          "index.store",
           "solve.protocol",
           "solve.node",
           "solve.gateway",

@@ -1,5 +1,6 @@
 package aloof.node;
 
+import aloof.index.store.IndexStore;
 import aloof.model.Refusal;
 import aloof.model.Rows;
 import aloof.model.Unavailable;
@@ -87,7 +88,8 @@ public final class BankNode {
     var sweeper = new Sweeper(name, store, follower, holdings, peers, pace);
     var compactor = new Compactor(name, config.schema(), follower, copies, peers, pace, scheduler);
     var checker = new LoadChecker(config.schema(), follower, copies, scheduler);
-    var solver = new NodeSolver(config.schema(), holdings, scheduler);
+    var solver =
+        new NodeSolver(config.schema(), holdings, IndexStore.inMemory(scheduler), scheduler);
 
     new PieceService(store, follower).serve(endpoint);
     endpoint.serve(BankCalls.CHECK, (_, request) -> checker.check(request));

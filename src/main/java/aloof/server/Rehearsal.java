@@ -1,5 +1,6 @@
 package aloof.server;
 
+import aloof.index.store.IndexStore;
 import aloof.model.Entry;
 import aloof.model.LiveRows;
 import aloof.model.RecordId;
@@ -59,7 +60,13 @@ public final class Rehearsal {
     hintStore = new HintStore(scheduler);
     nodes =
         IntStream.range(0, BANKS.size())
-            .mapToObj(b -> new NodeSolver(schema, (night, _) -> held(b, night), scheduler))
+            .mapToObj(
+                b ->
+                    new NodeSolver(
+                        schema,
+                        (night, _) -> held(b, night),
+                        IndexStore.inMemory(scheduler),
+                        scheduler))
             .toList();
   }
 

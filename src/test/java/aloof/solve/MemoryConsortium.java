@@ -1,5 +1,6 @@
 package aloof.solve;
 
+import aloof.index.store.IndexStore;
 import aloof.model.Entry;
 import aloof.model.Limits;
 import aloof.model.LiveRows;
@@ -95,6 +96,7 @@ final class MemoryConsortium implements Banks {
                       new NodeSolver(
                           schema,
                           (_, partitions) -> List.copyOf(bank.get(partitions.getFirst())),
+                          IndexStore.inMemory(scheduler),
                           scheduler))
               .limit(nodes)
               .toList();
