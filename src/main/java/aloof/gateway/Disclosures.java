@@ -10,7 +10,6 @@ import aloof.proto.DisclosureCommand;
 import aloof.proto.DisclosureState;
 import aloof.raft.ReplicatedLog;
 import aloof.raft.StateMachine;
-import aloof.solve.gateway.DisclosureLog;
 import aloof.task.Scheduler;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
@@ -31,7 +30,7 @@ import java.util.TreeMap;
  * A bank's log of the records that were cleared to leave it, and its cap. Both live in the bank's
  * own Raft log, and nothing from another site can change the cap.
  */
-public final class Disclosures implements DisclosureLog {
+public final class Disclosures {
   private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(10);
 
   /** A record was cleared to leave. If a link broke just then, it may not have arrived. */
@@ -57,7 +56,6 @@ public final class Disclosures implements DisclosureLog {
     log.register(machine);
   }
 
-  @Override
   public long cap(long records) {
     return ownCap().orElse(Limits.defaultDisclosureCap(records));
   }
@@ -88,17 +86,14 @@ public final class Disclosures implements DisclosureLog {
     submit(DisclosureCommand.newBuilder().setChange(change));
   }
 
-  @Override
   public synchronized long count(long run) {
     return batches(run).stream().mapToLong(DisclosureBatch::getIdsCount).sum();
   }
 
-  @Override
   public List<RecordId> ids(long run) {
     return inRun(run).stream().map(Disclosure::id).toList();
   }
 
-  @Override
   public int record(long run, long snapshot, List<RecordId> ids, long cap) {
     if (ids.stream().allMatch(id -> isLogged(run, id.bytes()))) {
       return ids.size();
@@ -161,7 +156,7 @@ public final class Disclosures implements DisclosureLog {
     return byRun.getOrDefault(run, List.of());
   }
 
-  private synchronized boolean isLogged(long run, ByteString id) {
+  synchronized boolean isLogged(long run, ByteString id) {
     return byRecord.getOrDefault(id, List.of()).reversed().stream()
         .anyMatch(batch -> batch.getRun() == run);
   }

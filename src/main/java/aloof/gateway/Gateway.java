@@ -81,7 +81,9 @@ public final class Gateway {
     log.register(copy);
     history = copy.history();
     disclosures = new Disclosures(log, config.disclosureCap(), scheduler);
-    solver = new BankSolver(config.bank(), config.schema(), bank, disclosures, scheduler);
+    solver =
+        new BankSolver(
+            config.bank(), config.schema(), bank, new RunLimits(disclosures, history), scheduler);
     host = new RunHost(log, copy, bank, solver, changed, scheduler);
     RunAccounts accounts = new RunAccounts(history, disclosures);
     uplink = new Uplink(config, log, history, host, accounts, dialer, scheduler, tap);

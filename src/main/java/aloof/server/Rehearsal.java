@@ -27,6 +27,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -166,8 +167,18 @@ public final class Rehearsal {
     private final Set<RecordId> logged = new LinkedHashSet<>();
 
     @Override
-    public long cap(long records) {
-      return CAP;
+    public Room room(long run, long records) {
+      return new Room(CAP - count(run), CAP, "its cap");
+    }
+
+    @Override
+    public synchronized boolean isFree(long run, RecordId id) {
+      return logged.contains(id);
+    }
+
+    @Override
+    public Optional<String> chargePoints(long run, long total) {
+      return Optional.empty();
     }
 
     @Override
@@ -181,9 +192,9 @@ public final class Rehearsal {
     }
 
     @Override
-    public synchronized int record(long run, long snapshot, List<RecordId> ids, long cap) {
+    public synchronized int record(long run, List<RecordId> ids, long records) {
       int taken = 0;
-      while (taken < ids.size() && (logged.size() < cap || logged.contains(ids.get(taken)))) {
+      while (taken < ids.size() && (logged.size() < CAP || logged.contains(ids.get(taken)))) {
         logged.add(ids.get(taken++));
       }
       return taken;

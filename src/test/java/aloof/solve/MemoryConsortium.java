@@ -30,6 +30,7 @@ import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -155,8 +156,19 @@ final class MemoryConsortium implements Banks {
   private DisclosureLog log(String bank) {
     return new DisclosureLog() {
       @Override
-      public long cap(long records) {
-        return cap < 0 ? Limits.defaultDisclosureCap(records) : cap;
+      public Room room(long run, long records) {
+        long most = cap < 0 ? Limits.defaultDisclosureCap(records) : cap;
+        return new Room(most - count(run), most, String.format("its cap of %,d records", most));
+      }
+
+      @Override
+      public boolean isFree(long run, RecordId id) {
+        return disclosed.getOrDefault(bank, Set.of()).contains(id);
+      }
+
+      @Override
+      public Optional<String> chargePoints(long run, long total) {
+        return Optional.empty();
       }
 
       @Override
@@ -170,7 +182,8 @@ final class MemoryConsortium implements Banks {
       }
 
       @Override
-      public int record(long run, long snapshot, List<RecordId> ids, long most) {
+      public int record(long run, List<RecordId> ids, long records) {
+        long most = room(run, records).most();
         Set<RecordId> out = disclosed.computeIfAbsent(bank, _ -> new LinkedHashSet<>());
         int taken = 0;
         while (taken < ids.size() && (out.size() < most || out.contains(ids.get(taken)))) {

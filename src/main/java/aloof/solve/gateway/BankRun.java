@@ -31,7 +31,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -62,7 +61,7 @@ final class BankRun {
     this.question = question;
     this.view = view;
     this.log = log;
-    forecast = new Forecast(view, log, allowed);
+    forecast = new Forecast(view, this::room, allowed);
     nominator =
         switch (question.getMethod()) {
           case LADDER -> new LadderNominator(view, forecast, question.getTop());
@@ -121,6 +120,10 @@ final class BankRun {
     }
   }
 
+  private DisclosureLog.Room room() {
+    return log.room(question.getRun(), view.shards().records());
+  }
+
   private SurveyReply survey(Survey survey, Attempt attempt) {
     view.cutoff().raise(survey.getCutoff());
     survey.getListedList().stream()
@@ -131,6 +134,7 @@ final class BankRun {
     Nominator.Nominees nominees = again ? new Nominator.Nominees(unjudged, true) : nominate(survey);
     attempt.round = survey.getRound();
     attempt.offered = nominees.best();
+
     var reply =
         SurveyReply.newBuilder()
             .setRecords(view.shards().records())
@@ -152,7 +156,7 @@ final class BankRun {
    */
   private Nominator.Nominees nominate(Survey survey) {
     Nominator.Nominees all = nominator.nominate(survey.getWanted(), survey.getFloor());
-    long room = Math.max(0, log.cap(view.shards().records()) / 2 - log.count(question.getRun()));
+    long room = Math.max(0, room().most() / 2 - log.count(question.getRun()));
     return survey.getFloor() <= view.cutoff().score() || all.best().size() <= room
         ? all
         : new Nominator.Nominees(all.best().subList(0, (int) room), true);
@@ -191,22 +195,9 @@ final class BankRun {
     }
     List<Nominator.Nominee> asked =
         attempt.offered.subList(0, Math.min(disclose.getCount(), attempt.offered.size()));
-    long cap = log.cap(view.shards().records());
-    if (log.record(
-            question.getRun(),
-            question.getSnapshot(),
-            asked.stream().map(nominee -> nominee.record().id()).toList(),
-            cap)
-        < asked.size()) {
-      return reply
-          .setHopeless(
-              String.format(
-                  Locale.ROOT,
-                  "%s has reached its disclosure cap of %,d records. %s",
-                  view.bank(),
-                  cap,
-                  forecast.cause()))
-          .build();
+    List<RecordId> ids = asked.stream().map(nominee -> nominee.record().id()).toList();
+    if (log.record(question.getRun(), ids, view.shards().records()) < asked.size()) {
+      return reply.setHopeless(view.bank() + " has reached " + room().limit() + ".").build();
     }
     asked.forEach(
         nominee -> reply.addSquares(nominee.square()).addBounds(nominee.record().bound()));

@@ -2,11 +2,32 @@ package aloof.solve.gateway;
 
 import aloof.model.RecordId;
 import java.util.List;
+import java.util.Optional;
 
-/** A bank's durable account of the records that leave it. Calls may block. */
+/**
+ * A bank's durable account of the records that leave it, and its limits, as the solver sees them.
+ * Only {@link #record} blocks. {@code records} is always the bank's size at the run's snapshot, on
+ * which the default cap depends.
+ */
 public interface DisclosureLog {
-  /** The most distinct records that a bank of this size lets out in one run. */
-  long cap(long records);
+  /**
+   * What a run may still disclose. Another run or a change of policy can alter it at any time.
+   *
+   * @param fresh how many more records may leave that aren't {@linkplain #isFree free}
+   * @param most the most distinct records that this run could disclose in all, counting those that
+   *     it has logged and every free one. Forecast against this, or a repeated run looks hopeless
+   * @param limit the limit that binds, such as "its disclosure cap of 5,000 records in 24 hours"
+   */
+  record Room(long fresh, long most, String limit) {}
+
+  /**
+   * Cheap. Call it before the bank's first reply in a run: that reply then tells the coordinator,
+   * which ends a run whose {@code top} is beyond all banks' caps before anything has left.
+   */
+  Room room(long run, long records);
+
+  /** Whether the limits already count this record, in this run or another. One hash lookup. */
+  boolean isFree(long run, RecordId id);
 
   /** How many distinct records this run has disclosed. */
   long count(long run);
@@ -15,8 +36,16 @@ public interface DisclosureLog {
   List<RecordId> ids(long run);
 
   /**
-   * Logs the longest prefix of {@code ids} that keeps the run's distinct records within the cap,
-   * and returns its length. Only those may leave.
+   * Logs the longest prefix of {@code ids} that the limits allow, and returns its length. Only
+   * those may leave; if some may not, {@link #room} names the limit. It takes one Raft write, or
+   * none if the run has logged them all before.
    */
-  int record(long run, long snapshot, List<RecordId> ids, long cap);
+  int record(long run, List<RecordId> ids, long records);
+
+  /**
+   * Charges for other banks' points before they are answered. {@code total} is the run's count so
+   * far, so repeating a call is harmless. Returns the limit that forbids them, worded as in {@link
+   * Room}, or nothing if they may be answered.
+   */
+  Optional<String> chargePoints(long run, long total);
 }

@@ -1,5 +1,6 @@
 package aloof.solve.gateway;
 
+import aloof.model.Limits;
 import aloof.model.RecordId;
 import aloof.model.Schema;
 import com.google.common.collect.Lists;
@@ -31,7 +32,7 @@ final class Forecast {
   private static final int ORDINARY = 2500;
 
   private final BankView view;
-  private final DisclosureLog log;
+  private final Supplier<DisclosureLog.Room> room;
   private final Duration allowed;
   private final List<Suspect> sample = new ArrayList<>();
   private final Pace pace = new Pace();
@@ -41,9 +42,9 @@ final class Forecast {
   private long lastCap;
 
   /** {@code allowed} is the time from the run's request to its deadline. */
-  Forecast(BankView view, DisclosureLog log, Duration allowed) {
+  Forecast(BankView view, Supplier<DisclosureLog.Room> room, Duration allowed) {
     this.view = view;
-    this.log = log;
+    this.room = room;
     this.allowed = allowed;
   }
 
@@ -53,7 +54,7 @@ final class Forecast {
    */
   boolean crowded() {
     long records = view.shards().records();
-    long cap = log.cap(records);
+    long cap = room.get().most();
     return cap < records
         && view.cutoff().score() > 0
         && Projection.low(open().size()) * records > (double) cap * sample.size();
@@ -71,7 +72,7 @@ final class Forecast {
   Optional<String> check() {
     pace.observe(view.judged().candidates.size(), busyNanos / 1e9);
     // An operator may raise the cap in mid-run, and a forecast for the old one is then void.
-    long cap = log.cap(view.shards().records());
+    long cap = room.get().most();
     if (cap != lastCap) {
       spotCheck = null;
       lastCap = cap;
@@ -126,9 +127,9 @@ final class Forecast {
               Math.ceilDiv(100 * open.size(), sample.size()),
               view.bank(),
               capped
-                  ? String.format(Locale.ROOT, "its cap of %,d can't settle them", cap)
+                  ? room.get().limit() + " can't settle them"
                   : "they can't be settled before the deadline",
-              cause());
+              cause(open.size()));
       spotCheck =
           new SpotCheck(
               view,
@@ -154,8 +155,7 @@ final class Forecast {
   /**
    * What makes so many records look alike. It names a feature and a power of ten, never a value.
    */
-  String cause() {
-    draw();
+  private String cause(int open) {
     double[] spreads =
         IntStream.range(0, view.schema().size())
             .mapToDouble(
@@ -168,7 +168,12 @@ final class Forecast {
     double most = Doubles.max(spreads);
     double others = Arrays.stream(spreads).sum() - most;
     if (spreads.length == 1 || most <= 9 * others) {
-      return "The scores have no long tail: use features that set records apart, a smaller top or a higher cap.";
+      long records = view.shards().records();
+      // Few enough for the default cap: the limit is at fault, not the data.
+      return open * records <= Limits.defaultDisclosureCap(records) * sample.size()
+              && room.get().most() < Limits.defaultDisclosureCap(records)
+          ? "The bank's auditors can raise that limit."
+          : "The scores have no long tail: use features that set records apart, a smaller top or a higher cap.";
     }
     Schema.Feature feature = view.schema().features().get(Doubles.indexOf(spreads, most));
     double typical = others > 0 ? others / (spreads.length - 1) : 1;
