@@ -153,7 +153,7 @@ final class Bench {
             : (RunJson.word(run.getStatus()) + " " + run.getReason()).strip());
     runs.add(new Timed(night, run));
     if (out != null) {
-      Map<String, Object> json = RunJson.of(result);
+      Map<String, Object> json = RunJson.fields(RunJson.of(result));
       json.put("step", step.name());
       json.put("nodeCpuSeconds", cpuSeconds);
       json.put("peakNodeMib", after.peakMib());

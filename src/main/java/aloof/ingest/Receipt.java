@@ -1,36 +1,81 @@
 package aloof.ingest;
 
 import aloof.proto.LoadReceipt;
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonPropertyDescription;
+import com.fasterxml.jackson.annotation.JsonTypeName;
 import com.google.errorprone.annotations.FormatMethod;
-import java.util.LinkedHashMap;
+import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** What a load did. {@code stored} is the bank's acknowledgement, and is null after a dry run. */
 public record Receipt(
     long accepted, long rejected, List<String> warnings, @Nullable LoadReceipt stored) {
 
-  public Map<String, Object> json() {
-    Map<String, Object> json = new LinkedHashMap<>();
-    json.put("status", stored == null ? "checked" : "committed");
-    json.put("read", accepted + rejected);
-    json.put("rows", accepted);
-    json.put("rejected", rejected);
-    if (stored != null) {
-      if (stored.getDeletion()) {
-        json.put("deleted", stored.getReplaced());
-      } else {
-        json.put("new", stored.getAdded());
-        json.put("replaced", stored.getReplaced());
-      }
-      json.put("position", stored.getPosition());
-      json.put("key", stored.getKey());
-      json.put("digest", stored.getDigest());
-    }
-    json.put("warnings", warnings);
-    return json;
+  public enum Outcome {
+    @JsonProperty("committed")
+    COMMITTED,
+    @JsonProperty("checked")
+    CHECKED
+  }
+
+  /**
+   * As the command and the API print it. The bank's list of loads lacks what only a loader knew.
+   */
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  @JsonTypeName("Receipt")
+  public record Json(
+      Outcome status,
+      @Nullable Long read,
+      long rows,
+      @Nullable Long rejected,
+      @JsonProperty("new") @Nullable Long added,
+      @Nullable Long replaced,
+      @Nullable Long deleted,
+      @JsonPropertyDescription("The load is in every snapshot cut after this answer.")
+          @Nullable Long position,
+      @Nullable String key,
+      @Nullable String digest,
+      @Nullable Instant at,
+      @Nullable List<String> warnings,
+      @Nullable List<String> notes) {}
+
+  public Json json() {
+    return json(null);
+  }
+
+  /** With what the readers remarked on the way. */
+  public Json json(@Nullable List<String> notes) {
+    return json(accepted, rejected, stored, warnings, notes);
+  }
+
+  public static Json listed(LoadReceipt load) {
+    return json(load.getRows(), null, load, null, null);
+  }
+
+  private static Json json(
+      long rows,
+      @Nullable Long rejected,
+      @Nullable LoadReceipt stored,
+      @Nullable List<String> warnings,
+      @Nullable List<String> notes) {
+    return new Json(
+        stored == null ? Outcome.CHECKED : Outcome.COMMITTED,
+        rejected == null ? null : rows + rejected,
+        rows,
+        rejected,
+        stored == null || stored.getDeletion() ? null : stored.getAdded(),
+        stored == null || stored.getDeletion() ? null : stored.getReplaced(),
+        stored == null || !stored.getDeletion() ? null : stored.getReplaced(),
+        stored == null ? null : stored.getPosition(),
+        stored == null ? null : stored.getKey(),
+        stored == null ? null : stored.getDigest(),
+        stored == null ? null : Instant.ofEpochMilli(stored.getTimeMillis()),
+        warnings,
+        notes);
   }
 
   public String sentence() {

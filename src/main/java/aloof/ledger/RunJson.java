@@ -7,7 +7,9 @@ import aloof.proto.Question;
 import aloof.proto.RunRecord;
 import aloof.proto.RungCount;
 import aloof.proto.SnapshotRecord;
+import com.fasterxml.jackson.annotation.JsonPropertyDescription;
 import java.io.StringWriter;
+import java.lang.reflect.RecordComponent;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -15,134 +17,177 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.ObjectWriteContext;
 import tools.jackson.core.json.JsonFactory;
 
-/** Runs and snapshots as JSON, for the command line and the HTTP API. Callers may add fields. */
+/**
+ * Runs and snapshots as JSON, for the command line and the HTTP API. The API's description is made
+ * from these records. A null field is left out.
+ */
 public final class RunJson {
   private static final JsonFactory JSON = new JsonFactory();
+
+  public record Run(
+      String run,
+      RunRecord.Status status,
+      long snapshot,
+      long records,
+      int top,
+      int neighbors,
+      Question.Method method,
+      boolean cold,
+      @JsonPropertyDescription("From the request to the end.") double seconds,
+      int rounds,
+      @JsonPropertyDescription("SHA-256 of a committed list.") @Nullable String digest,
+      @JsonPropertyDescription("Why there is no list.") @Nullable String reason,
+      @JsonPropertyDescription("The unreachable banks or, if there are none, the busy ones.")
+          @Nullable List<String> waitingFor,
+      @JsonPropertyDescription("What an audit checks. It ends as passed or failed, with no list.")
+          @Nullable Audited audit,
+      String requestedBy,
+      Instant requestedAt,
+      Instant deadline,
+      @Nullable Instant endedAt,
+      @JsonPropertyDescription("Up to the commit's proposal: without its replication and delivery.")
+          long crossSiteBytes,
+      @JsonPropertyDescription("The part of crossSiteBytes between the coordinators.")
+          long replicationBytes,
+      long disclosedRecords,
+      List<BankShare> banks,
+      @JsonPropertyDescription("The cut-off after each round that had one.") List<Double> cutoffs,
+      List<Rung> rungs,
+      List<Phase> phases,
+      @Nullable Instant snapshotAt,
+      @JsonPropertyDescription("The banks of the snapshot.") @Nullable List<String> members,
+      @JsonPropertyDescription("Only in a committed result.") @Nullable List<Outlier> outliers) {}
+
+  public record Audited(String run, long sample) {}
+
+  public record BankShare(
+      String bank, long records, long bytesSent, long bytesReceived, long disclosedRecords) {}
+
+  public record Rung(String name, long settled, long open, double seconds) {}
+
+  public record Phase(String name, double seconds) {}
+
+  public record Outlier(int rank, String bank, String id, double score) {}
+
+  public record Snapshot(
+      long snapshot,
+      SnapshotRecord.State status,
+      Instant requestedAt,
+      List<BankPosition> banks,
+      List<String> waitingFor) {}
+
+  public record BankPosition(String bank, long position) {}
 
   private RunJson() {}
 
   /** Only a committed run has {@code outliers}. */
-  public static Map<String, Object> of(RunResult result) {
-    Map<String, Object> json = summary(result.run());
-    if (result.committed()) {
-      List<Object> outliers = new ArrayList<>();
-      for (Entry entry : result.list()) {
-        outliers.add(
-            object(
-                "rank", outliers.size() + 1,
-                "bank", entry.bank(),
-                "id", result.id(entry),
-                "score", entry.score()));
-      }
-      json.put("outliers", outliers);
+  public static Run of(RunResult result) {
+    List<Outlier> outliers = new ArrayList<>();
+    for (Entry entry : result.list()) {
+      outliers.add(new Outlier(outliers.size() + 1, entry.bank(), result.id(entry), entry.score()));
     }
-    return json;
+    return describe(result.run(), null, result.committed() ? outliers : null);
   }
 
-  public static Map<String, Object> summary(RunRecord run) {
+  public static Run summary(RunRecord run) {
+    return describe(run, null, null);
+  }
+
+  /** With the time and the banks of the run's snapshot, if that is known. */
+  public static Run summary(RunRecord run, @Nullable SnapshotRecord snapshot) {
+    return describe(run, snapshot, null);
+  }
+
+  private static Run describe(
+      RunRecord run, @Nullable SnapshotRecord snapshot, @Nullable List<Outlier> outliers) {
     Question question = run.getQuestion();
     Progress progress = run.getTally().getProgress();
-    Map<String, Object> json =
-        object(
-            "run", Long.toString(question.getRun()),
-            "status", word(run.getStatus()),
-            "snapshot", question.getSnapshot(),
-            "records", RunResult.records(run),
-            "top", question.getTop(),
-            "neighbors", question.getNeighbors(),
-            "method", word(question.getMethod()),
-            "cold", question.getCold(),
-            "seconds", RunResult.seconds(run),
-            "rounds", progress.getRound());
-    if (run.getStatus() == RunRecord.Status.COMMITTED) {
-      json.put("digest", run.getDigest());
-    } else {
-      if (!run.getReason().isEmpty()) {
-        json.put("reason", run.getReason());
-      }
-      json.put("waitingFor", run.getWaitingForList());
-    }
-    if (question.hasAudit()) {
-      json.put(
-          "audit",
-          object(
-              "run",
-              Long.toString(question.getAudit().getRun()),
-              "sample",
-              question.getAudit().getSample()));
-    }
-    json.put("requestedBy", run.getRequestedBy());
-    json.put("requestedAt", time(run.getRequestedAt()));
-    json.put("deadline", time(run.getDeadline()));
-    if (run.getStatus() != RunRecord.Status.RUNNING) {
-      json.put("endedAt", time(run.getEndedAt()));
-    }
-    json.put("crossSiteBytes", RunResult.crossSiteBytes(run));
-    json.put("replicationBytes", run.getTally().getReplicationBytes());
-    json.put("disclosedRecords", RunResult.disclosedRecords(run));
-    json.put("banks", run.getTally().getBanksList().stream().map(RunJson::bank).toList());
-    json.put("cutoffs", progress.getCutoffsList());
-    json.put("rungs", progress.getRungsList().stream().map(RunJson::rung).toList());
-    json.put(
-        "phases",
-        progress.getPhasesList().stream()
-            .map(phase -> object("name", phase.getName(), "seconds", phase.getSeconds()))
-            .toList());
-    return json;
+    boolean committed = run.getStatus() == RunRecord.Status.COMMITTED;
+    return new Run(
+        Long.toString(question.getRun()),
+        run.getStatus(),
+        question.getSnapshot(),
+        RunResult.records(run),
+        question.getTop(),
+        question.getNeighbors(),
+        question.getMethod(),
+        question.getCold(),
+        RunResult.seconds(run),
+        progress.getRound(),
+        committed ? run.getDigest() : null,
+        committed || run.getReason().isEmpty() ? null : run.getReason(),
+        committed ? null : run.getWaitingForList(),
+        question.hasAudit()
+            ? new Audited(
+                Long.toString(question.getAudit().getRun()), question.getAudit().getSample())
+            : null,
+        run.getRequestedBy(),
+        Instant.ofEpochMilli(run.getRequestedAt()),
+        Instant.ofEpochMilli(run.getDeadline()),
+        run.getStatus() == RunRecord.Status.RUNNING ? null : Instant.ofEpochMilli(run.getEndedAt()),
+        RunResult.crossSiteBytes(run),
+        run.getTally().getReplicationBytes(),
+        RunResult.disclosedRecords(run),
+        run.getTally().getBanksList().stream().map(RunJson::bank).toList(),
+        progress.getCutoffsList(),
+        progress.getRungsList().stream().map(RunJson::rung).toList(),
+        progress.getPhasesList().stream().map(p -> new Phase(p.getName(), p.getSeconds())).toList(),
+        snapshot == null ? null : Instant.ofEpochMilli(snapshot.getRequestedAt()),
+        snapshot == null ? null : snapshot.getBanksList(),
+        outliers);
   }
 
-  public static Map<String, Object> of(SnapshotRecord snapshot) {
-    List<Object> banks = new ArrayList<>();
-    for (int i = 0; i < snapshot.getPositionsCount(); i++) {
-      banks.add(object("bank", snapshot.getBanks(i), "position", snapshot.getPositions(i)));
-    }
-    return object(
-        "snapshot", snapshot.getVersion(),
-        "status", word(snapshot.getState()),
-        "requestedAt", time(snapshot.getRequestedAt()),
-        "banks", banks,
-        "waitingFor", snapshot.getWaitingForList());
+  public static Snapshot of(SnapshotRecord snapshot) {
+    return new Snapshot(
+        snapshot.getVersion(),
+        snapshot.getState(),
+        Instant.ofEpochMilli(snapshot.getRequestedAt()),
+        IntStream.range(0, snapshot.getPositionsCount())
+            .mapToObj(i -> new BankPosition(snapshot.getBanks(i), snapshot.getPositions(i)))
+            .toList(),
+        snapshot.getWaitingForList());
   }
 
-  private static Map<String, Object> bank(BankTally bank) {
-    return object(
-        "bank", bank.getBank(),
-        "records", bank.getRecords(),
-        "bytesSent", bank.getBytesSent(),
-        "bytesReceived", bank.getBytesReceived(),
-        "disclosedRecords", bank.getDisclosedRecords());
+  private static BankShare bank(BankTally bank) {
+    return new BankShare(
+        bank.getBank(),
+        bank.getRecords(),
+        bank.getBytesSent(),
+        bank.getBytesReceived(),
+        bank.getDisclosedRecords());
   }
 
-  private static Map<String, Object> rung(RungCount rung) {
-    return object(
-        "name", rung.getName(),
-        "settled", rung.getSettled(),
-        "open", rung.getOpen(),
-        "seconds", rung.getSeconds());
+  private static Rung rung(RungCount rung) {
+    return new Rung(rung.getName(), rung.getSettled(), rung.getOpen(), rung.getSeconds());
   }
 
   public static String word(Enum<?> value) {
     return value.name().toLowerCase(Locale.ROOT);
   }
 
-  private static String time(long millis) {
-    return Instant.ofEpochMilli(millis).toString();
-  }
-
-  private static Map<String, Object> object(Object... namesAndValues) {
-    Map<String, Object> object = new LinkedHashMap<>();
-    for (int i = 0; i < namesAndValues.length; i += 2) {
-      object.put((String) namesAndValues[i], namesAndValues[i + 1]);
+  /** A public record's fields that are not null, in order. Callers may add to them. */
+  public static Map<String, Object> fields(Record record) {
+    Map<String, Object> fields = new LinkedHashMap<>();
+    for (RecordComponent component : record.getClass().getRecordComponents()) {
+      try {
+        Object value = component.getAccessor().invoke(record);
+        if (value != null) {
+          fields.put(component.getName(), value);
+        }
+      } catch (ReflectiveOperationException e) {
+        throw new IllegalArgumentException(e);
+      }
     }
-    return object;
+    return fields;
   }
 
-  /** Writes maps, lists and plain values. Jackson's mapper would double a command's start-up. */
+  /** Writes records, maps, lists and values. Jackson's mapper would double a command's start-up. */
   public static String text(Object tree) {
     StringWriter text = new StringWriter();
     try (JsonGenerator out = JSON.createGenerator(ObjectWriteContext.empty(), text)) {
@@ -154,6 +199,7 @@ public final class RunJson {
   private static void write(@Nullable Object value, JsonGenerator out) {
     switch (value) {
       case null -> out.writeNull();
+      case Record record -> write(fields(record), out);
       case Map<?, ?> map -> {
         out.writeStartObject();
         map.forEach((name, field) -> write(field, out.writeName(String.valueOf(name))));
@@ -164,6 +210,7 @@ public final class RunJson {
         list.forEach(element -> write(element, out));
         out.writeEndArray();
       }
+      case Enum<?> constant -> out.writeString(word(constant));
       case Double number -> out.writeNumber(number);
       case Number number -> out.writeNumber(number.longValue());
       case Boolean flag -> out.writeBoolean(flag);

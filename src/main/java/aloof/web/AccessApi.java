@@ -9,11 +9,11 @@ import aloof.proto.StoredToken;
 import aloof.proto.TokenRevocation;
 import aloof.task.Scheduler;
 import aloof.web.HttpLimits.Rate;
+import com.fasterxml.jackson.annotation.JsonPropertyDescription;
 import io.helidon.http.Status;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -27,25 +27,30 @@ record AccessApi(String bank, WebState state, Authenticator authenticator, Sched
   record Identity(String bank, Account account) {}
 
   record TokenRequest(
-      @Nullable String name, @Nullable List<StaffRole> roles, @Nullable Integer expiresInDays) {}
+      @JsonPropertyDescription("Its holder, in up to 100 characters.") String name,
+      List<StaffRole> roles,
+      @JsonPropertyDescription("1 to 3,650. By default it never expires.")
+          @Nullable Integer expiresInDays) {}
 
-  record NewToken(String token, Account account) {}
+  record NewToken(@JsonPropertyDescription("The secret.") String token, Account account) {}
+
+  record IssuedTokens(List<Account> tokens) {}
 
   List<Route> routes() {
     return List.of(
         Route.of("POST /v1/login", "Checks a token and says whose it is.")
-            .body("Login")
-            .answers("Identity", this::login),
+            .body(Login.class)
+            .answers(Identity.class, this::login),
         Route.of("GET /v1/me", "Says whose token this is.", StaffRole.values())
-            .answers("Identity", call -> new Identity(bank, call.account())),
+            .answers(Identity.class, call -> new Identity(bank, call.account())),
         Route.of("GET /v1/tokens", "Lists all tokens ever issued here.", OPERATOR, AUDITOR)
-            .answers("Tokens", _ -> tokens()),
+            .answers(IssuedTokens.class, _ -> tokens()),
         Route.of("POST /v1/tokens", "Issues a token. Its secret is shown only once.", OPERATOR)
-            .body("TokenRequest")
+            .body(TokenRequest.class)
             .status(Status.CREATED_201)
-            .answers("NewToken", this::create),
+            .answers(NewToken.class, this::create),
         Route.of("DELETE /v1/tokens/{token}", "Revokes a token for good.", OPERATOR)
-            .answers("Account", this::revoke));
+            .answers(Account.class, this::revoke));
   }
 
   private Identity login(Call call) {
@@ -59,21 +64,21 @@ record AccessApi(String bank, WebState state, Authenticator authenticator, Sched
     return new Identity(bank, account.get());
   }
 
-  private Object tokens() {
+  private IssuedTokens tokens() {
     state.freshness.current();
-    return Map.of("tokens", state.accounts.all());
+    return new IssuedTokens(state.accounts.all());
   }
 
   private NewToken create(Call call) {
     TokenRequest request = call.json(TokenRequest.class);
-    String name = Objects.requireNonNullElse(request.name(), "").strip();
+    String name = request.name().strip();
     if (name.isEmpty()
         || name.length() > HttpLimits.NAME_CHARACTERS
         || name.chars().anyMatch(Character::isISOControl)) {
       throw new Refusal("A token needs its holder's name: 1 to 100 printable characters.");
     }
     List<StaffRole> roles = request.roles();
-    if (roles == null || roles.isEmpty() || roles.stream().anyMatch(Objects::isNull)) {
+    if (roles.isEmpty() || roles.stream().anyMatch(Objects::isNull)) {
       throw new Refusal("A token needs roles: analyst, loader, operator or auditor.");
     }
     String secret = Tokens.generate();

@@ -1,12 +1,13 @@
 package aloof.web;
 
+import com.fasterxml.jackson.annotation.JsonPropertyDescription;
 import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A token without its secret. The token named in the config file has no creation time. */
 record Account(
-    String id,
+    @JsonPropertyDescription("Names the token without revealing it.") String id,
     String name,
     List<StaffRole> roles,
     @Nullable String createdBy,

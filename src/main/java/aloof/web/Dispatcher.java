@@ -50,7 +50,7 @@ final class Dispatcher {
     Optional<Route> asked =
         here.stream().filter(route -> route.method().equals(request.prologue().method())).findAny();
     if (asked.isPresent() && asked.get().roles().isEmpty()) {
-      return run(asked.get(), new Call(asked.get(), request, null));
+      return asked.get().handler().apply(new Call(asked.get(), request, null));
     }
     Account account = authenticator.identify(token(request)).orElseThrow(Authenticator::stranger);
     if (here.isEmpty()) {
@@ -67,12 +67,7 @@ final class Dispatcher {
       throw new Problem(Status.FORBIDDEN_403, "This needs the role " + roles + ".");
     }
     authenticator.charge(route.rate(), account.id());
-    return run(route, new Call(route, request, account));
-  }
-
-  private static Reply run(Route route, Call call) {
-    Object result = route.handler().apply(call);
-    return result instanceof Reply reply ? reply : Reply.json(result).with(route.status());
+    return route.handler().apply(new Call(route, request, account));
   }
 
   private static String token(ServerRequest request) {

@@ -3,10 +3,15 @@ package aloof.web;
 import aloof.model.Refusal;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.base.Throwables;
+import java.lang.reflect.Field;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.EnumNamingStrategies;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.MapperFeature;
+import tools.jackson.databind.cfg.EnumFeature;
 import tools.jackson.databind.exc.UnrecognizedPropertyException;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -18,18 +23,35 @@ final class Json {
               inclusion -> inclusion.withValueInclusion(JsonInclude.Include.NON_NULL))
           .enable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
           .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+          .enumNamingStrategy(EnumNamingStrategies.KEBAB_CASE)
+          .enable(EnumFeature.FAIL_ON_NUMBERS_FOR_ENUMS)
           .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
           .disable(MapperFeature.ALLOW_COERCION_OF_SCALARS)
           .build();
 
   private Json() {}
 
+  /** Whether a record's field may be absent. */
+  static boolean optional(Field field) {
+    return field.getAnnotatedType().isAnnotationPresent(Nullable.class);
+  }
+
+  private static <T> T complete(T value) {
+    JsonNode present = MAPPER.valueToTree(value);
+    for (Field field : value.getClass().getDeclaredFields()) {
+      if (!optional(field) && !present.has(field.getName())) {
+        throw new Refusal("The field '" + field.getName() + "' is missing.");
+      }
+    }
+    return value;
+  }
+
   /** Jackson's own messages quote the input and name classes, so they are not passed on. */
   static <T> T read(byte[] bytes, Class<T> type) {
     try {
       T value = MAPPER.readValue(bytes, type);
       if (value != null) {
-        return value;
+        return complete(value);
       }
     } catch (UnrecognizedPropertyException e) {
       throw new Refusal("This request has no field '" + e.getPropertyName() + "'.");

@@ -4,13 +4,9 @@ import static aloof.web.StaffRole.LOADER;
 import static aloof.web.StaffRole.OPERATOR;
 
 import aloof.ingest.Receipt;
-import aloof.proto.LoadReceipt;
 import aloof.storage.catalog.Bank;
 import aloof.web.Route.Parameter;
-import java.time.Instant;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 
 /** The bank's loads, and loading or deleting by an uploaded file. */
 record LoadApi(Bank bank, Uploads uploads) {
@@ -26,35 +22,28 @@ record LoadApi(Bank bank, Uploads uploads) {
       Parameter.optional(
           "timeFormat", "string", "epoch-seconds, epoch-millis or a pattern; by default ISO 8601.");
 
+  record Loads(List<Receipt.Json> loads) {}
+
   List<Route> routes() {
     return List.of(
         Route.of("GET /v1/loads", "Lists this bank's loads, newest first.", LOADER, OPERATOR)
             .query(Route.OFFSET, Route.LIMIT)
-            .answers("Loads", this::list),
+            .answers(Loads.class, this::list),
         Route.of("POST /v1/loads", "Loads a Parquet or CSV file, all or nothing.", LOADER)
             .query(Route.KEY, DRY_RUN, STRICT, ID_COLUMN, TIME_COLUMN, TIME_FORMAT)
-            .body(Route.FILE)
-            .answers("Receipt", call -> upload(call, false)),
+            .upload()
+            .answers(Receipt.Json.class, call -> upload(call, false)),
         Route.of("POST /v1/deletions", "Removes a file's ids from later snapshots.", LOADER)
             .query(Route.KEY, DRY_RUN, ID_COLUMN)
-            .body(Route.FILE)
-            .answers("Receipt", call -> upload(call, true)));
+            .upload()
+            .answers(Receipt.Json.class, call -> upload(call, true)));
   }
 
-  private Object list(Call call) {
-    return Map.of(
-        "loads", call.page(bank.loads(call.pageEnd())).stream().map(LoadApi::describe).toList());
+  private Loads list(Call call) {
+    return new Loads(call.page(bank.loads(call.pageEnd())).stream().map(Receipt::listed).toList());
   }
 
-  private static Map<String, Object> describe(LoadReceipt load) {
-    var json = new LinkedHashMap<>(new Receipt(load.getRows(), 0, List.of(), load).json());
-    // Only the loader knew these.
-    List.of("read", "rejected", "warnings").forEach(json::remove);
-    json.put("at", Instant.ofEpochMilli(load.getTimeMillis()));
-    return json;
-  }
-
-  private Object upload(Call call, boolean delete) {
+  private Receipt.Json upload(Call call, boolean delete) {
     return uploads.load(
         call,
         new UploadProcess.Options(

@@ -8,7 +8,7 @@ import java.util.regex.Pattern;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
-/** Writes the OpenAPI document from the routes, and from the bodies' shapes in schemas.json. */
+/** Writes the OpenAPI document from the routes and the types that they name. */
 final class OpenApi {
   private static final Pattern VARIABLE = Pattern.compile("\\{(\\w+)}");
 
@@ -21,9 +21,10 @@ final class OpenApi {
         .put("title", "aloof")
         .put("version", "1")
         .put("description", "One bank's view of the consortium. " + HttpLimits.describe());
+    JsonSchemas schemas = new JsonSchemas();
     ObjectNode paths = document.putObject("paths");
     for (Route route : routes) {
-      describe(route, paths.withObjectProperty(route.path()).putObject(method(route)));
+      describe(route, paths.withObjectProperty(route.path()).putObject(method(route)), schemas);
     }
     ObjectNode components = document.putObject("components");
     components
@@ -31,11 +32,11 @@ final class OpenApi {
         .putObject("token")
         .put("type", "http")
         .put("scheme", "bearer");
-    components.set("schemas", Json.MAPPER.readTree(Pages.resource("schemas.json")));
+    components.set("schemas", schemas.definitions());
     return document;
   }
 
-  private static void describe(Route route, ObjectNode operation) {
+  private static void describe(Route route, ObjectNode operation, JsonSchemas schemas) {
     operation.put("operationId", operationId(route)).put("summary", route.summary());
     ArrayNode security = operation.putArray("security");
     // Each requirement is an alternative, and OpenAPI 3.1 lets it name a role.
@@ -49,18 +50,22 @@ final class OpenApi {
       ObjectNode body = operation.putObject("requestBody").put("required", true);
       body.putObject("content").putObject("application/octet-stream");
     } else if (route.request() != null) {
-      refer(operation.putObject("requestBody").put("required", true), route.request());
+      refer(
+          operation.putObject("requestBody").put("required", true), schemas.refer(route.request()));
     }
     ObjectNode responses = operation.putObject("responses");
     ObjectNode success = responses.putObject(route.status().codeText());
-    refer(success.put("description", route.status().reasonPhrase()), route.response());
+    refer(
+        success.put("description", route.status().reasonPhrase()), schemas.refer(route.response()));
     if (route.alsoCsv()) {
       success.withObjectProperty("content").putObject("text/csv");
     }
     String errors =
         "400 bad input, 401 no valid token, 403 wrong role, 404 not found, 409 not possible in this"
             + " state, 411 no Content-Length, 413 body too large, 429 too many requests, 503 try again or another member.";
-    refer(responses.putObject("default").put("description", errors), "Error");
+    refer(
+        responses.putObject("default").put("description", errors),
+        schemas.refer(Reply.Failure.class));
   }
 
   private static void add(ArrayNode parameters, String place, Route.Parameter parameter) {
@@ -74,11 +79,8 @@ final class OpenApi {
         .put("type", parameter.type());
   }
 
-  private static void refer(ObjectNode body, String schema) {
-    body.putObject("content")
-        .putObject(Reply.JSON)
-        .putObject("schema")
-        .put("$ref", "#/components/schemas/" + schema);
+  private static void refer(ObjectNode body, ObjectNode schema) {
+    body.putObject("content").putObject(Reply.JSON).set("schema", schema);
   }
 
   private static String method(Route route) {

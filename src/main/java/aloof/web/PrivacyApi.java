@@ -42,21 +42,21 @@ record PrivacyApi(Gateway gateway, Freshness freshness) {
     return List.of(
         Route.of("GET /v1/disclosures", "Counts the records that left, by run and ever.", AUDITOR)
             .query(Route.OFFSET, Route.LIMIT)
-            .answers("DisclosureTotals", this::totals),
+            .answers(Totals.class, this::totals),
         Route.of("GET /v1/disclosures/record", "Says whether a record ever left.", AUDITOR)
             .query(Route.ID)
-            .answers("RecordHistory", this::history),
+            .answers(RecordHistory.class, this::history),
         Route.of("GET /v1/disclosures/runs/{run}", "Exports what left in one run.", AUDITOR)
             .export()
-            .answers("RunLog", this::export),
+            .replies(RunLog.class, this::export),
         Route.of(
                 "GET /v1/cap", "Shows the most records that may leave in a run.", AUDITOR, OPERATOR)
-            .answers("Cap", _ -> cap()),
+            .answers(Cap.class, _ -> cap()),
         Route.of("PUT /v1/cap", "Sets this bank's cap.", AUDITOR)
-            .body("Cap")
-            .answers("Cap", this::setCap),
+            .body(Cap.class)
+            .answers(Cap.class, this::setCap),
         Route.of("DELETE /v1/cap", "Returns to the cap that the bank started with.", AUDITOR)
-            .answers("Cap", _ -> change(OptionalLong.empty())));
+            .answers(Cap.class, _ -> change(OptionalLong.empty())));
   }
 
   private Disclosures log() {

@@ -1,5 +1,6 @@
 package aloof.web;
 
+import com.fasterxml.jackson.annotation.JsonPropertyDescription;
 import io.helidon.http.HeaderNames;
 import io.helidon.http.Method;
 import io.helidon.http.Status;
@@ -35,6 +36,8 @@ record Reply(
 
   private static final Pattern GZIP = Pattern.compile("gzip(?!\\s*;\\s*q=0(\\.0*)?\\s*(,|$))");
 
+  record Failure(@JsonPropertyDescription("One sentence for the user.") String error) {}
+
   static Reply of(String type, byte[] body) {
     return new Reply(Status.OK_200, type, body, null, null);
   }
@@ -44,7 +47,7 @@ record Reply(
   }
 
   static Reply error(Status status, String message) {
-    return json(Map.of("error", message)).with(status);
+    return json(new Failure(message)).with(status);
   }
 
   Reply with(Status other) {

@@ -4,6 +4,7 @@ import static aloof.web.StaffRole.ANALYST;
 
 import aloof.gateway.Gateway;
 import aloof.ledger.RunJson;
+import aloof.ledger.RunJson.Run;
 import aloof.proto.RunRecord;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
@@ -33,14 +34,14 @@ final class ResultApi {
   List<Route> routes() {
     return List.of(
         Route.of("GET /v1/results/latest", "Gives the newest committed run and its list.", ANALYST)
-            .answers("Run", _ -> result(runs.named("latest"))),
+            .replies(Run.class, _ -> result(runs.named("latest"))),
         Route.of("GET /v1/results/{run}", "Gives a run, with its list if committed.", ANALYST)
-            .answers("Run", call -> result(runs.named(call))));
+            .replies(Run.class, call -> result(runs.named(call))));
   }
 
-  private Object result(RunRecord run) {
+  private Reply result(RunRecord run) {
     return run.getStatus() == RunRecord.Status.COMMITTED
         ? committed.getUnchecked(Runs.id(run))
-        : runs.summary(run);
+        : Reply.json(runs.summary(run));
   }
 }

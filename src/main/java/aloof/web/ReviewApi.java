@@ -6,6 +6,7 @@ import static aloof.web.Comparison.STILL;
 import static aloof.web.StaffRole.ANALYST;
 
 import aloof.gateway.Gateway;
+import aloof.ledger.RunJson.Run;
 import aloof.model.Entry;
 import aloof.model.RecordId;
 import aloof.proto.Explanation;
@@ -43,8 +44,8 @@ record ReviewApi(Gateway gateway, Runs runs, Reviews reviews) {
           "verdict", "string", "Only own records marked fraud, benign or bad-data, or with none.");
 
   record Review(
-      Map<String, Object> run,
-      @Nullable Map<String, Object> previous,
+      Run run,
+      @Nullable Run previous,
       double cutoff,
       Map<String, Long> counts,
       String explanations,
@@ -63,15 +64,15 @@ record ReviewApi(Gateway gateway, Runs runs, Reviews reviews) {
     return List.of(
         Route.of("GET /v1/results/{run}/review", "Gives a page of the analyst's list.", ANALYST)
             .query(SINCE, BANK, CHANGE, VERDICT, Route.OFFSET, Route.LIMIT)
-            .answers("Review", call -> review(call, call::page, Duration.ZERO)),
+            .answers(Review.class, call -> review(call, call::page, Duration.ZERO)),
         Route.of("GET /v1/results/{run}/export", "Exports the analyst's list.", ANALYST)
             .query(SINCE, BANK, CHANGE, VERDICT)
             .export()
-            .answers("Review", this::export),
+            .replies(Review.class, this::export),
         Route.of("GET /v1/results/{run}/record", "Explains an own record, listed or not.", ANALYST)
             .query(Route.ID, SINCE)
             .costly()
-            .answers("OwnRecord", this::ownRecord));
+            .answers(OwnRecord.class, this::ownRecord));
   }
 
   private Compared compared(Call call) {
@@ -122,7 +123,7 @@ record ReviewApi(Gateway gateway, Runs runs, Reviews reviews) {
 
   private Reply export(Call call) {
     Review review = review(call, all -> all, EXPORT_PATIENCE);
-    String name = "aloof-run-" + review.run().get("run");
+    String name = "aloof-run-" + review.run().run();
     return Csv.export(call, name, Row.COLUMNS, review.rows(), review);
   }
 

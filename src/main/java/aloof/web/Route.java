@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
  * made from it, so the two can't disagree about paths, parameters or roles.
  *
  * @param roles any one of them admits; none means that the operation needs no login
- * @param request the body's name in schemas.json, {@link #FILE}, or null for no body
- * @param handler returns a {@link Reply}, or a value to send as JSON
+ * @param request the type of its JSON body, {@link #FILE}, or null for no body
+ * @param response the type of its JSON answer
  */
 record Route(
     Method method,
@@ -24,12 +24,12 @@ record Route(
     List<StaffRole> roles,
     Rate rate,
     List<Parameter> query,
-    @Nullable String request,
+    @Nullable Class<?> request,
     Status status,
-    String response,
+    Class<?> response,
     boolean alsoCsv,
-    Function<Call, Object> handler) {
-  static final String FILE = "File";
+    Function<Call, Reply> handler) {
+  static final Class<?> FILE = byte[].class;
 
   /** A query parameter, with its JSON Schema type. */
   record Parameter(String name, String type, boolean required, String description) {
@@ -62,7 +62,7 @@ record Route(
     private final List<StaffRole> roles;
     private final List<Parameter> query = new ArrayList<>();
     private Rate rate;
-    private @Nullable String request;
+    private @Nullable Class<?> request;
     private Status status = Status.OK_200;
     private boolean alsoCsv;
 
@@ -79,8 +79,13 @@ record Route(
       return this;
     }
 
-    Builder body(String schema) {
-      request = schema;
+    Builder body(Class<? extends Record> type) {
+      request = type;
+      return this;
+    }
+
+    Builder upload() {
+      request = FILE;
       return this;
     }
 
@@ -101,7 +106,12 @@ record Route(
       return costly().query(Csv.FORMAT);
     }
 
-    Route answers(String schema, Function<Call, Object> handler) {
+    <T extends Record> Route answers(Class<T> type, Function<Call, T> handler) {
+      return replies(type, call -> Reply.json(handler.apply(call)).with(status));
+    }
+
+    /** For an answer that is kept encoded, or is a download. */
+    Route replies(Class<? extends Record> type, Function<Call, Reply> handler) {
       return new Route(
           method,
           path,
@@ -111,7 +121,7 @@ record Route(
           List.copyOf(query),
           request,
           status,
-          schema,
+          type,
           alsoCsv,
           handler);
     }

@@ -3,6 +3,7 @@ package aloof.web;
 import aloof.model.Schema;
 import aloof.proto.Explanation;
 import aloof.web.Csv.Column;
+import com.fasterxml.jackson.annotation.JsonTypeName;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -27,6 +28,7 @@ record Row(
    * @param typical the mean of the record's own-bank neighbors, in the value's units
    * @param share this feature's part of the squared distances to them
    */
+  @JsonTypeName("FeatureValue")
   record Feature(String name, double value, double typical, double share) {}
 
   static final List<Column<Row>> COLUMNS =

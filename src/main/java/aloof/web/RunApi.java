@@ -6,16 +6,18 @@ import static java.util.Objects.requireNonNullElse;
 
 import aloof.gateway.Gateway;
 import aloof.ledger.RunJson;
+import aloof.ledger.RunJson.Run;
+import aloof.ledger.RunJson.Snapshot;
 import aloof.model.Limits;
 import aloof.model.Refusal;
 import aloof.model.Unavailable;
 import aloof.proto.Question;
 import aloof.proto.RunRecord;
 import aloof.proto.SnapshotRecord;
+import com.fasterxml.jackson.annotation.JsonPropertyDescription;
 import io.helidon.http.Status;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Runs and snapshots. Reading is local; starting and cancelling ask the coordinators. */
@@ -25,46 +27,51 @@ record RunApi(Gateway gateway, Runs runs) {
   private static final long MAX_DEADLINE_SECONDS = Duration.ofDays(7).toSeconds();
 
   record RunRequest(
-      @Nullable Long snapshot,
-      @Nullable Integer top,
-      @Nullable Integer neighbors,
-      @Nullable Long deadlineSeconds,
-      @Nullable String method,
+      @JsonPropertyDescription("By default a new one is cut.") @Nullable Long snapshot,
+      @JsonPropertyDescription("1 to 100,000, by default 1,000.") @Nullable Integer top,
+      @JsonPropertyDescription("1 to 1,000, by default 50.") @Nullable Integer neighbors,
+      @JsonPropertyDescription("Up to a week, by default six hours.")
+          @Nullable Long deadlineSeconds,
+      @JsonPropertyDescription("ladder (the default) or classic.") @Nullable String method,
       @Nullable Boolean cold) {}
+
+  record RunList(List<Run> runs) {}
+
+  record Snapshots(List<Snapshot> snapshots) {}
 
   List<Route> routes() {
     return List.of(
         Route.of("GET /v1/runs", "Lists runs, newest first.", StaffRole.values())
             .query(Route.OFFSET, Route.LIMIT)
-            .answers("Runs", this::list),
+            .answers(RunList.class, this::list),
         Route.of("POST /v1/runs", "Starts a run and returns at once.", OPERATOR)
             .query(Route.KEY)
-            .body("RunRequest")
+            .body(RunRequest.class)
             .status(Status.ACCEPTED_202)
-            .answers("Run", this::start),
+            .answers(Run.class, this::start),
         Route.of("GET /v1/runs/{run}", "Shows a run, live while it lasts.", StaffRole.values())
-            .answers("Run", call -> runs.summary(runs.named(call))),
+            .answers(Run.class, call -> runs.summary(runs.named(call))),
         Route.of("POST /v1/runs/{run}/cancel", "Cancels a run.", OPERATOR)
-            .answers("Run", this::cancel),
+            .answers(Run.class, this::cancel),
         Route.of("GET /v1/snapshots", "Lists snapshots, newest first.", StaffRole.values())
             .query(Route.OFFSET, Route.LIMIT)
-            .answers("Snapshots", this::snapshots),
+            .answers(Snapshots.class, this::snapshots),
         Route.of("POST /v1/snapshots", "Cuts a snapshot of all banks.", LOADER, OPERATOR)
             .query(Route.KEY)
             .status(Status.CREATED_201)
-            .answers("Snapshot", this::cut));
+            .answers(Snapshot.class, this::cut));
   }
 
-  private Object list(Call call) {
-    return Map.of("runs", runs.summaries(call.page(gateway.history().runs(call.pageEnd()))));
+  private RunList list(Call call) {
+    return new RunList(runs.summaries(call.page(gateway.history().runs(call.pageEnd()))));
   }
 
-  private Object snapshots(Call call) {
+  private Snapshots snapshots(Call call) {
     List<SnapshotRecord> page = call.page(gateway.history().snapshots(call.pageEnd()));
-    return Map.of("snapshots", page.stream().map(RunJson::of).toList());
+    return new Snapshots(page.stream().map(RunJson::of).toList());
   }
 
-  private Object start(Call call) {
+  private Run start(Call call) {
     RunRequest request = call.json(RunRequest.class);
     long seconds = requireNonNullElse(request.deadlineSeconds(), DEFAULT_DEADLINE_SECONDS);
     if (seconds < 1 || seconds > MAX_DEADLINE_SECONDS) {
@@ -85,16 +92,16 @@ record RunApi(Gateway gateway, Runs runs) {
     return copied(gateway.consortium().start(key(call), question, Duration.ofSeconds(seconds)));
   }
 
-  private Object cancel(Call call) {
+  private Run cancel(Call call) {
     return copied(gateway.consortium().cancel(Runs.id(runs.named(call))));
   }
 
-  private Object copied(RunRecord run) {
+  private Run copied(RunRecord run) {
     runs.awaitCopy(run.getRevision());
     return runs.summary(run);
   }
 
-  private Object cut(Call call) {
+  private Snapshot cut(Call call) {
     SnapshotRecord snapshot = gateway.consortium().snapshot(key(call), SNAPSHOT_DEADLINE);
     if (snapshot.getState() == SnapshotRecord.State.ABANDONED) {
       throw new Unavailable(

@@ -2,16 +2,14 @@ package aloof.web;
 
 import aloof.gateway.Gateway;
 import aloof.ledger.RunJson;
+import aloof.ledger.RunJson.Run;
 import aloof.proto.RunRecord;
 import aloof.proto.SnapshotRecord;
 import aloof.task.Scheduler;
 import com.google.common.primitives.Longs;
 import io.helidon.http.Status;
 import java.time.Duration;
-import java.time.Instant;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 
 /** Finds and describes runs in the bank's own copy of the history. */
@@ -61,22 +59,15 @@ record Runs(Gateway gateway, Freshness freshness, Scheduler scheduler) {
   }
 
   /** The contract's object without the list, and with live figures while the run lasts. */
-  Map<String, Object> summary(RunRecord run) {
+  Run summary(RunRecord run) {
     RunRecord newest =
         run.getStatus() != RunRecord.Status.RUNNING
             ? run
             : gateway.live().stream().filter(live -> id(live) == id(run)).findAny().orElse(run);
-    Map<String, Object> json = new LinkedHashMap<>(RunJson.summary(newest));
-    snapshot(run)
-        .ifPresent(
-            snapshot -> {
-              json.put("snapshotAt", Instant.ofEpochMilli(snapshot.getRequestedAt()));
-              json.put("members", snapshot.getBanksList());
-            });
-    return json;
+    return RunJson.summary(newest, snapshot(run).orElse(null));
   }
 
-  List<Map<String, Object>> summaries(List<RunRecord> runs) {
+  List<Run> summaries(List<RunRecord> runs) {
     return runs.stream().map(this::summary).toList();
   }
 

@@ -1,13 +1,14 @@
 package aloof.web;
 
 import aloof.gateway.Gateway;
+import aloof.ledger.RunJson.Run;
 import aloof.model.Schema;
 import aloof.proto.BankHealth;
 import aloof.storage.catalog.Bank;
 import aloof.task.Scheduler;
+import com.fasterxml.jackson.annotation.JsonPropertyDescription;
 import java.time.Instant;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** How the bank and the nightly run stand. */
@@ -16,7 +17,7 @@ record StatusApi(Gateway gateway, Bank bank, Runs runs, Scheduler scheduler) {
 
   record Storage(
       boolean ready,
-      boolean survivable,
+      @JsonPropertyDescription("Whether the bank can lose one more machine.") boolean survivable,
       String summary,
       long position,
       long bytes,
@@ -25,23 +26,33 @@ record StatusApi(Gateway gateway, Bank bank, Runs runs, Scheduler scheduler) {
   record BankStatus(
       String bank,
       Instant now,
-      boolean linked,
+      @JsonPropertyDescription(
+              "False if the bank can't reach the coordinators, so that a newer run may exist.")
+          boolean linked,
       Storage storage,
-      @Nullable Map<String, Object> latestCommitted,
-      @Nullable Map<String, Object> lastEnded,
-      List<Map<String, Object>> running) {}
+      @Nullable Run latestCommitted,
+      @JsonPropertyDescription("The run that ended last, well or badly, audits aside.")
+          @Nullable Run lastEnded,
+      List<Run> running) {}
 
-  record SchemaView(String ids, List<Schema.Feature> features) {}
+  enum IdKind {
+    INTEGER,
+    TEXT
+  }
+
+  record SchemaView(IdKind ids, List<Schema.Feature> features) {}
 
   List<Route> routes() {
     Schema schema = gateway.schema();
     return List.of(
         Route.of("GET /v1/status", "Shows how the bank and its runs stand.", StaffRole.values())
-            .answers("Status", _ -> status()),
+            .answers(BankStatus.class, _ -> status()),
         Route.of("GET /v1/schema", "Names the features and the kind of id.", StaffRole.values())
             .answers(
-                "Schema",
-                _ -> new SchemaView(schema.textIds() ? "text" : "integer", schema.features())));
+                SchemaView.class,
+                _ ->
+                    new SchemaView(
+                        schema.textIds() ? IdKind.TEXT : IdKind.INTEGER, schema.features())));
   }
 
   private BankStatus status() {

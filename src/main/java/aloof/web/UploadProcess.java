@@ -15,9 +15,7 @@ import aloof.task.ThreadScheduler;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,7 +39,7 @@ final class UploadProcess {
 
   record Job(WebConfig.Identity identity, List<String> members, Options options) {}
 
-  record Outcome(@Nullable Map<String, Object> receipt, boolean refused, String error) {}
+  record Outcome(Receipt.@Nullable Json receipt, boolean refused, String error) {}
 
   private UploadProcess() {}
 
@@ -68,7 +66,7 @@ final class UploadProcess {
     }
   }
 
-  private static Map<String, Object> load(Job job) {
+  private static Receipt.Json load(Job job) {
     WebConfig.Identity self = job.identity();
     Options options = job.options();
     ReadOptions usual = ReadOptions.DEFAULT;
@@ -94,9 +92,7 @@ final class UploadProcess {
                   new InputFiles(List.of(Path.of(FILE))),
                   new LoadOptions(
                       read, options.delete(), options.dryRun(), options.strict(), null));
-      Map<String, Object> json = new LinkedHashMap<>(receipt.json());
-      json.put("notes", notes);
-      return json;
+      return receipt.json(notes);
     }
   }
 }

@@ -1,5 +1,6 @@
 package aloof.web;
 
+import aloof.ingest.Receipt;
 import aloof.model.Refusal;
 import aloof.model.Unavailable;
 import aloof.web.UploadProcess.Job;
@@ -16,7 +17,6 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Map;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
@@ -38,7 +38,7 @@ final class Uploads {
   }
 
   /** Returns the receipt once the bank has acknowledged the load. */
-  Map<String, Object> load(Call call, Options options) {
+  Receipt.Json load(Call call, Options options) {
     call.checkLength(HttpLimits.UPLOAD_BYTES);
     try {
       if (!turn.tryAcquire(QUEUE_TIME.toSeconds(), TimeUnit.SECONDS)) {
@@ -97,7 +97,7 @@ final class Uploads {
     }
   }
 
-  private static Map<String, Object> receipt(Outcome outcome) {
+  private static Receipt.Json receipt(Outcome outcome) {
     if (outcome.receipt() != null) {
       return outcome.receipt();
     }

@@ -28,14 +28,14 @@ record VerdictApi(Gateway gateway, WebState state, Scheduler scheduler) {
     return List.of(
         Route.of("GET /v1/verdicts", "Lists this bank's verdicts in id order.", ANALYST)
             .query(Route.OFFSET, Route.LIMIT)
-            .answers("Verdicts", this::list),
+            .answers(Marks.class, this::list),
         Route.of("PUT /v1/verdicts", "Sets the verdict on a record.", ANALYST)
             .query(Route.ID, BANK)
-            .body("VerdictRequest")
-            .answers("Marked", this::set),
+            .body(VerdictRequest.class)
+            .answers(Marked.class, this::set),
         Route.of("DELETE /v1/verdicts", "Removes the verdict on a record.", ANALYST)
             .query(Route.ID, BANK)
-            .answers("Marked", call -> commit(call, "", "")));
+            .answers(Marked.class, call -> commit(call, "", "")));
   }
 
   private Marks list(Call call) {

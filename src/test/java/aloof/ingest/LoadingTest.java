@@ -18,7 +18,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -57,14 +56,14 @@ class LoadingTest {
     return Files.writeString(dir.resolve(name), text);
   }
 
-  private static Map<String, Object> load(LoadKeys keys, Path file, LoadOptions options) {
+  private static Receipt.Json load(LoadKeys keys, Path file, LoadOptions options) {
     return new Loader(client, keys, Listener.SILENT)
         .files(new InputFiles(List.of(file)), options)
         .json();
   }
 
   private static Object added(Path file) {
-    return load(LoadKeys.random(), file, LoadOptions.INGEST).get("new");
+    return load(LoadKeys.random(), file, LoadOptions.INGEST).added();
   }
 
   private static Result ingest(Object... arguments) {
