@@ -104,6 +104,7 @@ final class BenchCommand implements Callable<Integer> {
     System.out.println(
         RunPrinter.format(
             "%s: %,d records, %d banks of %d nodes, seed %d", workload, total, banks, nodes, seed));
+    data.summary().ifPresent(System.out::println);
     LocalCluster cluster = ScratchCluster.create("aloof-bench-", plan);
     cluster.up();
     try (ClusterFolder folder = ClusterFolder.open(cluster.layout().dir())) {

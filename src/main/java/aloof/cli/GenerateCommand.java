@@ -42,5 +42,6 @@ final class GenerateCommand implements Runnable {
       GeneratedFiles.write(slices, flags.nextNight, out, progress::progress);
     }
     System.out.printf(Locale.ROOT, "Wrote %,d records to %s%n", records, out);
+    data.summary().ifPresent(System.out::println);
   }
 }

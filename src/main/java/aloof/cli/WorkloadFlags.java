@@ -11,7 +11,8 @@ import picocli.CommandLine.Option;
 /** The options that fix a synthetic data set, and a part of it. */
 class WorkloadFlags {
   static final String NAMES =
-      "cards, planted, gauss, uniform, duplicates, one-hot, timestamp, tiny-bank or segments.";
+      "cards, planted, gauss, uniform, duplicates, one-hot, timestamp, tiny-bank, segments,"
+          + " niches or copies.";
   private static final Pattern SLICE = Pattern.compile("(\\d{1,6})/(\\d{1,6})");
 
   @Option(

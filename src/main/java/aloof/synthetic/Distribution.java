@@ -3,8 +3,10 @@ package aloof.synthetic;
 import static aloof.synthetic.Generator.FEATURES;
 
 import java.util.Arrays;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /** Draws one workload's records. A position numbers a record among those of all banks. */
 final class Distribution {
@@ -27,8 +29,11 @@ final class Distribution {
   private final Weights[] groups;
   private final StratifiedMarks plants;
   private final StratifiedMarks visitors;
+  private final @Nullable SmallGroups smallGroups;
 
-  Distribution(Workload workload, long seed, long records, int banks) {
+  Distribution(Workload workload, long seed, long[] bankSizes) {
+    long records = LongStream.of(bankSizes).sum();
+    int banks = bankSizes.length;
     this.workload = workload;
     this.seed = seed;
     groups =
@@ -42,6 +47,16 @@ final class Distribution {
     plants =
         StratifiedMarks.of(~seed, workload == Workload.DUPLICATES ? TIED_RECORDS : PLANTS, records);
     visitors = StratifiedMarks.of(~seed - 1, Math.min(VISITORS, records / 10), records);
+    smallGroups =
+        switch (workload) {
+          case NICHES -> new Niches(~seed - 2, bankSizes);
+          case COPIES -> new Copies(~seed - 2, bankSizes);
+          default -> null;
+        };
+  }
+
+  Optional<SmallGroups> smallGroups() {
+    return Optional.ofNullable(smallGroups);
   }
 
   /** The positions in [from, to) of records that were made to be outliers. */
@@ -53,14 +68,17 @@ final class Distribution {
     };
   }
 
-  void draw(int bank, long position, SplitMix dice, float[] into) {
+  void draw(int bank, long row, long position, SplitMix dice, float[] into) {
     dice.restart(seed, position);
+    if (smallGroups != null && smallGroups.draw(bank, row, dice, into)) {
+      return;
+    }
     switch (workload) {
-      case CARDS, TINY_BANK -> card(bank, dice, into);
+      case CARDS, TINY_BANK, NICHES, COPIES -> card(bank, dice, into);
       case PLANTED -> plant(groups[bank].draw(dice), position, 1.2, dice, into);
       case GAUSS -> {
         Arrays.fill(into, 0);
-        jitter(1, dice, into);
+        dice.jitter(1, into);
       }
       case UNIFORM -> {
         for (int f = 0; f < FEATURES; f++) {
@@ -97,7 +115,7 @@ final class Distribution {
   private void plant(int group, long position, double spread, SplitMix dice, float[] into) {
     Groups.draw(group, 1, dice, into);
     if (plants.markAt(position) >= 0) {
-      jitter(spread, dice, into);
+      dice.jitter(spread, into);
     }
   }
 
@@ -107,13 +125,13 @@ final class Distribution {
     // Copies share a stream. Those streams are negative, which no position is.
     if (mark >= 0 && mark < TIED_RECORDS) {
       Arrays.fill(into, 0);
-      jitter(12, new SplitMix(seed, -1 - mark % TIED_GROUPS), into);
+      new SplitMix(seed, -1 - mark % TIED_GROUPS).jitter(12, into);
     } else if (kind < 0.5) {
       boolean exact = kind < 0.3;
       int burst = BURST_SIZES.draw(dice) + (exact ? 0 : BURSTS);
       Groups.draw(burst, 1, new SplitMix(seed, -1L - TIED_GROUPS - burst), into);
       if (!exact) {
-        jitter(1e-3, dice, into);
+        dice.jitter(1e-3, into);
       }
     } else {
       Groups.draw(groups[bank].draw(dice), 1, dice, into);
@@ -126,12 +144,6 @@ final class Distribution {
     for (int field = 0; field < FIELDS.length; field++) {
       into[first + FIELDS[field].draw(dice)] = 1;
       first += CATEGORIES[field];
-    }
-  }
-
-  private static void jitter(double spread, SplitMix dice, float[] into) {
-    for (int f = 0; f < FEATURES; f++) {
-      into[f] += (float) (spread * dice.nextGaussian());
     }
   }
 }

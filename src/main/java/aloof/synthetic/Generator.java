@@ -5,6 +5,7 @@ import aloof.model.Schema;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -44,7 +45,9 @@ public final class Generator {
     for (int bank = 0; bank < banks; bank++) {
       arrivalStarts[bank] = bank == 0 ? records : arrivalStarts[bank - 1] + turnover(bank - 1);
     }
-    distribution = new Distribution(workload, seed, records, banks);
+    distribution =
+        new Distribution(
+            workload, seed, IntStream.range(0, banks).mapToLong(this::count).toArray());
   }
 
   private static long[] starts(long records, int banks, boolean uneven, boolean tiny) {
@@ -71,6 +74,21 @@ public final class Generator {
 
   public int banks() {
     return banks;
+  }
+
+  /** The number of niches, or of groups of equal records in {@code copies}. Otherwise 0. */
+  public long groups() {
+    return distribution.smallGroups().map(SmallGroups::count).orElse(0L);
+  }
+
+  /** The number of niches that have members without 50 neighbors in their own bank. */
+  public long thinNiches() {
+    return distribution.smallGroups().orElse(null) instanceof Niches niches ? niches.thin() : 0;
+  }
+
+  /** Those numbers in words, if the workload has such groups. */
+  public Optional<String> summary() {
+    return distribution.smallGroups().map(SmallGroups::summary);
   }
 
   /** The bank's records, on either night. */
@@ -115,7 +133,7 @@ public final class Generator {
       long row = Objects.checkIndex(rows[i], count(bank) + turnover(bank));
       long position =
           row < count(bank) ? starts[bank] + row : arrivalStarts[bank] + row - count(bank);
-      distribution.draw(bank, position, dice, record);
+      distribution.draw(bank, row % count(bank), position, dice, record);
       System.arraycopy(record, 0, into, i * FEATURES, FEATURES);
     }
   }

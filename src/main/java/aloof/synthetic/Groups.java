@@ -43,11 +43,6 @@ final class Groups {
     for (int f = 0; f < FEATURES; f++) {
       into[f] = mean[f] + 0.1f * (float) dice.nextGaussian();
     }
-    for (float[] axis : AXES[group]) {
-      float z = tail * (float) dice.nextGaussian();
-      for (int f = 0; f < FEATURES; f++) {
-        into[f] += axis[f] * z;
-      }
-    }
+    dice.spreadAlong(AXES[group], tail, into);
   }
 }

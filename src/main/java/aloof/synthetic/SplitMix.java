@@ -4,7 +4,7 @@ import java.util.random.RandomGenerator;
 
 /** SplitMix64 that can jump to any record's own stream, so that no record depends on another. */
 final class SplitMix implements RandomGenerator {
-  private static final long GOLDEN_GAMMA = 0x9e3779b97f4a7c15L;
+  static final long GOLDEN_GAMMA = 0x9e3779b97f4a7c15L;
 
   private long state;
 
@@ -20,6 +20,23 @@ final class SplitMix implements RandomGenerator {
   public long nextLong() {
     state += GOLDEN_GAMMA;
     return mix(state);
+  }
+
+  /** Adds independent normal noise to every value. */
+  void jitter(double spread, float[] values) {
+    for (int f = 0; f < values.length; f++) {
+      values[f] += (float) (spread * nextGaussian());
+    }
+  }
+
+  /** Moves the point along each axis, by a normal multiple of it. */
+  void spreadAlong(float[][] axes, float spread, float[] point) {
+    for (float[] axis : axes) {
+      float z = spread * (float) nextGaussian();
+      for (int f = 0; f < point.length; f++) {
+        point[f] += axis[f] * z;
+      }
+    }
   }
 
   private static long mix(long z) {

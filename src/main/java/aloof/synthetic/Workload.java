@@ -14,7 +14,9 @@ public enum Workload {
   ONE_HOT,
   TIMESTAMP,
   TINY_BANK,
-  SEGMENTS;
+  SEGMENTS,
+  NICHES,
+  COPIES;
 
   /** The workload with this name on the command line, such as {@code one-hot}. */
   public static Workload named(String name) {

@@ -1,4 +1,4 @@
-package aloof.ingest;
+package aloof.synthetic;
 
 import static aloof.synthetic.Generator.FEATURES;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
@@ -6,9 +6,6 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import aloof.synthetic.Generator;
-import aloof.synthetic.Slice;
-import aloof.synthetic.Workload;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -18,10 +15,11 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class GeneratorTest {
-  private static float[] rows(Generator data, int bank, long from, int count) {
+  static float[] rows(Generator data, int bank, long from, int count) {
     float[] values = new float[count * FEATURES];
     data.fill(bank, from, count, values);
     return values;
@@ -40,6 +38,33 @@ class GeneratorTest {
         Arrays.equals(
             whole, rows(new Generator(workload, 8, 4_200_000_000L, 14, true), 1, from, 1000)));
     assertEquals(4_200_000_000L, IntStream.range(0, 14).mapToLong(data::count).sum());
+  }
+
+  /** Timings of different versions compare only if their data is the same. */
+  @ParameterizedTest
+  @CsvSource({
+    "cards, -469153778",
+    "planted, 1775497493",
+    "gauss, -680344802",
+    "uniform, -911296327",
+    "duplicates, 779704997",
+    "one-hot, -1978330172",
+    "timestamp, -658704925",
+    "tiny-bank, 341228241",
+    "segments, 1225044690",
+  })
+  void theFirstNightIsTheSameInEveryVersion(String workload, int expected) {
+    int hash = 0;
+    for (boolean uneven : new boolean[] {false, true}) {
+      var data =
+          new Generator(Workload.named(workload), 7, uneven ? 4_200_000_000L : 30_000, 14, uneven);
+      for (int bank = 0; bank < 14; bank++) {
+        hash = 31 * hash + Arrays.hashCode(rows(data, bank, data.count(bank) - 200, 200));
+        hash = 31 * hash + Long.hashCode(data.id(bank, data.count(bank) - 1));
+        hash = 31 * hash + Arrays.hashCode(data.plantedIds(bank, false));
+      }
+    }
+    assertEquals(expected, hash);
   }
 
   @Test
@@ -82,17 +107,22 @@ class GeneratorTest {
             .toArray());
   }
 
+  static double squaredDistance(float[] record, float[] values, int at) {
+    double sum = 0;
+    for (int f = 0; f < FEATURES; f++) {
+      double gap = (double) record[f] - values[at + f];
+      sum += gap * gap;
+    }
+    return sum;
+  }
+
   /** The score of a record among these, which include it. */
-  private static double score(float[] record, List<float[]> banks) {
+  static double score(float[] record, List<float[]> banks) {
     double[] nearest = new double[51];
     Arrays.fill(nearest, Double.POSITIVE_INFINITY);
     for (float[] values : banks) {
       for (int at = 0; at < values.length; at += FEATURES) {
-        double sum = 0;
-        for (int f = 0; f < FEATURES; f++) {
-          double gap = (double) record[f] - values[at + f];
-          sum += gap * gap;
-        }
+        double sum = squaredDistance(record, values, at);
         if (sum < nearest[50]) {
           nearest[50] = sum;
           Arrays.sort(nearest);
@@ -102,7 +132,7 @@ class GeneratorTest {
     return Arrays.stream(nearest).map(Math::sqrt).sum();
   }
 
-  private static List<float[]> banks(Generator data) {
+  static List<float[]> banks(Generator data) {
     return IntStream.range(0, data.banks())
         .mapToObj(b -> rows(data, b, 0, (int) data.count(b)))
         .toList();
