@@ -1,5 +1,7 @@
 package aloof.model;
 
+import java.util.BitSet;
+
 /**
  * The records of one immutable stored piece, with their values as given (not yet scaled). Safe for
  * many threads. Every read is checked against a checksum and throws {@link Unavailable} on damage.
@@ -7,6 +9,9 @@ package aloof.model;
 public interface Rows {
   /** Bulk reads are fastest when they start at a multiple of this and cover whole chunks. */
   int CHUNK = 512;
+
+  /** The event time of a row that has none. It is in no window, and never expires. */
+  long NO_TIME = Long.MAX_VALUE;
 
   /** Names the content: two pieces with equal names hold equal rows. */
   String name();
@@ -42,4 +47,21 @@ public interface Rows {
 
   /** The row with this id, or -1. */
   int find(RecordId id);
+
+  /** A row's event time in milliseconds since 1970, or {@link #NO_TIME}. */
+  default long time(int row) {
+    return NO_TIME;
+  }
+
+  /**
+   * The rows whose event time is at or after {@code sinceMillis} and before {@code untilMillis}.
+   */
+  default BitSet between(long sinceMillis, long untilMillis) {
+    BitSet rows = new BitSet();
+    for (int row = 0; row < count(); row++) {
+      long time = time(row);
+      rows.set(row, time >= sinceMillis && time < untilMillis);
+    }
+    return rows;
+  }
 }

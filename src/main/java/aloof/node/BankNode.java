@@ -85,20 +85,20 @@ public final class BankNode {
     var copies = new Copies(name, store, follower, peers);
     holdings = new NodeHoldings(follower, copies, scheduler);
     repairer = new Repairer(name, store, follower, copies, pace, scheduler);
-    var sweeper = new Sweeper(name, store, follower, holdings, peers, pace);
+    var sweeper = new Sweeper(name, store, follower, holdings, peers, pace, scheduler);
     var compactor = new Compactor(name, config.schema(), follower, copies, peers, pace, scheduler);
     var checker = new LoadChecker(config.schema(), follower, copies, scheduler);
     var solver =
         new NodeSolver(config.schema(), holdings, IndexStore.inMemory(scheduler), scheduler);
 
-    new PieceService(store, follower).serve(endpoint);
+    new PieceService(store, follower, sweeper).serve(endpoint);
     endpoint.serve(BankCalls.CHECK, (_, request) -> checker.check(request));
     endpoint.serve(BankCalls.SOLVE, (_, request) -> pace.foreground(() -> solver.handle(request)));
     endpoint.serve(
         BankCalls.COMPACT,
         (_, nothing) -> {
           compactor.finish();
-          sweeper.dropUnlisted();
+          sweeper.reclaim();
           return nothing;
         });
     endpoint.serve(BankCalls.SCRUB, (_, _) -> repairer.scrubNow());
@@ -106,7 +106,7 @@ public final class BankNode {
     chores.add(new Chore("heartbeat", FIRST_HEARTBEATS, this::sendHeartbeats));
     chores.add(new Chore("repair", SECOND, () -> repairer.restore(pace::spend)));
     chores.add(new Chore("scrub", Duration.ofSeconds(15), repairer::scrubSlowly));
-    chores.add(new Chore("sweep", Duration.ofSeconds(3), sweeper::dropUnlisted));
+    chores.add(new Chore("sweep", Duration.ofSeconds(3), sweeper::sweep));
     chores.add(new Chore("hand-over", Duration.ofSeconds(3), sweeper::dropSpares));
     chores.add(new Chore("compaction", Duration.ofSeconds(3), compactor::step));
 

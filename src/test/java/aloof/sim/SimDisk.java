@@ -3,7 +3,6 @@ package aloof.sim;
 import aloof.storage.piece.Disk;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
-import java.lang.foreign.MemorySegment;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -176,8 +175,8 @@ public final class SimDisk {
       }
 
       @Override
-      public MemorySegment map(String name) throws IOException {
-        return MemorySegment.ofArray(existing(name).bytes).asReadOnly();
+      public Mapping map(String name) throws IOException {
+        return Mapping.onHeap(existing(name).bytes);
       }
 
       @Override

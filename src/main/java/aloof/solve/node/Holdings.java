@@ -7,8 +7,9 @@ import java.util.List;
 public interface Holdings {
   /**
    * Every piece that the catalog lists for these partitions at this position. It blocks while it
-   * fetches what the node lacks, and throws {@link aloof.model.Unavailable} if it can't. The rows
-   * stay readable for as long as they are reachable.
+   * fetches what the node lacks, and throws {@link aloof.model.Unavailable} if it can't. A piece
+   * that a compaction replaces stays readable for some minutes of a run, unless its space is
+   * needed. After that its reads throw {@code Unavailable}, and the caller must come here again.
    */
   List<LiveRows> read(long position, List<Integer> partitions);
 }

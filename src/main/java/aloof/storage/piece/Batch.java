@@ -1,5 +1,6 @@
 package aloof.storage.piece;
 
+import aloof.model.Rows;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +18,7 @@ public record Batch(
     double @Nullable [] doubles,
     long @Nullable [] times) {
   /** The time of a row that never expires. */
-  public static final long NO_TIME = Long.MAX_VALUE;
+  public static final long NO_TIME = Rows.NO_TIME;
 
   public static Batch of(long[] ids, float[] values) {
     return new Batch(ids.length, ids, null, values, null, null);

@@ -4,12 +4,24 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 
 /**
  * One flat folder of files that are written once. After a power loss, only what was synced can be
  * counted on, and any byte may come back damaged.
  */
 public interface Disk {
+  /**
+   * A file's bytes.
+   *
+   * @param unmap says false if the bytes are in use at this moment, and must then be called again
+   */
+  record Mapping(MemorySegment bytes, BooleanSupplier unmap) {
+    public static Mapping onHeap(byte[] bytes) {
+      return new Mapping(MemorySegment.ofArray(bytes), () -> true);
+    }
+  }
+
   /** The files' names, in rising order. */
   List<String> list() throws IOException;
 
@@ -30,8 +42,10 @@ public interface Disk {
 
   ByteString read(String name) throws IOException;
 
-  /** A file's bytes, readable for as long as they are reachable, also after a deletion. */
-  MemorySegment map(String name) throws IOException;
+  /**
+   * A file's bytes stay readable, also after a deletion, and take up space until they are unmapped.
+   */
+  Mapping map(String name) throws IOException;
 
   long freeBytes() throws IOException;
 }

@@ -16,9 +16,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * The real disk. It reads and writes through streams, because a channel keeps a direct buffer as
@@ -28,13 +25,8 @@ public final class FileDisk implements Disk {
   /** Smaller files go on the heap, since a process may have only 65,530 mappings. */
   private static final int MAP_FROM_BYTES = 32 << 10;
 
-  /** Only a collection unmaps a deleted file and so frees its space. This much may wait for one. */
-  private static final long MAX_LINGERING_BYTES = 512 << 20;
-
   private final Path folder;
   private final FileStore volume;
-  private final Map<String, Long> mappedBytes = new ConcurrentHashMap<>();
-  private final AtomicLong lingeringBytes = new AtomicLong();
 
   public FileDisk(Path folder) {
     this.folder = folder.toAbsolutePath();
@@ -74,11 +66,6 @@ public final class FileDisk implements Disk {
   @Override
   public void delete(String name) throws IOException {
     Files.deleteIfExists(folder.resolve(name));
-    Long mapped = mappedBytes.remove(name);
-    if (mapped != null && lingeringBytes.addAndGet(mapped) > MAX_LINGERING_BYTES) {
-      lingeringBytes.set(0);
-      System.gc();
-    }
   }
 
   @Override
@@ -92,16 +79,25 @@ public final class FileDisk implements Disk {
   }
 
   @Override
-  public MemorySegment map(String name) throws IOException {
+  public Mapping map(String name) throws IOException {
     try (FileChannel file = FileChannel.open(folder.resolve(name), READ)) {
       long size = file.size();
       if (size < MAP_FROM_BYTES) {
-        return MemorySegment.ofArray(readArray(name));
+        return Mapping.onHeap(readArray(name));
       }
-      mappedBytes.put(name, size);
-      MemorySegment mapped = file.map(FileChannel.MapMode.READ_ONLY, 0, size, Arena.ofAuto());
+      Arena arena = Arena.ofShared();
+      MemorySegment mapped = file.map(FileChannel.MapMode.READ_ONLY, 0, size, arena);
       Paging.onlyOnDemand(mapped);
-      return mapped;
+      return new Mapping(mapped, () -> close(arena));
+    }
+  }
+
+  private static boolean close(Arena arena) {
+    try {
+      arena.close();
+      return true;
+    } catch (IllegalStateException _) {
+      return false; // A system call has the bytes.
     }
   }
 

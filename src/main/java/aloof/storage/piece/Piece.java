@@ -4,58 +4,49 @@ import static aloof.storage.piece.PieceShape.DOUBLE;
 import static aloof.storage.piece.PieceShape.FLOAT;
 import static aloof.storage.piece.PieceShape.INT;
 import static aloof.storage.piece.PieceShape.LONG;
-import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
 import aloof.model.RecordId;
 import aloof.model.Rows;
 import com.google.protobuf.UnsafeByteOperations;
 import java.lang.foreign.MemorySegment;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Objects;
-import java.util.function.Consumer;
 
 /**
  * A stored piece, laid out as {@link PieceShape} says. Every read first copies the bytes out of the
  * file and then checks the copy, so nothing is verified ahead and nothing unverified is returned.
  */
 public final class Piece implements Rows {
-  private static final ThreadLocal<byte[]> SCRATCH = ThreadLocal.withInitial(() -> new byte[0]);
   private static final int CHUNKS_AHEAD = 16;
   private static final int SAMPLE_BYTES = 64 << 10;
 
-  private final PieceName name;
+  private final PieceBytes bytes;
   private final String label;
   private final PieceShape shape;
   private final MemorySegment header;
-  private final Consumer<Damage> onDamage;
+  private final PieceTimes times;
   private final long minKey;
   private final long maxKey;
   private final long keysAt;
   private final long valuesAt;
   private final long rowChecksAt;
-  private volatile MemorySegment file;
+
   private volatile boolean resident = true;
 
   /** Checks only the header. */
-  public Piece(PieceName name, MemorySegment file, Consumer<Damage> onDamage) {
-    byte[] headerBytes = PieceShape.copyHeader(file);
-    this.name = name;
-    this.label = name.toString();
-    this.shape = PieceShape.read(name, headerBytes, file.byteSize());
+  Piece(PieceBytes bytes) {
+    byte[] headerBytes =
+        bytes.ownCopy(0, (int) Math.min(bytes.size(), PieceShape.MAX_HEADER_BYTES));
+    this.bytes = bytes;
+    this.label = bytes.name().toString();
+    this.shape = PieceShape.read(bytes.name(), headerBytes, bytes.size());
     this.header = MemorySegment.ofArray(headerBytes);
-    this.onDamage = onDamage;
+    this.times = new PieceTimes(bytes, shape, header);
     this.minKey = header.get(LONG, PieceShape.MIN_KEY);
     this.maxKey = header.get(LONG, PieceShape.MAX_KEY);
     this.keysAt = shape.keys();
     this.valuesAt = shape.values();
     this.rowChecksAt = shape.rowChecks();
-    this.file = file;
-  }
-
-  /** Moves to a repaired copy, so that an index built on this object stays valid. */
-  void repoint(MemorySegment repaired) {
-    file = repaired;
   }
 
   @Override
@@ -131,19 +122,20 @@ public final class Piece implements Rows {
     int rowBytes = shape.rowBytes();
     boolean wholeChunk = from % CHUNK == 0 && rows == Math.min(CHUNK, count() - from);
     // Asked for first, so that its cache miss overlaps that of the values.
-    int firstCheck = wholeChunk ? 0 : intAt(rowChecksAt + 4L * from);
+    int firstCheck = wholeChunk ? 0 : bytes.intAt(rowChecksAt + 4L * from);
     if (from % CHUNK == 0) {
       readAhead(from);
     }
-    byte[] copy = copy(valuesAt + (long) from * rowBytes, rows * rowBytes);
+    long at = valuesAt + (long) from * rowBytes;
     if (wholeChunk) {
-      check(copy, rows * rowBytes, PieceShape.CHUNK_CHECKSUMS + 4 * (from / CHUNK));
-    } else {
-      for (int i = 0; i < rows; i++) {
-        int checksum = PieceShape.crc(copy, i * rowBytes, rowBytes) ^ (from + i);
-        if (checksum != (i == 0 ? firstCheck : intAt(rowChecksAt + 4L * (from + i)))) {
-          throw damage("a row fails its checksum");
-        }
+      int checksum = header.get(INT, PieceShape.CHUNK_CHECKSUMS + 4L * (from / CHUNK));
+      return MemorySegment.ofArray(bytes.checkedCopy(at, rows * rowBytes, checksum));
+    }
+    byte[] copy = bytes.copy(at, rows * rowBytes);
+    for (int i = 0; i < rows; i++) {
+      int checksum = PieceShape.crc(copy, i * rowBytes, rowBytes) ^ (from + i);
+      if (checksum != (i == 0 ? firstCheck : bytes.intAt(rowChecksAt + 4L * (from + i)))) {
+        throw bytes.damage("a row fails its checksum");
       }
     }
     return MemorySegment.ofArray(copy);
@@ -160,22 +152,22 @@ public final class Piece implements Rows {
   private void expectChunk(int from) {
     if (from < count()) {
       long rowBytes = shape.rowBytes();
-      Paging.expect(file, valuesAt + from * rowBytes, Math.min(CHUNK, count() - from) * rowBytes);
+      bytes.expect(valuesAt + from * rowBytes, Math.min(CHUNK, count() - from) * rowBytes);
     }
   }
 
   @Override
   public void expect(int row) {
     if (!resident) {
-      Paging.expect(file, valuesAt + (long) row * shape.rowBytes(), shape.rowBytes());
-      Paging.expect(file, rowChecksAt + 4L * row, 4);
+      bytes.expect(valuesAt + (long) row * shape.rowBytes(), shape.rowBytes());
+      bytes.expect(rowChecksAt + 4L * row, 4);
     }
   }
 
   /** Looks whether the values are in memory now, judging by a few in the middle. */
   public void checkResidence() {
     long half = (long) count() * shape.rowBytes() / 2;
-    resident = Paging.isResident(file, valuesAt + half, Math.min(half, SAMPLE_BYTES));
+    resident = bytes.isResident(valuesAt + half, Math.min(half, SAMPLE_BYTES));
   }
 
   @Override
@@ -184,15 +176,14 @@ public final class Piece implements Rows {
     if (!textIds()) {
       return RecordId.of(key);
     }
-    int start = row == 0 ? 0 : intAt(shape.textEnds() + 4L * (row - 1));
-    int end = intAt(shape.textEnds() + 4L * row);
+    int start = row == 0 ? 0 : bytes.intAt(shape.textEnds() + 4L * (row - 1));
+    int end = bytes.intAt(shape.textEnds() + 4L * row);
     if (start < 0 || end < start || end > shape.textBytes()) {
-      throw damage("an id is out of place");
+      throw bytes.damage("an id is out of place");
     }
-    byte[] text = new byte[end - start];
-    System.arraycopy(copy((long) shape.text() + start, text.length), 0, text, 0, text.length);
+    byte[] text = bytes.ownCopy((long) shape.text() + start, end - start);
     if (IdKeys.of(text) != key) {
-      throw damage("an id fails its check");
+      throw bytes.damage("an id fails its check");
     }
     return new RecordId(UnsafeByteOperations.unsafeWrap(text));
   }
@@ -209,7 +200,7 @@ public final class Piece implements Rows {
     }
     int row = firstAtLeast(key);
     if ((row > 0 && key(row - 1) >= key) || key(row) < key) {
-      throw damage("its keys are out of order");
+      throw bytes.damage("its keys are out of order");
     }
     for (; row < count() && key(row) == key; row++) {
       if (!textIds() || id(row).equals(id)) {
@@ -249,95 +240,39 @@ public final class Piece implements Rows {
   }
 
   private long rawKey(int row) {
-    return longAt(keysAt + 8L * row);
+    return bytes.longAt(keysAt + 8L * row);
   }
 
   private long key(int row) {
     long key = rawKey(row);
-    if (IdKeys.check(key, row) != intAt(shape.keyChecks() + 4L * row)) {
-      throw damage("a key fails its check");
+    if (IdKeys.check(key, row) != bytes.intAt(shape.keyChecks() + 4L * row)) {
+      throw bytes.damage("a key fails its check");
     }
     return key;
   }
 
   /** Copies all keys to the start of {@code into}. */
   void readKeys(long[] into) {
-    readLongs(keysAt, PieceShape.KEYS_CHECKSUM, into);
+    bytes.readLongs(keysAt, count(), header.get(INT, PieceShape.KEYS_CHECKSUM), into);
   }
 
   /** Each row's event time. */
   public long[] times() {
-    long[] times = new long[count()];
-    if (shape.has(PieceShape.TIMED)) {
-      readLongs(shape.times(), PieceShape.TIMES_CHECKSUM, times);
-    } else {
-      Arrays.fill(times, Batch.NO_TIME);
-    }
-    return times;
+    return times.all();
+  }
+
+  @Override
+  public long time(int row) {
+    return times.of(Objects.checkIndex(row, count()));
+  }
+
+  @Override
+  public BitSet between(long sinceMillis, long untilMillis) {
+    return times.between(sinceMillis, untilMillis);
   }
 
   /** The rows whose event time is earlier than this. */
   public BitSet olderThan(long millis) {
-    BitSet older = new BitSet();
-    if (header.get(LONG, PieceShape.MIN_TIME) < millis) {
-      long[] times = times();
-      for (int row = 0; row < times.length; row++) {
-        if (times[row] < millis) {
-          older.set(row);
-        }
-      }
-    }
-    return older;
-  }
-
-  private void readLongs(long at, int checksumField, long[] into) {
-    Paging.expect(file, at, 8L * count());
-    byte[] copy = copy(at, 8 * count());
-    check(copy, 8 * count(), checksumField);
-    MemorySegment.copy(MemorySegment.ofArray(copy), LONG, 0, into, 0, count());
-  }
-
-  private void check(byte[] copy, int length, int checksumField) {
-    if (PieceShape.crc(copy, 0, length) != header.get(INT, checksumField)) {
-      throw damage("a block fails its checksum");
-    }
-  }
-
-  // A mapped file that was cut short, or that the disk can't read, raises InternalError.
-
-  private byte[] copy(long at, int length) {
-    byte[] scratch = SCRATCH.get();
-    if (scratch.length < length) {
-      scratch = new byte[length];
-      SCRATCH.set(scratch);
-    }
-    try {
-      MemorySegment.copy(file, JAVA_BYTE, at, scratch, 0, length);
-    } catch (InternalError e) {
-      throw damage("the disk failed");
-    }
-    return scratch;
-  }
-
-  private int intAt(long at) {
-    try {
-      return file.get(INT, at);
-    } catch (InternalError e) {
-      throw damage("the disk failed");
-    }
-  }
-
-  private long longAt(long at) {
-    try {
-      return file.get(LONG, at);
-    } catch (InternalError e) {
-      throw damage("the disk failed");
-    }
-  }
-
-  private Damage damage(String why) {
-    Damage damage = new Damage(name, why);
-    onDamage.accept(damage);
-    return damage;
+    return between(Long.MIN_VALUE, millis);
   }
 }

@@ -212,14 +212,17 @@ public final class PieceBuilder {
     long keysAt = shape.keys();
     long checksAt = shape.keyChecks();
     long earliest = Batch.NO_TIME;
+    long latest = Long.MIN_VALUE;
     int textEnd = 0;
     for (int row = 0; row < order.length; row++) {
       long key = keys[order[row]];
       file.set(LONG, keysAt + 8L * row, key);
       file.set(INT, checksAt + 4L * row, IdKeys.check(key, row));
       if (timed) {
-        file.set(LONG, shape.times() + 8L * row, times[order[row]]);
-        earliest = Math.min(earliest, times[order[row]]);
+        long time = times[order[row]];
+        file.set(LONG, shape.times() + 8L * row, time);
+        earliest = Math.min(earliest, time);
+        latest = time == Batch.NO_TIME ? latest : Math.max(latest, time);
       }
       if (schema.textIds()) {
         byte[] text = texts.get(order[row]);
@@ -231,6 +234,7 @@ public final class PieceBuilder {
     file.set(LONG, PieceShape.MIN_KEY, keys[order[0]]);
     file.set(LONG, PieceShape.MAX_KEY, keys[order[order.length - 1]]);
     file.set(LONG, PieceShape.MIN_TIME, earliest);
+    file.set(INT, PieceShape.TIME_SPAN, timed ? PieceTimes.span(earliest, latest) : 0);
   }
 
   private void writeValues(PieceShape shape, int[] order, byte[] bytes) {

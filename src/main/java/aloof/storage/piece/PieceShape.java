@@ -13,6 +13,7 @@ import java.util.zip.CRC32C;
  * <pre>
  *  0  "ALOF", version, flags (1 float64, 2 text ids, 4 times), rows, features, text bytes: int32
  * 24  checksums of the keys, of the times and of the whole body: int32
+ * 36  more seconds than lie between the earliest and the latest time, or 0: uint32
  * 40  smallest key, largest key, earliest time: int64
  * 64  digest: the first 16 bytes of the SHA-256 of bytes 0 to 23 and the body
  * 80  a checksum for each 512 rows of values, then the checksum of the header up to here
@@ -45,6 +46,7 @@ record PieceShape(int flags, int rows, int features, int textBytes) {
   static final int KEYS_CHECKSUM = 24;
   static final int TIMES_CHECKSUM = 28;
   static final int BODY_CHECKSUM = 32;
+  static final int TIME_SPAN = 36;
   static final int MIN_KEY = 40;
   static final int MAX_KEY = 48;
   static final int MIN_TIME = 56;
@@ -54,7 +56,7 @@ record PieceShape(int flags, int rows, int features, int textBytes) {
 
   private static final int MAGIC = 0x464f4c41;
   private static final int VERSION = 1;
-  private static final int MAX_HEADER_BYTES = 640;
+  static final int MAX_HEADER_BYTES = 640;
 
   boolean has(int flag) {
     return (flags & flag) != 0;
@@ -107,12 +109,6 @@ record PieceShape(int flags, int rows, int features, int textBytes) {
   void writeTo(MemorySegment file) {
     int[] fields = {MAGIC, VERSION, flags, rows, features, textBytes};
     MemorySegment.copy(fields, 0, file, INT, 0, fields.length);
-  }
-
-  /** A private copy of a file's header, so that what was checked can't change. */
-  static byte[] copyHeader(MemorySegment file) {
-    return file.asSlice(0, Math.min(file.byteSize(), MAX_HEADER_BYTES))
-        .toArray(ValueLayout.JAVA_BYTE);
   }
 
   /** Reads a header, and throws unless it is sound and belongs to the named piece. */

@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The pieces on one node's disk. A piece counts as held from when it is durable until a read finds
@@ -27,12 +28,22 @@ public final class PieceStore {
   private static final String UNFINISHED = ".tmp";
   private static final System.Logger LOG = System.getLogger("aloof.storage");
 
+  /** A file that has been mapped. */
+  private record Opened(Piece piece, PieceBytes bytes, Disk.Mapping mapping) {}
+
   private final Disk disk;
   private final AtomicLong writes = new AtomicLong();
   private final NavigableSet<PieceName> files = new TreeSet<>();
   private final Set<PieceName> damaged = new HashSet<>();
   private final Set<PieceName> leaving = new HashSet<>();
-  private final Map<PieceName, Piece> opened = new HashMap<>();
+  private final Map<PieceName, Opened> opened = new HashMap<>();
+
+  /** Each lets go of a file that was deleted or replaced, and says whether it could. */
+  private final List<BooleanSupplier> lingering = new ArrayList<>();
+
+  /** Of the writes under way, which the disk's free space may not show yet. */
+  private final AtomicLong arrivingBytes = new AtomicLong();
+
   private long repaired;
 
   public PieceStore(Disk disk) {
@@ -85,9 +96,18 @@ public final class PieceStore {
   /** Verifies the pieces, and returns once they are all durable. */
   public void put(List<PieceFile> pieces) throws IOException {
     long bytes = pieces.stream().mapToLong(piece -> piece.getBytes().size()).sum();
-    if (disk.freeBytes() - bytes < RESERVE_BYTES) {
-      throw new IOException("The disk is full.");
+    long arriving = arrivingBytes.addAndGet(bytes);
+    try {
+      if (disk.freeBytes() - arriving < RESERVE_BYTES) {
+        throw new IOException("The disk is full.");
+      }
+      write(pieces);
+    } finally {
+      arrivingBytes.addAndGet(-bytes);
     }
+  }
+
+  private void write(List<PieceFile> pieces) throws IOException {
     List<PieceName> names = pieces.stream().map(piece -> PieceName.of(piece.getRef())).toList();
     List<String> drafts = names.stream().map(_ -> writes.incrementAndGet() + UNFINISHED).toList();
     try {
@@ -113,44 +133,70 @@ public final class PieceStore {
       files.addAll(names);
     }
     for (PieceName name : names) {
-      clearDamage(name);
+      remap(name);
     }
   }
 
-  private void clearDamage(PieceName name) throws IOException {
-    Piece piece;
+  /** Moves the file's readers, if it has any, to the sound copy that now has its name. */
+  private void remap(PieceName name) throws IOException {
     synchronized (this) {
-      piece = opened.get(name);
+      if (!opened.containsKey(name)) {
+        repaired += damaged.remove(name) ? 1 : 0;
+        return;
+      }
     }
-    if (piece != null) {
-      piece.repoint(disk.map(name.file()));
-    }
+    Disk.Mapping fresh = disk.map(name.file());
     synchronized (this) {
+      Opened old = opened.get(name);
+      if (old != null) {
+        old.bytes().repoint(fresh.bytes());
+        opened.put(name, new Opened(old.piece(), old.bytes(), fresh));
+      }
+      lingering.add((old == null ? fresh : old.mapping()).unmap());
       repaired += damaged.remove(name) ? 1 : 0;
     }
   }
 
   /** The same object for as long as the piece is stored. */
   public Piece open(PieceName name) {
-    synchronized (this) {
-      if (!holds(name)) {
-        throw new Damage(name, "this machine has no sound copy");
-      }
-      Piece piece = opened.get(name);
-      if (piece != null) {
-        return piece;
-      }
+    Opened known = held(name);
+    if (known != null) {
+      return known.piece();
     }
+    Disk.Mapping mapping;
     try {
-      Piece piece = new Piece(name, disk.map(name.file()), damage -> report(name, damage));
-      synchronized (this) {
-        return files.contains(name) ? opened.computeIfAbsent(name, _ -> piece) : piece;
-      }
+      mapping = disk.map(name.file());
     } catch (IOException e) {
       throw report(name, new Damage(name, e.toString()));
+    }
+    boolean kept = false;
+    try {
+      var bytes = new PieceBytes(name, mapping.bytes(), damage -> report(name, damage));
+      var fresh = new Opened(new Piece(bytes), bytes, mapping);
+      synchronized (this) {
+        Opened first = held(name);
+        if (first != null) {
+          return first.piece();
+        }
+        opened.put(name, fresh);
+        kept = true;
+        return fresh.piece();
+      }
     } catch (Damage e) {
       throw report(name, e);
+    } finally {
+      if (!kept) {
+        var _ = mapping.unmap().getAsBoolean();
+      }
     }
+  }
+
+  /** Null if the file is held but not yet mapped. */
+  private synchronized @Nullable Opened held(PieceName name) {
+    if (!holds(name)) {
+      throw new Damage(name, "this machine has no sound copy");
+    }
+    return opened.get(name);
   }
 
   /** Some sound pieces, committed or not, that hold this many records. None if there are fewer. */
@@ -188,7 +234,7 @@ public final class PieceStore {
       ByteString bytes = disk.read(name.file());
       PieceShape.verify(name, bytes);
       if (!holds(name)) {
-        clearDamage(name);
+        remap(name);
       }
       return Optional.of(bytes);
     } catch (IOException e) {
@@ -201,7 +247,7 @@ public final class PieceStore {
 
   /**
    * Deletes a piece if the condition holds. From the moment it is tested, the piece no longer
-   * counts as held.
+   * counts as held. Those who have opened it can read it until {@link #release}.
    */
   public void deleteIf(PieceName name, BooleanSupplier condition) throws IOException {
     synchronized (this) {
@@ -209,19 +255,43 @@ public final class PieceStore {
         return;
       }
       leaving.add(name);
-      opened.remove(name);
+      Opened gone = opened.remove(name);
+      if (gone != null) {
+        lingering.add(
+            () -> {
+              gone.bytes().release();
+              return gone.mapping().unmap().getAsBoolean();
+            });
+      }
     }
     try {
       disk.delete(name.file());
       synchronized (this) {
         files.remove(name);
         damaged.remove(name);
-        opened.remove(name);
       }
     } finally {
       synchronized (this) {
         leaving.remove(name);
       }
+    }
+  }
+
+  /** Whether some deleted file still takes up space. */
+  public synchronized boolean lingers() {
+    return !lingering.isEmpty();
+  }
+
+  /** Frees the space of deleted files. Whoever still reads one gets {@link Damage}. */
+  public void release() {
+    List<BooleanSupplier> gone;
+    synchronized (this) {
+      gone = new ArrayList<>(lingering);
+      lingering.clear();
+    }
+    gone.removeIf(BooleanSupplier::getAsBoolean);
+    synchronized (this) {
+      lingering.addAll(gone);
     }
   }
 

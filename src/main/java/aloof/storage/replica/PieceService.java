@@ -22,9 +22,11 @@ public final class PieceService {
 
   private final PieceStore store;
   private final CatalogCache follower;
+  private final Sweeper sweeper;
   private final AtomicLong waitingBytes = new AtomicLong();
 
-  public PieceService(PieceStore store, CatalogCache follower) {
+  public PieceService(PieceStore store, CatalogCache follower, Sweeper sweeper) {
+    this.sweeper = sweeper;
     this.store = store;
     this.follower = follower;
   }
@@ -43,7 +45,13 @@ public final class PieceService {
       if (waitingBytes.addAndGet(bytes) > MAX_WAITING_BYTES) {
         return Outcome.BUSY;
       }
-      store.put(files.getFilesList());
+      try {
+        store.put(files.getFilesList());
+      } catch (IOException _) {
+        // A load that has just been aborted may be what fills the disk.
+        sweeper.reclaim();
+        store.put(files.getFilesList());
+      }
       return Outcome.STORED;
     } catch (IOException e) {
       LOG.log(System.Logger.Level.WARNING, "A piece was not stored: " + e.getMessage());

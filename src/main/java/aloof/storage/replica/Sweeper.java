@@ -11,6 +11,8 @@ import aloof.storage.catalog.PieceLists;
 import aloof.storage.catalog.Placement;
 import aloof.storage.piece.PieceName;
 import aloof.storage.piece.PieceStore;
+import aloof.task.Scheduler;
+import aloof.task.SerialQueue;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -27,12 +29,18 @@ public final class Sweeper {
   /** A copy that was fetched for a run stays this long after its last use. */
   private static final Duration SPARE_LIFE = Duration.ofMinutes(10);
 
+  /** A run that loses a piece starts its work on this node again, so it gets this long to end. */
+  private static final Duration RELEASE_DELAY = Duration.ofMinutes(5);
+
   private final String self;
   private final PieceStore store;
   private final CatalogCache follower;
   private final NodeHoldings holdings;
   private final BankCaller peers;
   private final Throttle pace;
+  private final Scheduler scheduler;
+  private final SerialQueue sweeps;
+  private long releasedAt;
 
   public Sweeper(
       String self,
@@ -40,17 +48,46 @@ public final class Sweeper {
       CatalogCache follower,
       NodeHoldings holdings,
       BankCaller peers,
-      Throttle pace) {
+      Throttle pace,
+      Scheduler scheduler) {
     this.self = self;
     this.store = store;
     this.follower = follower;
     this.holdings = holdings;
     this.peers = peers;
     this.pace = pace;
+    this.scheduler = scheduler;
+    this.sweeps = new SerialQueue(scheduler);
+    this.releasedAt = scheduler.nanos();
   }
 
   /** Deletes the pieces of aborted loads, and those that a compaction has replaced. */
-  public void dropUnlisted() {
+  public void sweep() {
+    sweeps.take(
+        () -> {
+          dropUnlisted();
+          if (!store.lingers()
+              || !pace.inRun()
+              || scheduler.nanos() - releasedAt > RELEASE_DELAY.toNanos()) {
+            store.release();
+            releasedAt = scheduler.nanos();
+          }
+          return this;
+        });
+  }
+
+  /** Frees all the space that it can, now, whatever that costs a run. */
+  public void reclaim() {
+    follower.latest(List.of());
+    sweeps.take(
+        () -> {
+          dropUnlisted();
+          store.release();
+          return this;
+        });
+  }
+
+  private void dropUnlisted() {
     Map<Integer, List<PieceName>> files = filesByPartition();
     CatalogView view = follower.current(files.keySet());
     files.forEach(

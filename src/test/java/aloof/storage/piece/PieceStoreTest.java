@@ -85,13 +85,35 @@ class PieceStoreTest {
   }
 
   @Test
-  void aDeletedPieceStaysReadableForThoseWhoHaveIt() throws IOException {
+  void aDeletedPieceStaysReadableUntilItsSpaceIsReleased() throws IOException {
     Piece piece = store.open(name);
     store.deleteIf(name, () -> false);
     assertTrue(store.holds(name));
     store.deleteIf(name, () -> true);
     assertEquals(List.of(), new FileDisk(folder).list());
     assertEquals(ROWS - 1, last(piece));
+    assertEquals(1, mappings());
+
+    store.release();
+    assertEquals(0, mappings());
+    store.put(List.of(file));
+    assertThrows(Damage.class, () -> last(piece));
+    assertEquals(ROWS - 1, last(store.open(name)));
+  }
+
+  @Test
+  void aReplacedCopyIsUnmapped() throws IOException {
+    Piece piece = store.open(name);
+    store.put(List.of(file));
+    store.release();
+    assertEquals(1, mappings());
+    assertEquals(ROWS - 1, last(piece));
+  }
+
+  private long mappings() throws IOException {
+    return Files.readAllLines(Path.of("/proc/self/maps")).stream()
+        .filter(line -> line.contains(folder.toString()))
+        .count();
   }
 
   @Test

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import aloof.model.RecordId;
 import aloof.model.Refusal;
+import aloof.model.Rows;
 import aloof.model.Schema;
 import aloof.proto.PieceFile;
 import com.google.protobuf.ByteString;
@@ -61,6 +62,7 @@ class PieceTest {
       int row = piece.find(given.getKey());
       assertEquals(given.getKey(), piece.id(row));
       assertEquals(place++, times[row]);
+      assertEquals(times[row], piece.time(row));
       double[] one = new double[features];
       piece.read(row, 1, one);
       assertArrayEquals(given.getValue(), one);
@@ -98,6 +100,8 @@ class PieceTest {
       int row = next++;
       reads.add(piece -> values(piece, row, 1));
       reads.add(piece -> piece.id(row));
+      reads.add(piece -> piece.time(row));
+      reads.add(piece -> piece.between(row, row + 3));
       reads.add(piece -> piece.find(id));
       reads.add(piece -> piece.find(id(schema, 2L * row + 1)));
     }
@@ -117,6 +121,28 @@ class PieceTest {
         }
       }
     }
+  }
+
+  @Test
+  void aRangeOfTimesIsHalfOpenAndSkipsAPieceOutsideIt() {
+    long[] times = {5000, Rows.NO_TIME, -1, 7999, 8000};
+    PieceBuilder builder = new PieceBuilder(Schema.numbered(1, false), false);
+    for (int row = 0; row < times.length; row++) {
+      builder.addId(row, null, times[row]);
+      builder.addValues(new float[1], 0);
+    }
+    PieceFile file = builder.encode(0, 1);
+    Piece piece = TestPieces.open(file);
+    assertEquals("{0, 3}", piece.between(5000, 8000).toString());
+    assertEquals("{4}", piece.between(8000, Long.MAX_VALUE).toString());
+    assertEquals("{0, 2, 3, 4}", piece.between(Long.MIN_VALUE, Long.MAX_VALUE).toString());
+
+    byte[] headerOnly = file.getBytes().toByteArray();
+    Arrays.fill(headerOnly, 128, headerOnly.length, (byte) 0);
+    Piece unreadable = TestPieces.open(file, headerOnly);
+    assertTrue(unreadable.between(9000, 20_000).isEmpty());
+    assertTrue(unreadable.between(-5, -1).isEmpty());
+    assertThrows(Damage.class, () -> unreadable.between(8000, 8001));
   }
 
   private static String values(Piece piece, int from, int rows) {

@@ -27,6 +27,7 @@ final class TestPieces {
   }
 
   static Piece open(PieceFile file, byte[] bytes) {
-    return new Piece(PieceName.of(file.getRef()), MemorySegment.ofArray(bytes), _ -> {});
+    return new Piece(
+        new PieceBytes(PieceName.of(file.getRef()), MemorySegment.ofArray(bytes), _ -> {}));
   }
 }

@@ -1,0 +1,144 @@
+package aloof.storage.piece;
+
+import static aloof.storage.piece.PieceShape.INT;
+import static aloof.storage.piece.PieceShape.LONG;
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+
+import java.lang.foreign.MemorySegment;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A stored file's bytes, not yet verified. A mapped file that was cut short, or that the disk can't
+ * read, raises InternalError, and one that is no longer mapped IllegalStateException. Here both
+ * become {@link Damage}.
+ */
+final class PieceBytes {
+  private static final ThreadLocal<byte[]> SCRATCH = ThreadLocal.withInitial(() -> new byte[0]);
+
+  private final PieceName name;
+  private final Consumer<Damage> onDamage;
+  private volatile @Nullable MemorySegment file;
+
+  PieceBytes(PieceName name, MemorySegment file, Consumer<Damage> onDamage) {
+    this.name = name;
+    this.file = file;
+    this.onDamage = onDamage;
+  }
+
+  PieceName name() {
+    return name;
+  }
+
+  /** Moves to a repaired copy, so that an index built on this object stays valid. */
+  void repoint(MemorySegment repaired) {
+    file = repaired;
+  }
+
+  /** All later reads fail. */
+  void release() {
+    file = null;
+  }
+
+  long size() {
+    return file().byteSize();
+  }
+
+  /** The copy is at the start of an array that lasts until this thread's next copy. */
+  byte[] copy(long at, int length) {
+    byte[] scratch = SCRATCH.get();
+    if (scratch.length < length) {
+      scratch = new byte[length];
+      SCRATCH.set(scratch);
+    }
+    copyTo(scratch, at, length);
+    return scratch;
+  }
+
+  byte[] ownCopy(long at, int length) {
+    byte[] copy = new byte[length];
+    copyTo(copy, at, length);
+    return copy;
+  }
+
+  private void copyTo(byte[] into, long at, int length) {
+    try {
+      MemorySegment.copy(file(), JAVA_BYTE, at, into, 0, length);
+    } catch (InternalError | IllegalStateException e) {
+      throw failure(e);
+    }
+  }
+
+  /** A {@link #copy} that has this checksum. */
+  byte[] checkedCopy(long at, int length, int checksum) {
+    byte[] copy = copy(at, length);
+    if (PieceShape.crc(copy, 0, length) != checksum) {
+      throw damage("a block fails its checksum");
+    }
+    return copy;
+  }
+
+  /** Reads a whole column of int64 to the start of {@code into}. */
+  void readLongs(long at, int count, int checksum, long[] into) {
+    expect(at, 8L * count);
+    MemorySegment.copy(
+        MemorySegment.ofArray(checkedCopy(at, 8 * count, checksum)), LONG, 0, into, 0, count);
+  }
+
+  int intAt(long at) {
+    try {
+      return file().get(INT, at);
+    } catch (InternalError | IllegalStateException e) {
+      throw failure(e);
+    }
+  }
+
+  long longAt(long at) {
+    try {
+      return file().get(LONG, at);
+    } catch (InternalError | IllegalStateException e) {
+      throw failure(e);
+    }
+  }
+
+  /** See {@link Paging#expect}. */
+  void expect(long at, long length) {
+    try {
+      Paging.expect(file(), at, length);
+    } catch (IllegalStateException e) {
+      throw failure(e);
+    }
+  }
+
+  boolean isResident(long at, long length) {
+    try {
+      return Paging.isResident(file(), at, length);
+    } catch (IllegalStateException e) {
+      throw failure(e);
+    }
+  }
+
+  /** Reports the copy as damaged. */
+  Damage damage(String why) {
+    Damage damage = new Damage(name, why);
+    onDamage.accept(damage);
+    return damage;
+  }
+
+  private MemorySegment file() {
+    MemorySegment now = file;
+    if (now == null) {
+      throw released();
+    }
+    return now;
+  }
+
+  private Damage failure(Throwable cause) {
+    return cause instanceof InternalError ? damage("the disk failed") : released();
+  }
+
+  /** Not reported: a file of this name may be here again, and sound. */
+  private Damage released() {
+    return new Damage(name, "this copy has been deleted");
+  }
+}
