@@ -223,6 +223,9 @@ public final class Disclosures {
         changeCap(command.getChange());
         return ByteString.EMPTY;
       }
+      if (!command.hasBatch()) {
+        throw StateMachine.unknownCommand();
+      }
       int length = admit(command.getBatch(), command.getCap());
       return ByteString.copyFrom(Ints.toByteArray(length));
     }

@@ -29,6 +29,9 @@ final class HistoryCopy implements StateMachine {
   private static HistoryPage page(ByteString bytes) {
     CopiedHistory copied = Stored.parse(CopiedHistory.parser(), bytes);
     Stored.checkFormat(copied.getFormat());
+    if (!copied.hasPage()) {
+      throw StateMachine.unknownCommand();
+    }
     return copied.getPage();
   }
 

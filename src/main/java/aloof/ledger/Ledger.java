@@ -146,7 +146,7 @@ public final class Ledger implements StateMachine {
       case END -> end(command.getEnd(), now);
       case SETTINGS -> change(command.getSettings());
       case FIRE -> fire(command.getFire(), now);
-      case KIND_NOT_SET -> throw new Refusal("The ledger does not know this command.");
+      case KIND_NOT_SET -> throw StateMachine.unknownCommand();
     }
     return 0;
   }

@@ -165,6 +165,11 @@ final class Appender extends LogAppenderBase {
   private void sendSnapshot() throws InterruptedException, InterruptedIOException {
     try {
       SnapshotInfo snapshot = machine.soundSnapshot();
+      // A newer snapshot may have erased some of the files meanwhile.
+      if (!transport.prepare(getFollowerId(), machine.latestFiles())
+          || !machine.isLatest(snapshot)) {
+        return;
+      }
       for (InstallSnapshotRequestProto chunk :
           newInstallSnapshotRequests(UUID.randomUUID().toString(), snapshot)) {
         InstallSnapshotReplyProto reply = transport.installSnapshot(chunk);

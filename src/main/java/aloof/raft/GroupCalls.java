@@ -11,12 +11,16 @@ import aloof.rpc.Method;
 import aloof.rpc.Network;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
+import com.google.protobuf.BoolValue;
+import com.google.protobuf.BytesValue;
 import com.google.protobuf.Message;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
@@ -33,10 +37,16 @@ final class GroupCalls {
   static final Call<RaftStanding> READ = new Call<>("raft.read", RaftStanding.getDefaultInstance());
   static final Call<RaftResult> SUBMIT = new Call<>("raft.submit", RaftResult.getDefaultInstance());
 
+  static final Call<BytesValue> FETCH = new Call<>("raft.fetch", BytesValue.getDefaultInstance());
+  static final Call<BoolValue> PREPARE = new Call<>("raft.prepare", BoolValue.getDefaultInstance());
+
   private final RaftConfig config;
   private final Network network;
   private final long group;
   private final List<Integer> others;
+
+  /** What each of the others last said that it supports. */
+  private final Map<Integer, Integer> supportedLevels = new ConcurrentHashMap<>();
 
   GroupCalls(RaftConfig config, Network network) {
     this.config = config;
@@ -72,7 +82,17 @@ final class GroupCalls {
   }
 
   CompletableFuture<RaftStanding> standing(int seat, Duration timeout) {
-    return call(seat, STANDING, RaftCall.newBuilder(), timeout);
+    return call(seat, STANDING, RaftCall.newBuilder(), timeout)
+        .thenApply(
+            standing -> {
+              supportedLevels.put(seat, standing.getSupportedLevel());
+              return standing;
+            });
+  }
+
+  /** The highest feature level that this member has heard the other one support, or 0. */
+  int supportedLevel(int seat) {
+    return supportedLevels.getOrDefault(seat, 0);
   }
 
   <R extends Message> void serve(Endpoint endpoint, Call<R> call, Function<RaftCall, R> handler) {

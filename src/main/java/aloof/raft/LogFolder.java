@@ -29,6 +29,7 @@ import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
  * format-1-of-N   empty and locked; its name gives the layout's version and the group's size
  * committed       the {@link CommitMark}
  * log/            Ratis's log segments and term, and the {@link SnapshotFiles}
+ * files/          the {@link BulkFolder}
  * damaged/        files set aside, until the log is sound again
  * </pre>
  */

@@ -60,11 +60,11 @@ final class MemberSupervisor implements AutoCloseable {
   /** The open replica, if it works. */
   @Nullable Replica replica() {
     Replica open = replica;
-    return open != null && open.isAlive() ? open : null;
+    return open != null && !machines.stopped() && open.isAlive() ? open : null;
   }
 
   private synchronized Replica open() throws IOException {
-    if (closed.isDone()) {
+    if (closed.isDone() || machines.stopped()) {
       throw new CancellationException("stopping");
     }
     Replica opened = new Replica(config, folder, machines, peers);
@@ -150,12 +150,13 @@ final class MemberSupervisor implements AutoCloseable {
       pause(WATCH_PAUSE);
       if (scheduler.nanos() > scrubAt) {
         scrubAt = scheduler.nanos() + scrubPause.toNanos();
+        machines.files().scrub();
         if (looksSound()) {
           folder.dropDamaged();
         } else if (everyoneVotes(open)) {
           // Memory is intact, so nothing applied is lost when the damaged files are set aside.
           LOG.log(WARNING, config.folder() + " is damaged and will be written again.");
-          folder.snapshots().write(machines.save());
+          folder.snapshots().write(machines);
           return;
         }
       }

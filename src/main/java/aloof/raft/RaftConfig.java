@@ -10,8 +10,14 @@ import java.util.List;
  *
  * @param role the role in the members' certificates
  * @param members the same list, in the same order, on every member
+ * @param supportedLevel the highest {@link FeatureLevel} that this member can apply
  */
-public record RaftConfig(Role role, String self, List<Member> members, Path folder) {
+public record RaftConfig(
+    Role role, String self, List<Member> members, Path folder, int supportedLevel) {
+  public RaftConfig(Role role, String self, List<Member> members, Path folder) {
+    this(role, self, members, folder, FeatureLevel.SUPPORTED);
+  }
+
   public RaftConfig {
     members = List.copyOf(members);
     List<String> names = members.stream().map(Member::name).distinct().toList();

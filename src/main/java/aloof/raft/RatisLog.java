@@ -15,10 +15,12 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
 import org.apache.ratis.protocol.ClientId;
@@ -33,13 +35,16 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
   private static final Duration RETRY_PAUSE = Duration.ofMillis(20);
   private static final Duration LEADER_CHECK_PAUSE = Duration.ofMillis(50);
   private static final Duration ATTEMPT = Duration.ofSeconds(3);
+  private static final Duration LEVEL_PAUSE = Duration.ofSeconds(1);
   private static final Duration SCRUB_PAUSE = Duration.ofMinutes(1);
 
   private final RaftConfig config;
   private final Scheduler scheduler;
   private final LongSupplier socketBytes;
   private final GroupCalls peers;
-  private final StateMachines machines = new StateMachines();
+  private final StateMachines machines;
+  private final FeatureLevel level;
+  private final CompletableFuture<Void> closed = new CompletableFuture<>();
   private final ByteString client =
       ByteString.copyFrom(ClientId.randomId().toByteString().toByteArray());
   private final AtomicLong calls = new AtomicLong();
@@ -49,19 +54,30 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
    * Serves the group's calls on the endpoint. They fail until {@link #start}.
    *
    * @param socketBytes counts the bytes exchanged with the other members
+   * @param stop is told why this member can't go on, and ends the process
    */
   public RatisLog(
       RaftConfig config,
       Network network,
       Endpoint endpoint,
       Scheduler scheduler,
-      LongSupplier socketBytes) {
+      LongSupplier socketBytes,
+      Consumer<String> stop) {
     this.config = config;
     this.scheduler = scheduler;
     this.socketBytes = socketBytes;
     peers = new GroupCalls(config, network);
+    BulkFolder bulk = new BulkFolder(config.folder().resolve("files"));
+    BulkTransfer transfer = new BulkTransfer(bulk, peers, scheduler);
+    transfer.serve(endpoint);
+    machines = new StateMachines(new BulkStore(bulk, transfer), stop);
+    level = new FeatureLevel(config.supportedLevel());
+    machines.register(level);
     Transport.serve(peers, endpoint, () -> replica().gate());
-    peers.serve(endpoint, GroupCalls.STANDING, _ -> replica().standing());
+    peers.serve(
+        endpoint,
+        GroupCalls.STANDING,
+        _ -> replica().standing().toBuilder().setSupportedLevel(level.supported()).build());
     peers.serve(endpoint, GroupCalls.READ, _ -> readPoint());
     peers.serve(
         endpoint,
@@ -75,6 +91,11 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     machines.register(machine);
   }
 
+  @Override
+  public BulkFiles files(String machine) {
+    return machines.files().of(machine);
+  }
+
   /** Applies what the folder shows to be committed, then joins the group in the background. */
   public void start() {
     start(SCRUB_PAUSE);
@@ -86,24 +107,74 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
           new MemberSupervisor(config, machines, peers, scheduler, scrubPause);
       keeper = started;
       started.start();
+      scheduler.start("raise the level", this::raiseLevel);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
+  /** Raises the group's level as far as all members have said that they support, up to its own. */
+  private void raiseLevel() {
+    while (level.current() < level.supported() && !scheduler.await(closed, LEVEL_PAUSE)) {
+      peers.others().forEach(seat -> scheduler.await(peers.standing(seat, ATTEMPT), ATTEMPT));
+      try {
+        raiseLevel(scheduler.nanos() + ATTEMPT.toNanos());
+      } catch (Unavailable _) {
+        // There is no quorum yet.
+      }
+    }
+  }
+
+  private void raiseLevel(long deadline) {
+    int common =
+        peers.others().stream().map(peers::supportedLevel).reduce(level.supported(), Math::min);
+    if (common > level.current()) {
+      commit(level, FeatureLevel.encode(common), deadline);
+    }
+  }
+
+  private void awaitLevel(int needed, long deadline) {
+    while (level.current() < needed) {
+      raiseLevel(deadline);
+      if (level.current() >= needed) {
+        return;
+      }
+      if (scheduler.nanos() > deadline) {
+        List<String> behind =
+            peers.others().stream()
+                .filter(seat -> peers.supportedLevel(seat) < needed)
+                .map(peers::name)
+                .toList();
+        throw new Unavailable(
+            "This needs feature level %d, and waits for %s to be running and upgraded."
+                .formatted(needed, String.join(" and ", behind)));
+      }
+      scheduler.sleep(RETRY_PAUSE);
+    }
+  }
+
   @Override
-  public ByteString submit(StateMachine machine, ByteString command, Duration timeout) {
+  public ByteString submit(StateMachine machine, int needed, ByteString command, Duration timeout) {
     if (command.size() > RatisSettings.COMMAND_LIMIT_BYTES) {
       throw new Refusal(
           "A change to the %s is limited to %d MiB."
               .formatted(machine.name(), RatisSettings.COMMAND_LIMIT_BYTES >> 20));
     }
     long deadline = scheduler.nanos() + timeout.toNanos();
+    awaitLevel(needed, deadline);
+    return commit(machine, command, deadline);
+  }
+
+  private ByteString commit(StateMachine machine, ByteString command, long deadline) {
     RaftSubmission submission =
         RaftSubmission.newBuilder()
             .setClient(client)
             .setCall(calls.incrementAndGet())
-            .setCommand(RaftCommand.newBuilder().setMachine(machine.name()).setCommand(command))
+            .setCommand(
+                RaftCommand.newBuilder()
+                    .setMachine(machine.name())
+                    .setCommand(command)
+                    .setLevel(level.current()))
             .build();
     // A large command needs longer: allow for 1 MB a second.
     Duration attempt = ATTEMPT.plusMillis(command.size() / 1000);
@@ -264,6 +335,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
 
   @Override
   public void close() {
+    closed.complete(null);
     MemberSupervisor started = keeper;
     try {
       if (started != null) {

@@ -1,6 +1,7 @@
 package aloof.raft;
 
 import aloof.proto.RaftCommand;
+import aloof.proto.RaftFiles;
 import aloof.proto.RaftResult;
 import aloof.proto.RaftSnapshot;
 import java.io.IOException;
@@ -95,14 +96,23 @@ final class RatisMachine extends BaseStateMachine {
     if (!LogPosition.of(getLastAppliedTermIndex()).reaches(machines.applied())) {
       return -1;
     }
-    return snapshots.write(machines.save()).getIndex();
+    return snapshots.write(machines).getIndex();
   }
 
   /** The latest snapshot, written again from memory if its file is damaged. */
   SnapshotInfo soundSnapshot() throws IOException {
     return snapshots.isSound() && getLatestSnapshot() != null
         ? Objects.requireNonNull(getLatestSnapshot())
-        : snapshots.write(machines.save());
+        : snapshots.write(machines);
+  }
+
+  boolean isLatest(SnapshotInfo snapshot) {
+    return snapshots.place().equals(LogPosition.of(snapshot.getTermIndex()));
+  }
+
+  /** The bulk files of the latest snapshot. */
+  RaftFiles latestFiles() throws IOException {
+    return Objects.requireNonNull(snapshots.readLatest()).getFiles();
   }
 
   @Override

@@ -12,8 +12,18 @@ public interface ReplicatedLog {
   /** Adds a state machine. All are added before the member starts. */
   void register(StateMachine machine);
 
+  /** The files of the machine with this name. */
+  BulkFiles files(String machine);
+
   /** Commits a command from any member and returns its result, or throws the machine's refusal. */
-  ByteString submit(StateMachine machine, ByteString command, Duration timeout);
+  default ByteString submit(StateMachine machine, ByteString command, Duration timeout) {
+    return submit(machine, FeatureLevel.FIRST, command, timeout);
+  }
+
+  /**
+   * The same for a command of a later {@link FeatureLevel}. It waits for the group to get there.
+   */
+  ByteString submit(StateMachine machine, int level, ByteString command, Duration timeout);
 
   /** Returns once this member's machines hold everything that was committed before the call. */
   void catchUp(Duration timeout);

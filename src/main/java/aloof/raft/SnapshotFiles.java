@@ -54,7 +54,10 @@ final class SnapshotFiles implements StateMachineStorage {
     }
   }
 
-  synchronized SnapshotInfo write(RaftSnapshot snapshot) throws IOException {
+  /** Saves the machines. One at a time, so that none erases a bulk file that another lists. */
+  synchronized SnapshotInfo write(StateMachines machines) throws IOException {
+    RaftSnapshot snapshot = machines.save();
+    machines.files().sync();
     LogPosition place = LogPosition.of(snapshot.getPlace());
     Path file =
         folder.resolve(SimpleStateMachineStorage.getSnapshotFileName(place.term(), place.index()));
@@ -63,6 +66,7 @@ final class SnapshotFiles implements StateMachineStorage {
     Files.move(partial, file, StandardCopyOption.ATOMIC_MOVE);
     sync(folder);
     findLatest();
+    machines.files().dropUnused(snapshot.getFiles());
     return describe(file);
   }
 
@@ -107,7 +111,7 @@ final class SnapshotFiles implements StateMachineStorage {
         SimpleStateMachineStorage.getTermIndexFromSnapshotFile(file.toFile()));
   }
 
-  private static void sync(Path path) throws IOException {
+  static void sync(Path path) throws IOException {
     try (FileChannel channel = FileChannel.open(path)) {
       channel.force(true);
     }

@@ -1,26 +1,47 @@
 package aloof.raft;
 
 import aloof.model.Refusal;
+import aloof.model.Unavailable;
 import aloof.proto.RaftCommand;
 import aloof.proto.RaftResult;
 import aloof.proto.RaftSnapshot;
 import com.google.common.base.Preconditions;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Consumer;
 
 /**
  * The state machines of one log and how far they have come. They outlive a reopening of the log,
- * and never go back: what they have already seen is skipped.
+ * and never go back: what they have already seen is skipped. At an entry or a snapshot that they
+ * can't take they stop for good, since going on would leave this member with another state than its
+ * peers.
  */
 final class StateMachines {
   private static final System.Logger LOG = System.getLogger("aloof.raft");
 
   private final Map<String, StateMachine> byName = new TreeMap<>();
   private final NavigableMap<Long, CompletableFuture<Void>> waiting = new ConcurrentSkipListMap<>();
+  private final BulkStore files;
+  private final Consumer<String> stop;
   private volatile LogPosition applied = LogPosition.NONE;
+  private volatile boolean stopped;
+
+  StateMachines(BulkStore files, Consumer<String> stop) {
+    this.files = files;
+    this.stop = stop;
+  }
+
+  BulkStore files() {
+    return files;
+  }
+
+  boolean stopped() {
+    return stopped;
+  }
 
   synchronized void register(StateMachine machine) {
     Preconditions.checkArgument(
@@ -46,31 +67,60 @@ final class StateMachines {
     if (applied.reaches(place)) {
       return result.build();
     }
-    StateMachine machine = byName.get(command.getMachine());
-    // Skipping it would leave this member with another state than a newer peer.
-    Preconditions.checkState(machine != null, "unknown state machine %s", command.getMachine());
+    requireRunning();
     try {
-      result.setValue(machine.apply(place.index(), command.getCommand()));
+      result.setValue(machine(command.getMachine()).apply(place.index(), command.getCommand()));
     } catch (Refusal e) {
       result.setRefusal(String.valueOf(e.getMessage()));
-    } catch (RuntimeException e) {
-      // Every member fails alike, so stopping would stop the whole group, at every start.
-      LOG.log(System.Logger.Level.ERROR, machine.name() + " failed at entry " + place.index(), e);
-      result.setRefusal("The " + machine.name() + " could not apply a command; see its log.");
+    } catch (RuntimeException | StackOverflowError e) {
+      String entry = "entry " + place.index() + ", a command for the " + command.getMachine();
+      if (command.getLevel() > 0 || e instanceof Unavailable) {
+        throw stop("apply " + entry, e);
+      }
+      // Release 0.1.0 passed over such entries on every member, and later ones build on that.
+      LOG.log(System.Logger.Level.ERROR, "Passing over " + entry + ", as release 0.1.0 did.", e);
+      result.setRefusal("The " + command.getMachine() + " could not apply a command; see its log.");
     }
     pass(place);
     return result.build();
   }
 
+  private StateMachine machine(String name) {
+    StateMachine machine = byName.get(name);
+    if (machine == null) {
+      throw new IllegalStateException("This release has no state machine " + name + ".");
+    }
+    return machine;
+  }
+
+  private Unavailable stop(String task, Throwable cause) {
+    stopped = true;
+    LOG.log(System.Logger.Level.ERROR, "Failed to " + task, cause);
+    stop.accept(
+        "This Raft member stops, because it can't %s. %s"
+            .formatted(task, Objects.requireNonNullElse(cause.getMessage(), cause.toString())));
+    return new Unavailable("This Raft member has stopped.", cause);
+  }
+
+  /** The state may hold half of a command, so it must be neither changed nor saved. */
+  private void requireRunning() {
+    if (stopped) {
+      throw new Unavailable("This Raft member has stopped.");
+    }
+  }
+
   /** Notes an entry that holds no command. */
   synchronized void pass(LogPosition place) {
+    requireRunning();
     applied = applied.max(place);
     release();
   }
 
   synchronized RaftSnapshot save() {
+    requireRunning();
     RaftSnapshot.Builder snapshot = RaftSnapshot.newBuilder().setPlace(applied.toProto());
     byName.forEach((name, machine) -> snapshot.putMachines(name, machine.save()));
+    files.save(snapshot);
     return snapshot.build();
   }
 
@@ -79,14 +129,13 @@ final class StateMachines {
     if (applied.reaches(place)) {
       return;
     }
-    snapshot
-        .getMachinesMap()
-        .forEach(
-            (name, saved) -> {
-              StateMachine machine = byName.get(name);
-              Preconditions.checkState(machine != null, "unknown state machine %s", name);
-              machine.restore(saved);
-            });
+    requireRunning();
+    files.restore(snapshot.getFiles());
+    try {
+      snapshot.getMachinesMap().forEach((name, saved) -> machine(name).restore(saved));
+    } catch (RuntimeException e) {
+      throw stop("read the snapshot at entry " + place.index(), e);
+    }
     pass(place);
   }
 

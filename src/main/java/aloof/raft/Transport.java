@@ -2,6 +2,7 @@ package aloof.raft;
 
 import aloof.model.Unavailable;
 import aloof.proto.RaftCall;
+import aloof.proto.RaftFiles;
 import aloof.proto.RatisReply;
 import aloof.rpc.Endpoint;
 import com.google.protobuf.ByteString;
@@ -151,6 +152,26 @@ final class Transport implements RaftServerRpc, ServerFactory {
         () -> "install");
   }
 
+  /** Has a follower fetch a snapshot's bulk files, and says whether it holds them all by now. */
+  boolean prepare(RaftPeerId follower, RaftFiles files) throws IOException {
+    var request = RaftCall.newBuilder().setFiles(files.toBuilder().clearNames());
+    var ready =
+        peers.call(
+            RatisSettings.seat(follower),
+            GroupCalls.PREPARE,
+            request,
+            timeout(files.getSerializedSize()));
+    try {
+      return IOUtils.getFromFuture(ready, () -> "prepare").getValue();
+    } catch (Unavailable e) {
+      throw new IOException(e.getMessage(), e);
+    }
+  }
+
+  private static Duration timeout(int bytes) {
+    return TIMEOUT.plusMillis(bytes / SLOWEST_BYTES_PER_MILLI);
+  }
+
   private <R> CompletableFuture<R> send(
       GroupCalls.Call<RatisReply> call,
       RaftRpcRequestProto header,
@@ -161,7 +182,7 @@ final class Transport implements RaftServerRpc, ServerFactory {
             RatisSettings.seat(RaftPeerId.valueOf(header.getReplyId())),
             call,
             RaftCall.newBuilder().setRatis(bytes(request)),
-            TIMEOUT.plusMillis(request.getSerializedSize() / SLOWEST_BYTES_PER_MILLI))
+            timeout(request.getSerializedSize()))
         .thenApply(answer -> parse(reply, answer.getRatis()));
   }
 

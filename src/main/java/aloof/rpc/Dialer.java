@@ -15,7 +15,7 @@ public interface Dialer {
           Set.of(Role.GATEWAY));
 
   /** The version of the messages on the link. Both ends must have the same. */
-  int VERSION = 1;
+  int VERSION = 2;
 
   /** Never blocks or throws. A failure closes the link. */
   Link<FromBank> dial(String address, Consumer<ToBank> receiver);

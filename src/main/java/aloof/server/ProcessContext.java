@@ -89,7 +89,14 @@ final class ProcessContext {
         network,
         endpoint,
         scheduler,
-        this::bytesBetweenCoordinators);
+        this::bytesBetweenCoordinators,
+        ProcessContext::stop);
+  }
+
+  /** Halts, since shutdown hooks would wait for the thread that is calling. */
+  private static void stop(String reason) {
+    System.getLogger("aloof.server").log(System.Logger.Level.ERROR, reason);
+    Runtime.getRuntime().halt(1);
   }
 
   private long bytesBetweenCoordinators() {

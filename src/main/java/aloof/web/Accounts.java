@@ -99,7 +99,7 @@ final class Accounts implements StateMachine {
         tokens.putIfAbsent(token.getHash(), token);
       }
       case REVOKE -> revocations.putIfAbsent(command.getRevoke().getHash(), command.getRevoke());
-      case KIND_NOT_SET -> throw new Refusal("This release doesn't know that change to a token.");
+      case KIND_NOT_SET -> throw StateMachine.unknownCommand();
     }
     return ByteString.EMPTY;
   }

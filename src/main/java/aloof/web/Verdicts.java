@@ -45,6 +45,9 @@ final class Verdicts implements StateMachine {
   @Override
   public synchronized ByteString apply(long index, ByteString bytes) {
     VerdictCommand command = Stored.parse(VerdictCommand.parser(), bytes);
+    if (!command.hasVerdict()) {
+      throw StateMachine.unknownCommand();
+    }
     if (recentKeys.contains(command.getKey())) {
       return ByteString.EMPTY;
     }

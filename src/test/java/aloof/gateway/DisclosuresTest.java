@@ -5,6 +5,8 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import aloof.model.RecordId;
 import aloof.model.Refusal;
+import aloof.raft.BulkFiles;
+import aloof.raft.MemoryFiles;
 import aloof.raft.ReplicatedLog;
 import aloof.raft.StateMachine;
 import aloof.task.ThreadScheduler;
@@ -31,7 +33,13 @@ class DisclosuresTest {
         }
 
         @Override
-        public ByteString submit(StateMachine machine, ByteString command, Duration timeout) {
+        public BulkFiles files(String machine) {
+          return new MemoryFiles();
+        }
+
+        @Override
+        public ByteString submit(
+            StateMachine machine, int level, ByteString command, Duration timeout) {
           commands.add(command);
           return machine.apply(commands.size(), command);
         }

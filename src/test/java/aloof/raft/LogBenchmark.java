@@ -88,7 +88,8 @@ final class LogBenchmark {
     for (int i = 0; i < members.size(); i++) {
       String name = members.get(i).name();
       RaftConfig config = new RaftConfig(Role.GATEWAY, name, members, root.resolve(name));
-      RatisLog log = new RatisLog(config, networks.get(i), endpoints.get(i), scheduler, () -> 0);
+      RatisLog log =
+          new RatisLog(config, networks.get(i), endpoints.get(i), scheduler, () -> 0, _ -> {});
       closer.register(log::close);
       log.register(new Words(words.name()));
       log.start();

@@ -2,18 +2,26 @@ package aloof.raft;
 
 import com.google.protobuf.ByteString;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
 
 /** A log of one member, in memory, that always leads. For unit tests. */
 public final class MemoryLog implements ReplicatedLog {
+  private final Map<String, MemoryFiles> files = new HashMap<>();
   private long index;
 
   @Override
   public void register(StateMachine machine) {}
 
   @Override
+  public synchronized MemoryFiles files(String machine) {
+    return files.computeIfAbsent(machine, _ -> new MemoryFiles());
+  }
+
+  @Override
   public synchronized ByteString submit(
-      StateMachine machine, ByteString command, Duration timeout) {
+      StateMachine machine, int level, ByteString command, Duration timeout) {
     return machine.apply(++index, command);
   }
 

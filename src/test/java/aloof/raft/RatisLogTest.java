@@ -1,7 +1,6 @@
 package aloof.raft;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -47,11 +46,10 @@ final class RatisLogTest {
   }
 
   @Test
-  void badCommandsAreRefusedAndTheLargestOneFits() {
+  void theLargestCommandFitsAndALargerOneIsRefused() {
     try (TestGroup group = new TestGroup(root, "a", "b", "c").up()) {
       Node node = group.node(group.followers().getFirst());
-      assertFalse(
-          assertThrows(Refusal.class, () -> node.add("crash")).getMessage().contains("secret"));
+
       String largest = "big " + "x".repeat(RatisSettings.COMMAND_LIMIT_BYTES - 4);
       assertThrows(Refusal.class, () -> node.add(largest + "x"));
       node.add(largest);

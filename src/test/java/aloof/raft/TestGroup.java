@@ -40,6 +40,9 @@ final class TestGroup implements AutoCloseable {
   volatile Duration scrubPause = Duration.ofHours(1);
   volatile List<String> names;
 
+  /** The feature levels that members support from their next start on. */
+  final Map<String, Integer> levels = new ConcurrentHashMap<>();
+
   private final Path root;
   private final Map<String, Node> running = new ConcurrentHashMap<>();
   private final Set<List<String>> cuts = ConcurrentHashMap.newKeySet();
@@ -51,14 +54,24 @@ final class TestGroup implements AutoCloseable {
     final Words words = new Words("words");
     final Words others = new Words("others");
     final RatisLog log;
+    final Drawer drawer;
+    final CompletableFuture<String> stopped = new CompletableFuture<>();
     private final Map<String, BiFunction<Caller, Message, Message>> handlers =
         new ConcurrentHashMap<>();
 
     private Node(String name) {
       this.name = name;
       List<Member> members = names.stream().map(n -> new Member(n, n)).toList();
-      RaftConfig config = new RaftConfig(Role.GATEWAY, name, members, folder(name));
-      log = new RatisLog(config, this, this, scheduler, () -> 0);
+      RaftConfig config =
+          new RaftConfig(
+              Role.GATEWAY,
+              name,
+              members,
+              folder(name),
+              levels.getOrDefault(name, FeatureLevel.SUPPORTED));
+      log = new RatisLog(config, this, this, scheduler, () -> 0, stopped::complete);
+      drawer = new Drawer(log.files("drawer"));
+      log.register(drawer);
       log.register(words);
       log.register(others);
     }

@@ -52,7 +52,7 @@ final class VoteGateTest implements Network, Endpoint {
   void aWipedMemberKeepsThePromisesThatItMayHaveMade(@TempDir Path root) throws IOException {
     RaftConfig config = new RaftConfig(Role.GATEWAY, "z", MEMBERS, root);
     try (ThreadScheduler scheduler = new ThreadScheduler();
-        RatisLog log = new RatisLog(config, this, this, scheduler, () -> 0)) {
+        RatisLog log = new RatisLog(config, this, this, scheduler, () -> 0, _ -> {})) {
       answering.add("x");
       log.start();
       assertThrows(Unavailable.class, () -> votes(6, BEST));

@@ -9,6 +9,9 @@ import java.util.Set;
 
 /** A state machine that keeps each command's first word, once, in order. */
 final class Words implements StateMachine {
+  /** A word at which it throws. */
+  volatile String failing = "";
+
   private final String name;
   private final Set<String> words = new LinkedHashSet<>();
 
@@ -28,11 +31,13 @@ final class Words implements StateMachine {
   @Override
   public synchronized ByteString apply(long index, ByteString command) {
     String word = Splitter.on(' ').split(command.toStringUtf8()).iterator().next();
-    switch (word) {
-      case "refuse" -> throw new Refusal("Not that word.");
-      case "crash" -> throw new IllegalStateException("a secret value");
-      default -> words.add(word);
+    if (word.equals("refuse")) {
+      throw new Refusal("Not that word.");
     }
+    if (word.equals(failing)) {
+      throw StateMachine.unknownCommand();
+    }
+    words.add(word);
     return ByteString.copyFromUtf8(name + ":" + words.size());
   }
 

@@ -2,6 +2,8 @@ package aloof.sim;
 
 import aloof.model.Refusal;
 import aloof.model.Unavailable;
+import aloof.raft.BulkFiles;
+import aloof.raft.MemoryFiles;
 import aloof.raft.ReplicatedLog;
 import aloof.raft.StateMachine;
 import com.google.protobuf.ByteString;
@@ -45,7 +47,8 @@ public final class SimRaft {
   private record Result(int index, ByteString reply, String refusal) {}
 
   /** The machines' states after an index. */
-  record Saved(int index, Map<String, ByteString> states) {}
+  record Saved(
+      int index, Map<String, ByteString> states, Map<String, Map<String, ByteString>> files) {}
 
   /** What a member keeps across restarts. */
   private static final class Member {
@@ -213,6 +216,8 @@ public final class SimRaft {
     private final SimProcess process;
     private final Map<String, StateMachine> machines = new TreeMap<>();
     private final TreeMap<Integer, CompletableFuture<Boolean>> awaited = new TreeMap<>();
+    private final Map<String, MemoryFiles> files = new TreeMap<>();
+    private boolean applying;
     private int applied;
     private long leadingTerm;
     private int readyAt;
@@ -229,6 +234,15 @@ public final class SimRaft {
       sim.check(machines.put(machine.name(), machine) == null, "Two of %s", machine.name());
     }
 
+    @Override
+    public BulkFiles files(String machine) {
+      return files.computeIfAbsent(
+          machine,
+          _ ->
+              new MemoryFiles(
+                  () -> sim.check(applying, "%s changed a file outside its log", machine)));
+    }
+
     public void start() {
       member.log = this;
       if (member.saved != null) {
@@ -241,7 +255,10 @@ public final class SimRaft {
     }
 
     private void restore(Saved saved) {
+      files.forEach((name, own) -> own.restore(saved.files.get(name)));
+      applying = true;
       machines.forEach((name, machine) -> machine.restore(saved.states.get(name)));
+      applying = false;
       applied = saved.index;
       member.saved = saved;
       sim.mark("state restored");
@@ -260,7 +277,9 @@ public final class SimRaft {
         if (sim.chance(0.05)) {
           Map<String, ByteString> states = new TreeMap<>();
           machines.forEach((name, machine) -> states.put(name, machine.save()));
-          member.saved = new Saved(applied, states);
+          Map<String, Map<String, ByteString>> bulk = new TreeMap<>();
+          files.forEach((name, own) -> bulk.put(name, own.save()));
+          member.saved = new Saved(applied, states, bulk);
         }
       }
       while (!awaited.isEmpty() && awaited.firstKey() <= applied) {
@@ -270,12 +289,14 @@ public final class SimRaft {
 
     private void apply(Command command) {
       Result result;
+      applying = true;
       try {
         result =
             new Result(applied, machines.get(command.machine).apply(applied, command.bytes), null);
       } catch (Refusal e) {
         result = new Result(applied, null, e.getMessage());
       }
+      applying = false;
       if (command.result == null) {
         command.result = result;
         report(command);
@@ -295,7 +316,8 @@ public final class SimRaft {
 
     /** Like the real one, it returns only once this member has applied the command too. */
     @Override
-    public ByteString submit(StateMachine machine, ByteString command, Duration timeout) {
+    public ByteString submit(
+        StateMachine machine, int level, ByteString command, Duration timeout) {
       CompletableFuture<Result> answer = new CompletableFuture<>();
       askLeader(
           answer,

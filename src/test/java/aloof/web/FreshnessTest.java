@@ -4,6 +4,8 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import aloof.model.Unavailable;
+import aloof.raft.BulkFiles;
+import aloof.raft.MemoryFiles;
 import aloof.raft.ReplicatedLog;
 import aloof.raft.StateMachine;
 import aloof.sim.SimProcess;
@@ -109,7 +111,12 @@ class FreshnessTest implements ReplicatedLog {
   public void register(StateMachine machine) {}
 
   @Override
-  public ByteString submit(StateMachine machine, ByteString command, Duration timeout) {
+  public BulkFiles files(String machine) {
+    return new MemoryFiles();
+  }
+
+  @Override
+  public ByteString submit(StateMachine machine, int level, ByteString command, Duration timeout) {
     throw new UnsupportedOperationException();
   }
 

@@ -89,7 +89,7 @@ public final class Catalog implements StateMachine {
           next.setLayout(PartitionLayouts.retire(layout, command.getRetireMachine()));
       case READMIT_MACHINE ->
           next.setLayout(PartitionLayouts.readmit(layout, command.getReadmitMachine()));
-      case KIND_NOT_SET -> throw new Refusal("This version doesn't know the catalog command.");
+      case KIND_NOT_SET -> throw StateMachine.unknownCommand();
     }
     head = next.build();
     return result.build().toByteString();

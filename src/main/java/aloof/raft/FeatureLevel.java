@@ -1,0 +1,70 @@
+package aloof.raft;
+
+import com.google.common.primitives.Ints;
+import com.google.protobuf.ByteString;
+
+/**
+ * Which commands a group's log may hold. The level rises once every member has said that it
+ * supports the next, and never falls. So no member meets a command that it doesn't know, unless it
+ * was downgraded, and then it stops at the entry that raised the level.
+ *
+ * <p>A new kind of command, or a new field that changes what one does, belongs to a new level, and
+ * is sent with {@link ReplicatedLog#submit(StateMachine, int, ByteString, java.time.Duration)}.
+ */
+public final class FeatureLevel implements StateMachine {
+  /** The commands of release 0.1.0. */
+  public static final int FIRST = 1;
+
+  /** The commands that the release after it added. */
+  public static final int SECOND = 2;
+
+  /** The highest level that this release can apply. */
+  public static final int SUPPORTED = SECOND;
+
+  private final int supported;
+  private volatile int level = FIRST;
+
+  FeatureLevel(int supported) {
+    this.supported = supported;
+  }
+
+  int current() {
+    return level;
+  }
+
+  int supported() {
+    return supported;
+  }
+
+  /** A command that raises the level, and also the saved state. */
+  static ByteString encode(int level) {
+    return ByteString.copyFrom(Ints.toByteArray(level));
+  }
+
+  @Override
+  public String name() {
+    return "level";
+  }
+
+  @Override
+  public ByteString apply(long index, ByteString command) {
+    restore(command);
+    return ByteString.EMPTY;
+  }
+
+  @Override
+  public ByteString save() {
+    return encode(level);
+  }
+
+  @Override
+  public void restore(ByteString saved) {
+    int raised = Ints.fromByteArray(saved.toByteArray());
+    if (raised > supported) {
+      throw new IllegalStateException(
+          "The group is at feature level %d, and this release supports %d. Upgrade this member."
+              .formatted(raised, supported));
+    }
+    level = Math.max(level, raised);
+  }
+}
