@@ -79,6 +79,7 @@ public final class FileDisk implements Disk {
   }
 
   @Override
+  @SuppressWarnings("MustBeClosedChecker") // The mapping closes its arena.
   public Mapping map(String name) throws IOException {
     try (FileChannel file = FileChannel.open(folder.resolve(name), READ)) {
       long size = file.size();
