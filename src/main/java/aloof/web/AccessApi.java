@@ -7,6 +7,7 @@ import aloof.model.Refusal;
 import aloof.proto.AccountsCommand;
 import aloof.proto.StoredToken;
 import aloof.proto.TokenRevocation;
+import aloof.raft.FeatureLevel;
 import aloof.task.Scheduler;
 import aloof.web.HttpLimits.Rate;
 import com.fasterxml.jackson.annotation.JsonPropertyDescription;
@@ -97,7 +98,8 @@ record AccessApi(String bank, WebState state, Authenticator authenticator, Sched
       }
       token.setExpiresMillis(now.plus(Duration.ofDays(days)).toEpochMilli());
     }
-    state.commit(state.accounts, AccountsCommand.newBuilder().setCreate(token).build());
+    state.commit(
+        state.accounts, FeatureLevel.FIRST, AccountsCommand.newBuilder().setCreate(token).build());
     return new NewToken(secret, state.accounts.byHash(token.getHash()).orElseThrow());
   }
 
@@ -119,7 +121,10 @@ record AccessApi(String bank, WebState state, Authenticator authenticator, Sched
             .setHash(hash)
             .setRevokedBy(call.account().name())
             .setRevokedMillis(now.toEpochMilli());
-    state.commit(state.accounts, AccountsCommand.newBuilder().setRevoke(revocation).build());
+    state.commit(
+        state.accounts,
+        FeatureLevel.FIRST,
+        AccountsCommand.newBuilder().setRevoke(revocation).build());
     return state.accounts.byHash(hash).orElseThrow();
   }
 }

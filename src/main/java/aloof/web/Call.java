@@ -70,6 +70,12 @@ final class Call {
     return text;
   }
 
+  <E extends Enum<E>> Optional<E> choice(Route.Parameter parameter, Class<E> type) {
+    List<E> constants = List.of(type.getEnumConstants());
+    List<String> words = constants.stream().map(Json::word).toList();
+    return choice(parameter, words).map(word -> constants.get(words.indexOf(word)));
+  }
+
   boolean flag(Route.Parameter parameter) {
     return choice(parameter, List.of("true", "false")).map(Boolean::parseBoolean).orElse(false);
   }
@@ -100,7 +106,7 @@ final class Call {
     return key;
   }
 
-  private Optional<Integer> number(Route.Parameter parameter, int least, int most) {
+  Optional<Integer> number(Route.Parameter parameter, int least, int most) {
     return text(parameter)
         .map(
             text -> {

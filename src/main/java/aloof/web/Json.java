@@ -2,6 +2,7 @@ package aloof.web;
 
 import aloof.model.Refusal;
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.google.common.base.CaseFormat;
 import com.google.common.base.Throwables;
 import java.lang.reflect.Field;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,11 @@ final class Json {
           .build();
 
   private Json() {}
+
+  /** A constant as the mapper spells it. */
+  static String word(Enum<?> constant) {
+    return CaseFormat.UPPER_UNDERSCORE.to(CaseFormat.LOWER_HYPHEN, constant.name());
+  }
 
   /** Whether a record's field may be absent. */
   static boolean optional(Field field) {

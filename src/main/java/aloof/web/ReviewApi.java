@@ -31,7 +31,7 @@ record ReviewApi(Gateway gateway, Runs runs, Reviews reviews) {
   private static final Duration RECORD_PATIENCE = Duration.ofSeconds(1);
   private static final List<String> CHANGES = List.of("listed", NEW, STILL, DROPPED, "all");
   private static final List<String> VERDICTS =
-      Stream.concat(Stream.of("none"), Verdict.KINDS.stream()).toList();
+      Stream.concat(Stream.of("none"), Stream.of(Verdict.Kind.values()).map(Json::word)).toList();
 
   private static final Parameter SINCE =
       Parameter.optional("since", "string", "The run to compare with, by default last night's.");
@@ -110,7 +110,11 @@ record ReviewApi(Gateway gateway, Runs runs, Reviews reviews) {
 
   private boolean marked(Entry entry, String verdict) {
     return reviews.own(entry)
-        && reviews.verdict(entry).map(Verdict::verdict).orElse("none").equals(verdict);
+        && reviews
+            .verdict(entry)
+            .map(each -> each.verdict().toString())
+            .orElse("none")
+            .equals(verdict);
   }
 
   private static boolean changed(Line line, String kind) {

@@ -1,18 +1,41 @@
 package aloof.web;
 
 import aloof.proto.StoredVerdict;
+import com.fasterxml.jackson.annotation.JsonPropertyDescription;
+import com.fasterxml.jackson.annotation.JsonTypeName;
+import com.google.common.base.CaseFormat;
 import java.time.Instant;
-import java.util.List;
 
 /** A verdict as the API shows it. */
-record Verdict(String verdict, String note, String by, Instant at) {
-  static final List<String> KINDS = List.of("fraud", "benign", "bad-data");
+record Verdict(
+    Kind verdict,
+    String note,
+    String by,
+    Instant at,
+    @JsonPropertyDescription("Name it as `replaces` to change this verdict.") long revision) {
+  @JsonTypeName("VerdictKind")
+  enum Kind {
+    FRAUD,
+    BENIGN,
+    BAD_DATA;
+
+    /** As it is stored and sent. */
+    @Override
+    public String toString() {
+      return Json.word(this);
+    }
+
+    static Kind named(String word) {
+      return valueOf(CaseFormat.LOWER_HYPHEN.to(CaseFormat.UPPER_UNDERSCORE, word));
+    }
+  }
 
   static Verdict of(StoredVerdict stored) {
     return new Verdict(
-        stored.getVerdict(),
+        Kind.named(stored.getVerdict()),
         stored.getNote(),
         stored.getAuthor(),
-        Instant.ofEpochMilli(stored.getMillis()));
+        Instant.ofEpochMilli(stored.getMillis()),
+        Verdicts.revision(stored));
   }
 }

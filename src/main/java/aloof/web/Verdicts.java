@@ -4,32 +4,42 @@ import aloof.ledger.Stored;
 import aloof.model.RecordId;
 import aloof.model.Refusal;
 import aloof.proto.StoredVerdict;
+import aloof.proto.VerdictChange;
 import aloof.proto.VerdictCommand;
 import aloof.proto.VerdictsState;
 import aloof.raft.StateMachine;
+import com.google.common.collect.LinkedListMultimap;
 import com.google.protobuf.ByteString;
-import java.util.LinkedHashSet;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.SequencedSet;
 import java.util.TreeMap;
 
 /**
- * The analysts' latest verdict on each of the bank's own records. A verdict belongs to a record and
- * not to a run, so it is still there the next morning.
+ * The analysts' verdicts on the bank's own records, with those that they replaced. A verdict
+ * belongs to a record and not to a run, so it is still there the next morning.
  */
 final class Verdicts implements StateMachine {
   static final int MAX_VERDICTS = 200_000;
 
-  /** Far more than can be committed while one command is being retried. */
-  private static final int KEYS_KEPT = 4096;
+  /** Past this many replaced verdicts and removals, the oldest are forgotten. */
+  static final int MAX_PAST = 100_000;
 
   private final Map<RecordId, StoredVerdict> verdicts = new TreeMap<>();
-  private final SequencedSet<Long> recentKeys = new LinkedHashSet<>();
+  private final LinkedListMultimap<RecordId, StoredVerdict> past = LinkedListMultimap.create();
+  private final RecentKeys recentKeys = new RecentKeys();
+  private volatile long version;
 
   synchronized Optional<StoredVerdict> of(RecordId id) {
     return Optional.ofNullable(verdicts.get(id));
+  }
+
+  /** Newest first, from the one in force. */
+  synchronized List<StoredVerdict> history(RecordId id) {
+    List<StoredVerdict> all = new ArrayList<>(past.get(id));
+    of(id).ifPresent(all::add);
+    return all.reversed();
   }
 
   /** In id order. */
@@ -37,22 +47,86 @@ final class Verdicts implements StateMachine {
     return List.copyOf(verdicts.values());
   }
 
+  /** Rises with every change that this member sees. */
+  long version() {
+    return version;
+  }
+
+  static long revision(StoredVerdict verdict) {
+    return verdict.getEarlier() + 1;
+  }
+
   @Override
   public String name() {
     return "verdicts";
   }
 
+  /** Answers with the verdict that stood in a change's way, or with nothing. */
   @Override
   public synchronized ByteString apply(long index, ByteString bytes) {
     VerdictCommand command = Stored.parse(VerdictCommand.parser(), bytes);
-    if (!command.hasVerdict()) {
-      throw StateMachine.unknownCommand();
-    }
+
     if (recentKeys.contains(command.getKey())) {
       return ByteString.EMPTY;
     }
-    StoredVerdict verdict = command.getVerdict();
-    RecordId id = new RecordId(verdict.getId());
+    switch (command.getKindCase()) {
+      case VERDICT -> put(command.getVerdict());
+      case CHANGE -> {
+        Optional<StoredVerdict> obstacle = obstacle(command.getChange());
+        if (obstacle.isPresent()) {
+          return obstacle.get().toByteString();
+        }
+        change(command.getChange());
+      }
+      case KIND_NOT_SET -> throw StateMachine.unknownCommand();
+    }
+    recentKeys.add(command.getKey());
+    version = version + 1;
+    return ByteString.EMPTY;
+  }
+
+  private Optional<StoredVerdict> obstacle(VerdictChange change) {
+    StoredVerdict wanted = change.getVerdict();
+    return of(idOf(wanted))
+        .filter(standing -> !same(standing, wanted))
+        .filter(
+            standing ->
+                change.hasReplaces()
+                    ? change.getReplaces() != revision(standing)
+                    : !wanted.getAuthor().equals(standing.getAuthor()));
+  }
+
+  private void change(VerdictChange change) {
+    StoredVerdict wanted = change.getVerdict();
+    RecordId id = idOf(wanted);
+    Optional<StoredVerdict> standing = of(id);
+    boolean removal = wanted.getVerdict().isEmpty();
+    // A request that is repeated after a lost answer adds nothing to the history.
+    if (!standing.map(each -> same(each, wanted)).orElse(removal)) {
+      List<StoredVerdict> before = past.get(id);
+      long earlier =
+          standing
+              .map(Verdicts::revision)
+              .orElseGet(() -> before.isEmpty() ? 0 : revision(before.getLast()));
+      StoredVerdict next = wanted.toBuilder().setEarlier(earlier).build();
+      put(next);
+      standing.ifPresent(this::retire);
+      if (removal) {
+        retire(next);
+      }
+    }
+    if (change.getEraseNotes()) {
+      past.get(id)
+          .replaceAll(
+              each ->
+                  each.getNote().isEmpty()
+                      ? each
+                      : each.toBuilder().clearNote().setNoteErased(true).build());
+    }
+  }
+
+  private void put(StoredVerdict verdict) {
+    RecordId id = idOf(verdict);
     if (verdict.getVerdict().isEmpty()) {
       verdicts.remove(id);
     } else if (verdicts.size() < MAX_VERDICTS || verdicts.containsKey(id)) {
@@ -60,11 +134,23 @@ final class Verdicts implements StateMachine {
     } else {
       throw new Refusal("A bank keeps at most 200,000 verdicts. Remove old ones first.");
     }
-    recentKeys.add(command.getKey());
-    if (recentKeys.size() > KEYS_KEPT) {
-      recentKeys.removeFirst();
+  }
+
+  private void retire(StoredVerdict verdict) {
+    past.put(idOf(verdict), verdict);
+    if (past.size() > MAX_PAST) {
+      past.entries().removeFirst();
     }
-    return ByteString.EMPTY;
+  }
+
+  private static boolean same(StoredVerdict a, StoredVerdict b) {
+    return a.getVerdict().equals(b.getVerdict())
+        && a.getNote().equals(b.getNote())
+        && a.getAuthor().equals(b.getAuthor());
+  }
+
+  private static RecordId idOf(StoredVerdict verdict) {
+    return new RecordId(verdict.getId());
   }
 
   @Override
@@ -72,7 +158,8 @@ final class Verdicts implements StateMachine {
     return VerdictsState.newBuilder()
         .setVersion(Stored.FORMAT)
         .addAllVerdicts(verdicts.values())
-        .addAllRecentKeys(recentKeys)
+        .addAllRecentKeys(recentKeys.saved())
+        .addAllPast(past.values())
         .build()
         .toByteString();
   }
@@ -82,8 +169,10 @@ final class Verdicts implements StateMachine {
     VerdictsState state = Stored.parse(VerdictsState.parser(), saved);
     Stored.checkFormat(state.getVersion());
     verdicts.clear();
-    recentKeys.clear();
-    state.getVerdictsList().forEach(each -> verdicts.put(new RecordId(each.getId()), each));
-    recentKeys.addAll(state.getRecentKeysList());
+    past.clear();
+    state.getVerdictsList().forEach(each -> verdicts.put(idOf(each), each));
+    state.getPastList().forEach(this::retire);
+    recentKeys.restore(state.getRecentKeysList());
+    version = version + 1;
   }
 }

@@ -3,6 +3,7 @@ package aloof.web;
 import aloof.raft.ReplicatedLog;
 import aloof.raft.StateMachine;
 import aloof.task.Scheduler;
+import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import java.time.Duration;
 
@@ -30,8 +31,9 @@ public final class WebState {
   }
 
   /** Commits a command, and returns once this member shows its effect. */
-  void commit(StateMachine machine, Message command) {
-    log.submit(machine, command.toByteString(), TIMEOUT);
+  ByteString commit(StateMachine machine, int level, Message command) {
+    ByteString result = log.submit(machine, level, command.toByteString(), TIMEOUT);
     freshness.current();
+    return result;
   }
 }

@@ -66,6 +66,7 @@ class ApiTest {
           Map.entry("GET /v1/results/{run}/export", "analyst"),
           Map.entry("GET /v1/results/{run}/record", "analyst"),
           Map.entry("GET /v1/verdicts", "analyst"),
+          Map.entry("GET /v1/verdicts/record", "analyst"),
           Map.entry("PUT /v1/verdicts", "analyst"),
           Map.entry("DELETE /v1/verdicts", "analyst"),
           Map.entry("GET /v1/loads", "loader operator"),
@@ -320,8 +321,37 @@ class ApiTest {
             .toList());
 
     assertEquals(List.of(LONG), values(admin.get("/v1/verdicts").ok().path("verdicts"), "id"));
-    admin.send("DELETE", "/v1/verdicts" + Http.id(LONG), "").ok();
+    admin.send("DELETE", "/v1/verdicts" + Http.id(LONG) + "&replaces=1", "").ok();
     assertEquals(0, review("?verdict=benign").path("total").asInt());
+  }
+
+  @Test
+  @Order(2)
+  void ofColleaguesWhoJudgeADeletedRecordAtOnceOneWinsAndAllIsKept() {
+    String path = "/v1/verdicts" + Http.id("gone");
+    List<Http> colleagues =
+        cluster.folder().apis("bank-01").stream()
+            .map(origin -> admin.issue(origin, "analyst").at(origin))
+            .toList();
+    var verdict = Map.of("verdict", "fraud", "note", "case 7");
+    List<Integer> answers =
+        colleagues.parallelStream().map(each -> each.send("PUT", path, verdict).status()).toList();
+    assertEquals(List.of(200, 409, 409), answers.stream().sorted().toList());
+    String winner = colleagues.get(answers.indexOf(200)).origin();
+    assertTrue(admin.send("DELETE", path, "").error(409).contains(winner));
+
+    admin.send("PUT", path + "&replaces=1", Map.of("verdict", "bad-data")).ok();
+    assertEquals(
+        List.of("gone"),
+        values(admin.get("/v1/verdicts?verdict=bad-data").ok().path("verdicts"), "id"));
+    admin.send("DELETE", path + "&keepNotes=true", "").ok();
+    String history = "/v1/verdicts/record" + Http.id("gone");
+    JsonNode kept = admin.get(history).ok();
+    assertFalse(kept.has("verdict"));
+    assertEquals(List.of("admin", "admin", winner), values(kept.path("history"), "by"));
+    assertEquals("case 7", kept.at("/history/2/note").asString());
+    admin.send("DELETE", path, "").ok();
+    assertFalse(admin.get(history).text().contains("case 7"));
   }
 
   private static List<NamedCsvRecord> csv(String text) {

@@ -9,9 +9,12 @@ import aloof.proto.AccountsCommand;
 import aloof.proto.StoredToken;
 import aloof.proto.StoredVerdict;
 import aloof.proto.TokenRevocation;
+import aloof.proto.VerdictChange;
 import aloof.proto.VerdictCommand;
+import aloof.proto.VerdictsState;
 import com.google.protobuf.ByteString;
 import java.time.Instant;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** The state machines, under the repeats and restores that a log may subject them to. */
@@ -71,6 +74,93 @@ class WebStateTest {
     assertTrue(valid(accounts, OTHER, 999));
     assertFalse(valid(accounts, OTHER, 1000));
     assertEquals(1, accounts.all().size());
+  }
+
+  private static VerdictChange.Builder change(String author, String verdict, String note) {
+    return VerdictChange.newBuilder()
+        .setVerdict(
+            StoredVerdict.newBuilder()
+                .setId(ID.bytes())
+                .setAuthor(author)
+                .setVerdict(verdict)
+                .setNote(note));
+  }
+
+  private long key = 100;
+
+  private boolean accepts(Verdicts verdicts, VerdictChange.Builder change) {
+    return verdicts
+        .apply(
+            1, VerdictCommand.newBuilder().setKey(key++).setChange(change).build().toByteString())
+        .isEmpty();
+  }
+
+  private static List<String> history(Verdicts verdicts) {
+    return verdicts.history(ID).stream()
+        .map(
+            v ->
+                Verdicts.revision(v)
+                    + " "
+                    + v.getAuthor()
+                    + " "
+                    + v.getVerdict()
+                    + " "
+                    + v.getNote())
+        .map(String::strip)
+        .toList();
+  }
+
+  @Test
+  void aVerdictIsReplacedOnlyByItsAuthorOrByOneWhoSawIt() {
+    Verdicts verdicts = new Verdicts();
+    assertTrue(accepts(verdicts, change("Ana", "fraud", "stolen").setReplaces(0)));
+    assertTrue(accepts(verdicts, change("Ana", "fraud", "stolen").setReplaces(0)), "a retry");
+    assertFalse(accepts(verdicts, change("Bo", "benign", "").setReplaces(0)));
+    assertFalse(accepts(verdicts, change("Bo", "benign", "")));
+    assertFalse(accepts(verdicts, change("Bo", "", "").setEraseNotes(true)));
+    assertTrue(accepts(verdicts, change("Ana", "fraud", "case 7")));
+    assertFalse(accepts(verdicts, change("Bo", "benign", "").setReplaces(1)));
+    assertTrue(accepts(verdicts, change("Bo", "", "").setReplaces(2)));
+    assertTrue(accepts(verdicts, change("Bo", "benign", "travel")));
+    assertFalse(accepts(verdicts, change("Ana", "fraud", "").setReplaces(2)));
+
+    Verdicts restored = new Verdicts();
+    restored.restore(verdicts.save());
+    assertEquals(
+        List.of("4 Bo benign travel", "3 Bo", "2 Ana fraud case 7", "1 Ana fraud stolen"),
+        history(restored));
+    assertTrue(accepts(restored, change("Bo", "", "").setEraseNotes(true)));
+    assertEquals(
+        List.of("5 Bo", "4 Bo benign", "3 Bo", "2 Ana fraud", "1 Ana fraud"), history(restored));
+    assertFalse(restored.save().toStringUtf8().contains("stolen"));
+  }
+
+  @Test
+  void theHistoryIsBoundedAndLosesItsOldestFirst() {
+    Verdicts verdicts = new Verdicts();
+    for (int i = 0; i < Verdicts.MAX_PAST + 3; i++) {
+      assertTrue(accepts(verdicts, change("Ana", "fraud", "" + i)));
+    }
+    assertEquals(Verdicts.MAX_PAST + 1, verdicts.history(ID).size());
+    assertEquals("2", verdicts.history(ID).getLast().getNote());
+  }
+
+  /** One member may hold the first release's snapshot, and another the entries behind it. */
+  @Test
+  void theFirstReleasesEntriesReplayToItsSnapshot() {
+    Verdicts replayed = new Verdicts();
+    replayed.apply(1, mark(11, "benign"));
+    replayed.apply(2, mark(12, "fraud"));
+    var saved =
+        VerdictsState.newBuilder()
+            .setVersion(1)
+            .addRecentKeys(11)
+            .addRecentKeys(12)
+            .addVerdicts(StoredVerdict.newBuilder().setId(ID.bytes()).setVerdict("fraud"));
+    assertEquals(saved.build().toByteString(), replayed.save());
+    assertFalse(accepts(replayed, change("Bo", "benign", "").setReplaces(0)));
+    assertTrue(accepts(replayed, change("Bo", "benign", "").setReplaces(1)));
+    assertEquals(List.of("2 Bo benign", "1  fraud"), history(replayed));
   }
 
   @Test
