@@ -57,6 +57,11 @@ public final class Main {
           command.getErr().println(error.getMessage());
           return error instanceof Refusal ? BAD_INPUT : FAILED;
         });
-    return line.execute(args);
+    try {
+      return line.execute(args);
+    } catch (OutOfMemoryError _) {
+      line.getErr().println("Out of memory. Allow more with, say, ALOOF_JAVA_OPTS=-Xmx3g.");
+      return FAILED;
+    }
   }
 }

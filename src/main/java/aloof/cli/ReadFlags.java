@@ -1,11 +1,6 @@
 package aloof.cli;
 
 import aloof.ingest.table.ReadOptions;
-import aloof.model.Refusal;
-import java.nio.charset.Charset;
-import java.nio.charset.StandardCharsets;
-import java.time.ZoneId;
-import java.time.ZoneOffset;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -15,7 +10,7 @@ final class ReadFlags {
       names = "--id-column",
       paramLabel = "NAME",
       description = "The ids' column (default: id).")
-  String idColumn = "id";
+  @Nullable String idColumn;
 
   @Option(
       names = "--decimal",
@@ -27,7 +22,12 @@ final class ReadFlags {
       names = "--encoding",
       paramLabel = "NAME",
       description = "A CSV file's encoding (default: UTF-8).")
-  Charset encoding = StandardCharsets.UTF_8;
+  @Nullable String encoding;
+
+  @Option(
+      names = "--verbatim-ids",
+      description = "Take text ids such as 101.0 or padded ones, which look changed by an export.")
+  boolean verbatimIds;
 
   /** The options for the columns that a deletion doesn't read. */
   static final class Contents {
@@ -47,34 +47,27 @@ final class ReadFlags {
         names = "--time-format",
         paramLabel = "FORM",
         description =
-            "epoch-seconds, epoch-millis or a pattern such as 'dd.MM.yyyy HH:mm' (default: ISO 8601).")
+            "epoch-seconds, -millis, -micros or -nanos, or a pattern such as 'dd.MM.yyyy HH:mm'"
+                + " (default: ISO 8601).")
     @Nullable String timeFormat;
 
     @Option(
         names = "--time-zone",
         paramLabel = "ZONE",
         description = "The zone of times that have none (default: UTC).")
-    @Nullable ZoneId zone;
+    @Nullable String zone;
   }
 
   ReadOptions options(Contents contents) {
-    if (contents.timeColumn == null && (contents.timeFormat != null || contents.zone != null)) {
-      throw new Refusal("--time-format and --time-zone need --time-column.");
-    }
-    Boolean comma =
-        switch (decimal) {
-          case null -> null;
-          case "comma", "," -> true;
-          case "point", "." -> false;
-          default -> throw new Refusal("--decimal takes point or comma.");
-        };
-    return new ReadOptions(
-        idColumn,
-        contents.listColumn,
-        contents.timeColumn,
-        contents.timeFormat,
-        contents.zone == null ? ZoneOffset.UTC : contents.zone,
-        comma,
-        encoding);
+    return new ReadOptions.Given(
+            idColumn,
+            contents.listColumn,
+            contents.timeColumn,
+            contents.timeFormat,
+            contents.zone,
+            decimal,
+            encoding,
+            verbatimIds)
+        .parse();
   }
 }

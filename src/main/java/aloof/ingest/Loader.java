@@ -113,7 +113,7 @@ public final class Loader {
                     listener.progress(batch.rows());
                   });
           LoadReceipt stored = load.commit();
-          return new Receipt(stored.getRows(), 0, List.of(), stored);
+          return new Receipt(stored.getRows(), 0, List.of(), stored, load.committed().isPresent());
         });
   }
 
@@ -125,7 +125,7 @@ public final class Loader {
         if (!options.delete()) {
           ids.check(schema);
         }
-        return new Receipt(checked.accepted(), checked.rejected(), checked.warnings(), null);
+        return new Receipt(checked.accepted(), checked.rejected(), checked.warnings(), null, false);
       }
     }
     return withLoad(
@@ -134,7 +134,11 @@ public final class Loader {
         load -> {
           Checked checked = check(schema, options, source, load::add, load::note);
           return new Receipt(
-              checked.accepted(), checked.rejected(), checked.warnings(), load.commit());
+              checked.accepted(),
+              checked.rejected(),
+              checked.warnings(),
+              load.commit(),
+              load.committed().isPresent());
         });
   }
 

@@ -7,13 +7,23 @@ import com.fasterxml.jackson.annotation.JsonPropertyDescription;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import com.google.errorprone.annotations.FormatMethod;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
-/** What a load did. {@code stored} is the bank's acknowledgement, and is null after a dry run. */
+/**
+ * What a load did.
+ *
+ * @param stored the bank's acknowledgement, or null after a dry run
+ * @param repeated the key had been committed before, so nothing changed and {@code stored} is old
+ */
 public record Receipt(
-    long accepted, long rejected, List<String> warnings, @Nullable LoadReceipt stored) {
+    long accepted,
+    long rejected,
+    List<String> warnings,
+    @Nullable LoadReceipt stored,
+    boolean repeated) {
 
   public enum Outcome {
     @JsonProperty("committed")
@@ -29,6 +39,9 @@ public record Receipt(
   @JsonTypeName("Receipt")
   public record Json(
       Outcome status,
+      @JsonPropertyDescription(
+              "The key was used before. Nothing changed, and the counts are those of the first time.")
+          @Nullable Boolean repeated,
       @Nullable Long read,
       long rows,
       @Nullable Long rejected,
@@ -49,21 +62,23 @@ public record Receipt(
 
   /** With what the readers remarked on the way. */
   public Json json(@Nullable List<String> notes) {
-    return json(accepted, rejected, stored, warnings, notes);
+    return json(accepted, rejected, stored, repeated, warnings, notes);
   }
 
   public static Json listed(LoadReceipt load) {
-    return json(load.getRows(), null, load, null, null);
+    return json(load.getRows(), null, load, null, null, null);
   }
 
   private static Json json(
       long rows,
       @Nullable Long rejected,
       @Nullable LoadReceipt stored,
+      @Nullable Boolean repeated,
       @Nullable List<String> warnings,
       @Nullable List<String> notes) {
     return new Json(
         stored == null ? Outcome.CHECKED : Outcome.COMMITTED,
+        repeated,
         rejected == null ? null : rows + rejected,
         rows,
         rejected,
@@ -83,6 +98,13 @@ public record Receipt(
         rejected == 0 ? "" : format(" Rejected %,d of %,d read.", rejected, accepted + rejected);
     if (stored == null) {
       return format("Dry run: %,d rows are fine, and nothing was changed.%s", accepted, aside);
+    }
+    if (repeated) {
+      return format(
+          "Nothing changed: the key %s was already used at position %d, on %s.",
+          stored.getKey(),
+          stored.getPosition(),
+          Instant.ofEpochMilli(stored.getTimeMillis()).truncatedTo(ChronoUnit.SECONDS));
     }
     String done =
         stored.getDeletion()

@@ -4,6 +4,7 @@ import static aloof.web.StaffRole.LOADER;
 import static aloof.web.StaffRole.OPERATOR;
 
 import aloof.ingest.Receipt;
+import aloof.ingest.table.ReadOptions;
 import aloof.storage.catalog.Bank;
 import aloof.web.Route.Parameter;
 import java.util.List;
@@ -20,7 +21,19 @@ record LoadApi(Bank bank, Uploads uploads) {
       Parameter.optional("timeColumn", "string", "The column of event times, if any.");
   private static final Parameter TIME_FORMAT =
       Parameter.optional(
-          "timeFormat", "string", "epoch-seconds, epoch-millis or a pattern; by default ISO 8601.");
+          "timeFormat",
+          "string",
+          "epoch-seconds, -millis, -micros or -nanos, or a pattern; by default ISO 8601.");
+  private static final Parameter TIME_ZONE =
+      Parameter.optional("timeZone", "string", "The zone of times that have none, by default UTC.");
+  private static final Parameter LIST_COLUMN =
+      Parameter.optional("listColumn", "string", "A column that holds all the features as a list.");
+  private static final Parameter DECIMAL =
+      Parameter.optional("decimal", "string", "point or comma, if a CSV file doesn't show it.");
+  private static final Parameter ENCODING =
+      Parameter.optional("encoding", "string", "A CSV file's encoding, by default UTF-8.");
+  private static final Parameter VERBATIM_IDS =
+      Parameter.optional("verbatimIds", "boolean", "Take text ids that look changed by an export.");
 
   record Loads(List<Receipt.Json> loads) {}
 
@@ -30,11 +43,12 @@ record LoadApi(Bank bank, Uploads uploads) {
             .query(Route.OFFSET, Route.LIMIT)
             .answers(Loads.class, this::list),
         Route.of("POST /v1/loads", "Loads a Parquet or CSV file, all or nothing.", LOADER)
-            .query(Route.KEY, DRY_RUN, STRICT, ID_COLUMN, TIME_COLUMN, TIME_FORMAT)
+            .query(Route.KEY, DRY_RUN, STRICT, ID_COLUMN, DECIMAL, ENCODING, VERBATIM_IDS)
+            .query(LIST_COLUMN, TIME_COLUMN, TIME_FORMAT, TIME_ZONE)
             .upload()
             .answers(Receipt.Json.class, call -> upload(call, false)),
         Route.of("POST /v1/deletions", "Removes a file's ids from later snapshots.", LOADER)
-            .query(Route.KEY, DRY_RUN, ID_COLUMN)
+            .query(Route.KEY, DRY_RUN, ID_COLUMN, DECIMAL, ENCODING, VERBATIM_IDS)
             .upload()
             .answers(Receipt.Json.class, call -> upload(call, true)));
   }
@@ -51,8 +65,14 @@ record LoadApi(Bank bank, Uploads uploads) {
             delete,
             call.flag(DRY_RUN),
             call.flag(STRICT),
-            call.text(ID_COLUMN).orElse("id"),
-            call.text(TIME_COLUMN).orElse(null),
-            call.text(TIME_FORMAT).orElse(null)));
+            new ReadOptions.Given(
+                call.text(ID_COLUMN).orElse(null),
+                call.text(LIST_COLUMN).orElse(null),
+                call.text(TIME_COLUMN).orElse(null),
+                call.text(TIME_FORMAT).orElse(null),
+                call.text(TIME_ZONE).orElse(null),
+                call.text(DECIMAL).orElse(null),
+                call.text(ENCODING).orElse(null),
+                call.flag(VERBATIM_IDS))));
   }
 }

@@ -12,10 +12,12 @@ import aloof.rpc.Credentials;
 import aloof.rpc.GrpcNetwork;
 import aloof.storage.load.BankClient;
 import aloof.task.ThreadScheduler;
+import com.google.common.base.CaseFormat;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,14 +30,12 @@ final class UploadProcess {
 
   static final String OUTCOME = "outcome.json";
 
+  private static final Pattern OPTION =
+      Pattern.compile(
+          "--((id|list|time)-column|time-(format|zone)|decimal|encoding|verbatim-ids|strict)");
+
   record Options(
-      String key,
-      boolean delete,
-      boolean dryRun,
-      boolean strict,
-      String idColumn,
-      @Nullable String timeColumn,
-      @Nullable String timeFormat) {}
+      String key, boolean delete, boolean dryRun, boolean strict, ReadOptions.Given read) {}
 
   record Job(WebConfig.Identity identity, List<String> members, Options options) {}
 
@@ -62,23 +62,20 @@ final class UploadProcess {
     try {
       return new Outcome(load(job), false, "");
     } catch (Refusal | Unavailable e) {
-      return new Outcome(null, e instanceof Refusal, String.valueOf(e.getMessage()));
+      return new Outcome(null, e instanceof Refusal, inApiTerms(String.valueOf(e.getMessage())));
     }
+  }
+
+  /** The readers' advice names the command's options, each of which is a parameter here. */
+  private static String inApiTerms(String message) {
+    return OPTION
+        .matcher(message)
+        .replaceAll(name -> CaseFormat.LOWER_HYPHEN.to(CaseFormat.LOWER_CAMEL, name.group(1)));
   }
 
   private static Receipt.Json load(Job job) {
     WebConfig.Identity self = job.identity();
     Options options = job.options();
-    ReadOptions usual = ReadOptions.DEFAULT;
-    ReadOptions read =
-        new ReadOptions(
-            options.idColumn(),
-            usual.listColumn(),
-            options.timeColumn(),
-            options.timeFormat(),
-            usual.zone(),
-            usual.decimalComma(),
-            usual.encoding());
     List<String> notes = Collections.synchronizedList(new ArrayList<>());
     try (var scheduler = new ThreadScheduler();
         var network =
@@ -91,8 +88,15 @@ final class UploadProcess {
               .files(
                   new InputFiles(List.of(Path.of(FILE))),
                   new LoadOptions(
-                      read, options.delete(), options.dryRun(), options.strict(), null));
-      return receipt.json(notes);
+                      options.read().parse(),
+                      options.delete(),
+                      options.dryRun(),
+                      options.strict(),
+                      null));
+      if (receipt.repeated()) {
+        notes.add(receipt.sentence());
+      }
+      return receipt.json(notes.stream().map(UploadProcess::inApiTerms).toList());
     }
   }
 }

@@ -19,6 +19,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 
 /**
@@ -31,6 +32,7 @@ final class Uploads {
 
   private final WebConfig config;
   private final Semaphore turn = new Semaphore(1, true);
+  private final AtomicLong roomBytes = new AtomicLong(3 * HttpLimits.UPLOAD_BYTES);
 
   Uploads(WebConfig config) {
     this.config = config;
@@ -40,22 +42,15 @@ final class Uploads {
   /** Returns the receipt once the bank has acknowledged the load. */
   Receipt.Json load(Call call, Options options) {
     call.checkLength(HttpLimits.UPLOAD_BYTES);
-    try {
+    try (var folder = new UploadFolder(config.scratch(), roomBytes)) {
+      folder.save(call);
       if (!turn.tryAcquire(QUEUE_TIME.toSeconds(), TimeUnit.SECONDS)) {
         throw new Problem(Status.TOO_MANY_REQUESTS_429, "A member loads one upload at a time.");
       }
       try {
-        try (OutputStream out =
-            Files.newOutputStream(config.scratch().resolve(UploadProcess.FILE))) {
-          call.copyBody(out, HttpLimits.UPLOAD_BYTES);
-        }
-        return receipt(run(options));
+        return receipt(run(folder.path(), options));
       } finally {
-        try {
-          clear();
-        } finally {
-          turn.release();
-        }
+        turn.release();
       }
     } catch (IOException e) {
       throw new Unavailable("The upload could not be saved: " + e.getMessage(), e);
@@ -65,19 +60,20 @@ final class Uploads {
     }
   }
 
-  private Outcome run(Options options) throws IOException, InterruptedException {
+  private Outcome run(Path folder, Options options) throws IOException, InterruptedException {
     Process process =
         new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "-Xmx1g",
                 "-XX:+UseSerialGC",
+                "-Djava.io.tmpdir=" + folder.toAbsolutePath(),
                 "-XX:+ExitOnOutOfMemoryError",
                 "--enable-native-access=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow",
                 "-cp",
                 classPath(),
                 UploadProcess.class.getName())
-            .directory(config.scratch().toFile())
+            .directory(folder.toFile())
             .redirectOutput(ProcessBuilder.Redirect.DISCARD)
             .redirectError(ProcessBuilder.Redirect.INHERIT)
             .start();
@@ -91,7 +87,7 @@ final class Uploads {
                     + " with the key %s, or use aloof ingest.")
                 .formatted(options.key()));
       }
-      return Json.MAPPER.readValue(config.scratch().resolve(UploadProcess.OUTCOME), Outcome.class);
+      return Json.MAPPER.readValue(folder.resolve(UploadProcess.OUTCOME), Outcome.class);
     } finally {
       process.destroyForcibly().waitFor();
     }
@@ -104,7 +100,7 @@ final class Uploads {
     throw outcome.refused() ? new Refusal(outcome.error()) : new Unavailable(outcome.error());
   }
 
-  /** Absolute, because the loader works in the scratch folder. */
+  /** Absolute, because the loader works in the upload's folder. */
   private static String classPath() {
     return Splitter.on(File.pathSeparatorChar)
         .splitToStream(System.getProperty("java.class.path"))

@@ -15,6 +15,8 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LauncherTest {
   @TempDir Path temp;
@@ -40,6 +42,28 @@ class LauncherTest {
             .ok();
     assertTrue(result.out().matches("aloof \\d.*, wire version \\d+\n"), result.out());
     assertEquals("", result.err());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"-Xmx256m", "-Xmx100m", "-XX:+UseSerialGC", "-XX:+UseG1GC"})
+  void everyKindOfCommandStartsUnderTheUsersHeapAndCollector(String flag) {
+    shell(
+            "for c in ingest node generate status; do ALOOF_JAVA_OPTS=%s bash \"$BUILD/aloof\" $c -h; done"
+                .formatted(flag))
+        .join()
+        .ok();
+  }
+
+  @Test
+  void argumentsFileNamesAndOutputAreUtf8WithoutALocale() {
+    String script =
+        """
+        u=$'\\xc3\\xbc'
+        echo "schl${u}ssel,geb${u}hr" > Z${u}rich.csv
+        echo 1,2 >> Z${u}rich.csv
+        LC_ALL=C bash "$BUILD/aloof" schema Z${u}rich.csv --id-column schl${u}ssel
+        """;
+    assertTrue(shell(script).join().ok().out().contains("gebühr"));
   }
 
   @Test

@@ -122,7 +122,7 @@ class CsvTest {
   void theDecimalOptionSettlesAnAmbiguousFile() throws IOException {
     Path file = file("key;a;b\n1;1.234;3\n");
     for (boolean comma : new boolean[] {true, false}) {
-      var options = new ReadOptions("KEY", null, null, null, ZoneOffset.UTC, comma, UTF_8);
+      var options = new ReadOptions("KEY", null, null, null, ZoneOffset.UTC, comma, UTF_8, false);
       assertEquals(
           List.of(comma ? "1:[1234.0, 3.0]" : "1:[1.234, 3.0]"),
           Scanned.of(AB, file, options, null).rows);
@@ -190,7 +190,7 @@ class CsvTest {
     assertTrue(refusal(TEXT, file("id,a,b\n" + "é".repeat(33) + ",1,2\n")).contains("64 bytes"));
     Path latin = Files.writeString(dir.resolve("latin.csv"), "id,a,b\né,1,2\n", ISO_8859_1);
     assertTrue(refusal(TEXT, latin).contains("--encoding"));
-    var options = new ReadOptions("id", null, null, null, ZoneOffset.UTC, null, ISO_8859_1);
+    var options = new ReadOptions("id", null, null, null, ZoneOffset.UTC, null, ISO_8859_1, false);
     assertEquals(List.of("é:[1.0, 2.0]"), Scanned.of(TEXT, latin, options, null).rows);
   }
 
@@ -228,7 +228,8 @@ class CsvTest {
   }
 
   private List<Long> times(String format, String... cells) throws IOException {
-    var options = new ReadOptions("id", null, "at", format, ZoneId.of("Europe/Rome"), null, UTF_8);
+    var options =
+        new ReadOptions("id", null, "at", format, ZoneId.of("Europe/Rome"), null, UTF_8, false);
     Path file = file("id,a,b,at\n1,1,1," + String.join("\n1,1,1,", cells));
     return Scanned.of(AB, file, options, null).times;
   }

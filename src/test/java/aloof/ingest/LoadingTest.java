@@ -133,7 +133,10 @@ class LoadingTest {
     Path bad = csv("bad.csv", 4000, 10, 1, "x");
     assertThrows(Refusal.class, () -> load(LoadKeys.given("monday"), bad, LoadOptions.INGEST));
     var first = load(LoadKeys.given("monday"), file, LoadOptions.INGEST);
-    assertEquals(first, load(LoadKeys.given("monday"), file, LoadOptions.INGEST));
+    var again = load(LoadKeys.given("monday"), file, LoadOptions.INGEST);
+    assertEquals(List.of(false, true), List.of(first.repeated(), again.repeated()));
+    assertEquals(first.position(), again.position());
+    assertTrue(ingest(file, "--key", "monday").ok().out().startsWith("Nothing changed"));
     Path other = csv("b.csv", 4000, 11, 1, "");
     assertThrows(Refusal.class, () -> load(LoadKeys.given("monday"), other, LoadOptions.INGEST));
   }

@@ -37,7 +37,7 @@ class ParquetTest {
   }
 
   private static ReadOptions options(String id, String time) {
-    return new ReadOptions(id, null, time, null, ZoneOffset.ofHours(1), null, UTF_8);
+    return new ReadOptions(id, null, time, null, ZoneOffset.ofHours(1), null, UTF_8, false);
   }
 
   @Test

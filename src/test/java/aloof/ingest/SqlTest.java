@@ -72,7 +72,7 @@ class SqlTest {
 
   @Test
   void readsTheDatabasesTypes() {
-    var options = new ReadOptions("key", null, "at", null, ZoneOffset.UTC, null, UTF_8);
+    var options = new ReadOptions("key", null, "at", null, ZoneOffset.UTC, null, UTF_8, false);
     String query =
         """
         SELECT 'k'::char(4) AS key, 0.1::real AS "A", 0.1::float8 AS "b""c", 12.345::numeric AS d,

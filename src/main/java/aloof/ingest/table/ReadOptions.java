@@ -1,7 +1,10 @@
 package aloof.ingest.table;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import aloof.model.Refusal;
 import java.nio.charset.Charset;
-import java.nio.charset.StandardCharsets;
+import java.time.DateTimeException;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import org.jspecify.annotations.Nullable;
@@ -11,10 +14,11 @@ import org.jspecify.annotations.Nullable;
  *
  * @param listColumn a column that holds all features as a list, or null to match by name
  * @param timeColumn the event time, or null for none
- * @param timeFormat a DateTimeFormatter pattern, epoch-seconds or epoch-millis; null for ISO 8601
+ * @param timeFormat a DateTimeFormatter pattern or a unit such as epoch-seconds; null for ISO 8601
  * @param zone the zone of times that carry no offset
  * @param decimalComma null to tell from the file
  * @param encoding of a CSV file without a byte-order mark
+ * @param verbatimIds take text ids even if they look as if an export had changed them
  */
 public record ReadOptions(
     String idColumn,
@@ -23,7 +27,48 @@ public record ReadOptions(
     @Nullable String timeFormat,
     ZoneId zone,
     @Nullable Boolean decimalComma,
-    Charset encoding) {
+    Charset encoding,
+    boolean verbatimIds) {
   public static final ReadOptions DEFAULT =
-      new ReadOptions("id", null, null, null, ZoneOffset.UTC, null, StandardCharsets.UTF_8);
+      new Given(null, null, null, null, null, null, null, false).parse();
+
+  /** The options as typed on a command line or in a request. Null stands for the default. */
+  public record Given(
+      @Nullable String idColumn,
+      @Nullable String listColumn,
+      @Nullable String timeColumn,
+      @Nullable String timeFormat,
+      @Nullable String timeZone,
+      @Nullable String decimal,
+      @Nullable String encoding,
+      boolean verbatimIds) {
+
+    public ReadOptions parse() {
+      if (timeColumn == null && (timeFormat != null || timeZone != null)) {
+        throw new Refusal("--time-format and --time-zone need --time-column.");
+      }
+      Boolean comma =
+          switch (decimal) {
+            case null -> null;
+            case "comma", "," -> true;
+            case "point", "." -> false;
+            default -> throw new Refusal("--decimal takes point or comma.");
+          };
+      try {
+        return new ReadOptions(
+            idColumn == null ? "id" : idColumn,
+            listColumn,
+            timeColumn,
+            timeFormat,
+            timeZone == null ? ZoneOffset.UTC : ZoneId.of(timeZone).normalized(),
+            comma,
+            encoding == null ? UTF_8 : Charset.forName(encoding),
+            verbatimIds);
+      } catch (DateTimeException _) {
+        throw new Refusal("--time-zone takes a zone such as Europe/Berlin, UTC or +01:00.");
+      } catch (IllegalArgumentException _) {
+        throw new Refusal("--encoding takes a name such as UTF-8 or windows-1252.");
+      }
+    }
+  }
 }
