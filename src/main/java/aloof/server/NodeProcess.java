@@ -10,9 +10,11 @@ import aloof.rpc.Dialer;
 import aloof.rpc.Role;
 import aloof.storage.catalog.BankConfig;
 import aloof.storage.piece.FileDisk;
+import aloof.web.Gateways;
 import aloof.web.Web;
 import aloof.web.WebConfig;
 import aloof.web.WebState;
+import com.google.common.net.HostAndPort;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -57,6 +59,7 @@ public final class NodeProcess {
     BankNode node = newNode(log);
     Gateway gateway = newGateway(log, node);
     WebState state = new WebState(log, context.scheduler, config.getHttps().getFirstTokenSha256());
+    Gateways gateways = newGateways();
     StatusService.serveGateway(context.endpoint, log, node.bank(), gateway);
     Monitor.start(
         context,
@@ -74,11 +77,11 @@ public final class NodeProcess {
     log.start();
     node.start();
     gateway.start();
-    context.scheduler.start("https", () -> startWeb(state, gateway, node));
+    context.scheduler.start("https", () -> startWeb(state, gateway, node, gateways));
   }
 
   /** A member that can't serve its pages still stores, votes and searches. */
-  private void startWeb(WebState state, Gateway gateway, BankNode node) {
+  private void startWeb(WebState state, Gateway gateway, BankNode node, Gateways gateways) {
     try {
       Web.start(
           new WebConfig(
@@ -95,12 +98,26 @@ public final class NodeProcess {
           state,
           gateway,
           node.bank(),
+          gateways,
           context.scheduler);
       webLacks = Optional.empty();
     } catch (RuntimeException e) {
       webLacks = Optional.of("Its HTTPS server can't start: " + e.getMessage());
       throw e;
     }
+  }
+
+  private Gateways newGateways() {
+    String host = HostAndPort.fromString(config.getAddress()).getHost();
+    return new Gateways(
+        "https://" + HostAndPort.fromParts(host, config.getHttps().getPort()),
+        () ->
+            ProcessContext.addresses(config.getMembersList()).stream()
+                .filter(member -> !member.equals(config.getAddress()))
+                .toList(),
+        context.endpoint,
+        context.network,
+        context.scheduler);
   }
 
   private BankNode newNode(@Nullable RatisLog log) {

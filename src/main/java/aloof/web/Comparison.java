@@ -16,22 +16,23 @@ import org.jspecify.annotations.Nullable;
 
 /** Marks a list's records as new, still here or dropped since the night before. */
 final class Comparison {
-  static final String NEW = "new";
-  static final String STILL = "still";
-  static final String DROPPED = "dropped";
+  enum Change {
+    NEW,
+    STILL,
+    DROPPED
+  }
 
   /** Snapshots closer than this belong to one night. */
   private static final Duration NIGHT = Duration.ofHours(12);
 
   /**
-   * A dropped record has no rank, and keeps its earlier score. Without an earlier list there is no
-   * change.
+   * A dropped record has no rank, and keeps its earlier score. On a first list every record is new.
    */
   record Line(
       Entry entry,
       @Nullable Integer rank,
       @Nullable Integer previousRank,
-      @Nullable String change) {}
+      @Nullable Change change) {}
 
   private record Key(String bank, RecordId id) {}
 
@@ -63,7 +64,8 @@ final class Comparison {
     Map<Key, Line> dropped = new LinkedHashMap<>();
     for (Entry entry : previous == null ? List.<Entry>of() : previous) {
       dropped.put(
-          new Key(entry.bank(), entry.id()), new Line(entry, null, dropped.size() + 1, DROPPED));
+          new Key(entry.bank(), entry.id()),
+          new Line(entry, null, dropped.size() + 1, Change.DROPPED));
     }
     List<Line> lines = new ArrayList<>();
     for (Entry entry : list) {
@@ -71,8 +73,8 @@ final class Comparison {
       int rank = lines.size() + 1;
       lines.add(
           before != null
-              ? new Line(entry, rank, before.previousRank(), STILL)
-              : new Line(entry, rank, null, previous == null ? null : NEW));
+              ? new Line(entry, rank, before.previousRank(), Change.STILL)
+              : new Line(entry, rank, null, Change.NEW));
     }
     lines.addAll(dropped.values());
     return List.copyOf(lines);

@@ -6,6 +6,7 @@ import aloof.model.Unavailable;
 import aloof.proto.Explanation;
 import aloof.proto.Question;
 import aloof.task.Scheduler;
+import com.fasterxml.jackson.annotation.JsonTypeName;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import io.helidon.http.Status;
@@ -35,15 +36,25 @@ final class Explanations {
     List<Explanation> explain(long snapshot, int neighbors, List<RecordId> ids);
   }
 
+  @JsonTypeName("ExplanationState")
+  enum State {
+    PENDING,
+    READY,
+    UNAVAILABLE
+  }
+
   /**
-   * @param state "pending", "ready" or "unavailable"
    * @param reason why they are unavailable
    */
-  record Found(String state, @Nullable String reason, Map<RecordId, Explanation> byId) {
-    static final Found PENDING = new Found("pending", null, Map.of());
+  record Found(State state, @Nullable String reason, Map<RecordId, Explanation> byId) {
+    static final Found PENDING = new Found(State.PENDING, null, Map.of());
 
     boolean ready() {
-      return state.equals("ready");
+      return state == State.READY;
+    }
+
+    static Found unavailable(String reason) {
+      return new Found(State.UNAVAILABLE, reason, Map.of());
     }
   }
 
@@ -118,13 +129,13 @@ final class Explanations {
             .explain(snapshot, neighbors, ids)
             .forEach(each -> byId.put(new RecordId(each.getId()), each));
       }
-      return new Found("ready", null, byId);
+      return new Found(State.READY, null, byId);
     } catch (Refusal | Unavailable e) {
-      return new Found("unavailable", String.valueOf(e.getMessage()), Map.of());
+      return Found.unavailable(String.valueOf(e.getMessage()));
     } catch (RuntimeException e) {
       // The list is still worth reading without them.
       System.getLogger("aloof.web").log(Level.WARNING, "Records could not be explained.", e);
-      return new Found("unavailable", "The search failed. This member's log says why.", Map.of());
+      return Found.unavailable("The search failed. This member's log says why.");
     }
   }
 }

@@ -1,8 +1,8 @@
 package aloof.web;
 
-import static aloof.web.Comparison.DROPPED;
-import static aloof.web.Comparison.NEW;
-import static aloof.web.Comparison.STILL;
+import static aloof.web.ReviewFilter.BANK;
+import static aloof.web.ReviewFilter.CHANGE;
+import static aloof.web.ReviewFilter.VERDICT;
 import static aloof.web.StaffRole.ANALYST;
 
 import aloof.gateway.Gateway;
@@ -12,15 +12,17 @@ import aloof.model.RecordId;
 import aloof.proto.Explanation;
 import aloof.web.Comparison.Line;
 import aloof.web.Explanations.Found;
+import aloof.web.ReviewFilter.Selection;
 import aloof.web.Reviews.Compared;
 import aloof.web.Route.Parameter;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonPropertyDescription;
+import com.google.common.collect.Iterables;
 import java.time.Duration;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The analyst's view of a list: filtered, compared, explained and exported. */
@@ -29,34 +31,41 @@ record ReviewApi(Gateway gateway, Runs runs, Reviews reviews) {
   private static final Duration EXPORT_PATIENCE = Duration.ofSeconds(5);
 
   private static final Duration RECORD_PATIENCE = Duration.ofSeconds(1);
-  private static final List<String> CHANGES = List.of("listed", NEW, STILL, DROPPED, "all");
-  private static final List<String> VERDICTS =
-      Stream.concat(Stream.of("none"), Stream.of(Verdict.Kind.values()).map(Json::word)).toList();
 
   private static final Parameter SINCE =
       Parameter.optional("since", "string", "The run to compare with, by default last night's.");
-  private static final Parameter BANK =
-      Parameter.optional("bank", "string", "Only this bank's records.");
-  private static final Parameter CHANGE =
-      Parameter.optional("change", "string", "listed (the default), new, still, dropped or all.");
-  private static final Parameter VERDICT =
+  private static final Parameter FROM =
       Parameter.optional(
-          "verdict", "string", "Only own records marked fraud, benign or bad-data, or with none.");
+          "id", "string", "The own record to start from. By default the list's start.");
+  private static final Parameter BACKWARD =
+      Parameter.optional("backward", "boolean", "Go up the list.");
+
+  /** By the values of the parameter `change`, under the other filters. */
+  record Counts(int listed, @JsonProperty("new") int added, int still, int dropped, int all) {}
+
+  record Progress(
+      @JsonPropertyDescription("This bank's records on the list.") int own, int judged) {}
+
+  record Step(
+      @JsonPropertyDescription("Absent past the last one.") @Nullable Row row,
+      @JsonPropertyDescription("Its place among the rows that pass the filters.") int offset) {}
 
   record Review(
       Run run,
-      @Nullable Run previous,
-      double cutoff,
-      Map<String, Long> counts,
-      String explanations,
-      @Nullable String reason,
-      int total,
+      @JsonPropertyDescription("The run that changes are counted from.") @Nullable Run previous,
+      @JsonPropertyDescription("The last entry's score.") double cutoff,
+      Counts counts,
+      Progress progress,
+      @JsonPropertyDescription("Of own-bank scores and drivers. Ask again while they are pending.")
+          Explanations.State explanations,
+      @JsonPropertyDescription("Why they are unavailable.") @Nullable String reason,
+      @JsonPropertyDescription("Rows that pass the filters.") int total,
       List<Row> rows) {}
 
   record OwnRecord(
       Row row,
       double cutoff,
-      String explanations,
+      Explanations.State explanations,
       @Nullable String reason,
       @Nullable List<Row.Feature> features) {}
 
@@ -65,6 +74,12 @@ record ReviewApi(Gateway gateway, Runs runs, Reviews reviews) {
         Route.of("GET /v1/results/{run}/review", "Gives a page of the analyst's list.", ANALYST)
             .query(SINCE, BANK, CHANGE, VERDICT, Route.OFFSET, Route.LIMIT)
             .answers(Review.class, call -> review(call, call::page, Duration.ZERO)),
+        Route.of(
+                "GET /v1/results/{run}/next",
+                "Finds the next own record that passes the filters.",
+                ANALYST)
+            .query(SINCE, BANK, CHANGE, VERDICT, FROM, BACKWARD)
+            .answers(Step.class, this::step),
         Route.of("GET /v1/results/{run}/export", "Exports the analyst's list.", ANALYST)
             .query(SINCE, BANK, CHANGE, VERDICT)
             .export()
@@ -81,48 +96,53 @@ record ReviewApi(Gateway gateway, Runs runs, Reviews reviews) {
 
   private Review review(Call call, UnaryOperator<List<Line>> page, Duration patience) {
     Compared list = compared(call);
-    List<String> banks =
-        list.run().getTally().getBanksList().stream().map(bank -> bank.getBank()).toList();
-    Optional<String> bank = call.choice(BANK, banks);
-    Optional<String> verdict = call.choice(VERDICT, VERDICTS);
-    String change = call.choice(CHANGE, CHANGES).orElse("listed");
-    List<Line> matching =
-        list.lines().stream()
-            .filter(line -> bank.isEmpty() || bank.get().equals(line.entry().bank()))
-            .filter(line -> verdict.isEmpty() || marked(line.entry(), verdict.get()))
-            .toList();
-    Map<String, Long> counts = new LinkedHashMap<>();
-    for (String kind : CHANGES) {
-      counts.put(kind, matching.stream().filter(line -> changed(line, kind)).count());
-    }
-    List<Line> lines = matching.stream().filter(line -> changed(line, change)).toList();
+    ReviewFilter filter = ReviewFilter.of(call, list);
+    List<Line> counted =
+        list.lines().stream().filter(line -> filter.counts(line, reviews)).toList();
+    List<Line> lines = counted.stream().filter(filter.change()::holds).toList();
+    List<Entry> own = reviews.ownListed(list);
     Found found = reviews.explained(list, patience);
     return new Review(
         runs.summary(list.run()),
         list.previous() == null ? null : runs.summary(list.previous()),
         list.cutoff(),
-        counts,
+        new Counts(
+            Selection.LISTED.count(counted),
+            Selection.NEW.count(counted),
+            Selection.STILL.count(counted),
+            Selection.DROPPED.count(counted),
+            counted.size()),
+        new Progress(
+            own.size(),
+            (int) own.stream().flatMap(entry -> reviews.verdictWord(entry).stream()).count()),
         found.state(),
         found.reason(),
         lines.size(),
         page.apply(lines).stream().map(line -> reviews.row(line, found)).toList());
   }
 
-  private boolean marked(Entry entry, String verdict) {
-    return reviews.own(entry)
-        && reviews
-            .verdict(entry)
-            .map(each -> each.verdict().toString())
-            .orElse("none")
-            .equals(verdict);
-  }
-
-  private static boolean changed(Line line, String kind) {
-    return switch (kind) {
-      case "all" -> true;
-      case "listed" -> line.rank() != null;
-      default -> kind.equals(line.change());
-    };
+  /** The record to start from need not pass the filters: it may just have been judged. */
+  private Step step(Call call) {
+    Compared list = compared(call);
+    ReviewFilter filter = ReviewFilter.of(call, list);
+    Optional<RecordId> from = call.text(FROM).map(gateway.schema()::parseId);
+    List<Line> passing =
+        list.lines().stream()
+            .filter(line -> filter.counts(line, reviews) && filter.change().holds(line))
+            .toList();
+    List<Line> own = list.lines().stream().filter(line -> reviews.own(line.entry())).toList();
+    List<Line> walk = call.flag(BACKWARD) ? own.reversed() : own;
+    int start = Iterables.indexOf(walk, line -> from.equals(Optional.of(line.entry().id())));
+    return walk.stream()
+        .skip(start + 1L)
+        .filter(Set.copyOf(passing)::contains)
+        .findFirst()
+        .map(
+            line ->
+                new Step(
+                    reviews.row(line, reviews.explained(list, Duration.ZERO)),
+                    passing.indexOf(line)))
+        .orElse(new Step(null, 0));
   }
 
   private Reply export(Call call) {

@@ -7,6 +7,7 @@ import aloof.model.RecordId;
 import aloof.proto.Explanation;
 import aloof.proto.RunRecord;
 import aloof.proto.SnapshotRecord;
+import aloof.proto.StoredVerdict;
 import aloof.web.Comparison.Line;
 import aloof.web.Explanations.Found;
 import com.google.common.cache.CacheBuilder;
@@ -14,7 +15,6 @@ import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -53,12 +53,7 @@ final class Reviews {
   private Compared compare(Key key) {
     RunRecord run = gateway.history().run(key.run).orElseThrow();
     RunRecord previous =
-        key.since
-            .flatMap(gateway.history()::run)
-            .or(
-                () ->
-                    Comparison.baseline(run, gateway.history().runs(Integer.MAX_VALUE), this::cut))
-            .orElse(null);
+        key.since.flatMap(gateway.history()::run).or(() -> baseline(run)).orElse(null);
     List<Entry> list = gateway.history().list(run);
     return new Compared(
         run,
@@ -67,7 +62,11 @@ final class Reviews {
         list.getLast().score());
   }
 
-  private long cut(RunRecord run) {
+  Optional<RunRecord> baseline(RunRecord run) {
+    return Comparison.baseline(run, gateway.history().runs(Integer.MAX_VALUE), this::cut);
+  }
+
+  long cut(RunRecord run) {
     return runs.snapshot(run).map(SnapshotRecord::getRequestedAt).orElse(run.getRequestedAt());
   }
 
@@ -75,16 +74,17 @@ final class Reviews {
     explanations.forget(gateway.history()::isGone);
     long snapshot = list.run().getQuestion().getSnapshot();
     if (gateway.history().isGone(snapshot)) {
-      return new Found("unavailable", "Snapshot " + snapshot + " has been retired.", Map.of());
+      return Found.unavailable("Snapshot " + snapshot + " has been retired.");
     }
     return explanations.ofList(
-        list.run().getQuestion(),
-        () ->
-            list.lines().stream()
-                .filter(line -> line.rank() != null && own(line.entry()))
-                .map(line -> line.entry().id())
-                .toList(),
-        patience);
+        list.run().getQuestion(), () -> ownListed(list).stream().map(Entry::id).toList(), patience);
+  }
+
+  List<Entry> ownListed(Compared list) {
+    return list.lines().stream()
+        .filter(line -> line.rank() != null && own(line.entry()))
+        .map(Line::entry)
+        .toList();
   }
 
   Found lookUp(Compared list, RecordId id) {
@@ -98,6 +98,10 @@ final class Reviews {
   /** Another bank's record may have the same id as one of ours, so the bank is checked first. */
   Optional<Verdict> verdict(Entry entry) {
     return own(entry) ? verdicts.of(entry.id()).map(Verdict::of) : Optional.empty();
+  }
+
+  Optional<String> verdictWord(Entry entry) {
+    return verdicts.of(entry.id()).map(StoredVerdict::getVerdict);
   }
 
   Row row(Line line, Found found) {

@@ -94,10 +94,14 @@ record Route(
       return this;
     }
 
+    Builder rate(Rate charged) {
+      rate = charged;
+      return this;
+    }
+
     /** Counts a read against the limit on changes, because it costs as much. */
     Builder costly() {
-      rate = Rate.WORK;
-      return this;
+      return rate(Rate.WORK);
     }
 
     /** A file to download, as CSV or JSON. */

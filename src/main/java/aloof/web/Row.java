@@ -2,7 +2,9 @@ package aloof.web;
 
 import aloof.model.Schema;
 import aloof.proto.Explanation;
+import aloof.web.Comparison.Change;
 import aloof.web.Csv.Column;
+import com.fasterxml.jackson.annotation.JsonPropertyDescription;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import java.util.Comparator;
 import java.util.List;
@@ -14,22 +16,24 @@ import org.jspecify.annotations.Nullable;
 
 /** A record as an analyst sees it. The last three fields are only ever set for her own bank's. */
 record Row(
-    @Nullable Integer rank,
+    @JsonPropertyDescription("Absent if the record is not on this list.") @Nullable Integer rank,
     String bank,
     String id,
-    @Nullable Double score,
-    @Nullable String change,
+    @JsonPropertyDescription("The pooled score. A dropped record has its earlier one.")
+        @Nullable Double score,
+    @Nullable Change change,
     @Nullable Integer previousRank,
     @Nullable Double ownBankScore,
     @Nullable List<Feature> drivers,
     @Nullable Verdict verdict) {
 
-  /**
-   * @param typical the mean of the record's own-bank neighbors, in the value's units
-   * @param share this feature's part of the squared distances to them
-   */
   @JsonTypeName("FeatureValue")
-  record Feature(String name, double value, double typical, double share) {}
+  record Feature(
+      String name,
+      @JsonPropertyDescription("As loaded, not scaled.") double value,
+      @JsonPropertyDescription("The mean of the own-bank neighbors.") double typical,
+      @JsonPropertyDescription("The feature's part of the squared distances to them.")
+          double share) {}
 
   static final List<Column<Row>> COLUMNS =
       List.of(
@@ -37,7 +41,7 @@ record Row(
           new Column<>("bank", Row::bank),
           new Column<>("id", Row::id),
           new Column<>("score", Row::score),
-          new Column<>("change", Row::change),
+          new Column<>("change", row -> row.change == null ? null : Json.word(row.change)),
           new Column<>("previous_rank", Row::previousRank),
           new Column<>("own_bank_score", Row::ownBankScore),
           new Column<>("driving_features", Row::driverNames),

@@ -12,7 +12,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** How the bank and the nightly run stand. */
-record StatusApi(Gateway gateway, Bank bank, Runs runs, Scheduler scheduler) {
+record StatusApi(Gateway gateway, Bank bank, Runs runs, Gateways gateways, Scheduler scheduler) {
   record Machine(String name, boolean up, boolean member, boolean retired) {}
 
   record Storage(
@@ -33,7 +33,9 @@ record StatusApi(Gateway gateway, Bank bank, Runs runs, Scheduler scheduler) {
       @Nullable Run latestCommitted,
       @JsonPropertyDescription("The run that ended last, well or badly, audits aside.")
           @Nullable Run lastEnded,
-      List<Run> running) {}
+      List<Run> running,
+      @JsonPropertyDescription("The origins of the bank's other gateways.")
+          List<String> gateways) {}
 
   enum IdKind {
     INTEGER,
@@ -74,6 +76,7 @@ record StatusApi(Gateway gateway, Bank bank, Runs runs, Scheduler scheduler) {
             machines),
         gateway.history().latestCommitted().map(runs::summary).orElse(null),
         gateway.history().lastEnded().map(runs::summary).orElse(null),
-        runs.summaries(gateway.history().running()));
+        runs.summaries(gateway.history().running()),
+        gateways.otherOrigins());
   }
 }

@@ -23,7 +23,12 @@ public final class Web implements AutoCloseable {
 
   /** Loads the HTTP and JSON classes, which takes about a second: call it once the node is up. */
   public static Web start(
-      WebConfig config, WebState state, Gateway gateway, Bank bank, Scheduler scheduler) {
+      WebConfig config,
+      WebState state,
+      Gateway gateway,
+      Bank bank,
+      Gateways gateways,
+      Scheduler scheduler) {
     Authenticator authenticator = new Authenticator(state, scheduler);
     Runs runs = new Runs(gateway, state.freshness, scheduler);
     Reviews reviews =
@@ -31,10 +36,12 @@ public final class Web implements AutoCloseable {
     List<Route> routes =
         Stream.of(
                 new AccessApi(gateway.bank(), state, authenticator, scheduler).routes(),
-                new StatusApi(gateway, bank, runs, scheduler).routes(),
+                new StatusApi(gateway, bank, runs, gateways, scheduler).routes(),
                 new RunApi(gateway, runs).routes(),
                 new ResultApi(gateway, runs).routes(),
                 new ReviewApi(gateway, runs, reviews).routes(),
+                new OutcomeApi(gateway, runs, reviews, state.verdicts).routes(),
+                new PresenceApi(gateway, gateways).routes(),
                 new VerdictApi(gateway, state, scheduler).routes(),
                 new LoadApi(bank, new Uploads(config)).routes(),
                 new PrivacyApi(gateway, state.freshness).routes())

@@ -12,6 +12,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import aloof.testing.Eventually;
 import aloof.testing.TestCluster;
 import aloof.web.Described.Operation;
+import aloof.web.OutcomeApi.VerdictCounts;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.NamedCsvRecord;
 import java.io.IOException;
@@ -30,6 +31,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -67,6 +69,9 @@ class ApiTest {
           Map.entry("GET /v1/results/{run}/record", "analyst"),
           Map.entry("GET /v1/verdicts", "analyst"),
           Map.entry("GET /v1/verdicts/record", "analyst"),
+          Map.entry("GET /v1/results/{run}/next", "analyst"),
+          Map.entry("GET /v1/results/{run}/outcomes", "analyst"),
+          Map.entry("PUT /v1/presence", "analyst"),
           Map.entry("PUT /v1/verdicts", "analyst"),
           Map.entry("DELETE /v1/verdicts", "analyst"),
           Map.entry("GET /v1/loads", "loader operator"),
@@ -352,6 +357,68 @@ class ApiTest {
     assertEquals("case 7", kept.at("/history/2/note").asString());
     admin.send("DELETE", path, "").ok();
     assertFalse(admin.get(history).text().contains("case 7"));
+  }
+
+  @Test
+  @Order(1)
+  void stepsAndOutcomesFollowTheVerdicts() {
+    String path = "/v1/results/" + secondRun;
+    List<String> ids = values(review("?bank=bank-01").path("rows"), "id");
+    admin.send("PUT", "/v1/verdicts" + Http.id(AWKWARD), Map.of("verdict", "fraud")).ok();
+    assertEquals(List.of(MARKUP, AWKWARD, FORMULA), ids.subList(0, 3));
+    for (String from : List.of(MARKUP, AWKWARD)) {
+      JsonNode step = admin.get(path + "/next" + Http.id(from) + "&verdict=none").ok();
+      assertEquals(FORMULA + " 1", step.at("/row/id").asString() + " " + step.path("offset"));
+    }
+    assertEquals(
+        AWKWARD,
+        admin
+            .get(path + "/next" + Http.id(FORMULA) + "&backward=true")
+            .ok()
+            .at("/row/id")
+            .asString());
+    assertFalse(admin.get(path + "/next" + Http.id(ids.getLast())).ok().has("row"));
+
+    JsonNode outcomes = admin.get(path + "/outcomes").ok();
+    assertEquals(List.of(secondRun, firstRun), values(outcomes.path("nights"), "run"));
+    assertEquals(
+        Json.MAPPER.valueToTree(new VerdictCounts(1, 1, 0, 0)), outcomes.at("/nights/0/arrived"));
+    assertEquals(
+        Json.MAPPER.valueToTree(new VerdictCounts(ids.size(), 1, 0, 0)),
+        outcomes.at("/nights/0/listed"));
+    assertEquals(0, outcomes.at("/nights/1/listed/fraud").asInt());
+    // Ranks 1 and 2: FORMULA was second on the first night.
+    assertEquals(
+        Json.MAPPER.valueToTree(new VerdictCounts(3, 1, 0, 0)), outcomes.at("/ranks/0/counts"));
+    assertEquals(
+        TOP, admin.get("/v1/results/" + firstRun + "/review").ok().at("/counts/new").asInt());
+    admin.send("DELETE", "/v1/verdicts" + Http.id(AWKWARD), "").ok();
+  }
+
+  @Test
+  @Order(1)
+  void gatewaysKnowEachOtherAndWhoHasARecordOpen() {
+    List<String> origins = cluster.folder().apis("bank-01");
+    Eventually.holds(
+        "the others",
+        () ->
+            admin
+                .get("/v1/status")
+                .ok()
+                .path("gateways")
+                .equals(Json.MAPPER.valueToTree(origins.subList(1, 3))));
+    Http colleague = admin.issue("Cy", "analyst").at(origins.getLast());
+    Supplier<String> seen =
+        () ->
+            admin
+                .send("PUT", "/v1/presence", Map.of("tab", "a", "id", LONG))
+                .ok()
+                .path("colleagues")
+                .toString();
+    colleague.send("PUT", "/v1/presence", Map.of("tab", "b", "id", "7")).ok();
+    Eventually.holds("Cy's record", () -> seen.get().equals("[{\"id\":\"7\",\"name\":\"Cy\"}]"));
+    colleague.send("PUT", "/v1/presence", Map.of("tab", "b")).ok();
+    Eventually.holds("nobody", () -> seen.get().equals("[]"));
   }
 
   private static List<NamedCsvRecord> csv(String text) {

@@ -6,6 +6,7 @@ import aloof.model.Entry;
 import aloof.model.RecordId;
 import aloof.proto.Question;
 import aloof.proto.RunRecord;
+import aloof.web.Comparison.Change;
 import aloof.web.Comparison.Line;
 import java.time.Duration;
 import java.util.List;
@@ -53,10 +54,11 @@ class ComparisonTest {
     Entry kept = new Entry("a", RecordId.of(2), 7);
     assertEquals(
         List.of(
-            new Line(there, 1, null, "new"),
-            new Line(kept, 2, 2, "still"),
-            new Line(here, null, 1, "dropped")),
+            new Line(there, 1, null, Change.NEW),
+            new Line(kept, 2, 2, Change.STILL),
+            new Line(here, null, 1, Change.DROPPED)),
         Comparison.lines(List.of(there, kept), List.of(here, kept)));
-    assertEquals(List.of(new Line(here, 1, null, null)), Comparison.lines(List.of(here), null));
+    assertEquals(
+        List.of(new Line(here, 1, null, Change.NEW)), Comparison.lines(List.of(here), null));
   }
 }

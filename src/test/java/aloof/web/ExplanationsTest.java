@@ -43,8 +43,8 @@ class ExplanationsTest {
 
   @Test
   void readersNeverWaitAndRerunsShareOneSearch() {
-    assertEquals("pending", read(1).state());
-    assertEquals("pending", read(1).state());
+    assertEquals(Explanations.State.PENDING, read(1).state());
+    assertEquals(Explanations.State.PENDING, read(1).state());
     simulation.runFor(SEARCH.multipliedBy(2));
     assertTrue(read(2).byId().containsKey(ID));
     assertEquals(1, searches);
