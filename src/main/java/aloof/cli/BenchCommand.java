@@ -5,47 +5,66 @@ import aloof.model.Refusal;
 import aloof.server.ClusterFolder;
 import aloof.server.ConsortiumPlan;
 import aloof.server.LocalCluster;
+import aloof.synthetic.BankShares;
 import aloof.synthetic.Generator;
 import aloof.synthetic.Workload;
+import com.google.common.base.Joiner;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
     name = "bench",
     sortOptions = false,
-    description = "Starts a local consortium, loads synthetic data, times runs and checks them.")
+    description =
+        "Starts a local consortium, loads synthetic data or files, times runs and nights, and checks them.")
 final class BenchCommand implements Callable<Integer> {
   private static final long RECORDS_A_NODE = 1_000_000;
+  private static final int DEFAULT_NODES = 2;
 
-  @Parameters(paramLabel = "WORKLOAD", description = WorkloadFlags.NAMES)
-  String workload = "";
+  @Parameters(paramLabel = "WORKLOAD", arity = "0..1", description = WorkloadFlags.NAMES)
+  @Nullable String workload;
+
+  @Option(
+      names = "--files",
+      paramLabel = "DIR",
+      description = "Instead of a workload: a folder with a Parquet or CSV file for each bank.")
+  @Nullable Path files;
+
+  @Option(
+      names = "--schema",
+      paramLabel = "FILE",
+      description = "For --files. Default: their numeric columns, unscaled.")
+  @Nullable Path schemaFile;
 
   @Option(
       names = "--steps",
       split = ",",
       paramLabel = "STEP",
-      defaultValue = "cold,cold,cold,warm,next,audit",
       description =
-          "The runs, in order: cold, warm, classic, classic:BATCH, next (a warm run after 2%% of"
-              + " the records are replaced) or audit (of the run before it)."
-              + " Default: ${DEFAULT-VALUE}.")
-  List<String> steps = List.of();
+          "In order: cold, warm, classic, classic:BATCH, next (a whole night: load, delete and a"
+              + " warm run), next:NIGHTS, audit (of the run before it) or restart (of all"
+              + " processes). Default: cold,cold,cold,warm,next,audit, without next for --files.")
+  @Nullable List<String> steps;
 
-  @Option(names = "--banks", paramLabel = "B", description = "Default: 14.")
-  int banks = 14;
-
-  @Option(names = "--nodes", paramLabel = "N", description = "In each bank. Default: 2.")
-  int nodes = 2;
+  @Option(
+      names = "--nodes",
+      split = ",",
+      paramLabel = "N",
+      description = "In each bank, or a number for each, such as 6,3,3. Default: 2.")
+  @Nullable List<Integer> nodes;
 
   @Option(
       names = "--records",
@@ -54,10 +73,12 @@ final class BenchCommand implements Callable<Integer> {
   @Nullable Long records;
 
   @Option(names = "--seed", paramLabel = "S", description = "Default: a random one.")
-  long seed = ThreadLocalRandom.current().nextInt(1_000_000);
+  @Nullable Long seed;
 
-  @Option(names = "--uneven", description = "Make each bank smaller than the one before.")
-  boolean uneven;
+  @Mixin ShapeFlags shape = new ShapeFlags();
+
+  @Option(names = "--expire", description = "Drop a night's oldest records by time, not by id.")
+  boolean expire;
 
   @Option(
       names = "--disclosure-cap",
@@ -86,29 +107,66 @@ final class BenchCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    List<BenchStep> parsed = steps.stream().map(BenchStep::parse).toList();
-    if (parsed.stream().filter(BenchStep::startsNextNight).count() > 1) {
-      throw new Refusal("The step next can be taken only once.");
-    }
-    if (parsed.isEmpty() || parsed.getFirst().audits()) {
-      throw new Refusal("The first step must compute a list.");
+    if ((workload == null) == (files == null)) {
+      throw new Refusal("Name either a workload, or a folder with --files.");
     }
     if (out != null && Files.exists(out)) {
       throw new Refusal(out + " exists. Name a new folder.");
     }
     Limits.checkQuestion(top, neighbors);
+    List<Integer> given = Objects.requireNonNullElse(nodes, List.of(DEFAULT_NODES));
+    return files == null
+        ? benchWorkload(Objects.requireNonNull(workload), given)
+        : benchFiles(files, given);
+  }
+
+  private int benchWorkload(String name, List<Integer> givenNodes) throws IOException {
+    if (schemaFile != null) {
+      throw new Refusal("--schema goes with --files.");
+    }
+    // Banks of different numbers of nodes get records in proportion, unless told otherwise.
+    BankShares shares =
+        givenNodes.size() > 1 ? shape.shares(new BankShares(givenNodes)) : shape.shares();
+    List<Integer> sizes = ConsortiumPlan.bankSizes(shares.weights().size(), givenNodes);
+    long total =
+        records != null ? records : RECORDS_A_NODE * sizes.stream().mapToLong(size -> size).sum();
+    long chosen = seed != null ? seed : ThreadLocalRandom.current().nextInt(1_000_000);
+    Workload kind = Workload.named(name);
+    var data = new Generator(kind, chosen, total, shares, shape.timeline());
+    return bench(
+        new BenchWorkload(kind, chosen, data), sizes, steps("cold,cold,cold,warm,next,audit"));
+  }
+
+  private int benchFiles(Path folder, List<Integer> givenNodes) throws IOException {
+    List<BenchStep> parsed = steps("cold,cold,cold,warm,audit");
+    if (records != null
+        || seed != null
+        || expire
+        || shape.anyGiven()
+        || parsed.stream().anyMatch(step -> step.kind() == BenchStep.Kind.NEXT)) {
+      throw new Refusal(
+          "--files goes with no option for synthetic records, and has no next night.");
+    }
+    var data = new BenchFiles(folder, schemaFile);
+    return bench(data, ConsortiumPlan.bankSizes(data.banks(), givenNodes), parsed);
+  }
+
+  private List<BenchStep> steps(String usual) {
+    return BenchStep.parse(steps != null ? steps : List.of(usual.split(",", -1)));
+  }
+
+  private int bench(BenchData data, List<Integer> sizes, List<BenchStep> parsed)
+      throws IOException {
     OptionalLong bankCap = cap == null ? OptionalLong.empty() : OptionalLong.of(cap);
-    ConsortiumPlan plan = ConsortiumPlan.local(Generator.SCHEMA, banks, nodes, bankCap, false);
-    long total = records == null ? RECORDS_A_NODE * banks * nodes : records;
-    var data = new Generator(Workload.named(workload), seed, total, banks, uneven);
-    System.out.println(
-        RunPrinter.format(
-            "%s: %,d records, %d banks of %d nodes, seed %d", workload, total, banks, nodes, seed));
-    data.summary().ifPresent(System.out::println);
+    ConsortiumPlan plan = ConsortiumPlan.local(data.schema(), sizes, bankCap, false);
+    boolean alike = Set.copyOf(sizes).size() == 1;
+    String each = Joiner.on(',').join(alike ? sizes.subList(0, 1) : sizes);
+    data.heading(sizes.size() + " banks of " + each + " nodes").forEach(System.out::println);
     LocalCluster cluster = ScratchCluster.create("aloof-bench-", plan);
     cluster.up();
     try (ClusterFolder folder = ClusterFolder.open(cluster.layout().dir())) {
-      return new Bench(cluster, folder, data, deadline, out).run(parsed, top, neighbors);
+      var settings = new Bench.Settings(top, neighbors, deadline, expire, out);
+      return new Bench(cluster, folder, sizes.size(), data, settings).run(parsed);
     }
   }
 }

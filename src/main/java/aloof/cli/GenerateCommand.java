@@ -26,6 +26,9 @@ final class GenerateCommand implements Runnable {
   @Option(names = "--bank", paramLabel = "NAME", description = "Only this bank.")
   @Nullable String bank;
 
+  @Option(names = "--times", description = "Add a last column, time, with the event times.")
+  boolean times;
+
   @Option(names = "--out", required = true, paramLabel = "DIR")
   Path out = Path.of("");
 
@@ -37,11 +40,17 @@ final class GenerateCommand implements Runnable {
             ? IntStream.range(0, data.banks()).mapToObj(Generator::bankName)
             : Stream.of(bank);
     List<Slice> slices = banks.map(name -> flags.slice(data, name)).toList();
-    long records = slices.stream().mapToLong(Slice::count).sum();
+    int night = flags.night();
+    long records = slices.stream().mapToLong(slice -> slice.holdings(night).rows()).sum();
     try (var progress = LoadProgress.ofRows("Generating", records)) {
-      GeneratedFiles.write(slices, flags.nextNight, out, progress::progress);
+      GeneratedFiles.write(slices, night, times, out, progress::progress);
     }
     System.out.printf(Locale.ROOT, "Wrote %,d records to %s%n", records, out);
+    if (times) {
+      System.out.printf(
+          "Their times lie from %s to before %s%n",
+          data.timeline().start(night), data.timeline().end(night));
+    }
     data.summary().ifPresent(System.out::println);
   }
 }

@@ -1,8 +1,10 @@
 package aloof.cli;
 
 import aloof.ingest.LoadOptions;
+import aloof.ingest.Receipt;
 import aloof.model.Refusal;
 import aloof.synthetic.Slice;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
@@ -19,6 +21,19 @@ final class IngestCommand extends LoadCommand {
   static final class Synthetic extends WorkloadFlags {
     @Option(names = "--generate", required = true, paramLabel = "WORKLOAD", description = NAMES)
     String workload = "";
+
+    @Option(
+        names = "--only",
+        paramLabel = "load|delete",
+        description = "Only load a later night's new records, or only delete its old ones.")
+    @Nullable String only;
+
+    boolean does(String half) {
+      if (only != null && (night() == 1 || !List.of("load", "delete").contains(only))) {
+        throw new Refusal("--only takes load or delete, and needs a night after the first.");
+      }
+      return only == null || only.equals(half);
+    }
   }
 
   @Mixin ReadFlags.Contents contents = new ReadFlags.Contents();
@@ -41,10 +56,22 @@ final class IngestCommand extends LoadCommand {
           "--generate goes with no file, database, --key or option for reading them.");
     }
     Slice slice = synthetic.slice(synthetic.generator(synthetic.workload), bank);
-    if (synthetic.nextNight) {
-      load(LoadProgress.ofRows(bank, 2 * slice.turnover()), loader -> loader.nextNight(slice));
-    } else {
-      load(LoadProgress.ofRows(bank, slice.count()), loader -> List.of(loader.firstNight(slice)));
-    }
+    int night = synthetic.night();
+    boolean loads = synthetic.does("load");
+    boolean deletes = night > 1 && synthetic.does("delete");
+    Slice.Span arrivals = slice.arrivals(night);
+    Slice.Span deletions = slice.deletions(night);
+    load(
+        LoadProgress.ofRows(bank, (loads ? arrivals.rows() : 0) + (deletes ? deletions.rows() : 0)),
+        loader -> {
+          List<Receipt> receipts = new ArrayList<>();
+          if (loads) {
+            receipts.add(loader.add(arrivals));
+          }
+          if (deletes) {
+            receipts.add(loader.delete(deletions));
+          }
+          return receipts;
+        });
   }
 }

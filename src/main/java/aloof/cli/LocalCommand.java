@@ -8,9 +8,13 @@ import aloof.server.FolderPaths;
 import aloof.server.LocalCluster;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -35,8 +39,12 @@ final class LocalCommand {
     @Option(names = "--banks", paramLabel = "B", description = "The number of banks.")
     private @Nullable Integer banks;
 
-    @Option(names = "--nodes", paramLabel = "N", description = "The number of nodes in each.")
-    private @Nullable Integer nodes;
+    @Option(
+        names = "--nodes",
+        split = ",",
+        paramLabel = "N",
+        description = "The number of nodes in each, or a number for each, such as 6,3,3.")
+    private @Nullable List<Integer> nodes;
 
     @Mixin private PlanOptions options = new PlanOptions();
 
@@ -48,13 +56,14 @@ final class LocalCommand {
     }
 
     private LocalCluster create() {
-      if (banks == null || nodes == null) {
+      if (nodes == null || (banks == null && nodes.size() == 1)) {
         throw new Refusal(dir + " holds no cluster: give --banks and --nodes to make one.");
       }
+      List<Integer> sizes = ConsortiumPlan.bankSizes(banks == null ? nodes.size() : banks, nodes);
       ConsortiumPlan plan =
           ConsortiumPlan.local(
-              options.schema(), banks, nodes, options.disclosureCap(), options.recordTraffic);
-      if (nodes < 3) {
+              options.schema(), sizes, options.disclosureCap(), options.recordTraffic);
+      if (Collections.min(sizes) < 3) {
         System.err.println(
             "A bank of fewer than three nodes is for trials: it can't survive a lost machine.");
       }
@@ -64,20 +73,31 @@ final class LocalCommand {
     /** The command that made the cluster may be repeated, but a different one is a mistake. */
     private LocalCluster existing() {
       LocalCluster cluster = LocalCluster.open(dir);
-      Map<String, Long> sizes =
+      Map<String, Integer> sizes =
           cluster.processes().stream()
               .filter(entry -> !entry.getBank().isEmpty())
-              .collect(Collectors.groupingBy(ProcessEntry::getBank, Collectors.counting()));
+              .collect(
+                  Collectors.toMap(
+                      ProcessEntry::getBank, _ -> 1, Integer::sum, LinkedHashMap::new));
       Schema schema = Schema.from(cluster.config().getSchema());
       OptionalLong cap = options.disclosureCap();
       if ((banks != null && banks != sizes.size())
-          || (nodes != null && !sizes.containsValue((long) nodes))
+          || (nodes != null && !fits(nodes, List.copyOf(sizes.values())))
           || (options.namesSchema() && !options.schema().equals(schema))
           || (cap.isPresent() && !cap.equals(cluster.disclosureCap()))) {
         throw new Refusal(
             dir + " holds a cluster with other settings: leave them out, or use a new folder.");
       }
       return cluster;
+    }
+
+    /** A bank may have grown since. */
+    private static boolean fits(List<Integer> given, List<Integer> sizes) {
+      return given.size() == 1
+          ? sizes.contains(given.getFirst())
+          : given.size() == sizes.size()
+              && IntStream.range(0, sizes.size())
+                  .allMatch(bank -> sizes.get(bank) >= given.get(bank));
     }
   }
 

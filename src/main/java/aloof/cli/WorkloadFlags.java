@@ -3,13 +3,15 @@ package aloof.cli;
 import aloof.model.Refusal;
 import aloof.synthetic.Generator;
 import aloof.synthetic.Slice;
+import aloof.synthetic.Timeline;
 import aloof.synthetic.Workload;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The options that fix a synthetic data set, and a part of it. */
-class WorkloadFlags {
+class WorkloadFlags extends ShapeFlags {
   static final String NAMES =
       "cards, planted, gauss, uniform, duplicates, one-hot, timestamp, tiny-bank, segments,"
           + " niches or copies.";
@@ -22,14 +24,8 @@ class WorkloadFlags {
       description = "Records over all banks.")
   long records;
 
-  @Option(names = "--banks", paramLabel = "B", description = "Default: 14.")
-  int banks = 14;
-
   @Option(names = "--seed", paramLabel = "S", description = "Default: 1.")
   long seed = 1;
-
-  @Option(names = "--uneven", description = "Make each bank smaller than the one before.")
-  boolean uneven;
 
   @Option(
       names = "--slice",
@@ -38,12 +34,27 @@ class WorkloadFlags {
   String slice = "1/1";
 
   @Option(
-      names = "--next-night",
-      description = "The second night: 2%% of the records are deleted and 2%% are new.")
+      names = "--night",
+      paramLabel = "N",
+      description =
+          "Each night after the first adds a day's records, which drift, and drops the oldest day's. Default: 1.")
+  @Nullable Integer night;
+
+  @Option(names = "--next-night", description = "Short for --night 2.")
   boolean nextNight;
 
+  int night() {
+    if (night == null) {
+      return nextNight ? 2 : 1;
+    }
+    if (nextNight) {
+      throw new Refusal("Give --night or --next-night, not both.");
+    }
+    return Timeline.checkNight(night);
+  }
+
   Generator generator(String workload) {
-    return new Generator(Workload.named(workload), seed, records, banks, uneven);
+    return new Generator(Workload.named(workload), seed, records, shares(), timeline());
   }
 
   Slice slice(Generator data, String bank) {
@@ -51,7 +62,7 @@ class WorkloadFlags {
     if (!parts.matches()) {
       throw new Refusal("A slice is I/M, with I from 1 to M.");
     }
-    for (int at = 0; at < banks; at++) {
+    for (int at = 0; at < data.banks(); at++) {
       if (Generator.bankName(at).equals(bank)) {
         return new Slice(
             data, at, Integer.parseInt(parts.group(1)) - 1, Integer.parseInt(parts.group(2)));
@@ -59,6 +70,6 @@ class WorkloadFlags {
     }
     throw new Refusal(
         "The generated banks are bank-01 to %s, not '%s'."
-            .formatted(Generator.bankName(banks - 1), bank));
+            .formatted(Generator.bankName(data.banks() - 1), bank));
   }
 }

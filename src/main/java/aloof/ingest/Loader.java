@@ -24,7 +24,6 @@ import java.util.UUID;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.stream.Stream;
 
 /** Loads files, queries and generated records into one bank. Each load is all or nothing. */
 public final class Loader {
@@ -83,30 +82,29 @@ public final class Loader {
         });
   }
 
-  /** Loads the slice's share of the first night. Progress is in rows. */
-  public Receipt firstNight(Slice slice) {
-    return generated("first " + slice, false, slice.holdings(false));
+  /** Loads generated rows, with their event times. Progress is in rows. */
+  public Receipt add(Slice.Span rows) {
+    return generated(
+        rows,
+        false,
+        span -> new Batch((int) span.rows(), span.ids(), null, span.values(), null, span.times()));
   }
 
-  /** Loads the slice's share of the next night's arrivals, then deletes its share of old rows. */
-  public List<Receipt> nextNight(Slice slice) {
-    return List.of(
-        generated("arrivals " + slice, false, slice.arrivals()),
-        generated("deletions " + slice, true, slice.deletions()));
+  /** Deletes generated rows by their ids. */
+  public Receipt delete(Slice.Span rows) {
+    return generated(rows, true, span -> Batch.ofIds(span.ids()));
   }
 
-  private Receipt generated(String fingerprint, boolean delete, Stream<Slice.Span> spans) {
+  private Receipt generated(Slice.Span rows, boolean delete, Function<Slice.Span, Batch> make) {
     Schema schema = bank.schema();
     if (schema.size() != Generator.FEATURES || schema.textIds()) {
       throw new Refusal("Generated records need a schema of 40 features and integer ids.");
     }
     return withLoad(
-        fingerprint,
+        (delete ? "delete " : "add ") + rows,
         delete,
         load -> {
-          Parallel.map(
-                  spans,
-                  span -> delete ? Batch.ofIds(span.ids()) : Batch.of(span.ids(), span.values()))
+          Parallel.map(rows.split(), make)
               .forEachOrdered(
                   batch -> {
                     load.add(batch);

@@ -4,6 +4,7 @@ import aloof.model.Refusal;
 import aloof.model.Schema;
 import com.google.common.net.HostAndPort;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.OptionalLong;
 
@@ -53,12 +54,32 @@ public record ConsortiumPlan(
   /** Three coordinators and the banks bank-01, bank-02, ... on free loopback ports. */
   public static ConsortiumPlan local(
       Schema schema, int banks, int nodes, OptionalLong disclosureCap, boolean recordTraffic) {
-    if (banks < 1 || nodes < 1 || (long) banks * nodes > MAX_LOCAL_NODES) {
+    return local(schema, bankSizes(banks, List.of(nodes)), disclosureCap, recordTraffic);
+  }
+
+  /** Each bank's number of nodes, from one number for all or from one for each. */
+  public static List<Integer> bankSizes(int banks, List<Integer> nodes) {
+    if (nodes.size() != 1 && nodes.size() != banks) {
+      throw new Refusal("--nodes has %d numbers, for %d banks.".formatted(nodes.size(), banks));
+    }
+    List<Integer> sizes =
+        nodes.size() == 1
+            ? Collections.nCopies(Math.clamp(banks, 0, MAX_LOCAL_NODES + 1), nodes.getFirst())
+            : nodes;
+    if (sizes.isEmpty()
+        || Collections.min(sizes) < 1
+        || sizes.stream().mapToLong(size -> size).sum() > MAX_LOCAL_NODES) {
       throw new Refusal("A local cluster has at least 1 bank of 1 node, and at most 1,000 nodes.");
     }
+    return sizes;
+  }
+
+  /** The same, with the {@link #bankSizes} given. */
+  public static ConsortiumPlan local(
+      Schema schema, List<Integer> bankSizes, OptionalLong disclosureCap, boolean recordTraffic) {
     List<String> sites = new ArrayList<>(List.of("", "", ""));
-    for (int node = 0; node < banks * nodes; node++) {
-      sites.add("bank-%02d".formatted(node / nodes + 1));
+    for (int bank = 0; bank < bankSizes.size(); bank++) {
+      sites.addAll(Collections.nCopies(bankSizes.get(bank), "bank-%02d".formatted(bank + 1)));
     }
     return new ConsortiumPlan(schema, FreePorts.place(sites), true, disclosureCap, recordTraffic);
   }

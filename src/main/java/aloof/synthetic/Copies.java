@@ -63,8 +63,8 @@ final class Copies implements SmallGroups {
   }
 
   @Override
-  public boolean draw(int bank, long row, SplitMix dice, float[] into) {
-    int entry = (int) roster.groupAt(bank, row);
+  public boolean draw(int bank, long seat, SplitMix dice, float[] into) {
+    int entry = (int) roster.groupAt(bank, seat);
     if (entry < 0) {
       return false;
     }

@@ -8,7 +8,10 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
-/** Draws one workload's records. A position numbers a record among those of all banks. */
+/**
+ * Draws one workload's records. A position numbers a first-night record among those of all banks,
+ * and a seat among its own bank's. A later record has those of the one that it replaces.
+ */
 final class Distribution {
   private static final int PLANTS = 1500;
   private static final int VISITORS = 6000;
@@ -68,42 +71,43 @@ final class Distribution {
     };
   }
 
-  void draw(int bank, long row, long position, SplitMix dice, float[] into) {
-    dice.restart(seed, position);
-    if (smallGroups != null && smallGroups.draw(bank, row, dice, into)) {
+  void draw(int bank, long seat, long position, int day, SplitMix dice, float[] into) {
+    if (smallGroups != null && smallGroups.draw(bank, seat, dice, into)) {
       return;
     }
     switch (workload) {
-      case CARDS, TINY_BANK, NICHES, COPIES -> card(bank, dice, into);
-      case PLANTED -> plant(groups[bank].draw(dice), position, 1.2, dice, into);
+      case CARDS, TINY_BANK, NICHES, COPIES -> card(bank, day, dice, into);
+      case PLANTED -> plant(groups[bank].draw(dice), position, day, 1.2, dice, into);
       case GAUSS -> {
         Arrays.fill(into, 0);
         dice.jitter(1, into);
+        Groups.drift(day, into);
       }
       case UNIFORM -> {
         for (int f = 0; f < FEATURES; f++) {
           into[f] = dice.nextFloat();
         }
+        Groups.drift(day, into);
       }
-      case DUPLICATES -> duplicate(bank, position, dice, into);
+      case DUPLICATES -> duplicate(bank, position, day, dice, into);
       case ONE_HOT -> oneHot(dice, into);
       case TIMESTAMP -> {
-        card(bank, dice, into);
+        card(bank, day, dice, into);
         into[0] = (float) Math.floor(dice.nextDouble() * MONTH_MILLIS);
       }
       case SEGMENTS -> {
         boolean visitor = visitors.markAt(position) >= 0;
         int group = visitor ? dice.nextInt(Groups.COUNT) : groups[bank].draw(dice);
         // Plants lie nearer their group than visitors lie to any group of their own bank.
-        plant(group, position, 0.7, dice, into);
+        plant(group, position, day, 0.7, dice, into);
       }
     }
   }
 
   /** Heavy tails, with 6 flags and 8 counts. */
-  private void card(int bank, SplitMix dice, float[] into) {
+  private void card(int bank, int day, SplitMix dice, float[] into) {
     int group = groups[bank].draw(dice);
-    Groups.draw(group, (float) StrictMath.exp(0.35 * dice.nextGaussian()), dice, into);
+    Groups.draw(group, day, (float) StrictMath.exp(0.35 * dice.nextGaussian()), dice, into);
     for (int f = 0; f < 6; f++) {
       into[f] = into[f] > 0.8f ? 2 : 0;
     }
@@ -112,14 +116,15 @@ final class Distribution {
     }
   }
 
-  private void plant(int group, long position, double spread, SplitMix dice, float[] into) {
-    Groups.draw(group, 1, dice, into);
+  private void plant(
+      int group, long position, int day, double spread, SplitMix dice, float[] into) {
+    Groups.draw(group, day, 1, dice, into);
     if (plants.markAt(position) >= 0) {
       dice.jitter(spread, into);
     }
   }
 
-  private void duplicate(int bank, long position, SplitMix dice, float[] into) {
+  private void duplicate(int bank, long position, int day, SplitMix dice, float[] into) {
     long mark = plants.markAt(position);
     double kind = dice.nextDouble();
     // Copies share a stream. Those streams are negative, which no position is.
@@ -129,12 +134,12 @@ final class Distribution {
     } else if (kind < 0.5) {
       boolean exact = kind < 0.3;
       int burst = BURST_SIZES.draw(dice) + (exact ? 0 : BURSTS);
-      Groups.draw(burst, 1, new SplitMix(seed, -1L - TIED_GROUPS - burst), into);
+      Groups.draw(burst, 0, 1, new SplitMix(seed, -1L - TIED_GROUPS - burst), into);
       if (!exact) {
         dice.jitter(1e-3, into);
       }
     } else {
-      Groups.draw(groups[bank].draw(dice), 1, dice, into);
+      Groups.draw(groups[bank].draw(dice), day, 1, dice, into);
     }
   }
 

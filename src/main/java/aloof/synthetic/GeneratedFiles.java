@@ -14,7 +14,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongConsumer;
-import java.util.stream.IntStream;
 import org.apache.parquet.bytes.BytesInput;
 import org.apache.parquet.column.ColumnDescriptor;
 import org.apache.parquet.column.Encoding;
@@ -23,6 +22,7 @@ import org.apache.parquet.column.statistics.Statistics;
 import org.apache.parquet.hadoop.ParquetFileWriter;
 import org.apache.parquet.hadoop.metadata.CompressionCodecName;
 import org.apache.parquet.io.LocalOutputFile;
+import org.apache.parquet.schema.LogicalTypeAnnotation;
 import org.apache.parquet.schema.MessageType;
 import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
 import org.apache.parquet.schema.Types;
@@ -36,22 +36,25 @@ public final class GeneratedFiles {
 
   private GeneratedFiles() {}
 
-  /** Writes every bank whole, and the planted ids. {@code progress} hears of each step's rows. */
-  public static void write(Generator data, boolean nextNight, Path folder, LongConsumer progress) {
-    List<Slice> banks =
-        IntStream.range(0, data.banks()).mapToObj(bank -> new Slice(data, bank, 0, 1)).toList();
-    write(banks, nextNight, folder, progress);
+  /** Writes every bank's first night whole, without times, and the planted ids. */
+  public static void write(Generator data, Path folder) {
+    write(data.wholeBanks(), 1, false, folder, _ -> {});
   }
 
-  /** Writes one file a slice, named after its bank, and the slices' planted ids. */
+  /**
+   * Writes what each slice holds on that night to a file named after its bank, and the planted ids.
+   *
+   * @param times whether to add a last column with the event times
+   * @param progress hears of each step's rows
+   */
   public static void write(
-      List<Slice> slices, boolean nextNight, Path folder, LongConsumer progress) {
+      List<Slice> slices, int night, boolean times, Path folder, LongConsumer progress) {
     try {
       Files.createDirectories(folder);
       var planted = new StringBuilder("bank,id\n");
       for (Slice slice : slices) {
         slice
-            .plantedIds(nextNight)
+            .plantedIds(night)
             .forEach(
                 id ->
                     planted
@@ -60,7 +63,7 @@ public final class GeneratedFiles {
                         .append(id)
                         .append('\n'));
         Path partial = folder.resolve("." + slice.name() + ".partial");
-        writeSlice(slice, nextNight, partial, progress);
+        writeSpan(slice.holdings(night), times, partial, progress);
         Files.move(
             partial, folder.resolve(slice.name() + ".parquet"), StandardCopyOption.ATOMIC_MOVE);
       }
@@ -72,9 +75,9 @@ public final class GeneratedFiles {
     }
   }
 
-  private static void writeSlice(Slice slice, boolean nextNight, Path file, LongConsumer progress)
+  private static void writeSpan(Slice.Span rows, boolean times, Path file, LongConsumer progress)
       throws IOException {
-    MessageType type = type();
+    MessageType type = type(times);
     try (var writer =
         new ParquetFileWriter(
             new LocalOutputFile(file),
@@ -86,8 +89,7 @@ public final class GeneratedFiles {
             ParquetProperties.builder().build())) {
       writer.start();
       List<List<ByteBuffer>> group = new ArrayList<>();
-      var spans = slice.holdings(nextNight);
-      var pages = Parallel.map(spans, GeneratedFiles::pages).iterator();
+      var pages = Parallel.map(rows.split(), span -> pages(span, times)).iterator();
       while (pages.hasNext()) {
         group.add(pages.next());
         if (group.size() == PAGES_PER_GROUP || !pages.hasNext()) {
@@ -99,22 +101,26 @@ public final class GeneratedFiles {
     }
   }
 
-  private static MessageType type() {
+  private static MessageType type(boolean times) {
     var type = Types.buildMessage();
     type.required(PrimitiveTypeName.INT64).named("id");
     for (var feature : Generator.SCHEMA.features()) {
       type.required(PrimitiveTypeName.FLOAT).named(feature.name());
     }
+    if (times) {
+      type.required(PrimitiveTypeName.INT64)
+          .as(LogicalTypeAnnotation.timestampType(true, LogicalTypeAnnotation.TimeUnit.MILLIS))
+          .named("time");
+    }
     return type.named("records");
   }
 
   /** One page for each column, the ids first. */
-  private static List<ByteBuffer> pages(Slice.Span span) {
+  private static List<ByteBuffer> pages(Slice.Span span, boolean times) {
     long[] ids = span.ids();
     float[] values = span.values();
     List<ByteBuffer> pages = new ArrayList<>();
-    pages.add(page(ids.length * Long.BYTES));
-    pages.getFirst().asLongBuffer().put(ids);
+    pages.add(page(ids));
     for (int f = 0; f < FEATURES; f++) {
       ByteBuffer page = page(ids.length * Float.BYTES);
       for (int row = 0; row < ids.length; row++) {
@@ -122,7 +128,16 @@ public final class GeneratedFiles {
       }
       pages.add(page);
     }
+    if (times) {
+      pages.add(page(span.times()));
+    }
     return pages;
+  }
+
+  private static ByteBuffer page(long[] values) {
+    ByteBuffer page = page(values.length * Long.BYTES);
+    page.asLongBuffer().put(values);
+    return page;
   }
 
   private static ByteBuffer page(int bytes) {

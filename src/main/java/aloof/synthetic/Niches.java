@@ -47,8 +47,8 @@ final class Niches implements SmallGroups {
   }
 
   @Override
-  public boolean draw(int bank, long row, SplitMix dice, float[] into) {
-    long niche = roster.groupAt(bank, row);
+  public boolean draw(int bank, long seat, SplitMix dice, float[] into) {
+    long niche = roster.groupAt(bank, seat);
     if (niche < 0) {
       return false;
     }

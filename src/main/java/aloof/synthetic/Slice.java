@@ -7,20 +7,42 @@ import java.util.function.LongUnaryOperator;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
-/** Part {@code index}, counting from 0, of {@code parts} equal parts of a generated bank. */
+/**
+ * Part {@code index}, counting from 0, of {@code parts} equal parts of a generated bank. Nights
+ * count from 1.
+ */
 public record Slice(Generator data, int bank, int index, int parts) {
   private static final int SPAN_ROWS = 8192;
 
-  /** Some of the bank's rows, made on demand. */
-  public record Span(Generator data, int bank, long[] rows) {
+  /** The bank's rows in [from, to), made on demand. */
+  public record Span(Generator data, int bank, long from, long to) {
+    public long rows() {
+      return to - from;
+    }
+
     public long[] ids() {
-      return LongStream.of(rows).map(row -> data.id(bank, row)).toArray();
+      return eachRow(row -> data.id(bank, row));
+    }
+
+    /** In milliseconds since 1970. */
+    public long[] times() {
+      return eachRow(row -> data.timeline().millis(data.count(bank), row));
     }
 
     public float[] values() {
-      float[] values = new float[rows.length * FEATURES];
-      data.fill(bank, rows, values);
+      float[] values = new float[Math.toIntExact(rows() * FEATURES)];
+      data.fill(bank, from, (int) rows(), values);
       return values;
+    }
+
+    /** Spans that are small enough to make at once. */
+    public Stream<Span> split() {
+      return LongStream.iterate(from, at -> at < to, at -> at + SPAN_ROWS)
+          .mapToObj(at -> new Span(data, bank, at, Math.min(to, at + SPAN_ROWS)));
+    }
+
+    private long[] eachRow(LongUnaryOperator value) {
+      return LongStream.range(from, to).map(value).toArray();
     }
   }
 
@@ -30,14 +52,8 @@ public record Slice(Generator data, int bank, int index, int parts) {
     }
   }
 
-  /** The slice's records on the first night. */
-  public long count() {
-    return start(data.count(bank), index + 1) - start(data.count(bank), index);
-  }
-
-  /** How many records this slice adds on the next night, and how many it deletes. */
-  public long turnover() {
-    return start(data.turnover(bank), index + 1) - start(data.turnover(bank), index);
+  public static Slice whole(Generator data, int bank) {
+    return new Slice(data, bank, 0, 1);
   }
 
   boolean isPart() {
@@ -49,31 +65,32 @@ public record Slice(Generator data, int bank, int index, int parts) {
   }
 
   /** The slice's share of what the bank holds on that night. */
-  public Stream<Span> holdings(boolean nextNight) {
-    return spans(data.count(bank), place -> nextNight ? data.nextNightRow(bank, place) : place);
+  public Span holdings(int night) {
+    return share(data.firstRow(bank, night), endRow(night));
   }
 
-  public Stream<Span> arrivals() {
-    return spans(data.turnover(bank), place -> data.count(bank) + place);
+  /** Its share of the rows that are new on that night. On the first, all are. */
+  public Span arrivals(int night) {
+    return share(night == 1 ? 0 : endRow(night - 1), endRow(night));
   }
 
-  public Stream<Span> deletions() {
-    return spans(data.turnover(bank), Generator::deletedRow);
+  /** Its share of the rows that the bank held until that night. */
+  public Span deletions(int night) {
+    return share(night == 1 ? 0 : data.firstRow(bank, night - 1), data.firstRow(bank, night));
   }
 
-  public LongStream plantedIds(boolean nextNight) {
-    long from = start(data.count(bank), index);
-    long to = start(data.count(bank), index + 1);
-    long first = data.id(bank, nextNight ? data.nextNightRow(bank, from) : from);
-    long end = data.id(bank, nextNight ? data.nextNightRow(bank, to) : to);
-    return LongStream.of(data.plantedIds(bank, nextNight)).filter(id -> id >= first && id < end);
+  public LongStream plantedIds(int night) {
+    Span held = holdings(night);
+    return LongStream.of(data.plantedIds(bank, night))
+        .filter(id -> id >= data.id(bank, held.from()) && id < data.id(bank, held.to()));
   }
 
-  private Stream<Span> spans(long total, LongUnaryOperator row) {
-    long end = start(total, index + 1);
-    return LongStream.iterate(start(total, index), from -> from < end, from -> from + SPAN_ROWS)
-        .mapToObj(from -> LongStream.range(from, Math.min(end, from + SPAN_ROWS)).map(row))
-        .map(rows -> new Span(data, bank, rows.toArray()));
+  private long endRow(int night) {
+    return data.firstRow(bank, night) + data.count(bank);
+  }
+
+  private Span share(long from, long to) {
+    return new Span(data, bank, from + start(to - from, index), from + start(to - from, index + 1));
   }
 
   private long start(long total, int part) {

@@ -2,8 +2,8 @@ package aloof.synthetic;
 
 /** Groups of a fixed size that take the place of some ordinary records. */
 interface SmallGroups {
-  /** Draws the row's record if it belongs to a group, and says whether it does. */
-  boolean draw(int bank, long row, SplitMix dice, float[] into);
+  /** Draws the record in this seat if it belongs to a group, and says whether it does. */
+  boolean draw(int bank, long seat, SplitMix dice, float[] into);
 
   long count();
 

@@ -25,10 +25,26 @@ class BenchTest {
   @Test
   void timesEachStepAndKeepsWhatAnOutsideCheckNeeds() {
     Path out = dir.resolve("out");
-    Result result = bench(SMALL + " --steps cold,classic:200,next,audit --out", out).ok();
+    Result result =
+        bench(SMALL + " --steps cold,classic:200,next,audit,restart,next --out", out).ok();
 
     assertEquals(
-        List.of("planted:", "step", "load", "cold", "classic:200", "load", "next", "audit"),
+        List.of(
+            "planted:",
+            "step",
+            "load",
+            "cold",
+            "classic:200",
+            "load",
+            "delete",
+            "next",
+            "night",
+            "audit",
+            "restart",
+            "load",
+            "delete",
+            "next",
+            "night"),
         result.out().lines().map(line -> line.substring(0, line.indexOf(' '))).toList());
     JsonNode ladder = read(out.resolve("night-1/step-1.json"));
     JsonNode classic = read(out.resolve("night-1/step-2.json"));
@@ -43,12 +59,50 @@ class BenchTest {
     assertTrue(ladder.get("nodeCpuSeconds").asDouble() > 0);
     assertEquals("passed", read(out.resolve("night-2/step-4.json")).get("status").asString());
     assertTrue(Files.exists(out.resolve("night-2/bank-02.parquet")));
+    JsonNode third = read(out.resolve("night-3/step-5.json"));
+    assertEquals(10_000, third.get("records").asLong());
+    assertEquals(
+        Stream.of("loadSeconds", "deleteSeconds", "seconds")
+            .mapToDouble(part -> third.get(part).asDouble())
+            .sum(),
+        third.get("nightSeconds").asDouble(),
+        0.2);
+    assertTrue(third.get("medianNodeCpuSeconds").asDouble() > 0);
+    assertTrue(
+        third.get("busiestGatewayCpuSeconds").asDouble()
+            >= third.get("medianNodeCpuSeconds").asDouble());
+    assertTrue(third.get("diskBytes").asLong() > 10_000 * 160);
+  }
+
+  @Test
+  void aNightsKeptFilesGiveItsListOnBanksOfOtherSizes() {
+    Path nights = dir.resolve("nights");
+    Path files = dir.resolve("files");
+    Result generated =
+        bench(
+                "copies --nodes 2,1 --records 6000 --top 20 --days 10 --expire --steps next:2 --out",
+                nights)
+            .ok();
+    bench("--nodes 1 --top 20 --steps cold --out " + files + " --files", nights.resolve("night-3"))
+        .ok();
+
+    assertTrue(generated.out().contains("12 groups of equal records"), generated.out());
+    JsonNode expired = read(nights.resolve("night-3/step-2.json"));
+    JsonNode loaded = read(files.resolve("night-1/step-1.json"));
+    assertEquals(4000, expired.get("banks").get(0).get("records").asLong());
+    assertEquals(6000, loaded.get("records").asLong());
+    assertEquals(loaded.get("outliers"), expired.get("outliers"));
   }
 
   @Test
   void refusesBadOptionsBeforeItStartsAnything() {
     assertEquals("", bench(SMALL + " --steps cold,classic:0").exits(2).out());
-    assertEquals("", bench(SMALL + " --steps next,next").exits(2).out());
+    assertEquals("", bench(SMALL + " --steps next:5000").exits(2).out());
+    assertEquals("", bench(SMALL + " --steps restart,audit").exits(2).out());
+    assertEquals("", bench(SMALL + " --weights 1,2,3").exits(2).out());
+    assertEquals("", bench("cards --nodes 1,2 --banks 3").exits(2).out());
+    assertEquals("", bench(SMALL + " --files", dir).exits(2).out());
+    assertEquals("", bench("--files", dir).exits(2).out());
     assertEquals("", bench(SMALL + " --steps audit").exits(2).out());
     assertEquals("", bench(SMALL + " --out", dir).exits(2).out());
   }

@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -83,6 +84,30 @@ class LargeLoadTest {
       var fromFiles = cluster.run("run", "--top", 100, "--json").ok().json();
       assertEquals(20011, fromFiles.get("records").asInt());
       assertEquals(direct.get("outliers"), fromFiles.get("outliers"));
+    }
+  }
+
+  @Test
+  void generatedRecordsExpireByTheirTimesWhetherTheyCameFromFilesOrNot() {
+    String data = "cards --records 9000 --weights 2,1 --days 10";
+    Path out = dir.resolve("files");
+    Aloof.run((Object[]) ("generate " + data + " --times --out " + out).split(" ")).ok();
+    try (TestCluster cluster = TestCluster.start(dir, 2, 1)) {
+      Function<String, Result> run = words -> cluster.run((Object[]) words.split(" "));
+      run.apply("ingest --bank bank-01 --generate " + data).ok();
+      run.apply("ingest --bank bank-02 --time-column time " + out.resolve("bank-02.parquet")).ok();
+      for (String bank : List.of("bank-01", "bank-02")) {
+        String night =
+            "ingest --json --bank " + bank + " --generate " + data + " --night 2 --only ";
+        run.apply(night + "load").ok();
+        run.apply("expire --before 2009-12-23 --bank " + bank).ok();
+        assertEquals(0, run.apply(night + "delete").ok().json().get("deleted").asInt());
+      }
+      assertEquals(9000, run.apply("run --top 10 --json").ok().json().get("records").asInt());
+      for (String bad :
+          List.of("--night 0", "--only load", "--night 2 --only half", "--uneven", "--banks 3")) {
+        run.apply("ingest --bank bank-01 --generate " + data + " " + bad).exits(2);
+      }
     }
   }
 }

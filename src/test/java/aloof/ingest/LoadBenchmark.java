@@ -35,7 +35,7 @@ class LoadBenchmark {
 
   @Test
   void parquet() {
-    GeneratedFiles.write(cards(RECORDS), false, dir, _ -> {});
+    GeneratedFiles.write(cards(RECORDS), dir);
     time(dir.resolve(BANK + ".parquet"), RECORDS);
   }
 
@@ -86,7 +86,8 @@ class LoadBenchmark {
         IntStream.range(0, FEATURES).mapToObj(f -> ",f" + f).collect(Collectors.joining());
     Stream<String> parts =
         Stream.concat(
-            Stream.of("id" + header), Parallel.map(slice.holdings(false), LoadBenchmark::lines));
+            Stream.of("id" + header),
+            Parallel.map(slice.holdings(1).split(), LoadBenchmark::lines));
     try (var out = Files.newBufferedWriter(dir.resolve(BANK + ".csv"))) {
       for (var part = parts.iterator(); part.hasNext(); ) {
         out.write(part.next());

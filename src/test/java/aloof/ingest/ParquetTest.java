@@ -140,7 +140,7 @@ class ParquetTest {
 
   @Test
   void aCutOrDamagedFileIsRefused() throws IOException {
-    GeneratedFiles.write(new Generator(Workload.GAUSS, 1, 1000, 1, false), false, dir, _ -> {});
+    GeneratedFiles.write(new Generator(Workload.GAUSS, 1, 1000, 1, false), dir);
     Path file = dir.resolve("bank-01.parquet");
     byte[] whole = Files.readAllBytes(file);
     byte[] flipped = whole.clone();
@@ -156,11 +156,9 @@ class ParquetTest {
   @Test
   void generatedFilesHoldTheGeneratorsRecordsOnBothNights() {
     var data = new Generator(Workload.CARDS, 3, 300_123, 2, true);
-    for (boolean nextNight : new boolean[] {false, true}) {
-      GeneratedFiles.write(data, nextNight, dir, _ -> {});
-      long end = data.count(0) + (nextNight ? data.turnover(0) : 0);
-      var rows =
-          LongStream.range(0, end).filter(row -> !(nextNight && data.deleted(0, row))).iterator();
+    for (int night : new int[] {1, 2}) {
+      GeneratedFiles.write(data.wholeBanks(), night, night > 1, dir, _ -> {});
+      var rows = LongStream.iterate(data.firstRow(0, night), row -> row + 1).iterator();
       float[] expected = new float[Generator.FEATURES];
       try (var scan =
           new Scan(Generator.SCHEMA, false, ReadOptions.DEFAULT, null, Listener.SILENT)) {

@@ -9,10 +9,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -61,7 +59,7 @@ class GeneratorTest {
       for (int bank = 0; bank < 14; bank++) {
         hash = 31 * hash + Arrays.hashCode(rows(data, bank, data.count(bank) - 200, 200));
         hash = 31 * hash + Long.hashCode(data.id(bank, data.count(bank) - 1));
-        hash = 31 * hash + Arrays.hashCode(data.plantedIds(bank, false));
+        hash = 31 * hash + Arrays.hashCode(data.plantedIds(bank, 1));
       }
     }
     assertEquals(expected, hash);
@@ -71,40 +69,18 @@ class GeneratorTest {
   void about1500ArePlantedAtAnySize() {
     for (long records : new long[] {100_000, 28_000_000, 4_200_000_000L}) {
       var data = new Generator(Workload.PLANTED, 1, records, 14, true);
-      assertEquals(
-          1500, IntStream.range(0, 14).map(b -> data.plantedIds(b, false).length).sum(), 16);
+      assertEquals(1500, IntStream.range(0, 14).map(b -> data.plantedIds(b, 1).length).sum(), 16);
     }
   }
 
-  private static long[] ids(Generator data, Function<Slice, Stream<Slice.Span>> part) {
-    return IntStream.range(0, 7)
-        .mapToObj(index -> new Slice(data, 2, index, 7))
-        .flatMap(part)
-        .flatMapToLong(span -> LongStream.of(span.ids()))
-        .toArray();
-  }
-
   @Test
-  void theNextNightIsTheFirstLessItsDeletionsPlusItsArrivals() {
-    var data = new Generator(Workload.PLANTED, 1, 200_111, 3, false);
-    long[] first = ids(data, slice -> slice.holdings(false));
-    long[] deleted = ids(data, Slice::deletions);
-    long[] arrived = ids(data, Slice::arrivals);
-    assertEquals(data.count(2), LongStream.of(first).distinct().count());
-    assertEquals(first.length / 50, deleted.length);
-    assertTrue(arrived[0] > first[first.length - 1]);
+  void banksGetRecordsInProportionToTheirWeights() {
+    var data =
+        new Generator(
+            Workload.NICHES, 1, 960_000, new BankShares(List.of(60, 24, 12)), new Timeline(100));
     assertArrayEquals(
-        LongStream.concat(
-                LongStream.of(first).filter(id -> Arrays.binarySearch(deleted, id) < 0),
-                LongStream.of(arrived))
-            .toArray(),
-        ids(data, slice -> slice.holdings(true)));
-    assertArrayEquals(
-        data.plantedIds(2, true),
-        IntStream.range(0, 7)
-            .boxed()
-            .flatMapToLong(at -> new Slice(data, 2, at, 7).plantedIds(true))
-            .toArray());
+        new long[] {600_000, 240_000, 120_000},
+        IntStream.range(0, 3).mapToLong(data::count).toArray());
   }
 
   static double squaredDistance(float[] record, float[] values, int at) {
@@ -146,9 +122,7 @@ class GeneratorTest {
         IntStream.range(0, 2)
             .boxed()
             .flatMap(
-                b ->
-                    LongStream.of(data.plantedIds(b, false))
-                        .mapToObj(id -> rows(data, b, id / 2, 1)))
+                b -> LongStream.of(data.plantedIds(b, 1)).mapToObj(id -> rows(data, b, id / 2, 1)))
             .toList()
             .parallelStream()
             .map(record -> score(record, banks))
