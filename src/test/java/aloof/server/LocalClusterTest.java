@@ -77,12 +77,28 @@ class LocalClusterTest {
   }
 
   @Test
+  void eachBankCanHaveItsOwnNumberOfNodes() {
+    Path dir = temp.resolve("uneven");
+    try {
+      Aloof.run("local", "up", dir, "--nodes", "2,1").ok();
+      assertEquals(
+          List.of("", "", "", "bank-01", "bank-01", "bank-02"),
+          LocalCluster.open(dir).processes().stream().map(entry -> entry.getBank()).toList());
+      Aloof.run("local", "up", dir, "--nodes", "2,1").ok();
+      Aloof.run("local", "up", dir, "--nodes", "1,2").exits(2);
+    } finally {
+      Aloof.run("local", "down", dir);
+    }
+  }
+
+  @Test
   void badUsageGetsOneLineAndWritesNothing() {
     Path dir = temp.resolve("none");
     for (Result result :
         List.of(
             Aloof.run("local", "up", dir),
             Aloof.run("local", "status", dir),
+            Aloof.run("local", "up", dir, "--banks", 3, "--nodes", "2,1"),
             Aloof.run("local", "up", dir, "--banks", 0, "--nodes", 1),
             Aloof.run("local", "up", dir, "--banks", 1, "--nodes", 1, "--features", 1025))) {
       assertEquals(1, result.exits(2).err().lines().count(), result.err());
