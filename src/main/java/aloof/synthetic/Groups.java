@@ -62,8 +62,7 @@ final class Groups {
 
   /** Draws a member of the group, {@code tail} times as far from its mean as usual. */
   static void draw(int group, int day, float tail, SplitMix dice, float[] into) {
-    // The factor is coprime to COUNT, and takes large and small groups in turn. Day 1 ends group
-    // 10.
+    // One group ends each day, since 47 is coprime to COUNT. The first is group 10, a sizable one.
     int clock = day + Math.floorMod((group - 10) * 47 - 1, COUNT);
     int generation = clock / COUNT;
     float age = generation == 0 ? day : clock % COUNT;
