@@ -4,6 +4,7 @@ import aloof.gateway.Gateway;
 import aloof.gateway.TrafficRecord;
 import aloof.node.BankNode;
 import aloof.proto.BankHealth;
+import aloof.proto.HttpsConfig;
 import aloof.proto.ProcessConfig;
 import aloof.raft.RatisLog;
 import aloof.rpc.Dialer;
@@ -94,7 +95,10 @@ public final class NodeProcess {
                   context.path(config.getKey()),
                   context.path(config.getAuthorities())),
               ProcessContext.addresses(config.getMembersList()),
-              context.data.resolve("uploads")),
+              context.data.resolve("uploads"),
+              context.data.resolve("views"),
+              Optional.of(config.getHttps()).filter(HttpsConfig::hasOidc).map(HttpsConfig::getOidc),
+              context::path),
           state,
           gateway,
           node.bank(),

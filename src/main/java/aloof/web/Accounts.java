@@ -8,14 +8,12 @@ import aloof.proto.StoredToken;
 import aloof.proto.TokenRevocation;
 import aloof.raft.StateMachine;
 import com.google.protobuf.ByteString;
-import java.time.Instant;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A bank's tokens, by hash. Tokens and revocations are two sets that only grow, so a command that
@@ -23,7 +21,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class Accounts implements StateMachine {
   static final int MAX_TOKENS = 10_000;
-  private static final int ID_LENGTH = 12;
 
   /**
    * Comes from the config file and not the log, so a bank that lost all tokens can name another.
@@ -48,7 +45,10 @@ final class Accounts implements StateMachine {
   }
 
   synchronized Optional<String> hashOf(String id) {
-    return stored().map(StoredToken::getHash).filter(hash -> idOf(hash).equals(id)).findFirst();
+    return stored()
+        .map(StoredToken::getHash)
+        .filter(hash -> Account.idOf(hash).equals(id))
+        .findFirst();
   }
 
   /** Oldest first, revoked and expired ones included. */
@@ -62,24 +62,7 @@ final class Accounts implements StateMachine {
   }
 
   private Account describe(StoredToken token) {
-    TokenRevocation revocation = revocations.get(token.getHash());
-    return new Account(
-        idOf(token.getHash()),
-        token.getName(),
-        token.getRolesList().stream().map(StaffRole::named).toList(),
-        token.getCreatedBy().isEmpty() ? null : token.getCreatedBy(),
-        instant(token.getCreatedMillis()),
-        instant(token.getExpiresMillis()),
-        revocation == null ? null : revocation.getRevokedBy(),
-        revocation == null ? null : Instant.ofEpochMilli(revocation.getRevokedMillis()));
-  }
-
-  private static String idOf(String hash) {
-    return hash.substring(0, ID_LENGTH);
-  }
-
-  private static @Nullable Instant instant(long millis) {
-    return millis == 0 ? null : Instant.ofEpochMilli(millis);
+    return Account.of(token, null, revocations.get(token.getHash()));
   }
 
   @Override

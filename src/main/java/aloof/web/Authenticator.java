@@ -31,13 +31,17 @@ final class Authenticator {
       return Optional.empty();
     }
     String hash = Tokens.hash(token);
-    if (state.accounts.byHash(hash).isPresent()) {
+    if (byHash(hash).isPresent()) {
       state.freshness.recent();
     } else {
       // It may have been made on another member a moment ago.
       state.freshness.current();
     }
-    return state.accounts.byHash(hash).filter(account -> account.validAt(scheduler.now()));
+    return byHash(hash).filter(account -> account.validAt(scheduler.now()));
+  }
+
+  private Optional<Account> byHash(String hash) {
+    return state.accounts.byHash(hash).or(() -> state.sessions.byHash(hash));
   }
 
   void charge(Rate rate, String who) {

@@ -50,6 +50,10 @@ final class Call {
     return request.remotePeer().host();
   }
 
+  String query() {
+    return request.query().rawValue();
+  }
+
   String path(String name) {
     return request.path().pathParameters().get(name);
   }

@@ -20,7 +20,9 @@ final class HttpLimits {
     READ("reads", 2000, 20_000),
     /** Requests that write to a log, make the bank's nodes search or build a file. */
     WORK("changes, lookups and exports", 10, 200),
-    FAILED_LOGIN("failed logins", 1, 30);
+    FAILED_LOGIN("failed logins", 1, 30),
+    /** Each may cost a call to the provider. A whole office may share one address. */
+    SIGN_IN("steps of signing in through the provider", 10, 1000);
 
     private final String what;
     private final int perSecond;
@@ -49,7 +51,7 @@ final class HttpLimits {
 
   static String describe() {
     return ("A request line may have %d bytes, its headers %d, a JSON body %d and an upload %d."
-            + " A body needs a Content-Length. For each token: %s %s For each address: %s")
+            + " A body needs a Content-Length. For each token: %s %s For each address: %s %s")
         .formatted(
             REQUEST_LINE_BYTES,
             HEADER_BYTES,
@@ -57,6 +59,7 @@ final class HttpLimits {
             UPLOAD_BYTES,
             Rate.READ.describe(),
             Rate.WORK.describe(),
-            Rate.FAILED_LOGIN.describe());
+            Rate.FAILED_LOGIN.describe(),
+            Rate.SIGN_IN.describe());
   }
 }

@@ -42,7 +42,8 @@ final class Json {
     return field.getAnnotatedType().isAnnotationPresent(Nullable.class);
   }
 
-  private static <T> T complete(T value) {
+  /** Refuses a record that lacks a required field. */
+  static <T> T complete(T value) {
     JsonNode present = MAPPER.valueToTree(value);
     for (Field field : value.getClass().getDeclaredFields()) {
       if (!optional(field) && !present.has(field.getName())) {

@@ -17,10 +17,12 @@ final class ResultApi {
   private static final long CACHE_BYTES = 24 << 20;
 
   private final Runs runs;
+  private final AccessRecorder recorder;
   private final LoadingCache<Long, Reply> committed;
 
-  ResultApi(Gateway gateway, Runs runs) {
+  ResultApi(Gateway gateway, Runs runs, AccessRecorder recorder) {
     this.runs = runs;
+    this.recorder = recorder;
     committed =
         CacheBuilder.newBuilder()
             .concurrencyLevel(1)
@@ -34,14 +36,16 @@ final class ResultApi {
   List<Route> routes() {
     return List.of(
         Route.of("GET /v1/results/latest", "Gives the newest committed run and its list.", ANALYST)
-            .replies(Run.class, _ -> result(runs.named("latest"))),
+            .replies(Run.class, call -> result(call, runs.named("latest"))),
         Route.of("GET /v1/results/{run}", "Gives a run, with its list if committed.", ANALYST)
-            .replies(Run.class, call -> result(runs.named(call))));
+            .replies(Run.class, call -> result(call, runs.named(call))));
   }
 
-  private Reply result(RunRecord run) {
-    return run.getStatus() == RunRecord.Status.COMMITTED
-        ? committed.getUnchecked(Runs.id(run))
-        : Reply.json(runs.summary(run));
+  private Reply result(Call call, RunRecord run) {
+    if (run.getStatus() != RunRecord.Status.COMMITTED) {
+      return Reply.json(runs.summary(run));
+    }
+    recorder.viewed(call.account(), call.address(), Runs.id(run));
+    return committed.getUnchecked(Runs.id(run));
   }
 }

@@ -26,7 +26,7 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** The analyst's view of a list: filtered, compared, explained and exported. */
-record ReviewApi(Gateway gateway, Runs runs, Reviews reviews) {
+record ReviewApi(Gateway gateway, Runs runs, Reviews reviews, AccessRecorder recorder) {
   /** An export is kept, so it is worth a short wait for its explanations. */
   private static final Duration EXPORT_PATIENCE = Duration.ofSeconds(5);
 
@@ -91,7 +91,10 @@ record ReviewApi(Gateway gateway, Runs runs, Reviews reviews) {
   }
 
   private Compared compared(Call call) {
-    return reviews.of(runs.committed(call.path("run")), call.text(SINCE).map(runs::committed));
+    Compared list =
+        reviews.of(runs.committed(call.path("run")), call.text(SINCE).map(runs::committed));
+    recorder.viewed(call.account(), call.address(), Runs.id(list.run()));
+    return list;
   }
 
   private Review review(Call call, UnaryOperator<List<Line>> page, Duration patience) {
@@ -148,7 +151,10 @@ record ReviewApi(Gateway gateway, Runs runs, Reviews reviews) {
   private Reply export(Call call) {
     Review review = review(call, all -> all, EXPORT_PATIENCE);
     String name = "aloof-run-" + review.run().run();
-    return Csv.export(call, name, Row.COLUMNS, review.rows(), review);
+    Reply file = Csv.export(call, name, Row.COLUMNS, review.rows(), review);
+    recorder.exported(
+        call.account(), call.address(), Long.parseLong(review.run().run()), call.query());
+    return file;
   }
 
   private OwnRecord ownRecord(Call call) {

@@ -1,9 +1,12 @@
 package aloof.web;
 
+import aloof.proto.StoredToken;
 import com.google.common.hash.Hashing;
 import com.google.common.io.BaseEncoding;
 import java.nio.charset.StandardCharsets;
 import java.security.SecureRandom;
+import java.time.Instant;
+import java.util.List;
 import java.util.regex.Pattern;
 
 /** Makes and hashes the secrets that people log in with. */
@@ -21,6 +24,15 @@ public final class Tokens {
   /** SHA-256 in hex. 256 random bits can't be guessed, so they need no salt and no slow hash. */
   public static String hash(String token) {
     return Hashing.sha256().hashString(token, StandardCharsets.UTF_8).toString();
+  }
+
+  static StoredToken.Builder stored(
+      String secret, String name, List<StaffRole> roles, Instant now) {
+    return StoredToken.newBuilder()
+        .setHash(hash(secret))
+        .setName(name)
+        .addAllRoles(roles.stream().distinct().sorted().map(StaffRole::toString).toList())
+        .setCreatedMillis(now.toEpochMilli());
   }
 
   static boolean wellFormed(String token) {

@@ -33,13 +33,18 @@ public final class Web implements AutoCloseable {
     Runs runs = new Runs(gateway, state.freshness, scheduler);
     Reviews reviews =
         new Reviews(gateway, runs, state.verdicts, new Explanations(gateway::explain, scheduler));
+    OpenIdProvider provider =
+        config.oidc().map(oidc -> new OpenIdProvider(oidc, config.paths())).orElse(null);
+    AccessRecorder recorder = AccessRecorder.start(state::record, config.spool(), scheduler);
     List<Route> routes =
         Stream.of(
-                new AccessApi(gateway.bank(), state, authenticator, scheduler).routes(),
+                new LoginApi(gateway.bank(), state, authenticator, provider, scheduler).routes(),
+                new TokenApi(state, scheduler).routes(),
+                new AccessLogApi(state).routes(),
                 new StatusApi(gateway, bank, runs, gateways, scheduler).routes(),
                 new RunApi(gateway, runs).routes(),
-                new ResultApi(gateway, runs).routes(),
-                new ReviewApi(gateway, runs, reviews).routes(),
+                new ResultApi(gateway, runs, recorder).routes(),
+                new ReviewApi(gateway, runs, reviews, recorder).routes(),
                 new OutcomeApi(gateway, runs, reviews, state.verdicts).routes(),
                 new PresenceApi(gateway, gateways).routes(),
                 new VerdictApi(gateway, state, scheduler).routes(),

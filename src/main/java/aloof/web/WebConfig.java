@@ -1,7 +1,10 @@
 package aloof.web;
 
+import aloof.proto.OidcConfig;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
 
 /**
  * Where a member serves its bank's people, and as whom. All files are PEM.
@@ -9,6 +12,8 @@ import java.util.List;
  * @param certificate the chain that browsers verify
  * @param members the addresses of the bank's catalog members, which uploads are loaded through
  * @param scratch a folder for an upload on its way in, emptied at each start
+ * @param spool a folder for views that the access log does not hold yet
+ * @param paths resolves the files that {@code oidc} names
  */
 public record WebConfig(
     String host,
@@ -17,7 +22,10 @@ public record WebConfig(
     Path key,
     Identity identity,
     List<String> members,
-    Path scratch) {
+    Path scratch,
+    Path spool,
+    Optional<OidcConfig> oidc,
+    Function<String, Path> paths) {
 
   /** The member's credentials within its bank. */
   public record Identity(Path certificate, Path key, Path authorities) {}

@@ -1,5 +1,7 @@
 package aloof.web;
 
+import aloof.proto.StoredAccesses;
+import aloof.raft.FeatureLevel;
 import aloof.raft.ReplicatedLog;
 import aloof.raft.StateMachine;
 import aloof.task.Scheduler;
@@ -8,8 +10,8 @@ import com.google.protobuf.Message;
 import java.time.Duration;
 
 /**
- * The tokens and verdicts in a bank's log. A member makes this before its log starts; it loads none
- * of the HTTP or JSON classes.
+ * The tokens, sessions, verdicts and access log in a bank's log. A member makes this before its log
+ * starts; it loads none of the HTTP or JSON classes.
  */
 public final class WebState {
   private static final Duration TIMEOUT = Duration.ofSeconds(15);
@@ -17,6 +19,8 @@ public final class WebState {
   private final ReplicatedLog log;
   final Accounts accounts;
   final Verdicts verdicts = new Verdicts();
+  final Sessions sessions = new Sessions();
+  final AccessLog accessLog;
   final Freshness freshness;
 
   /**
@@ -27,7 +31,14 @@ public final class WebState {
     accounts = new Accounts(firstTokenHash);
     freshness = new Freshness(log, scheduler);
     log.register(accounts);
+    accessLog = new AccessLog(log.files(AccessLog.NAME));
     log.register(verdicts);
+    log.register(sessions);
+    log.register(accessLog);
+  }
+
+  void record(StoredAccesses accesses) {
+    log.submit(accessLog, FeatureLevel.SECOND, accesses.toByteString(), TIMEOUT);
   }
 
   /** Commits a command, and returns once this member shows its effect. */

@@ -72,6 +72,11 @@ class ApiTest {
           Map.entry("GET /v1/results/{run}/next", "analyst"),
           Map.entry("GET /v1/results/{run}/outcomes", "analyst"),
           Map.entry("PUT /v1/presence", "analyst"),
+          Map.entry("POST /v1/logout", ALL),
+          Map.entry("GET /v1/sessions", "operator auditor"),
+          Map.entry("DELETE /v1/sessions/{session}", "operator"),
+          Map.entry("GET /v1/access-log", "auditor"),
+          Map.entry("GET /v1/access-log/export", "auditor"),
           Map.entry("PUT /v1/verdicts", "analyst"),
           Map.entry("DELETE /v1/verdicts", "analyst"),
           Map.entry("GET /v1/loads", "loader operator"),
@@ -421,6 +426,52 @@ class ApiTest {
     Eventually.holds("nobody", () -> seen.get().equals("[]"));
   }
 
+  @Test
+  @Order(1)
+  void pollingIsOneViewAndEveryExportIsLogged() {
+    Http reader = admin.issue("=Dee", "analyst");
+    for (int poll = 0; poll < 20; poll++) {
+      reader.get("/v1/results/latest").ok();
+      reader.get("/v1/results/" + firstRun + "/review").ok();
+    }
+    reader.get("/v1/results/latest/export?format=pdf").is(400);
+    reader.get("/v1/results/latest/export?bank=bank-01").is(200);
+    reader.get("/v1/results/latest/export?format=json").is(200);
+    Http auditor = admin.at(cluster.folder().apis("bank-01").getLast());
+    assertEquals(
+        List.of("format=json", "bank=bank-01"),
+        values(auditor.get("/v1/access-log?who=dee&action=export").ok().path("entries"), "query"));
+    Eventually.holds(
+        "two views",
+        () ->
+            values(auditor.get("/v1/access-log?who=dee&action=view").json().path("entries"), "run")
+                .stream()
+                .sorted()
+                .toList()
+                .equals(List.of(firstRun, secondRun)));
+    assertTrue(
+        admin
+            .get("/v1/access-log/export?who=dee&run=" + firstRun)
+            .is(200)
+            .text()
+            .contains("'=Dee"));
+    assertEquals(
+        0, admin.get("/v1/access-log?until=2020-01-01T00:00:00Z").ok().path("entries").size());
+    assertEquals(0, neighbor.get("/v1/access-log?who=dee").ok().path("entries").size());
+    admin.get("/v1/access-log?since=yesterday").is(400);
+  }
+
+  @Test
+  @Order(1)
+  void withoutAProviderThereAreOnlyTokens() {
+    assertEquals(0, admin.as("").get("/v1/login").ok().size());
+    assertEquals(0, admin.get("/v1/sessions").ok().path("total").asInt());
+    admin.send("POST", "/v1/logout", "").ok();
+    admin
+        .send("DELETE", "/v1/sessions/" + admin.get("/v1/me").ok().at("/account/id").asString(), "")
+        .is(404);
+  }
+
   private static List<NamedCsvRecord> csv(String text) {
     return CsvReader.builder().ofNamedCsvRecord(text).stream().toList();
   }
@@ -645,6 +696,7 @@ class ApiTest {
             .ok()
             .path("features")
             .size());
-    assertEquals(List.of(), admin.described().neverSucceeded());
+    // SignInTest has a provider, and so a session to end.
+    assertEquals("[DELETE /v1/sessions/{session}]", admin.described().neverSucceeded().toString());
   }
 }

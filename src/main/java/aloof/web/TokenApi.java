@@ -9,23 +9,17 @@ import aloof.proto.StoredToken;
 import aloof.proto.TokenRevocation;
 import aloof.raft.FeatureLevel;
 import aloof.task.Scheduler;
-import aloof.web.HttpLimits.Rate;
 import com.fasterxml.jackson.annotation.JsonPropertyDescription;
 import io.helidon.http.Status;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** Logging in, and issuing and revoking tokens. */
-record AccessApi(String bank, WebState state, Authenticator authenticator, Scheduler scheduler) {
+/** Issuing and revoking tokens. */
+record TokenApi(WebState state, Scheduler scheduler) {
   private static final int MAX_DAYS = 3650;
-
-  record Login(@Nullable String token) {}
-
-  record Identity(String bank, Account account) {}
 
   record TokenRequest(
       @JsonPropertyDescription("Its holder, in up to 100 characters.") String name,
@@ -39,11 +33,6 @@ record AccessApi(String bank, WebState state, Authenticator authenticator, Sched
 
   List<Route> routes() {
     return List.of(
-        Route.of("POST /v1/login", "Checks a token and says whose it is.")
-            .body(Login.class)
-            .answers(Identity.class, this::login),
-        Route.of("GET /v1/me", "Says whose token this is.", StaffRole.values())
-            .answers(Identity.class, call -> new Identity(bank, call.account())),
         Route.of("GET /v1/tokens", "Lists all tokens ever issued here.", OPERATOR, AUDITOR)
             .answers(IssuedTokens.class, _ -> tokens()),
         Route.of("POST /v1/tokens", "Issues a token. Its secret is shown only once.", OPERATOR)
@@ -52,17 +41,6 @@ record AccessApi(String bank, WebState state, Authenticator authenticator, Sched
             .answers(NewToken.class, this::create),
         Route.of("DELETE /v1/tokens/{token}", "Revokes a token for good.", OPERATOR)
             .answers(Account.class, this::revoke));
-  }
-
-  private Identity login(Call call) {
-    String token = Objects.requireNonNullElse(call.json(Login.class).token(), "");
-    Optional<Account> account = authenticator.identify(token.strip());
-    if (account.isEmpty()) {
-      authenticator.charge(Rate.FAILED_LOGIN, call.address());
-      throw Authenticator.stranger();
-    }
-    authenticator.charge(Rate.READ, account.get().id());
-    return new Identity(bank, account.get());
   }
 
   private IssuedTokens tokens() {
@@ -85,12 +63,7 @@ record AccessApi(String bank, WebState state, Authenticator authenticator, Sched
     String secret = Tokens.generate();
     Instant now = scheduler.now();
     StoredToken.Builder token =
-        StoredToken.newBuilder()
-            .setHash(Tokens.hash(secret))
-            .setName(name)
-            .addAllRoles(roles.stream().distinct().sorted().map(StaffRole::toString).toList())
-            .setCreatedBy(call.account().name())
-            .setCreatedMillis(now.toEpochMilli());
+        Tokens.stored(secret, name, roles, now).setCreatedBy(call.account().name());
     Integer days = request.expiresInDays();
     if (days != null) {
       if (days < 1 || days > MAX_DAYS) {

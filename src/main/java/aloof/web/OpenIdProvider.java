@@ -1,0 +1,238 @@
+package aloof.web;
+
+import aloof.model.Refusal;
+import aloof.model.Unavailable;
+import aloof.proto.OidcConfig;
+import com.fasterxml.jackson.annotation.JsonPropertyDescription;
+import com.google.common.base.Suppliers;
+import com.google.common.collect.Sets;
+import com.nimbusds.jose.JOSEException;
+import com.nimbusds.jose.JWSAlgorithm;
+import com.nimbusds.jose.jwk.source.JWKSourceBuilder;
+import com.nimbusds.jose.proc.BadJOSEException;
+import com.nimbusds.jose.proc.JWSVerificationKeySelector;
+import com.nimbusds.jose.proc.SecurityContext;
+import com.nimbusds.jose.util.DefaultResourceRetriever;
+import com.nimbusds.oauth2.sdk.AuthorizationCode;
+import com.nimbusds.oauth2.sdk.AuthorizationCodeGrant;
+import com.nimbusds.oauth2.sdk.GeneralException;
+import com.nimbusds.oauth2.sdk.ParseException;
+import com.nimbusds.oauth2.sdk.ResponseType;
+import com.nimbusds.oauth2.sdk.Scope;
+import com.nimbusds.oauth2.sdk.TokenRequest;
+import com.nimbusds.oauth2.sdk.TokenResponse;
+import com.nimbusds.oauth2.sdk.auth.ClientAuthenticationMethod;
+import com.nimbusds.oauth2.sdk.auth.ClientSecretBasic;
+import com.nimbusds.oauth2.sdk.auth.ClientSecretPost;
+import com.nimbusds.oauth2.sdk.auth.Secret;
+import com.nimbusds.oauth2.sdk.http.HTTPRequest;
+import com.nimbusds.oauth2.sdk.http.HTTPResponse;
+import com.nimbusds.oauth2.sdk.id.ClientID;
+import com.nimbusds.oauth2.sdk.id.Issuer;
+import com.nimbusds.oauth2.sdk.id.State;
+import com.nimbusds.oauth2.sdk.pkce.CodeChallengeMethod;
+import com.nimbusds.oauth2.sdk.pkce.CodeVerifier;
+import com.nimbusds.openid.connect.sdk.AuthenticationRequest;
+import com.nimbusds.openid.connect.sdk.Nonce;
+import com.nimbusds.openid.connect.sdk.OIDCTokenResponseParser;
+import com.nimbusds.openid.connect.sdk.UserInfoRequest;
+import com.nimbusds.openid.connect.sdk.UserInfoResponse;
+import com.nimbusds.openid.connect.sdk.claims.ClaimsSet;
+import com.nimbusds.openid.connect.sdk.claims.IDTokenClaimsSet;
+import com.nimbusds.openid.connect.sdk.op.OIDCProviderMetadata;
+import com.nimbusds.openid.connect.sdk.token.OIDCTokens;
+import com.nimbusds.openid.connect.sdk.validators.IDTokenValidator;
+import io.helidon.common.tls.Tls;
+import io.helidon.http.Status;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.SSLSocketFactory;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The bank's OpenID Connect provider, used by the authorization code flow with PKCE. The page holds
+ * the state and the verifier between the two steps, so a gateway keeps nothing for a stranger.
+ */
+final class OpenIdProvider {
+  private static final int TIMEOUT_MILLIS = 5000;
+  private static final int KEYS_BYTES = 1 << 20;
+
+  record Challenge(
+      @JsonPropertyDescription("Where to send the browser.") String url,
+      @JsonPropertyDescription("The provider's answer must repeat it.") String state,
+      @JsonPropertyDescription("A secret to send with the code.") String verifier) {}
+
+  private record Discovered(OIDCProviderMetadata metadata, IDTokenValidator validator) {}
+
+  private final OidcConfig config;
+  private final ClientID client;
+  private final @Nullable Secret secret;
+  private final SSLSocketFactory sockets;
+
+  /** Not asked for at start: a gateway serves tokens while the provider is down. */
+  private final Supplier<Discovered> discovered =
+      Suppliers.memoizeWithExpiration(this::discover, Duration.ofHours(1));
+
+  OpenIdProvider(OidcConfig config, Function<String, Path> paths) {
+    if (!config.getIssuer().startsWith("https://") || config.getClientId().isBlank()) {
+      throw new Refusal("oidc needs an issuer that starts with https:// and a client_id.");
+    }
+    this.config = config;
+    client = new ClientID(config.getClientId());
+    secret =
+        config.getClientSecretFile().isEmpty()
+            ? null
+            : secret(paths.apply(config.getClientSecretFile()));
+    sockets =
+        config.getAuthorities().isEmpty()
+            ? HttpsURLConnection.getDefaultSSLSocketFactory()
+            : Tls.builder()
+                .trust(ApiClient.certificates(paths.apply(config.getAuthorities())))
+                .build()
+                .sslContext()
+                .getSocketFactory();
+  }
+
+  private static Secret secret(Path file) {
+    try {
+      return new Secret(Files.readString(file).strip());
+    } catch (IOException e) {
+      throw new Refusal("The client secret in " + file + " can't be read.");
+    }
+  }
+
+  OidcConfig config() {
+    return config;
+  }
+
+  Challenge begin(URI redirect) {
+    Scope scope = new Scope("openid");
+    (config.getScopesCount() > 0 ? config.getScopesList() : List.of("profile", "email"))
+        .forEach(scope::add);
+    State state = new State();
+    CodeVerifier verifier = new CodeVerifier();
+    URI url =
+        new AuthenticationRequest.Builder(ResponseType.CODE, scope, client, redirect)
+            .endpointURI(discovered.get().metadata().getAuthorizationEndpointURI())
+            .state(state)
+            .nonce(nonce(verifier))
+            .codeChallenge(verifier, CodeChallengeMethod.S256)
+            .build()
+            .toURI();
+    return new Challenge(url.toString(), state.getValue(), verifier.getValue());
+  }
+
+  /** Ties the ID token to the verifier's holder, also at a provider that ignores PKCE. */
+  private static Nonce nonce(CodeVerifier verifier) {
+    return new Nonce(Tokens.hash(verifier.getValue()));
+  }
+
+  /** The verified claims about the person. Its user info is added if they lack {@code wanted}. */
+  ClaimsSet finish(String code, String verifierText, URI redirect, List<String> wanted) {
+    if (code.isBlank() || !verifierText.matches("[A-Za-z0-9._~-]{43,128}")) {
+      throw new Refusal("A sign-in needs the provider's code and the verifier that it began with.");
+    }
+    CodeVerifier verifier = new CodeVerifier(verifierText);
+    Discovered provider = discovered.get();
+    try {
+      OIDCTokens tokens =
+          redeem(
+              provider.metadata(),
+              new AuthorizationCodeGrant(new AuthorizationCode(code), redirect, verifier));
+      IDTokenClaimsSet claims = provider.validator().validate(tokens.getIDToken(), nonce(verifier));
+      URI userInfo = provider.metadata().getUserInfoEndpointURI();
+      if (userInfo != null && wanted.stream().anyMatch(name -> claims.getClaim(name) == null)) {
+        UserInfoResponse answer =
+            UserInfoResponse.parse(
+                send(new UserInfoRequest(userInfo, tokens.getAccessToken()).toHTTPRequest()));
+        if (!answer.indicatesSuccess()
+            || answer.toSuccessResponse().getUserInfo() == null
+            || !answer.toSuccessResponse().getUserInfo().getSubject().equals(claims.getSubject())) {
+          throw refused("It gave no user info for this person.");
+        }
+        claims.putAll(answer.toSuccessResponse().getUserInfo());
+      }
+      return claims;
+    } catch (BadJOSEException e) {
+      throw refused("Its ID token is not valid: " + e.getMessage() + ".");
+    } catch (IOException | ParseException | JOSEException e) {
+      throw unreachable(e);
+    }
+  }
+
+  private OIDCTokens redeem(OIDCProviderMetadata metadata, AuthorizationCodeGrant grant)
+      throws IOException, ParseException {
+    URI endpoint = metadata.getTokenEndpointURI();
+    List<ClientAuthenticationMethod> methods = metadata.getTokenEndpointAuthMethods();
+    boolean basic =
+        methods == null || methods.contains(ClientAuthenticationMethod.CLIENT_SECRET_BASIC);
+    TokenRequest.Builder request =
+        secret == null
+            ? new TokenRequest.Builder(endpoint, client, grant)
+            : new TokenRequest.Builder(
+                endpoint,
+                basic
+                    ? new ClientSecretBasic(client, secret)
+                    : new ClientSecretPost(client, secret),
+                grant);
+    TokenResponse answer = OIDCTokenResponseParser.parse(send(request.build().toHTTPRequest()));
+    if (!answer.indicatesSuccess()) {
+      throw refused("It answered " + answer.toErrorResponse().getErrorObject().getCode() + ".");
+    }
+    OIDCTokens tokens = answer.toSuccessResponse().getTokens().toOIDCTokens();
+    if (tokens.getIDToken() == null) {
+      throw refused("It gave no ID token.");
+    }
+    return tokens;
+  }
+
+  private Discovered discover() {
+    try {
+      Issuer issuer = new Issuer(config.getIssuer());
+      OIDCProviderMetadata metadata = OIDCProviderMetadata.resolve(issuer, this::configure);
+      var retriever =
+          new DefaultResourceRetriever(TIMEOUT_MILLIS, TIMEOUT_MILLIS, KEYS_BYTES, true, sockets);
+      Set<JWSAlgorithm> signed = Sets.union(JWSAlgorithm.Family.RSA, JWSAlgorithm.Family.EC);
+      var keys =
+          new JWSVerificationKeySelector<SecurityContext>(
+              signed,
+              JWKSourceBuilder.<SecurityContext>create(metadata.getJWKSetURI().toURL(), retriever)
+                  .refreshAheadCache(false)
+                  .build());
+      return new Discovered(metadata, new IDTokenValidator(issuer, client, keys, null));
+    } catch (IOException | GeneralException e) {
+      throw unreachable(e);
+    }
+  }
+
+  private HTTPResponse send(HTTPRequest request) throws IOException {
+    configure(request);
+    return request.send();
+  }
+
+  private void configure(HTTPRequest request) {
+    request.setConnectTimeout(TIMEOUT_MILLIS);
+    request.setReadTimeout(TIMEOUT_MILLIS);
+    request.setFollowRedirects(false);
+    request.setSSLSocketFactory(sockets);
+  }
+
+  private static Problem refused(String why) {
+    return new Problem(
+        Status.UNAUTHORIZED_401, "The provider did not confirm this sign-in. " + why);
+  }
+
+  private Unavailable unreachable(Exception cause) {
+    return new Unavailable(
+        "The provider at " + config.getIssuer() + " gave no usable answer: " + cause.getMessage(),
+        cause);
+  }
+}
