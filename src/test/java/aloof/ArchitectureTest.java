@@ -32,6 +32,7 @@ class ArchitectureTest {
           "storage.replica",
           "node",
           "ledger",
+          "gateway.privacy",
           "gateway",
           "coordinator",
           "ingest.table",

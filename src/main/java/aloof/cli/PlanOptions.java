@@ -27,7 +27,7 @@ final class PlanOptions {
   @Option(
       names = "--disclosure-cap",
       paramLabel = "R",
-      description = "The most records that a bank discloses in one run.")
+      description = "The most records that a bank discloses in any 24 hours.")
   private @Nullable Long disclosureCap;
 
   @Option(

@@ -34,6 +34,7 @@ final class RunCommands {
           SnapshotCommands.Retire.class,
           PrivacyCommands.Listing.class,
           PrivacyCommands.Cap.class,
+          PrivacyCommands.Rules.class,
           TrafficCommand.class);
 
   private RunCommands() {}

@@ -1,6 +1,10 @@
 package aloof.cli;
 
+import aloof.model.Refusal;
 import aloof.proto.ProcessEntry;
+import aloof.rpc.Caller;
+import aloof.rpc.Role;
+import aloof.rpc.Subject;
 import aloof.server.ConsortiumPlan;
 import aloof.server.FolderPaths;
 import aloof.server.HostsFile;
@@ -71,6 +75,48 @@ final class SetupCommand {
       @Option(names = "--bank", required = true, paramLabel = "NAME") String bank,
       @Option(names = "--host", required = true, paramLabel = "HOST[:PORT]") String host) {
     print(List.of(new Setup(dir).add(HostsFile.machine(host, bank))));
+  }
+
+  @Command(
+      name = "key",
+      description = "Writes a --cluster folder with one person's or program's key, in one role.")
+  void key(
+      @Parameters(paramLabel = "DIR") Path dir,
+      @Option(
+              names = "--role",
+              required = true,
+              paramLabel = "loader|auditor|operator",
+              description =
+                  "A loader changes a bank's records and an auditor its policy. An operator acts for the consortium.")
+          String role,
+      @Option(
+              names = "--bank",
+              paramLabel = "NAME",
+              description = "A loader's or an auditor's bank.")
+          @Nullable String bank,
+      @Option(
+              names = "--name",
+              required = true,
+              paramLabel = "NAME",
+              description = "Whose key it is, as logs will say.")
+          String name,
+      @Option(names = "--out", required = true, paramLabel = "FOLDER") Path out) {
+    Role granted =
+        switch (role) {
+          case "loader" -> Role.CLIENT;
+          case "auditor" -> Role.AUDITOR;
+          case "operator" -> Role.OPERATOR;
+          default -> throw new Refusal("A key's role is loader, auditor or operator.");
+        };
+    if ((granted == Role.OPERATOR) != (bank == null)) {
+      throw new Refusal("A loader or an auditor needs --bank, and an operator has none.");
+    }
+    new Setup(dir)
+        .writeKeyFolder(
+            new Caller(
+                granted, bank == null ? "" : HostsFile.bankName(bank), Subject.checkName(name)),
+            out);
+    System.out.println(out.toAbsolutePath().normalize());
   }
 
   @Command(

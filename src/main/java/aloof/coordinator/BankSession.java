@@ -210,9 +210,14 @@ final class BankSession {
     }
   }
 
+  synchronized RunAccount account(long run) {
+    return accounts.getOrDefault(run, RunAccount.getDefaultInstance());
+  }
+
   /** Counts only rise, but replies overtake each other and a new gateway starts from nothing. */
   private static RunAccount larger(RunAccount a, RunAccount b) {
     return a.toBuilder()
+        .mergeFrom(b)
         .setDisclosedRecords(Math.max(a.getDisclosedRecords(), b.getDisclosedRecords()))
         .setBytesSent(Math.max(a.getBytesSent(), b.getBytesSent()))
         .setBytesReceived(Math.max(a.getBytesReceived(), b.getBytesReceived()))

@@ -1,16 +1,19 @@
 package aloof.coordinator;
 
+import aloof.gateway.privacy.Admission;
 import aloof.ledger.History;
 import aloof.model.Unavailable;
 import aloof.proto.BankReply;
 import aloof.proto.BankRequest;
 import aloof.proto.RunRecord;
 import aloof.solve.coordinator.Banks;
+import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -23,6 +26,8 @@ final class RunBanks implements Banks {
   private final NavigableMap<String, BankSession> lines = new TreeMap<>();
   private final CompletableFuture<Void> closed = new CompletableFuture<>();
 
+  private volatile boolean decided;
+
   // Guarded by this: the calls in flight, and the banks whose last call failed.
   private final List<String> called = new ArrayList<>();
   private final Set<String> failing = new TreeSet<>();
@@ -30,6 +35,7 @@ final class RunBanks implements Banks {
   RunBanks(RunRecord run, LeaderTerm lead, Collection<BankSession> allLines) {
     this.run = run;
     this.lead = lead;
+    decided = !Admission.isMembers(run);
     List<String> banks = lead.ledger.snapshot(run.getQuestion().getSnapshot()).getBanksList();
     allLines.stream()
         .filter(line -> banks.contains(line.bank()))
@@ -54,10 +60,10 @@ final class RunBanks implements Banks {
   private BankReply callWhenReady(BankSession line, BankRequest request) {
     boolean answered = false;
     try {
-      while (!isClosed() && !line.isReadyFor(run)) {
-        lead.changed.until(() -> isClosed() || line.isReadyFor(run), LeaderTerm.IDLE);
+      while (!isClosed() && !mayCall(line)) {
+        lead.changed.until(() -> isClosed() || mayCall(line), LeaderTerm.IDLE);
       }
-      if (isClosed()) {
+      if (isClosed() || policyStop().isPresent()) {
         throw new Unavailable("The run has stopped.");
       }
       BankReply reply = line.solve(request, closed);
@@ -66,6 +72,27 @@ final class RunBanks implements Banks {
     } finally {
       noteAnswer(line.bank(), answered);
     }
+  }
+
+  private boolean mayCall(BankSession line) {
+    return line.isReadyFor(run) && undecided().isEmpty();
+  }
+
+  /** Any bank may decline a member's run, so none is asked before all have heard of it. */
+  private List<String> undecided() {
+    if (decided) {
+      return List.of();
+    }
+    List<String> unheard = names().stream().filter(bank -> !line(bank).isReadyFor(run)).toList();
+    if (unheard.isEmpty()) {
+      decided = true;
+    }
+    return unheard;
+  }
+
+  Optional<PolicyStop> policyStop() {
+    long id = run.getQuestion().getRun();
+    return PolicyStop.find(run, Maps.transformValues(lines, line -> line.account(id)));
   }
 
   /** Fails the calls in flight and all later ones. */
@@ -87,7 +114,12 @@ final class RunBanks implements Banks {
   }
 
   /** The banks that owe an answer. */
-  synchronized List<String> busy() {
+  List<String> busy() {
+    List<String> unheard = undecided();
+    return unheard.isEmpty() ? owing() : unheard;
+  }
+
+  private synchronized List<String> owing() {
     return names().stream().filter(b -> called.contains(b) || failing.contains(b)).toList();
   }
 

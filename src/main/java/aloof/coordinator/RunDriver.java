@@ -96,7 +96,11 @@ final class RunDriver implements RunKeeper {
     switch (outcome) {
       case Outcome.Proposal proposal -> commit(proposal);
       case Outcome.OutOfReach(String reason) -> end(Status.INCOMPLETE, reason, banks.unreachable());
-      case Outcome.Stopped _ -> endLate(busy);
+      case Outcome.Stopped _ ->
+          banks
+              .policyStop()
+              .ifPresentOrElse(
+                  stop -> end(stop.status(), stop.reason(), List.of()), () -> endLate(busy));
     }
   }
 
@@ -224,6 +228,7 @@ final class RunDriver implements RunKeeper {
   public boolean stopped() {
     return banks.isClosed()
         || !isOurs()
+        || banks.policyStop().isPresent()
         || lead.now() >= run.getDeadline()
         || lead.history.isGone(run.getQuestion().getSnapshot());
   }

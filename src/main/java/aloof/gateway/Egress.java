@@ -35,7 +35,7 @@ final class Egress {
 
   /** The catalog positions that were pinned for new snapshots. */
   void synced(long call, SyncReply reply) {
-    send(FromBank.newBuilder().setCall(call).setSynced(reply));
+    send(FromBank.newBuilder().setCall(call).setSynced(reply).addAllAccounts(accounts.get()));
   }
 
   /**

@@ -1,5 +1,8 @@
 package aloof.gateway;
 
+import aloof.gateway.privacy.DisclosureReports;
+import aloof.gateway.privacy.DisclosureService;
+import aloof.gateway.privacy.Privacy;
 import aloof.ledger.History;
 import aloof.ledger.RunResult;
 import aloof.model.RecordId;
@@ -20,6 +23,7 @@ import aloof.storage.catalog.Bank;
 import aloof.task.Scheduler;
 import aloof.task.Signal;
 import com.google.protobuf.BoolValue;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -39,19 +43,23 @@ public final class Gateway {
           LeaderReply.getDefaultInstance(),
           Set.of(Role.GATEWAY));
 
-  /** Members and coordinators are given by address. */
+  /**
+   * Members and coordinators are given by address. The folder is for the disclosure log's index.
+   */
   public record Config(
       String bank,
       Schema schema,
       List<String> members,
       List<String> coordinators,
-      OptionalLong disclosureCap) {}
+      OptionalLong disclosureCap,
+      Path indexFolder) {}
 
   private final Config config;
   private final ReplicatedLog log;
   private final Scheduler scheduler;
   private final History history;
-  private final Disclosures disclosures;
+  private final Privacy privacy;
+  private final DisclosureReports disclosures;
   private final BankSolver solver;
   private final RunHost host;
   private final Uplink uplink;
@@ -80,12 +88,11 @@ public final class Gateway {
     HistoryCopy copy = new HistoryCopy(changed);
     log.register(copy);
     history = copy.history();
-    disclosures = new Disclosures(log, config.disclosureCap(), scheduler);
-    solver =
-        new BankSolver(
-            config.bank(), config.schema(), bank, new RunLimits(disclosures, history), scheduler);
-    host = new RunHost(log, copy, bank, solver, changed, scheduler);
-    RunAccounts accounts = new RunAccounts(history, disclosures);
+    privacy = new Privacy(log, history, config.disclosureCap(), config.indexFolder(), scheduler);
+    disclosures = new DisclosureReports(privacy, history, config.schema(), bank::stores);
+    solver = new BankSolver(config.bank(), config.schema(), bank, privacy.limits(), scheduler);
+    host = new RunHost(log, copy, bank, solver, privacy.admission(), changed, scheduler);
+    RunAccounts accounts = new RunAccounts(history, privacy);
     uplink = new Uplink(config, log, history, host, accounts, dialer, scheduler, tap);
     consortium =
         new ConsortiumClient(new LeaderFinder(network, RELAY, config.members(), scheduler));
@@ -93,13 +100,13 @@ public final class Gateway {
     endpoint.serve(RELAY, (_, request) -> uplink.ask(request));
     linkWatch = new LinkWatch(config.members(), network, scheduler);
     endpoint.serve(LinkWatch.LINKED, (_, _) -> BoolValue.of(uplink.linked()));
-    DisclosureService handler = new DisclosureService(disclosures, log, config.schema());
-    endpoint.serve(DisclosureService.QUERY, (_, query) -> handler.answer(query));
+    DisclosureService.serve(endpoint, log, disclosures);
   }
 
   public void start() {
     scheduler.start("link", uplink::linkForever);
     scheduler.start("tidy", host::tidyForever);
+    scheduler.start("tidy disclosures", privacy::tidyForever);
   }
 
   public String bank() {
@@ -139,7 +146,7 @@ public final class Gateway {
   }
 
   private RunResult withList(RunRecord run) {
-    return new RunResult(run, history.list(run), config.schema().textIds());
+    return new RunResult(withOwnCount(run), history.list(run), config.schema().textIds());
   }
 
   /** The running runs with their progress. Never blocks. */
@@ -152,7 +159,27 @@ public final class Gateway {
     return consortium;
   }
 
-  public Disclosures disclosures() {
+  /**
+   * A running run with this bank's count from its own log. The coordinators' count lags, and stands
+   * still while they are away.
+   */
+  public RunRecord withOwnCount(RunRecord run) {
+    if (run.getStatus() != RunRecord.Status.RUNNING) {
+      return run;
+    }
+    RunRecord.Builder counted = run.toBuilder();
+    long logged = privacy.limits().count(run.getQuestion().getRun());
+    counted.getTallyBuilder().getBanksBuilderList().stream()
+        .filter(tally -> tally.getBank().equals(bank()))
+        .forEach(own -> own.setDisclosedRecords(Math.max(own.getDisclosedRecords(), logged)));
+    return counted.build();
+  }
+
+  public Privacy privacy() {
+    return privacy;
+  }
+
+  public DisclosureReports disclosures() {
     return disclosures;
   }
 

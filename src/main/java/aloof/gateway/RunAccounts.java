@@ -1,5 +1,6 @@
 package aloof.gateway;
 
+import aloof.gateway.privacy.Privacy;
 import aloof.ledger.History;
 import aloof.proto.RunAccount;
 import aloof.proto.RunRecord;
@@ -7,17 +8,17 @@ import aloof.rpc.Link;
 import java.util.List;
 
 /**
- * A bank's own counts of what each running run has cost it. They go along with its replies, so a
- * new coordinator learns what its predecessor had counted and not saved.
+ * A bank's own counts of what each running run has cost it, and whether it takes part. They go
+ * along with its replies, so a new coordinator learns what its predecessor knew and had not saved.
  */
 final class RunAccounts {
   private final History history;
-  private final Disclosures disclosures;
+  private final Privacy privacy;
   private final LinkMeter meter = new LinkMeter();
 
-  RunAccounts(History history, Disclosures disclosures) {
+  RunAccounts(History history, Privacy privacy) {
     this.history = history;
-    this.disclosures = disclosures;
+    this.privacy = privacy;
   }
 
   void count(Link<?> link) {
@@ -32,14 +33,16 @@ final class RunAccounts {
 
   List<RunAccount> list() {
     meter.follow(history);
-    return history.running().stream().map(run -> account(run.getQuestion().getRun())).toList();
+    return history.running().stream().map(this::account).toList();
   }
 
-  private RunAccount account(long run) {
-    LinkMeter.Bytes bytes = meter.during(run);
-    return RunAccount.newBuilder()
-        .setRun(run)
-        .setDisclosedRecords(disclosures.count(run))
+  private RunAccount account(RunRecord run) {
+    long id = run.getQuestion().getRun();
+    LinkMeter.Bytes bytes = meter.during(id);
+    return privacy
+        .limits()
+        .account(id)
+        .setDeclined(privacy.admission().judge(run))
         .setBytesSent(bytes.sent())
         .setBytesReceived(bytes.received())
         .build();

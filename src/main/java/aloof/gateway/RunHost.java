@@ -1,5 +1,6 @@
 package aloof.gateway;
 
+import aloof.gateway.privacy.Admission;
 import aloof.ledger.History;
 import aloof.model.Refusal;
 import aloof.model.Unavailable;
@@ -7,6 +8,7 @@ import aloof.proto.BankFault;
 import aloof.proto.BankReply;
 import aloof.proto.BankRequest;
 import aloof.proto.Question;
+import aloof.proto.RunAccount;
 import aloof.proto.RunRecord;
 import aloof.proto.SyncReply;
 import aloof.proto.SyncRequest;
@@ -39,6 +41,7 @@ final class RunHost {
   private final History history;
   private final Bank bank;
   private final BankSolver solver;
+  private final Admission admission;
   private final Signal changed;
   private final Scheduler scheduler;
 
@@ -50,6 +53,7 @@ final class RunHost {
       HistoryCopy copy,
       Bank bank,
       BankSolver solver,
+      Admission admission,
       Signal changed,
       Scheduler scheduler) {
     this.log = log;
@@ -57,6 +61,7 @@ final class RunHost {
     this.history = copy.history();
     this.bank = bank;
     this.solver = solver;
+    this.admission = admission;
     this.changed = changed;
     this.scheduler = scheduler;
   }
@@ -100,7 +105,8 @@ final class RunHost {
     Question question = request.getQuestion();
     Optional<RunRecord> registered = registered(question);
     if (registered.isEmpty()) {
-      LOG.log(Level.INFO, "Run " + question.getRun() + " is unknown here, ended or overdue.");
+      LOG.log(
+          Level.INFO, "Run " + question.getRun() + " is unknown here, ended, overdue or declined.");
       egress.fault(call, BankFault.RUN_NOT_REGISTERED);
       return;
     }
@@ -128,12 +134,13 @@ final class RunHost {
     }
   }
 
-  /** The open run whose question this is in brief. */
+  /** The open run whose question this is in brief, if the bank takes part in it. */
   private Optional<RunRecord> registered(Question brief) {
     return history
         .run(brief.getRun())
         .filter(this::isOpen)
-        .filter(run -> History.brief(run.getQuestion()).equals(brief));
+        .filter(run -> History.brief(run.getQuestion()).equals(brief))
+        .filter(run -> admission.judge(run) == RunAccount.Rule.ADMITTED);
   }
 
   private boolean isOpen(RunRecord run) {

@@ -1,8 +1,12 @@
 package aloof.gateway;
 
 import aloof.proto.Crossing;
+import aloof.proto.Points;
+import com.google.common.collect.Lists;
 import com.google.common.io.CountingInputStream;
+import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Message;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -14,7 +18,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** Appends every message that a gateway sends to or receives from another site to a file. */
+/**
+ * Appends every message that a gateway sends to or receives from another site to a file. Other
+ * banks' candidates are left out: they may be held only in memory, and only for their run.
+ */
 public final class TrafficRecord implements Consumer<Crossing> {
   private final Path file;
 
@@ -38,10 +45,44 @@ public final class TrafficRecord implements Consumer<Crossing> {
     // Opened each time, so that the file can be moved away while the gateway runs.
     try (var out =
         Files.newOutputStream(file, StandardOpenOption.CREATE, StandardOpenOption.APPEND)) {
-      crossing.writeDelimitedTo(out);
+      (crossing.hasReceived() ? withoutCandidates(crossing) : crossing).writeDelimitedTo(out);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /**
+   * Goes by types, so that it holds for any message: it drops all {@link Points}, the columns that
+   * stand beside them, such as ids, and the salts, which would tie a node's notes to a candidate.
+   */
+  private static Message withoutCandidates(Message message) {
+    boolean hasPoints = message.getAllFields().keySet().stream().anyMatch(TrafficRecord::isPoints);
+    Message.Builder kept = message.newBuilderForType();
+    message
+        .getAllFields()
+        .forEach(
+            (field, value) -> {
+              if (isPoints(field)
+                  || (hasPoints && field.isRepeated())
+                  || field.getName().equals("salts")) {
+                return;
+              }
+              if (value instanceof List<?> list) {
+                kept.setField(field, Lists.transform(list, TrafficRecord::filtered));
+              } else {
+                kept.setField(field, filtered(value));
+              }
+            });
+    return kept.build();
+  }
+
+  private static Object filtered(Object value) {
+    return value instanceof Message inner ? withoutCandidates(inner) : value;
+  }
+
+  private static boolean isPoints(FieldDescriptor field) {
+    return field.getJavaType() == FieldDescriptor.JavaType.MESSAGE
+        && field.getMessageType().equals(Points.getDescriptor());
   }
 
   public static List<Crossing> read(Path file) throws IOException {

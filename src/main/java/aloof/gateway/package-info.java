@@ -1,5 +1,5 @@
 /**
  * On a bank's catalog members: the one link to the coordinators, all that leaves over it, and the
- * disclosure log.
+ * copy of the history.
  */
 package aloof.gateway;

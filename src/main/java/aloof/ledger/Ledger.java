@@ -227,7 +227,8 @@ public final class Ledger implements StateMachine {
     if (question.getBatch() < 0 || question.getBatch() > Limits.MAX_TOP) {
       throw new Refusal("batch must be between 1 and 100,000, not " + question.getBatch() + ".");
     }
-    if (question.getMethod() == Question.Method.UNRECOGNIZED) {
+    if (question.getMethod() == Question.Method.UNRECOGNIZED
+        || question.getMethod() == Question.Method.SCORE) {
       throw new Refusal("The method must be ladder or classic.");
     }
   }

@@ -23,7 +23,9 @@ public final class Limits {
     }
   }
 
-  /** The most records that a bank of this size discloses in one run, unless it sets its own cap. */
+  /**
+   * The most records that a bank of this size discloses in 24 hours, unless it sets its own cap.
+   */
   public static long defaultDisclosureCap(long records) {
     return Math.clamp(records / 10, 5_000, 100_000);
   }

@@ -27,6 +27,7 @@ import aloof.storage.replica.Copies;
 import aloof.storage.replica.LoadChecker;
 import aloof.storage.replica.NodeHoldings;
 import aloof.storage.replica.PieceService;
+import aloof.storage.replica.RecordFinder;
 import aloof.storage.replica.Repairer;
 import aloof.storage.replica.Sweeper;
 import aloof.storage.replica.Throttle;
@@ -92,6 +93,7 @@ public final class BankNode {
         new NodeSolver(config.schema(), holdings, IndexStore.inMemory(scheduler), scheduler);
 
     new PieceService(store, follower, sweeper).serve(endpoint);
+    new RecordFinder(holdings).serve(endpoint);
     endpoint.serve(BankCalls.CHECK, (_, request) -> checker.check(request));
     endpoint.serve(BankCalls.SOLVE, (_, request) -> pace.foreground(() -> solver.handle(request)));
     endpoint.serve(

@@ -73,7 +73,7 @@ public final class GrpcNetwork implements Network, AutoCloseable {
   }
 
   private static boolean serves(Role role) {
-    return role != Role.CLIENT && role != Role.OPERATOR;
+    return role == Role.NODE || role == Role.GATEWAY || role == Role.COORDINATOR;
   }
 
   private static SslContext tls(Credentials credentials, Predicate<Caller> admitted) {

@@ -8,6 +8,8 @@ public enum Role {
   GATEWAY,
   /** A command run by a bank's staff, such as a load. */
   CLIENT,
+  /** A command run by one of a bank's auditors. It can change the policy, and no record. */
+  AUDITOR,
   COORDINATOR,
   /** A command run for the consortium, such as starting a run. It belongs to no bank. */
   OPERATOR

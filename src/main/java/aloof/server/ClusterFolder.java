@@ -2,29 +2,36 @@ package aloof.server;
 
 import aloof.model.Refusal;
 import aloof.model.Schema;
+import aloof.model.Unavailable;
 import aloof.proto.ClusterConfig;
 import aloof.proto.ProcessEntry;
 import aloof.rpc.Credentials;
 import aloof.rpc.GrpcNetwork;
+import aloof.rpc.Method;
 import aloof.rpc.Network;
 import aloof.rpc.Traffic;
 import aloof.server.FolderPaths.KeyFiles;
 import aloof.task.Scheduler;
 import aloof.task.ThreadScheduler;
+import com.google.protobuf.Message;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** A {@code --cluster} folder: the addresses and credentials with which commands act. */
 public final class ClusterFolder implements AutoCloseable {
+  private static final Duration GATEWAY_TIMEOUT = Duration.ofSeconds(45);
+
   private final FolderPaths layout;
   private final ClusterConfig config;
   private final ThreadScheduler scheduler = new ThreadScheduler();
-  private final Map<String, GrpcNetwork> networks = new ConcurrentHashMap<>();
+  private final Map<KeyFiles, GrpcNetwork> networks = new ConcurrentHashMap<>();
 
   private ClusterFolder(FolderPaths layout) {
     this.layout = layout;
@@ -117,10 +124,35 @@ public final class ClusterFolder implements AutoCloseable {
     return network(known(bank));
   }
 
+  /** Calls a bank as its auditor or, without that key, as its client, who may only read. */
+  public Network auditor(String bank) {
+    return layout.auditor(bank).exist() ? network(layout.auditor(bank)) : bank(bank);
+  }
+
+  /** Asks a bank's gateways in turn. The request must be safe to repeat. */
+  public <Q extends Message, R extends Message> R askGateways(
+      String bank, Network network, Method<Q, R> method, Q request) {
+    Unavailable last = null;
+    for (String member : gateways(bank)) {
+      try {
+        return scheduler.join(network.call(member, method, request, GATEWAY_TIMEOUT));
+      } catch (Unavailable e) {
+        last = e;
+      }
+    }
+    throw new Unavailable(
+        "No gateway of %s can answer: %s"
+            .formatted(bank, Objects.requireNonNull(last).getMessage()),
+        last);
+  }
+
   Network network(String site) {
-    KeyFiles files = layout.client(site);
+    return network(layout.client(site).exist() ? layout.client(site) : layout.auditor(site));
+  }
+
+  private Network network(KeyFiles files) {
     return networks.computeIfAbsent(
-        site,
+        files,
         _ ->
             new GrpcNetwork(
                 Credentials.load(files.certificate(), files.key(), layout.authorities()),
@@ -146,7 +178,7 @@ public final class ClusterFolder implements AutoCloseable {
   }
 
   private boolean holds(String site) {
-    return Files.exists(layout.client(site).key());
+    return layout.client(site).exist() || layout.auditor(site).exist();
   }
 
   @Override

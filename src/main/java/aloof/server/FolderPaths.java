@@ -1,5 +1,6 @@
 package aloof.server;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 
 /**
@@ -21,6 +22,15 @@ public record FolderPaths(Path dir) {
 
     Path key() {
       return Path.of(stem + ".key");
+    }
+
+    boolean exist() {
+      return Files.exists(key());
+    }
+
+    /** The holder's name, unless it was issued under another. */
+    String name() {
+      return stem.getFileName().toString();
     }
   }
 
@@ -62,6 +72,10 @@ public record FolderPaths(Path dir) {
 
   KeyFiles client(String site) {
     return new KeyFiles(dir.resolve("keys").resolve(clientName(site)));
+  }
+
+  KeyFiles auditor(String bank) {
+    return new KeyFiles(dir.resolve("keys").resolve(bank + "-auditor"));
   }
 
   KeyFiles authority(String site) {

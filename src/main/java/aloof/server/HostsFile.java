@@ -61,7 +61,8 @@ public final class HostsFile {
 
   /** Checks a bank's name, leaving room for the endings that make its nodes' names. */
   public static String bankName(String name) {
-    if (name.length() > 48 || name.equals("consortium") || name.equals("coordinator")) {
+    if (name.length() > 48
+        || List.of("consortium", "coordinator", "operator", "schedule").contains(name)) {
       throw new Refusal("A bank's name has at most 48 characters and is not a role's name.");
     }
     return Subject.checkName(name);

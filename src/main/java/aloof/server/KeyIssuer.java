@@ -54,8 +54,28 @@ public final class KeyIssuer {
       write(
           layout.client(site),
           authority(site).issue(new Caller(role, site, FolderPaths.clientName(site))));
+      if (layout.auditor(site).exist()) {
+        issue(new Caller(Role.AUDITOR, site, layout.auditor(site).name()), layout.auditor(site));
+      }
     }
     return own;
+  }
+
+  /** Makes the folder one that may do everything, by giving it each bank's auditor's key. */
+  void addAuditors(ClusterConfig cluster) {
+    cluster.getProcessesList().stream()
+        .map(ProcessEntry::getBank)
+        .distinct()
+        .filter(site -> !site.isEmpty() && holds(site) && !layout.auditor(site).exist())
+        .forEach(
+            bank ->
+                issue(
+                    new Caller(Role.AUDITOR, bank, layout.auditor(bank).name()),
+                    layout.auditor(bank)));
+  }
+
+  void issue(Caller holder, KeyFiles files) {
+    write(files, authority(holder.bank()).issue(holder));
   }
 
   void issue(ProcessEntry entry, boolean local) {

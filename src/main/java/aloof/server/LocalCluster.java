@@ -81,6 +81,7 @@ public final class LocalCluster {
 
   /** Starts whatever is not running, and returns when everything is ready. */
   public void up() {
+    new KeyIssuer(layout).addAuditors(config());
     Map<String, Process> started = new HashMap<>();
     // Checked in every round, because a process killed a moment ago may still look alive.
     Consumer<List<ProcessEntry>> supervise =

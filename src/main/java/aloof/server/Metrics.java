@@ -74,7 +74,7 @@ final class Metrics {
     counter(
         "bank.disclosed.records",
         "Distinct records that ever left this bank",
-        gateway.disclosures().distinctTotal());
+        gateway.privacy().distinctRecords());
     runs(gateway.history());
   }
 

@@ -7,7 +7,9 @@ import aloof.proto.PeerAddress;
 import aloof.proto.ProcessConfig;
 import aloof.proto.ProcessEntry;
 import aloof.rpc.Authority;
+import aloof.rpc.Caller;
 import aloof.rpc.Pem;
+import aloof.rpc.Role;
 import aloof.server.ConsortiumPlan.Machine;
 import aloof.server.FolderPaths.KeyFiles;
 import aloof.web.Tokens;
@@ -37,8 +39,9 @@ public final class Setup {
 
   /** Sets up every site in one folder, which then holds everyone's keys. That is for trials. */
   public List<ProcessEntry> writeAllSites(ConsortiumPlan plan) {
-    describe(plan);
+    ClusterConfig cluster = describe(plan);
     plan.machines().stream().map(Machine::bank).distinct().forEach(keys::createAuthority);
+    keys.addAuditors(cluster);
     return write(plan, List.of());
   }
 
@@ -81,6 +84,32 @@ public final class Setup {
     writeConfig(entry, first.toBuilder().clearRecordTraffic());
     Configs.write(layout.cluster(), cluster.build());
     return entry;
+  }
+
+  /** Writes a cluster's folder that holds one new key and nothing else that is secret. */
+  public void writeKeyFolder(Caller holder, Path out) {
+    ClusterConfig cluster = ClusterFolder.readConfig(layout);
+    FolderPaths folder = new FolderPaths(out);
+    if (!keys.holds(holder.bank())) {
+      throw new Refusal(
+          layout.dir()
+              + " holds no authority of "
+              + (holder.bank().isEmpty() ? "the consortium." : "a bank '" + holder.bank() + "'."));
+    }
+    if (folder.authority(holder.bank()).exist()) {
+      throw new Refusal("A key gets a folder of its own, and " + out + " is a site's.");
+    }
+    keys.issue(
+        holder,
+        holder.role() == Role.AUDITOR
+            ? folder.auditor(holder.bank())
+            : folder.client(holder.bank()));
+    Configs.writeText(
+        folder.authorities(),
+        Pem.readCertificates(layout.authorities()).stream()
+            .map(Pem::of)
+            .collect(Collectors.joining()));
+    Configs.write(folder.cluster(), cluster.toBuilder().setLocal(false).build());
   }
 
   /** Replaces the keys and certificates of all processes and clients. The authorities stay. */

@@ -3,40 +3,55 @@ package aloof.web;
 import static aloof.web.StaffRole.AUDITOR;
 import static aloof.web.StaffRole.OPERATOR;
 
-import aloof.gateway.Disclosures;
-import aloof.gateway.Disclosures.Disclosure;
 import aloof.gateway.Gateway;
+import aloof.gateway.privacy.DisclosureReports;
+import aloof.gateway.privacy.Policy;
 import aloof.model.Refusal;
+import aloof.proto.DisclosureReport;
+import aloof.proto.PolicyReport;
 import aloof.proto.SnapshotRecord;
 import aloof.web.Csv.Column;
+import com.fasterxml.jackson.annotation.JsonPropertyDescription;
 import com.google.common.primitives.Longs;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
-/** The disclosure log and the cap. "It never left" must be true, so every read here is current. */
+/**
+ * The disclosure log and the policy. "It never left" must be true, so every read here is current.
+ */
 record PrivacyApi(Gateway gateway, Freshness freshness) {
-  record RunTotal(String run, long snapshot, long records, Instant first, Instant last) {}
+  record RunTotal(
+      String run, long snapshot, String askedBy, long records, Instant first, Instant last) {}
 
   record Totals(long distinctRecords, int totalRuns, List<RunTotal> runs) {}
 
-  record Departure(String id, String run, long snapshot, Instant at) {}
+  record Departure(String id, String run, long snapshot, Instant at, String askedBy) {}
 
-  /** Recipients are all who could have received it; the coordinators pass it on to them. */
-  record RecordHistory(String id, boolean left, List<Departure> disclosures, List<String> to) {}
+  record RecordHistory(
+      @JsonPropertyDescription("The id that was meant, without what pasting added.") String id,
+      boolean left,
+      @JsonPropertyDescription(
+              "Whether the bank holds the record now. Absent if its machines can't tell.")
+          @Nullable Boolean stored,
+      List<Departure> disclosures,
+      @JsonPropertyDescription("All banks that could have received it.") List<String> to) {}
 
   record RunLog(String run, List<Departure> disclosures) {}
 
   record Cap(@Nullable Long records) {}
+
+  record PolicyChanges(int total, List<Policy.Change> changes) {}
 
   private static final List<Column<Departure>> COLUMNS =
       List.of(
           new Column<>("id", Departure::id),
           new Column<>("run", Departure::run),
           new Column<>("snapshot", Departure::snapshot),
-          new Column<>("at", Departure::at));
+          new Column<>("at", Departure::at),
+          new Column<>("askedBy", Departure::askedBy));
 
   List<Route> routes() {
     return List.of(
@@ -50,34 +65,63 @@ record PrivacyApi(Gateway gateway, Freshness freshness) {
             .export()
             .replies(RunLog.class, this::export),
         Route.of(
-                "GET /v1/cap", "Shows the most records that may leave in a run.", AUDITOR, OPERATOR)
+                "GET /v1/cap",
+                "Shows the most records that may leave in any 24 hours.",
+                AUDITOR,
+                OPERATOR)
             .answers(Cap.class, _ -> cap()),
         Route.of("PUT /v1/cap", "Sets this bank's cap.", AUDITOR)
             .body(Cap.class)
             .answers(Cap.class, this::setCap),
         Route.of("DELETE /v1/cap", "Returns to the cap that the bank started with.", AUDITOR)
-            .answers(Cap.class, _ -> change(OptionalLong.empty())));
+            .answers(Cap.class, call -> changeCap(call, null)),
+        Route.of(
+                "GET /v1/policy",
+                "Shows this bank's policy and how much of it is used.",
+                AUDITOR,
+                OPERATOR)
+            .answers(Policy.Status.class, _ -> Policy.Status.of(policy())),
+        Route.of(
+                "PATCH /v1/policy",
+                "Sets the named settings, and resets those listed in reset.",
+                AUDITOR)
+            .body(Policy.Edit.class)
+            .answers(Policy.Status.class, call -> change(call, call.json(Policy.Edit.class))),
+        Route.of(
+                "GET /v1/policy/changes",
+                "Lists the changes of policy, newest first.",
+                AUDITOR,
+                OPERATOR)
+            .query(Route.OFFSET, Route.LIMIT)
+            .answers(PolicyChanges.class, this::changes));
   }
 
-  private Disclosures log() {
+  private DisclosureReports log() {
     freshness.current();
     return gateway.disclosures();
   }
 
   private Totals totals(Call call) {
-    Disclosures log = log();
-    List<Disclosures.RunTotal> runs = log.runs();
+    DisclosureReport report = log().totals();
     return new Totals(
-        log.distinctTotal(),
-        runs.size(),
-        call.page(runs).stream()
-            .map(t -> new RunTotal("" + t.run(), t.snapshot(), t.records(), t.first(), t.last()))
+        report.getDistinctRecords(),
+        report.getTotalsCount(),
+        call.page(report.getTotalsList()).stream()
+            .map(
+                t ->
+                    new RunTotal(
+                        "" + t.getRun(),
+                        t.getSnapshot(),
+                        t.getAskedBy(),
+                        t.getRecords(),
+                        Instant.ofEpochMilli(t.getFirstAt()),
+                        Instant.ofEpochMilli(t.getLastAt())))
             .toList());
   }
 
   private RecordHistory history(Call call) {
-    var id = gateway.schema().parseId(call.id());
-    List<Disclosure> found = log().of(id);
+    DisclosureReport report = log().ofId(call.text(Route.ID).orElseThrow());
+    List<Departure> found = departures(report);
     List<String> recipients =
         found.stream()
             .flatMap(each -> gateway.history().snapshot(each.snapshot()).stream())
@@ -88,30 +132,48 @@ record PrivacyApi(Gateway gateway, Freshness freshness) {
             .sorted()
             .toList();
     return new RecordHistory(
-        gateway.schema().format(id), !found.isEmpty(), departures(found), recipients);
+        report.getId(),
+        !found.isEmpty(),
+        report.hasStored() ? report.getStored() : null,
+        found,
+        recipients);
   }
 
   private Reply export(Call call) {
-    Disclosures log = log();
-    // The log may know a run that the history doesn't yet, and the other way round.
+    DisclosureReports log = log();
     long run =
         Optional.ofNullable(Longs.tryParse(call.path("run")))
-            .filter(id -> log.count(id) > 0 || gateway.history().run(id).isPresent())
+            .filter(id -> gateway.history().run(id).isPresent())
             .orElseThrow(() -> Problem.notFound("This bank knows of no such run."));
-    List<Departure> rows = departures(log.inRun(run));
+    List<Departure> rows = departures(log.ofRun(run));
     return Csv.export(call, "aloof-disclosed-" + run, COLUMNS, rows, new RunLog("" + run, rows));
   }
 
-  private List<Departure> departures(List<Disclosure> disclosures) {
-    return disclosures.stream()
+  private static List<Departure> departures(DisclosureReport report) {
+    return report.getLinesList().stream()
         .map(
-            d -> new Departure(gateway.schema().format(d.id()), "" + d.run(), d.snapshot(), d.at()))
+            d ->
+                new Departure(
+                    d.getId(),
+                    "" + d.getRun(),
+                    d.getSnapshot(),
+                    Instant.ofEpochMilli(d.getAt()),
+                    d.getAskedBy()))
         .toList();
   }
 
+  private PolicyReport policy() {
+    freshness.current();
+    return gateway.privacy().report();
+  }
+
+  private PolicyChanges changes(Call call) {
+    List<Policy.Change> all = Policy.Change.allOf(policy());
+    return new PolicyChanges(all.size(), call.page(all));
+  }
+
   private Cap cap() {
-    OptionalLong cap = log().ownCap();
-    return new Cap(cap.isPresent() ? cap.getAsLong() : null);
+    return new Cap(Policy.Status.of(policy()).policy().cap());
   }
 
   private Cap setCap(Call call) {
@@ -119,11 +181,21 @@ record PrivacyApi(Gateway gateway, Freshness freshness) {
     if (records == null || records < 0) {
       throw new Refusal("A cap is a number of records, 0 or more.");
     }
-    return change(OptionalLong.of(records));
+    return changeCap(call, records);
   }
 
-  private Cap change(OptionalLong records) {
-    gateway.disclosures().setCap(records);
-    return cap();
+  private Cap changeCap(Call call, @Nullable Long records) {
+    return new Cap(change(call, Policy.Edit.ofCap(records)).policy().cap());
+  }
+
+  /** Names can repeat, so the log also gets the token's id. */
+  private Policy.Status change(Call call, Policy.Edit edit) {
+    Account by = call.account();
+    gateway
+        .privacy()
+        .edit(
+            edit.toMessage(ThreadLocalRandom.current().nextLong()),
+            by.name() + " (token " + by.id() + ")");
+    return Policy.Status.of(policy());
   }
 }

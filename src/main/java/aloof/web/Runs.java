@@ -64,7 +64,7 @@ record Runs(Gateway gateway, Freshness freshness, Scheduler scheduler) {
         run.getStatus() != RunRecord.Status.RUNNING
             ? run
             : gateway.live().stream().filter(live -> id(live) == id(run)).findAny().orElse(run);
-    return RunJson.summary(newest, snapshot(run).orElse(null));
+    return RunJson.summary(gateway.withOwnCount(newest), snapshot(run).orElse(null));
   }
 
   List<Run> summaries(List<RunRecord> runs) {

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import aloof.ledger.History;
+import aloof.ledger.RunResult;
 import aloof.ledger.Stored;
 import aloof.model.Entry;
 import aloof.model.RecordId;
@@ -16,6 +17,7 @@ import aloof.proto.BankRequest;
 import aloof.proto.FromBank;
 import aloof.proto.LinkHello;
 import aloof.proto.Question;
+import aloof.proto.RunAccount;
 import aloof.proto.RunRecord;
 import aloof.proto.SnapshotRecord;
 import aloof.proto.SyncRequest;
@@ -64,7 +66,8 @@ class GatewayTest {
     node = new BankNode(config, "node", "node:1", new FileDisk(dir), log, port, port, process);
     gateway =
         new Gateway(
-            new Gateway.Config("a", SCHEMA, members, List.of("c1", "c2"), OptionalLong.empty()),
+            new Gateway.Config(
+                "a", SCHEMA, members, List.of("c1", "c2"), OptionalLong.empty(), dir),
             log,
             node.bank(),
             (address, receiver) -> {
@@ -107,6 +110,7 @@ class GatewayTest {
 
   private RunRecord.Builder run() {
     return RunRecord.newBuilder()
+        .setRequestedBy("operator")
         .setQuestion(QUESTION)
         .setDeadline(process.now().plusSeconds(60).toEpochMilli());
   }
@@ -134,6 +138,27 @@ class GatewayTest {
     ledger.change(run().setStatus(RunRecord.Status.CANCELLED));
     sync();
     assertEquals(BankFault.RUN_NOT_REGISTERED, solve(QUESTION).getFault());
+  }
+
+  @Test
+  void tellsAtOnceThatItDeclinesARunAndThenAnswersNothing() {
+    ledger.change(run().setRequestedBy("b"));
+    assertEquals(RunAccount.Rule.STANDING_ONLY, sync(1L).getAccounts(0).getDeclined());
+    assertEquals(BankFault.RUN_NOT_REGISTERED, solve(QUESTION).getFault());
+  }
+
+  @Test
+  void countsARunningRunsDisclosuresFromItsOwnLogWithoutAnyLink() {
+    RunRecord.Builder run = run();
+    run.getTallyBuilder().addBanksBuilder().setBank("a");
+    ledger.change(run);
+    sync();
+    process.start(
+        "disclose",
+        () -> gateway.privacy().limits().record(1, List.of(RecordId.of(1), RecordId.of(2)), 9));
+    leader.link.close();
+    sim.runFor(Duration.ofSeconds(10));
+    assertEquals(2, RunResult.disclosedRecords(gateway.result(1).orElseThrow().run()));
   }
 
   @Test

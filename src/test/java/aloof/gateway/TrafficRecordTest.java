@@ -2,7 +2,11 @@ package aloof.gateway;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import aloof.proto.BankRequest;
+import aloof.proto.Candidates;
 import aloof.proto.Crossing;
+import aloof.proto.Points;
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,6 +16,28 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class TrafficRecordTest {
+  @Test
+  void keepsOwnValuesAndNoneThatItReceives(@TempDir Path dir) throws IOException {
+    var candidates =
+        Candidates.newBuilder()
+            .addBanks("a")
+            .addIds(ByteString.copyFromUtf8("id"))
+            .setPoints(Points.newBuilder().addWide(1.5));
+    Crossing.Builder sent = Crossing.newBuilder();
+    sent.getSentBuilder().getSolvedBuilder().getDiscloseBuilder().setCandidates(candidates);
+    Crossing.Builder received = Crossing.newBuilder();
+    BankRequest.Builder request = received.getReceivedBuilder().getSolveBuilder();
+    request.getNewsBuilder().setCandidates(candidates).addVerdicts(7);
+    request.getMeasureBuilder().addSalts(9).setLimit(3);
+    var record = new TrafficRecord(dir.resolve("log"));
+    record.accept(sent.build());
+    record.accept(received.build());
+
+    request.getNewsBuilder().setCandidates(Candidates.getDefaultInstance());
+    request.getMeasureBuilder().clearSalts();
+    assertEquals(List.of(sent.build(), received.build()), TrafficRecord.read(dir.resolve("log")));
+  }
+
   @Test
   void halfAMessageLeftByACrashHidesNothing(@TempDir Path dir) throws IOException {
     Path file = dir.resolve("traffic/gateway.log");

@@ -242,6 +242,20 @@ class CheckerTest {
   }
 
   @Test
+  void runsThatPassTheCapOnlyTogetherFail() {
+    acknowledge(load("b", 2, 4), 2, 0);
+    for (int id : List.of(3, 3, 4)) {
+      assertPasses();
+      Event.Ask ask = ask(1);
+      disclose(ask.key(), 1, id);
+      clock += ask.deadlineMillis();
+      show(ask, incomplete(ask, null));
+      events.add(new Event.Capped(0, 0, clock, clock, "b", 1));
+    }
+    assertBreaks(DISCLOSURE);
+  }
+
+  @Test
   void aRefusedValidRequestFails() {
     events.add(new Event.Failure(++clock, load("a", 3, 10).key(), true, "No."));
     assertBreaks(PROGRESS);

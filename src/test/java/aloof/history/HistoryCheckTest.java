@@ -49,6 +49,7 @@ class HistoryCheckTest {
             "list entries compared",
             "candidates compared",
             "disclosure logs compared",
+            "caps checked across runs",
             "runs metered",
             "stored files with values")) {
       assertTrue(findings.count(seen) > 0, () -> "No " + seen + "\n" + findings);

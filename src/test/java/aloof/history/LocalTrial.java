@@ -32,6 +32,7 @@ record LocalTrial(
           runner.mustCommit(0, true, "ladder");
           System.err.printf("%d of %d faults done%n", round * FAULTS_A_ROUND + count, faults);
         }
+        capped(cluster, session, runner::askSeveral);
         workload.stop();
         for (String method : List.of("ladder", "classic")) {
           meter(cluster, history, () -> runner.mustCommit(0, false, method));

@@ -69,6 +69,17 @@ final class Runner implements Client {
     return ask;
   }
 
+  /**
+   * Runs short lists of unlike questions, which take different records. Any may end without one.
+   */
+  boolean askSeveral() {
+    for (int neighbors : List.of(1, 2, 20)) {
+      Event.Ask ask = ask(0, 10, neighbors, "ladder", false, Waits.PATIENCE);
+      start(ask).ifPresent(run -> await(ask, run));
+    }
+    return true;
+  }
+
   private Event.Ask ask(
       long snapshot, int top, int neighbors, String method, boolean cold, Duration deadline) {
     var ask =

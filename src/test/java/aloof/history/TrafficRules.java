@@ -21,6 +21,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Checks the decoded messages that left the banks, and the banks' accounts of them. */
@@ -62,6 +64,11 @@ final class TrafficRules {
       if (crossing.hasSent()) {
         rules.checkSent(crossing.getBank(), crossing.getSent());
       } else if (crossing.getReceived().hasSolve()) {
+        findings.require(
+            rules.values.ownersIn(crossing.toByteArray()).isEmpty(),
+            DISCLOSURE,
+            "%s recorded values that it received",
+            crossing.getBank());
         BankRequest request = crossing.getReceived().getSolve();
         rules.questions.put(
             new Call(crossing.getBank(), request.getNews().getAttempt(), request.getSerial()),
@@ -208,6 +215,53 @@ final class TrafficRules {
           cap);
       findings.count("runs under a low cap, " + run.status(), 1);
     }
+    if (history.setup().earlierSnapshots() == 0) {
+      checkCapAcrossRuns(cap, runs, asks);
+    }
+  }
+
+  /**
+   * Those runs together may add only as many new records as earlier runs left room for. No history
+   * lasts a day, so all of them count.
+   */
+  private void checkCapAcrossRuns(Event.Capped cap, List<Run> under, Map<String, Event.Ask> asks) {
+    Set<String> later =
+        history
+            .shown()
+            .filter(s -> asks.containsKey(s.key()) && asks.get(s.key()).at() >= cap.set())
+            .map(s -> s.run().run())
+            .collect(Collectors.toSet());
+    Set<String> endedBefore =
+        history
+            .shown()
+            .filter(s -> s.run().ended() && s.at() <= cap.from())
+            .map(s -> s.run().run())
+            .collect(Collectors.toSet());
+    Set<String> fresh =
+        Sets.difference(
+            leftIn(cap.bank(), run -> under.stream().anyMatch(r -> r.run().equals(run))),
+            leftIn(cap.bank(), run -> !later.contains(run)));
+    long room = Math.max(0, cap.records() - leftIn(cap.bank(), endedBefore::contains).size());
+    // A record that was logged and never sent is free too.
+    long unsent =
+        unanswered.row(cap.bank()).values().stream()
+            .mapToLong(request -> request.getDisclose().getCount())
+            .sum();
+    findings.require(
+        fresh.size() <= room + unsent,
+        DISCLOSURE,
+        "%d new records left with room for %d under %s",
+        fresh.size(),
+        room,
+        cap);
+    findings.count("caps checked across runs", 1);
+  }
+
+  private Set<String> leftIn(String bank, Predicate<String> runs) {
+    return left.entries().stream()
+        .filter(entry -> entry.getKey().bank().equals(bank) && runs.test(entry.getKey().run()))
+        .map(Map.Entry::getValue)
+        .collect(Collectors.toSet());
   }
 
   private static List<Double> doubles(Points points) {

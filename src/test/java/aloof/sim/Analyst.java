@@ -2,6 +2,7 @@ package aloof.sim;
 
 import aloof.gateway.ConsortiumClient;
 import aloof.gateway.Gateway;
+import aloof.gateway.privacy.Policy;
 import aloof.ledger.RunResult;
 import aloof.model.Entry;
 import aloof.model.Refusal;
@@ -108,6 +109,10 @@ final class Analyst {
   }
 
   private void startAtABank(Question question, Duration deadline) {
+    if (sim.chance(0.5)) {
+      world.sites.forEach(this::joinAnyRun);
+    }
+    List<Site> joining = world.sites.stream().filter(site -> site.joinsAny).toList();
     String key = client.newKey();
     List<Long> acknowledged = referee.acknowledged();
     atAGateway(
@@ -116,8 +121,45 @@ final class Analyst {
             run -> {
               sim.mark("run started at a bank");
               referee.owes(run.getQuestion().getSnapshot(), acknowledged);
-              await(run);
+              checkAdmission(await(run), joining);
             });
+  }
+
+  private void joinAnyRun(Site site) {
+    var edit =
+        new Policy.Edit(null, null, null, null, "any", null).toMessage(sim.random().nextLong());
+    site.mayJoinAny = true;
+    site.joinsAny |=
+        atAGateway(
+                site,
+                gateway -> {
+                  gateway.privacy().edit(edit, "auditor");
+                  return true;
+                })
+            .isPresent();
+  }
+
+  /** A member's classic run needs every bank's consent, and a declined run takes nothing. */
+  private void checkAdmission(RunResult result, List<Site> joining) {
+    RunRecord run = result.run();
+    if (declined(run)) {
+      sim.mark("run declined");
+      sim.check(
+          joining.stream().noneMatch(site -> run.getReason().startsWith(site.name)),
+          "Declined against the policy: %s",
+          run);
+    }
+    if (run.getQuestion().getMethod() == Question.Method.CLASSIC
+        && !world.sites.stream().allMatch(site -> site.mayJoinAny)) {
+      sim.check(
+          !result.committed() && RunResult.disclosedRecords(run) == 0,
+          "Joined against the policy: %s",
+          run);
+    }
+  }
+
+  private static boolean declined(RunRecord run) {
+    return run.getRequestedBy().startsWith("bank-") && run.getReason().contains(" declined ");
   }
 
   /** An explanation's score is the one that the bank's records alone would give. */
@@ -196,7 +238,7 @@ final class Analyst {
         switch (run.getStatus()) {
           case COMMITTED -> true;
           case CANCELLED -> cancelled.contains(question.getRun());
-          case REFUSED -> tooFew(question);
+          case REFUSED -> declined(run) || tooFew(question);
           case INCOMPLETE -> late(run) || capped(run);
           default -> false;
         };
@@ -223,8 +265,24 @@ final class Analyst {
   }
 
   private boolean capped(RunRecord run) {
-    long records = RunResult.records(run);
-    return run.getReason().contains(" cap") && world.plan.cap().orElse(5000) < records;
+    long cap = world.plan.cap().orElse(5000);
+    return run.getReason().contains(" cap")
+        && (cap < RunResult.records(run)
+            || world.sites.stream()
+                .anyMatch(site -> logged(site) + run.getQuestion().getTop() > cap));
+  }
+
+  private static long logged(Site site) {
+    return site.gateways.values().stream()
+        .mapToLong(
+            gateway ->
+                gateway.history().runs(Integer.MAX_VALUE).stream()
+                    .flatMap(
+                        run -> gateway.privacy().limits().ids(run.getQuestion().getRun()).stream())
+                    .distinct()
+                    .count())
+        .max()
+        .orElseThrow();
   }
 
   private void cancel(RunRecord run) {

@@ -19,8 +19,8 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /**
- * Watches records leave their banks. Each must be in its bank's log first, within the cap and
- * counted in the run's report, and only completed rounds may let more out.
+ * Watches records leave their banks. Each must be in its bank's log first, within the cap over all
+ * runs and counted in the run's report, and only completed rounds may let more out.
  */
 final class BorderWatch implements World.Tap {
   private static final class Run {
@@ -93,19 +93,24 @@ final class BorderWatch implements World.Tap {
     Set<RecordId> left = run.left(site.name);
     Set<RecordId> logged =
         site.gateways.values().stream()
-            .flatMap(gateway -> gateway.disclosures().inRun(question.getRun()).stream())
-            .map(disclosure -> disclosure.id())
+            .flatMap(gateway -> gateway.privacy().limits().ids(question.getRun()).stream())
             .collect(Collectors.toSet());
     for (ByteString bytes : candidates.getIdsList()) {
       RecordId id = new RecordId(bytes);
       sim.check(logged.contains(id), "A record left %s before it was logged", site.name);
       left.add(id);
     }
+    // No trial lasts a day, so the cap holds for all its runs together.
+    long distinct =
+        runs.values().stream().flatMap(any -> any.left(site.name).stream()).distinct().count();
     sim.check(
-        left.size() <= world.plan.cap().orElse(Limits.defaultDisclosureCap(0)),
+        distinct <= world.plan.cap().orElse(Limits.defaultDisclosureCap(0)),
         "%s passed its cap with %d records",
         site.name,
-        left.size());
+        distinct);
+    if (distinct > left.size() && world.plan.cap().isPresent()) {
+      sim.mark("cap held over several runs");
+    }
     int fresh = run.total() - run.leftByLastRound;
     sim.check(
         fresh <= allowance(question, run),

@@ -66,6 +66,12 @@ public final class PlantedBugs {
                   "disk.syncFolder(); } catch (IOException |",
                   "} catch (IOException |")),
           new Variant(
+              "a cap for each run by itself",
+              new Edit(
+                  "gateway/privacy/RunLimits.java",
+                  "new Limit( counted.day(),",
+                  "new Limit(counted.own(),")),
+          new Variant(
               "an old disk that answers",
               new Edit(
                   "storage/replica/NodeHoldings.java",

@@ -28,6 +28,7 @@ class SimulationTest {
         sweep(40, 600),
         List.of(
             "bad load refused",
+            "cap held over several runs",
             "compaction",
             "expiry",
             "explanation checked",
@@ -39,6 +40,7 @@ class SimulationTest {
             "run CANCELLED",
             "run INCOMPLETE",
             "run REFUSED",
+            "run declined",
             "run started at a bank",
             "schedule fired",
             "snapshot covers what was acknowledged",

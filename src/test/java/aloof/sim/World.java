@@ -12,6 +12,7 @@ import aloof.rpc.Link;
 import aloof.rpc.Role;
 import aloof.storage.catalog.BankConfig;
 import aloof.storage.load.BankClient;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -48,6 +49,11 @@ final class World {
 
     /** Whether one of its machines may have lost stored data since the bank was last whole. */
     boolean harmed;
+
+    /** Whether its auditors may have opted in to any member's run, and whether they surely have. */
+    boolean mayJoinAny;
+
+    boolean joinsAny;
 
     private final BankConfig config;
 
@@ -94,7 +100,12 @@ final class World {
         var gateway =
             new Gateway(
                 new Gateway.Config(
-                    name, plan.schema(), config.members(), coordinatorAddresses(), plan.cap()),
+                    name,
+                    plan.schema(),
+                    config.members(),
+                    coordinatorAddresses(),
+                    plan.cap(),
+                    Path.of("target", "never-written")),
                 log,
                 node.bank(),
                 (address, receiver) -> dial(host, identity, address, receiver),

@@ -86,6 +86,9 @@ class ApiTest {
           Map.entry("GET /v1/disclosures/record", "auditor"),
           Map.entry("GET /v1/disclosures/runs/{run}", "auditor"),
           Map.entry("GET /v1/cap", "auditor operator"),
+          Map.entry("GET /v1/policy", "auditor operator"),
+          Map.entry("PATCH /v1/policy", "auditor"),
+          Map.entry("GET /v1/policy/changes", "auditor operator"),
           Map.entry("PUT /v1/cap", "auditor"),
           Map.entry("DELETE /v1/cap", "auditor"),
           Map.entry("GET /v1/tokens", "operator auditor"),
@@ -105,6 +108,7 @@ class ApiTest {
     cluster = TestCluster.start(folder, 2, 3, "--schema", Cards.schemaFile(folder));
     admin = Http.admin(cluster, "bank-01");
     neighbor = Http.admin(cluster, "bank-02");
+    List.of(admin, neighbor).forEach(Http::joinAnyRun);
     own = Cards.ordinary(1, 2000);
     own.put(MARKUP, Cards.paying(900_000));
     own.put(FORMULA, Cards.paying(500_000));
@@ -607,6 +611,8 @@ class ApiTest {
     assertEquals(run, status.at("/lastEnded/run").asString());
     assertEquals(secondRun, status.at("/latestCommitted/run").asString());
     assertEquals(1, admin.get("/v1/cap").ok().path("records").asInt());
+    assertEquals(1, admin.get("/v1/policy").ok().at("/policy/cap").asInt());
+    assertEquals(4, admin.get("/v1/policy/changes").ok().at("/changes/0/before/cap").asInt());
     assertFalse(admin.send("DELETE", "/v1/cap", "").ok().has("records"));
   }
 

@@ -67,6 +67,10 @@ record Http(HttpClient client, String origin, String token, Described described)
     return as(issued.path("token").asString());
   }
 
+  void joinAnyRun() {
+    send("PATCH", "/v1/policy", Map.of("memberRuns", "any")).ok();
+  }
+
   Answer get(String path) {
     return send("GET", path, "");
   }

@@ -52,6 +52,7 @@ class PageTest {
     cluster = TestCluster.start(folder, BANKS, 1, "--schema", Cards.schemaFile(folder));
     browser = new Browser(folder);
     admin = Http.admin(cluster, "bank-01");
+    IntStream.rangeClosed(1, BANKS).forEach(b -> Http.admin(cluster, bank(b)).joinAnyRun());
     analyst = admin.issue("analyst", "analyst");
   }
 

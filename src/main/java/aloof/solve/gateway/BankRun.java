@@ -67,7 +67,7 @@ final class BankRun {
           case LADDER -> new LadderNominator(view, forecast, question.getTop());
           case CLASSIC -> new ClassicNominator(view);
           case AUDIT -> new AuditNominator(view, question.getAudit());
-          case UNRECOGNIZED -> throw new Refusal("This bank doesn't know the run's method.");
+          case SCORE, UNRECOGNIZED -> throw new Refusal("This bank doesn't know the run's method.");
         };
     turns = new SerialQueue(view.scheduler());
   }

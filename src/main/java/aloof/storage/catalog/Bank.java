@@ -1,5 +1,6 @@
 package aloof.storage.catalog;
 
+import aloof.model.RecordId;
 import aloof.model.Refusal;
 import aloof.model.Unavailable;
 import aloof.proto.BankHealth;
@@ -9,13 +10,16 @@ import aloof.proto.CatalogCommand;
 import aloof.proto.CatalogHead;
 import aloof.proto.CatalogResult;
 import aloof.proto.LoadReceipt;
+import aloof.proto.RecordQuery;
 import aloof.proto.ShardReply;
 import aloof.proto.ShardRequest;
 import aloof.proto.SnapshotPin;
 import aloof.raft.ReplicatedLog;
 import aloof.rpc.Network;
 import aloof.solve.gateway.Machines;
+import aloof.storage.piece.IdKeys;
 import aloof.task.Scheduler;
+import com.google.common.collect.Iterables;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.time.Duration;
 import java.util.List;
@@ -72,6 +76,26 @@ public final class Bank implements Machines {
   public BankHealth health() {
     return roster.health(
         catalog.head(), placement(), catalog.partitions(), config.members().size());
+  }
+
+  /** Whether the bank holds this record at the newest position that this member knows. */
+  public boolean stores(RecordId id) {
+    int partition = IdKeys.partition(IdKeys.of(id, config.schema().textIds()), partitions());
+    for (BankMachine holder : Iterables.limit(placement().candidates(partition), COPIES)) {
+      var query =
+          RecordQuery.newBuilder()
+              .setPosition(catalog.head().getPosition())
+              .setPartition(partition)
+              .setId(id.bytes());
+      try {
+        return scheduler
+            .join(network.call(holder.getAddress(), BankCalls.FIND, query.build(), RAFT_TIMEOUT))
+            .getValue();
+      } catch (Unavailable | Refusal _) {
+        // The machine is away, or a load has just outdated the position.
+      }
+    }
+    throw new Unavailable("No machine that would hold the record answers.");
   }
 
   /** Newest first. */

@@ -18,10 +18,12 @@ import aloof.proto.NodeReport;
 import aloof.proto.PieceFiles;
 import aloof.proto.PieceRefs;
 import aloof.proto.PutPiecesReply;
+import aloof.proto.RecordQuery;
 import aloof.proto.ShardReply;
 import aloof.proto.ShardRequest;
 import aloof.rpc.Method;
 import aloof.rpc.Role;
+import com.google.protobuf.BoolValue;
 import com.google.protobuf.Message;
 import java.time.Duration;
 import java.util.Set;
@@ -66,6 +68,12 @@ public final class BankCalls {
   public static final Method<LoadCheckRequest, LoadCheckReply> CHECK =
       method(
           "Check", LoadCheckRequest.getDefaultInstance(), LoadCheckReply.getDefaultInstance(), ALL);
+  public static final Method<RecordQuery, BoolValue> FIND =
+      method(
+          "Find",
+          RecordQuery.getDefaultInstance(),
+          BoolValue.getDefaultInstance(),
+          Set.of(Role.GATEWAY));
   public static final Method<BankVoid, BankVoid> COMPACT = method("Compact", VOID, VOID, ALL);
   public static final Method<BankVoid, NodeReport> SCRUB =
       method("Scrub", VOID, NodeReport.getDefaultInstance(), ALL);

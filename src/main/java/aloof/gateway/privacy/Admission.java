@@ -1,0 +1,111 @@
+package aloof.gateway.privacy;
+
+import aloof.ledger.History;
+import aloof.proto.BankPolicy;
+import aloof.proto.Question;
+import aloof.proto.RunAccount.Rule;
+import aloof.proto.RunRecord;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Which runs a bank takes part in. It always joins the operator's and the schedule's. Each verdict
+ * follows from the policy and the bank's copy of the history, so it needs no write of its own.
+ */
+public final class Admission {
+  static final String SCHEDULE = "schedule";
+
+  private record Verdict(BankPolicy policy, Rule rule) {}
+
+  private final Disclosures disclosures;
+  private final History history;
+
+  /** Kept, so that a run isn't dropped halfway because another question became the standing one. */
+  private final Map<Long, Verdict> verdicts = new HashMap<>();
+
+  Admission(Disclosures disclosures, History history) {
+    this.disclosures = disclosures;
+    this.history = history;
+  }
+
+  /** Whether a member bank asked for the run, so that any bank may decline it. */
+  public static boolean isMembers(RunRecord run) {
+    return !run.getRequestedBy().equals("operator") && !run.getRequestedBy().equals(SCHEDULE);
+  }
+
+  /** The sentence that ends a run which a bank has declined. */
+  public static String reason(String bank, Rule rule, RunRecord run) {
+    String policy =
+        switch (rule) {
+          case NO_MEMBER_RUNS -> "it joins only the operator's and the schedule's runs";
+          case STANDING_ONLY ->
+              "a member may only ask a standing question, by the ladder, on a new snapshot";
+          case SCORES_USED ->
+              run.getRequestedBy() + " has had all the single scores that it allows in 24 hours";
+          case ADMITTED, UNRECOGNIZED -> "this run is not allowed";
+        };
+    return "%s declined the run. By its policy, %s.".formatted(bank, policy);
+  }
+
+  /** The rule by which the bank declines a running run, or ADMITTED. */
+  public synchronized Rule judge(RunRecord run) {
+    if (!isMembers(run)) {
+      return Rule.ADMITTED;
+    }
+    long id = run.getQuestion().getRun();
+    BankPolicy policy = disclosures.policy();
+    Verdict verdict = verdicts.get(id);
+    if (verdict == null || !verdict.policy().equals(policy)) {
+      verdicts.keySet().removeIf(other -> !history.isRunning(other));
+      verdict = new Verdict(policy, rule(run, policy));
+      verdicts.put(id, verdict);
+    }
+    return verdict.rule();
+  }
+
+  private Rule rule(RunRecord run, BankPolicy policy) {
+    if (run.getQuestion().getMethod() == Question.Method.SCORE) {
+      return earlierScores(run) < Policy.of(policy).scores() ? Rule.ADMITTED : Rule.SCORES_USED;
+    }
+    return switch (policy.getMemberRuns()) {
+      case ANY -> Rule.ADMITTED;
+      case STANDING -> isRoutine(run) ? Rule.ADMITTED : Rule.STANDING_ONLY;
+      case NONE, UNRECOGNIZED -> Rule.NO_MEMBER_RUNS;
+    };
+  }
+
+  /** Whether the run is one that the next night would make anyway. */
+  private boolean isRoutine(RunRecord run) {
+    Question question = run.getQuestion();
+    long listed =
+        history.latestCommitted().map(last -> last.getQuestion().getSnapshot()).orElse(0L);
+    return question.getMethod() == Question.Method.LADDER
+        && history
+            .latestCommitted()
+            .map(RunRecord::getQuestion)
+            .map(
+                last ->
+                    last.getTop() == question.getTop()
+                        && last.getNeighbors() == question.getNeighbors())
+            .orElse(question.getTop() == 1000 && question.getNeighbors() == 50)
+        && (run.getOwnSnapshot() || question.getSnapshot() > listed);
+  }
+
+  /** The same member's scores in the 24 hours before this one. Refused ones took nothing. */
+  private long earlierScores(RunRecord run) {
+    long start = run.getRequestedAt() - RunLimits.DAY.toMillis();
+    long scores = 0;
+    for (long id = run.getQuestion().getRun() - 1; id > 0; id--) {
+      RunRecord earlier = history.run(id).orElse(run);
+      if (earlier.getRequestedAt() <= start) {
+        break;
+      }
+      if (earlier.getQuestion().getMethod() == Question.Method.SCORE
+          && earlier.getRequestedBy().equals(run.getRequestedBy())
+          && earlier.getStatus() != RunRecord.Status.REFUSED) {
+        scores++;
+      }
+    }
+    return scores;
+  }
+}

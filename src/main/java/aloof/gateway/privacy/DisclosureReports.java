@@ -1,0 +1,85 @@
+package aloof.gateway.privacy;
+
+import aloof.ledger.History;
+import aloof.model.PastedId;
+import aloof.model.RecordId;
+import aloof.model.Schema;
+import aloof.model.Unavailable;
+import aloof.proto.DisclosureBatch;
+import aloof.proto.DisclosureReport;
+import aloof.proto.DisclosureState;
+import aloof.proto.RunRecord;
+import java.util.function.Predicate;
+
+/**
+ * What a bank's staff can learn from its disclosure log. Catch up with the Raft log first: a
+ * lagging member would say "never left" of a record that has.
+ *
+ * @param stored whether the bank holds a record now
+ */
+public record DisclosureReports(
+    Privacy privacy, History history, Schema schema, Predicate<RecordId> stored) {
+  /** The runs in which something left, newest first, and the distinct records of all. */
+  public DisclosureReport totals() {
+    var report = DisclosureReport.newBuilder().setDistinctRecords(privacy.search().distinct());
+    for (DisclosureState.Run run : privacy.archive().runs()) {
+      report
+          .addTotalsBuilder()
+          .setRun(run.getRun())
+          .setSnapshot(run.getSnapshot())
+          .setRecords(run.getRecords())
+          .setFirstAt(run.getFirstAt())
+          .setLastAt(run.getLastAt())
+          .setAskedBy(askedBy(run.getRun()));
+    }
+    return report.build();
+  }
+
+  /** What left in a run, in that order. */
+  public DisclosureReport ofRun(long run) {
+    var report = DisclosureReport.newBuilder();
+    for (DisclosureBatch batch : privacy.archive().batches(run)) {
+      DisclosureReport.Line.Builder line = line(batch);
+      batch
+          .getIdsList()
+          .forEach(id -> report.addLines(line.setId(schema.format(new RecordId(id)))));
+    }
+    return report.build();
+  }
+
+  /** Each time that a record left. Of the ids that the text may mean, it is the first known one. */
+  public DisclosureReport ofId(String pasted) {
+    DisclosureReport report = DisclosureReport.getDefaultInstance();
+    for (RecordId id : PastedId.readings(pasted, schema)) {
+      report = ofId(id);
+      if (report.getLinesCount() > 0 || report.getStored()) {
+        break;
+      }
+    }
+    return report;
+  }
+
+  private DisclosureReport ofId(RecordId id) {
+    var report = DisclosureReport.newBuilder().setId(schema.format(id));
+    privacy.search().find(id).forEach(batch -> report.addLines(line(batch).setId(report.getId())));
+    try {
+      report.setStored(stored.test(id));
+    } catch (Unavailable _) {
+      // The log's answer stands without the nodes.
+    }
+    return report.build();
+  }
+
+  private DisclosureReport.Line.Builder line(DisclosureBatch batch) {
+    return DisclosureReport.Line.newBuilder()
+        .setRun(batch.getRun())
+        .setSnapshot(batch.getSnapshot())
+        .setAt(batch.getAt())
+        .setAskedBy(askedBy(batch.getRun()));
+  }
+
+  /** The bank's copy of the history holds each run before anything leaves in it. */
+  private String askedBy(long run) {
+    return history.run(run).map(RunRecord::getRequestedBy).orElse("unknown");
+  }
+}

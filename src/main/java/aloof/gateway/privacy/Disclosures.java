@@ -1,0 +1,228 @@
+package aloof.gateway.privacy;
+
+import aloof.ledger.Stored;
+import aloof.model.Refusal;
+import aloof.proto.BankPolicy;
+import aloof.proto.CapChange;
+import aloof.proto.DisclosureBatch;
+import aloof.proto.DisclosureCommand;
+import aloof.proto.DisclosureState;
+import aloof.proto.PointCharge;
+import aloof.proto.PolicyChange;
+import aloof.proto.PolicyEdit;
+import aloof.raft.FeatureLevel;
+import aloof.raft.ReplicatedLog;
+import aloof.raft.StateMachine;
+import com.google.common.base.Preconditions;
+import com.google.protobuf.ByteString;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * A bank's policy with every change to it, the records that were cleared to leave, and the foreign
+ * points that it answered. All live in the bank's own Raft log, which no other site can write to.
+ *
+ * <p>The limits are worked out by {@link RunLimits}, not here. A batch names the version of this
+ * state that it was cleared against and is logged only at that version, so two gateways can't spend
+ * the same room, and a lowered limit stops a batch that is on its way.
+ */
+final class Disclosures {
+  static final int FIRST_FORMAT = 1;
+  private static final int FORMAT = 2;
+  private static final String NAME = "disclosures";
+  private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(10);
+  private static final ByteString LOGGED = ByteString.copyFromUtf8("logged");
+
+  /** Twice the time for which a charge counts, since members' clocks differ. */
+  private static final Duration CHARGES_KEPT = Duration.ofDays(2);
+
+  private final ReplicatedLog log;
+  private final DisclosureArchive archive;
+  private final Machine machine = new Machine();
+
+  // Guarded by this.
+  private final List<PolicyChange> changes = new ArrayList<>();
+  private final Map<Long, PointCharge> charges = new TreeMap<>();
+
+  /** Registers its state machine with the log. */
+  Disclosures(ReplicatedLog log) {
+    this.log = log;
+    archive = new DisclosureArchive(log.files(NAME));
+    log.register(machine);
+  }
+
+  DisclosureArchive archive() {
+    return archive;
+  }
+
+  synchronized BankPolicy policy() {
+    return changes.isEmpty() ? BankPolicy.getDefaultInstance() : changes.getLast().getAfter();
+  }
+
+  /** Oldest first. */
+  synchronized List<PolicyChange> changes() {
+    return List.copyOf(changes);
+  }
+
+  synchronized List<PointCharge> charges() {
+    return List.copyOf(charges.values());
+  }
+
+  /** Rises with each batch and each change of policy. */
+  synchronized long version() {
+    return archive.size() + changes.size();
+  }
+
+  /** False if the state is no longer at that version. The batch may then be logged or not. */
+  boolean append(DisclosureBatch batch, long version) {
+    return submit(DisclosureCommand.newBuilder().setBatch(batch).setVersion(version))
+        .equals(LOGGED);
+  }
+
+  /** Takes effect at once, also in a running run. */
+  void edit(PolicyEdit edit) {
+    submit(DisclosureCommand.newBuilder().setEdit(edit));
+  }
+
+  void charge(PointCharge charge) {
+    submit(DisclosureCommand.newBuilder().setCharge(charge));
+  }
+
+  private ByteString submit(DisclosureCommand.Builder command) {
+    return log.submit(
+        machine,
+        FeatureLevel.SECOND,
+        command.setFormat(FORMAT).build().toByteString(),
+        WRITE_TIMEOUT);
+  }
+
+  private synchronized ByteString apply(DisclosureCommand command) {
+    switch (command.getKindCase()) {
+      case BATCH -> {
+        if (command.getVersion() == version()) {
+          archive.add(command.getBatch());
+          archive.seal();
+          return LOGGED;
+        }
+      }
+      case EDIT -> applyEdit(command.getEdit());
+      case CHARGE -> applyCharge(command.getCharge());
+      case CAPPED_BATCH -> replay(command.getCappedBatch(), command.getCap());
+      case CAP_CHANGE -> replay(command.getCapChange());
+      case KIND_NOT_SET -> throw StateMachine.unknownCommand();
+    }
+    return ByteString.EMPTY;
+  }
+
+  private void applyEdit(PolicyEdit edit) {
+    if (changes.stream().anyMatch(change -> change.getKey() == edit.getKey())) {
+      return;
+    }
+    BankPolicy.Builder after = policy().toBuilder();
+    for (String name : edit.getResetList()) {
+      var field = BankPolicy.getDescriptor().findFieldByName(name);
+      if (field == null) {
+        throw new Refusal("A policy has no such setting.");
+      }
+      after.clearField(field);
+    }
+    changes.add(
+        PolicyChange.newBuilder()
+            .setKey(edit.getKey())
+            .setAt(edit.getAt())
+            .setBy(edit.getBy())
+            .setBefore(policy())
+            .setAfter(after.mergeFrom(edit.getSet()))
+            .build());
+  }
+
+  private void applyCharge(PointCharge charge) {
+    charges.values().removeIf(old -> old.getAt() < charge.getAt() - CHARGES_KEPT.toMillis());
+    charges.merge(charge.getRun(), charge, Disclosures::larger);
+  }
+
+  static PointCharge larger(PointCharge a, PointCharge b) {
+    return a.getPoints() < b.getPoints() ? b : a;
+  }
+
+  /** Format 1 held each run to the cap by itself. Nothing is sealed yet, so this reads no file. */
+  private void replay(DisclosureBatch batch, long askedCap) {
+    long cap = policy().hasCap() ? Math.min(askedCap, policy().getCap()) : askedCap;
+    Set<ByteString> logged = new HashSet<>();
+    archive.batches(batch.getRun()).forEach(earlier -> logged.addAll(earlier.getIdsList()));
+    DisclosureBatch.Builder fresh = batch.toBuilder().clearIds();
+    for (ByteString id : batch.getIdsList()) {
+      if (logged.size() < cap && logged.add(id)) {
+        fresh.addIds(id);
+      }
+    }
+    if (fresh.getIdsCount() > 0) {
+      archive.add(fresh.build());
+    }
+  }
+
+  private void replay(CapChange change) {
+    PolicyEdit.Builder edit = PolicyEdit.newBuilder().setKey(change.getKey()).addReset("cap");
+    if (change.hasCap()) {
+      edit.getSetBuilder().setCap(change.getCap());
+    }
+    applyEdit(edit.build());
+  }
+
+  private synchronized DisclosureState state() {
+    var state =
+        DisclosureState.newBuilder()
+            .setFormat(FORMAT)
+            .addAllChanges(changes)
+            .addAllCharges(charges.values());
+    archive.save(state);
+    return state.build();
+  }
+
+  private synchronized void replace(DisclosureState state) {
+    archive.restore(state);
+    changes.clear();
+    changes.addAll(state.getChangesList());
+    state.getCapChangesList().forEach(this::replay);
+    charges.clear();
+    state.getChargesList().forEach(charge -> charges.put(charge.getRun(), charge));
+  }
+
+  private static void checkFormat(int format) {
+    Preconditions.checkState(
+        format == FIRST_FORMAT || format == FORMAT,
+        "The disclosure log has format %s, which this release can't read.",
+        format);
+  }
+
+  private final class Machine implements StateMachine {
+    @Override
+    public String name() {
+      return NAME;
+    }
+
+    @Override
+    public ByteString apply(long index, ByteString bytes) {
+      DisclosureCommand command = Stored.parse(DisclosureCommand.parser(), bytes);
+      checkFormat(command.getFormat());
+      return Disclosures.this.apply(command);
+    }
+
+    @Override
+    public ByteString save() {
+      return state().toByteString();
+    }
+
+    @Override
+    public void restore(ByteString saved) {
+      DisclosureState state = Stored.parse(DisclosureState.parser(), saved);
+      checkFormat(state.getFormat());
+      replace(state);
+    }
+  }
+}

@@ -1,0 +1,302 @@
+package aloof.gateway.privacy;
+
+import aloof.ledger.History;
+import aloof.model.Limits;
+import aloof.model.RecordId;
+import aloof.model.Unavailable;
+import aloof.proto.DisclosureBatch;
+import aloof.proto.DisclosureState;
+import aloof.proto.PolicyReport;
+import aloof.proto.RunAccount;
+import aloof.proto.RunRecord;
+import aloof.solve.gateway.DisclosureLog;
+import aloof.task.Scheduler;
+import aloof.task.SerialQueue;
+import com.google.protobuf.ByteString;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongPredicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Holds runs to the bank's cap and budget.
+ *
+ * <p>A record may leave if, with it, the distinct records of the span that ends now are within the
+ * limit, or no more than before. Any span holds no more records than the one that ends at its last
+ * departure, so the limit holds for every span. A run's own records are also held to both limits,
+ * so that a lowered limit binds a run that would repeat a larger one for free.
+ */
+public final class RunLimits implements DisclosureLog {
+  static final Duration DAY = Duration.ofHours(24);
+  private static final Duration MONTH = Duration.ofDays(30);
+  private static final Duration EVER = Duration.ofDays(365_000);
+
+  /** Scheduled runs this far apart are of different nights, also if one of them began late. */
+  private static final Duration NIGHTS_APART = Duration.ofHours(12);
+
+  /** A limit on the records in a window. */
+  private record Limit(Window counted, long most, String words) {
+    long room() {
+      return Math.max(0, most - counted.size());
+    }
+  }
+
+  /** The windows of a running run. */
+  private record Windows(Window own, Window day) {}
+
+  private record Size(long records, long most) {}
+
+  /** The first {@code length} ids may leave once {@code fresh} is logged at this version. */
+  private record Clearance(int length, Set<ByteString> fresh, long version) {}
+
+  private final Disclosures disclosures;
+  private final DisclosureArchive archive;
+  private final History history;
+  private final Supplier<Policy> policy;
+  private final PointAccounts points;
+  private final Scheduler scheduler;
+  private final Map<Long, Windows> windows = new ConcurrentHashMap<>();
+  private final Map<Long, Size> sizes = new ConcurrentHashMap<>();
+
+  /** One batch at a time, or concurrent runs would keep outdating each other's. */
+  private final SerialQueue writing;
+
+  /** Windows advance in this queue, and not under a lock, because they may read files. */
+  private final SerialQueue counting;
+
+  // Shared by all runs, and touched only in the counting queue.
+  private @Nullable Window day;
+  private @Nullable Window month;
+
+  RunLimits(
+      Disclosures disclosures, History history, Supplier<Policy> policy, Scheduler scheduler) {
+    this.disclosures = disclosures;
+    this.archive = disclosures.archive();
+    this.history = history;
+    this.policy = policy;
+    this.scheduler = scheduler;
+    points = new PointAccounts(disclosures, scheduler);
+    writing = new SerialQueue(scheduler);
+    counting = new SerialQueue(scheduler);
+  }
+
+  @Override
+  public Room room(long run, long records) {
+    Room room =
+        counting.take(
+            () -> {
+              List<Limit> limits = limits(run, records);
+              Limit tightest =
+                  limits.stream().min(Comparator.comparingLong(Limit::room)).orElseThrow();
+              return new Room(tightest.room(), limits.getFirst().most(), tightest.words());
+            });
+    sizes.put(run, new Size(records, room.most()));
+    return room;
+  }
+
+  @Override
+  public boolean isFree(long run, RecordId id) {
+    Windows known = windows.get(run);
+    Windows counted = known != null ? known : counting.take(() -> advance(run));
+    return counted.day().contains(id.bytes()) || counted.own().contains(id.bytes());
+  }
+
+  @Override
+  public long count(long run) {
+    return archive.count(run);
+  }
+
+  @Override
+  public List<RecordId> ids(long run) {
+    return archive.batches(run).stream()
+        .flatMap(batch -> batch.getIdsList().stream())
+        .map(RecordId::new)
+        .toList();
+  }
+
+  @Override
+  public int record(long run, List<RecordId> ids, long records) {
+    long snapshot = known(run).getQuestion().getSnapshot();
+    return writing.take(
+        () -> {
+          while (true) {
+            Clearance cleared = counting.take(() -> clear(run, ids, records));
+            var batch = DisclosureBatch.newBuilder().setRun(run).setSnapshot(snapshot).setAt(now());
+            if (cleared.fresh().isEmpty()
+                || disclosures.append(
+                    batch.addAllIds(cleared.fresh()).build(), cleared.version())) {
+              var _ = counting.take(() -> advance(run));
+              return cleared.length();
+            }
+          }
+        });
+  }
+
+  @Override
+  public Optional<String> chargePoints(long run, long total) {
+    Long limit = policy.get().points();
+    if (limit == null) {
+      points.note(run, total);
+      return Optional.empty();
+    }
+    return points.charge(run, total, limit, countedAgainst(known(run)))
+        ? Optional.empty()
+        : Optional.of(words("its limit of %,d foreign points in 24 hours", limit));
+  }
+
+  /** The run's figures that the coordinator is told. */
+  public RunAccount.Builder account(long run) {
+    RunAccount.Builder account =
+        RunAccount.newBuilder().setRun(run).setDisclosedRecords(count(run));
+    Size size = sizes.get(run);
+    return size == null
+        ? account
+        : account
+            .setRecords(size.records())
+            .setMostDisclosed(Math.min(size.most(), size.records()));
+  }
+
+  /** Adds how much of each limit is used. */
+  PolicyReport.Builder usage(PolicyReport.Builder report) {
+    return counting.take(
+        () -> {
+          if (policy.get().budget() != null) {
+            report.setRecordsInMonth(advanced(month()).size());
+          }
+          return report
+              .setRecordsInDay(advanced(day()).size())
+              .setPointsInDay(points.inDay(_ -> true));
+        });
+  }
+
+  /** Writes the charges that nothing waited for, and frees what no running run needs. */
+  void tidy() {
+    sizes.keySet().removeIf(run -> !history.isRunning(run));
+    var _ =
+        counting.take(
+            () -> {
+              windows.keySet().removeIf(run -> !history.isRunning(run));
+              if (windows.isEmpty()) {
+                day = null;
+                month = null;
+              }
+              return true;
+            });
+    points.flush();
+  }
+
+  private Clearance clear(long run, List<RecordId> ids, long records) {
+    // Read first, so that the limits can only be newer than the version, which then fails.
+    long version = disclosures.version();
+    List<Limit> limits = limits(run, records);
+    Window own = limits.getFirst().counted();
+    long[] room = limits.stream().mapToLong(Limit::room).toArray();
+    Set<ByteString> fresh = new LinkedHashSet<>();
+    for (int length = 0; length < ids.size(); length++) {
+      ByteString id = ids.get(length).bytes();
+      if (own.contains(id) || fresh.contains(id)) {
+        continue;
+      }
+      for (int l = 0; l < room.length; l++) {
+        if (!limits.get(l).counted().contains(id) && --room[l] < 0) {
+          return new Clearance(length, fresh, version);
+        }
+      }
+      fresh.add(id);
+    }
+    return new Clearance(ids.size(), fresh, version);
+  }
+
+  /** The limits as they stand now. The first is the one on the run's own records. */
+  private List<Limit> limits(long run, long records) {
+    Windows counted = advance(run);
+    Policy now = policy.get();
+    long cap = Objects.requireNonNullElse(now.cap(), Limits.defaultDisclosureCap(records));
+    List<Limit> limits = new ArrayList<>();
+    limits.add(
+        new Limit(counted.day(), cap, words("its disclosure cap of %,d records in 24 hours", cap)));
+    Long budget = now.budget();
+    if (budget != null) {
+      limits.add(
+          new Limit(
+              advanced(month()), budget, words("its budget of %,d records in 30 days", budget)));
+    }
+    Limit least = limits.stream().min(Comparator.comparingLong(Limit::most)).orElseThrow();
+    limits.addFirst(new Limit(counted.own(), least.most(), least.words()));
+    return limits;
+  }
+
+  private Windows advance(long run) {
+    Windows counted = windows.get(run);
+    if (counted == null) {
+      RunRecord record = known(run);
+      // Read first, so that a batch logged in between isn't passed over.
+      long next = archive.size();
+      long first = archive.run(run).map(DisclosureState.Run::getFirstBatch).orElse(next);
+      counted =
+          new Windows(
+              new Window(first, EVER, other -> other == run),
+              isScheduled(record) ? new Window(0, DAY, countedAgainst(record)) : day());
+    }
+    counted.own().advance(archive, now());
+    counted.day().advance(archive, now());
+    windows.put(run, counted);
+    return counted;
+  }
+
+  /** The runs that use up a run's 24 hours: all but, for a scheduled one, earlier nights. */
+  private LongPredicate countedAgainst(RunRecord run) {
+    long lastNight = run.getRequestedAt() - NIGHTS_APART.toMillis();
+    return other ->
+        !isScheduled(run)
+            || history
+                .run(other)
+                .filter(earlier -> isScheduled(earlier) && earlier.getRequestedAt() <= lastNight)
+                .isEmpty();
+  }
+
+  private static boolean isScheduled(RunRecord run) {
+    return run.getRequestedBy().equals(Admission.SCHEDULE);
+  }
+
+  private Window day() {
+    if (day == null) {
+      day = new Window(0, DAY, _ -> true);
+    }
+    return day;
+  }
+
+  private Window month() {
+    if (month == null) {
+      month = new Window(0, MONTH, _ -> true);
+    }
+    return month;
+  }
+
+  private Window advanced(Window window) {
+    window.advance(archive, now());
+    return window;
+  }
+
+  private RunRecord known(long run) {
+    return history.run(run).orElseThrow(() -> new Unavailable("Run " + run + " is unknown here."));
+  }
+
+  private long now() {
+    return scheduler.now().toEpochMilli();
+  }
+
+  private static String words(String format, long limit) {
+    return String.format(Locale.ROOT, format, limit);
+  }
+}

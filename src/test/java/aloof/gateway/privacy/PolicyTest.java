@@ -1,0 +1,133 @@
+package aloof.gateway.privacy;
+
+import static aloof.gateway.privacy.TestBank.RECORDS;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import aloof.ledger.Stored;
+import aloof.model.Entry;
+import aloof.model.RecordId;
+import aloof.model.Refusal;
+import aloof.proto.Question;
+import aloof.proto.RunAccount.Rule;
+import aloof.proto.RunRecord;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.OptionalLong;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class PolicyTest {
+  private TestBank bank;
+
+  @BeforeEach
+  void start(@TempDir Path dir) {
+    bank = new TestBank(dir.resolve("index"));
+  }
+
+  private static Question.Builder nightly() {
+    return Question.newBuilder().setTop(1000).setNeighbors(50);
+  }
+
+  private Rule judge(String askedBy, Question.Builder question) {
+    return bank.privacy.admission().judge(bank.alongside(askedBy, question));
+  }
+
+  private void joins(String runs) {
+    bank.set(new Policy.Edit(null, null, null, null, runs, null));
+  }
+
+  @Test
+  void byDefaultAMemberMayOnlyAskAStandingQuestionByTheLadderOnANewSnapshot() {
+    List<Entry> list = List.of(new Entry("b", RecordId.of(4), 2.5));
+    bank.history.commit(
+        bank.alongside("operator", nightly()).toBuilder()
+            .setStatus(RunRecord.Status.COMMITTED)
+            .setDigest(Entry.digest(list)),
+        Stored.pack(list));
+    assertEquals(Rule.ADMITTED, judge("b", nightly()));
+    assertEquals(Rule.ADMITTED, judge("b", nightly().setSnapshot(2)));
+    for (Question.Builder other :
+        List.of(
+            nightly().setSnapshot(1),
+            nightly().setTop(100_000),
+            nightly().setNeighbors(3),
+            nightly().setMethod(Question.Method.CLASSIC))) {
+      assertEquals(Rule.STANDING_ONLY, judge("b", other));
+      assertEquals(Rule.ADMITTED, judge("operator", other));
+      assertEquals(Rule.ADMITTED, judge("schedule", other));
+    }
+  }
+
+  @Test
+  void aBankCanOptInOrOutAlsoInMidRun() {
+    joins("any");
+    RunRecord run = bank.alongside("b", nightly().setTop(5));
+    assertEquals(Rule.ADMITTED, bank.privacy.admission().judge(run));
+    joins("none");
+    assertEquals(Rule.NO_MEMBER_RUNS, bank.privacy.admission().judge(run));
+    assertEquals(Rule.NO_MEMBER_RUNS, judge("b", nightly()));
+    assertEquals(Rule.ADMITTED, judge("operator", nightly()));
+  }
+
+  @Test
+  void eachMemberGetsSoManySingleScoresADay() {
+    Question.Builder score = Question.newBuilder().setMethod(Question.Method.SCORE);
+    for (int i = 0; i < 100; i++) {
+      assertEquals(Rule.ADMITTED, judge("b", score));
+    }
+    assertEquals(Rule.SCORES_USED, judge("b", score));
+    assertEquals(Rule.ADMITTED, judge("c", score));
+    bank.pass(Duration.ofHours(24));
+    assertEquals(Rule.ADMITTED, judge("b", score));
+  }
+
+  @Test
+  void everyChangeIsLoggedOnceWithItsAuthorTimeAndValues() {
+    bank.set(Policy.Edit.ofCap(100L));
+    bank.pass(Duration.ofHours(1));
+    bank.set(new Policy.Edit(1L, 9L, null, null, "any", null));
+    bank.machine.apply(3, bank.commands.getFirst());
+    bank.restart();
+    assertEquals(
+        new Policy.Change(
+            bank.now(),
+            "ann",
+            new Policy(100L, null, null, 100, "standing"),
+            new Policy(1L, 9L, null, 100, "any")),
+        Policy.Change.allOf(bank.privacy.report()).getFirst());
+    assertEquals(2, bank.privacy.report().getChangesCount());
+  }
+
+  @Test
+  void aCapChangedInTheConfigIsLoggedTooAndTheAuditorsCapWins() {
+    bank.restart(OptionalLong.of(70));
+    long run = bank.run("operator");
+    assertEquals(70, bank.privacy.limits().room(run, RECORDS).most());
+    bank.privacy.tidy();
+    bank.privacy.tidy();
+    List<Policy.Change> changes = Policy.Change.allOf(bank.privacy.report());
+    assertEquals(List.of("the config of node-1"), changes.stream().map(Policy.Change::by).toList());
+    assertEquals(70, changes.getFirst().after().cap());
+    bank.set(Policy.Edit.ofCap(2L));
+    assertEquals(2, bank.privacy.limits().room(run, RECORDS).most());
+    bank.set(Policy.Edit.ofCap(null));
+    assertEquals(70, bank.privacy.limits().room(run, RECORDS).most());
+  }
+
+  @Test
+  void aBadEditChangesNothing() {
+    for (Policy.Edit bad :
+        List.of(
+            new Policy.Edit(5L, -1L, null, null, null, null),
+            new Policy.Edit(5L, null, null, null, "all", null),
+            new Policy.Edit(5L, null, null, null, null, List.of("cap")),
+            new Policy.Edit(null, null, null, null, null, List.of("configuredCap")),
+            new Policy.Edit(null, null, null, null, null, null))) {
+      assertThrows(Refusal.class, () -> bank.set(bad));
+    }
+    assertEquals(List.of(), bank.commands);
+  }
+}

@@ -1,0 +1,178 @@
+package aloof.gateway.privacy;
+
+import aloof.ledger.History;
+import aloof.model.RecordId;
+import aloof.model.Schema;
+import aloof.proto.Question;
+import aloof.proto.RunRecord;
+import aloof.raft.BulkFiles;
+import aloof.raft.MemoryFiles;
+import aloof.raft.ReplicatedLog;
+import aloof.raft.StateMachine;
+import aloof.task.Scheduler;
+import aloof.task.ThreadScheduler;
+import com.google.protobuf.ByteString;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntConsumer;
+import java.util.stream.LongStream;
+
+/** One member's privacy on a log that a test can restart or repeat, with a clock that it sets. */
+final class TestBank implements ReplicatedLog, Scheduler {
+  /** Enough records for the default cap to be 100,000. */
+  static final long RECORDS = 1_000_000;
+
+  final History history = new History();
+  final List<ByteString> commands = new ArrayList<>();
+  final Path folder;
+  BulkFiles files = new MemoryFiles();
+  StateMachine machine;
+  Privacy privacy;
+
+  /** Runs once, between a command's making and its commit. */
+  Runnable meanwhile = () -> {};
+
+  private final ThreadScheduler threads = new ThreadScheduler();
+  private Instant now = Instant.parse("2030-01-01T02:00:00Z");
+
+  TestBank(Path folder) {
+    this.folder = folder;
+    start(OptionalLong.empty());
+  }
+
+  void start(OptionalLong configuredCap) {
+    privacy = new Privacy(this, history, configuredCap, folder, this);
+  }
+
+  void restart() {
+    restart(OptionalLong.empty());
+  }
+
+  void restart(OptionalLong configuredCap) {
+    ByteString saved = machine.save();
+    start(configuredCap);
+    machine.restore(saved);
+  }
+
+  void pass(Duration time) {
+    now = now.plus(time);
+  }
+
+  /** Ends the running runs and starts another. */
+  long run(String askedBy) {
+    history
+        .running()
+        .forEach(run -> history.change(run.toBuilder().setStatus(RunRecord.Status.CANCELLED)));
+    return alongside(askedBy, Question.newBuilder()).getQuestion().getRun();
+  }
+
+  RunRecord alongside(String askedBy, Question.Builder question) {
+    long id = history.runs(1).stream().mapToLong(run -> run.getQuestion().getRun()).sum() + 1;
+    boolean cuts = question.getSnapshot() == 0;
+    history.change(
+        RunRecord.newBuilder()
+            .setQuestion(
+                question.clone().setRun(id).setSnapshot(cuts ? id : question.getSnapshot()))
+            .setOwnSnapshot(cuts)
+            .setRequestedBy(askedBy)
+            .setRequestedAt(now.toEpochMilli()));
+    return history.run(id).orElseThrow();
+  }
+
+  /** How many of these ids may leave. */
+  int record(long run, long... ids) {
+    return privacy.limits().record(run, ids(ids), RECORDS);
+  }
+
+  static List<RecordId> ids(long... ids) {
+    return LongStream.of(ids).mapToObj(RecordId::of).toList();
+  }
+
+  void set(Policy.Edit edit) {
+    privacy.edit(edit.toMessage(randomLong()), "ann");
+  }
+
+  DisclosureReports reports() {
+    return new DisclosureReports(privacy, history, Schema.numbered(1, false), _ -> true);
+  }
+
+  @Override
+  public void register(StateMachine registered) {
+    machine = registered;
+  }
+
+  @Override
+  public BulkFiles files(String name) {
+    return files;
+  }
+
+  @Override
+  public ByteString submit(StateMachine to, int level, ByteString command, Duration timeout) {
+    Runnable other = meanwhile;
+    meanwhile = () -> {};
+    other.run();
+    commands.add(command);
+    return to.apply(commands.size(), command);
+  }
+
+  @Override
+  public void catchUp(Duration timeout) {}
+
+  @Override
+  public long leaderTerm() {
+    return 1;
+  }
+
+  @Override
+  public Optional<String> leader() {
+    return Optional.of("node-1");
+  }
+
+  @Override
+  public long nanos() {
+    return threads.nanos();
+  }
+
+  @Override
+  public Instant now() {
+    return now;
+  }
+
+  @Override
+  public long randomLong() {
+    return threads.randomLong();
+  }
+
+  @Override
+  public <T> CompletableFuture<T> fork(String name, Callable<T> task) {
+    return threads.fork(name, task);
+  }
+
+  @Override
+  public void start(String name, Runnable task) {
+    threads.start(name, task);
+  }
+
+  /** Patient, so that a busy machine fails no test. */
+  @Override
+  public boolean await(CompletableFuture<?> future, Duration timeout) {
+    return threads.await(future, Duration.ofHours(12));
+  }
+
+  @Override
+  public void parallel(int count, IntConsumer task) {
+    threads.parallel(count, task);
+  }
+
+  @Override
+  public int cores() {
+    return 1;
+  }
+}
