@@ -5,6 +5,7 @@ import aloof.ledger.RunResult;
 import aloof.model.Entry;
 import aloof.model.Refusal;
 import aloof.model.Schema;
+import aloof.model.Unavailable;
 import aloof.proto.BankTally;
 import aloof.proto.RunRecord;
 import de.siegmar.fastcsv.reader.CsvParseException;
@@ -15,6 +16,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -24,6 +26,8 @@ import picocli.CommandLine.Option;
     name = "audit",
     description = "Rescores a committed list by a plain scan, with a sample of unlisted records.")
 final class AuditCommand extends OperatorCommand {
+  private static final int RECENT_RUNS = 200;
+
   @Option(names = "--run", paramLabel = "ID", description = "Default: the run committed last.")
   @Nullable Long run;
 
@@ -50,8 +54,13 @@ final class AuditCommand extends OperatorCommand {
   boolean json;
 
   @Override
+  public Integer call() {
+    return RunPrinter.starting(json, super::call);
+  }
+
+  @Override
   int call(ConsortiumClient client) {
-    RunResult audited = RunCommands.result(client, run);
+    RunResult audited = client.result(run == null ? committedLast(client) : run);
     List<Entry> named = suspects == null ? List.of() : read(suspects, audited);
     RunResult audit =
         RunCommands.follow(client, client.startAudit(audited, sample, named, deadline));
@@ -63,6 +72,15 @@ final class AuditCommand extends OperatorCommand {
               audited.list().size(), audited.run().getQuestion().getRun(), named.size(), sample));
     }
     return RunPrinter.print(audit, json);
+  }
+
+  private static long committedLast(ConsortiumClient client) {
+    return client.runs(RECENT_RUNS).stream()
+        .filter(recent -> recent.getStatus() == RunRecord.Status.COMMITTED)
+        .max(Comparator.comparingLong(RunRecord::getRevision))
+        .orElseThrow(() -> new Unavailable("No recent run is committed. Name one with --run."))
+        .getQuestion()
+        .getRun();
   }
 
   private static List<Entry> read(Path file, RunResult audited) {

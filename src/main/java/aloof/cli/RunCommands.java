@@ -3,6 +3,7 @@ package aloof.cli;
 import aloof.gateway.ConsortiumClient;
 import aloof.ledger.RunJson;
 import aloof.ledger.RunResult;
+import aloof.ledger.StandingQuestions;
 import aloof.model.Refusal;
 import aloof.model.Unavailable;
 import aloof.proto.ChangeSettings;
@@ -59,6 +60,11 @@ final class RunCommands {
     boolean json;
 
     @Override
+    public Integer call() {
+      return RunPrinter.starting(json, super::call);
+    }
+
+    @Override
     void check() {
       asked.question();
       if (snapshot != null && snapshot < 1) {
@@ -80,11 +86,13 @@ final class RunCommands {
     }
   }
 
-  /** That run, or the one that was committed last. */
-  static RunResult result(ConsortiumClient client, @Nullable Long run) {
-    return run == null
-        ? client.latest().orElseThrow(() -> new Unavailable("No run is committed yet."))
-        : client.result(run);
+  private static RunResult latest(ConsortiumClient client) {
+    return client
+        .latest()
+        .orElseThrow(
+            () ->
+                new Unavailable(
+                    StandingQuestions.noList(client.overview().getStatus().getStanding(0))));
   }
 
   static RunResult follow(ConsortiumClient client, RunRecord run) {
@@ -93,7 +101,7 @@ final class RunCommands {
     }
   }
 
-  @Command(name = "results", description = "Prints the newest committed result, or one run's.")
+  @Command(name = "results", description = "Prints the latest list, or one run's.")
   static final class Results extends OperatorCommand {
     @Option(names = "--run", paramLabel = "ID", description = "The run's number.")
     @Nullable Long run;
@@ -106,7 +114,7 @@ final class RunCommands {
 
     @Override
     int call(ConsortiumClient client) {
-      RunResult result = result(client, run);
+      RunResult result = run == null ? latest(client) : client.result(run);
       return RunPrinter.print(waits ? follow(client, result.run()) : result, json);
     }
   }

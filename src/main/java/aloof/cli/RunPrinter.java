@@ -3,15 +3,18 @@ package aloof.cli;
 import aloof.ledger.RunJson;
 import aloof.ledger.RunResult;
 import aloof.model.Entry;
+import aloof.model.Refusal;
 import aloof.proto.BankTally;
 import aloof.proto.Question;
 import aloof.proto.RunRecord;
 import aloof.proto.RunRecord.Status;
 import com.google.common.base.CharMatcher;
+import com.google.common.collect.ImmutableMap;
 import com.google.errorprone.annotations.FormatMethod;
 import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.IntSupplier;
 
 /** Runs as text for people. */
 final class RunPrinter {
@@ -20,7 +23,7 @@ final class RunPrinter {
   /** Prints a run, says on standard error why it has no list, and returns its exit code. */
   static int print(RunResult result, boolean json) {
     RunRecord run = result.run();
-    if (json && run.getStatus() != Status.REFUSED) {
+    if (json) {
       System.out.println(RunJson.text(RunJson.of(result)));
     } else if (run.getStatus() != Status.REFUSED) {
       System.out.print(list(result, Integer.MAX_VALUE) + traffic(run));
@@ -34,6 +37,26 @@ final class RunPrinter {
       case RUNNING, INCOMPLETE, CANCELLED -> Main.INCOMPLETE;
       case FAILED, UNRECOGNIZED -> Main.FAILED;
     };
+  }
+
+  /**
+   * Does a command that starts a run. Asked for JSON, it also prints a refusal to start as JSON.
+   */
+  static int starting(boolean json, IntSupplier command) {
+    try {
+      return command.getAsInt();
+    } catch (Refusal e) {
+      if (json) {
+        System.out.println(
+            RunJson.text(
+                ImmutableMap.of(
+                    "status",
+                    RunJson.word(Status.REFUSED),
+                    "reason",
+                    String.valueOf(e.getMessage()))));
+      }
+      throw e;
+    }
   }
 
   /** The first lines of the list, followed by a blank line. Empty unless the run is committed. */

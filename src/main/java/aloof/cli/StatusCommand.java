@@ -46,7 +46,14 @@ final class StatusCommand implements Runnable {
     List<String> lines = new ArrayList<>();
     List<RunRecord> runs = running(status);
     if (status.overview().isEmpty()) {
-      lines.add("Runs are waiting for the coordinators: no leader among them can be reached.");
+      // Without the operator's key, the coordinators are seen only through a bank's link.
+      lines.add(
+          status.banks().values().stream()
+              .filter(_ -> status.ledger().isEmpty())
+              .flatMap(bank -> bank.linkTrouble().stream())
+              .findFirst()
+              .orElse(
+                  "Runs are waiting for the coordinators: no leader among them can be reached."));
     } else if (runs.isEmpty()) {
       lines.add("No run is under way.");
     }
@@ -61,6 +68,10 @@ final class StatusCommand implements Runnable {
         lines.add(row(bank, width, link.isEmpty() ? "linked" : "AWAY", link + NO_KEY));
       } else {
         describe(bank, width, group, link, lines);
+        group
+            .linkTrouble()
+            .filter(_ -> status.overview().isPresent())
+            .ifPresent(why -> lines.add(row("", width, "", why)));
       }
     }
     return String.join("\n", lines);
@@ -127,6 +138,7 @@ final class StatusCommand implements Runnable {
     json.put("survivable", group.survivable());
     json.put("summary", group.summary());
     json.put("down", down(group));
+    group.linkTrouble().ifPresent(why -> json.put("linkTrouble", why));
     Map<String, String> members = new LinkedHashMap<>();
     group.members().forEach(seat -> members.put(seat.name(), RunJson.word(seat.state())));
     json.put("members", members);
@@ -153,7 +165,17 @@ final class StatusCommand implements Runnable {
   }
 
   private static Optional<Boolean> linked(ClusterStatus status, String bank) {
-    return status.overview().map(overview -> !overview.getUnreachableList().contains(bank));
+    if (status.overview().isEmpty()) {
+      return Optional.ofNullable(status.banks().get(bank))
+          .flatMap(GroupStatus::linkTrouble)
+          .map(_ -> false);
+    }
+    return status
+        .overview()
+        .map(
+            overview ->
+                overview.getBanksList().contains(bank)
+                    && !overview.getUnreachableList().contains(bank));
   }
 
   private static SortedSet<String> down(GroupStatus group) {

@@ -112,7 +112,7 @@ final class BankSession {
   private void feed(Session fed) {
     while (fed.isOpen() && lead.holds()) {
       CompletableFuture<Void> change = lead.changed.next();
-      HistoryPage page = lead.history.page(fed.revision, PAGE_BYTES);
+      HistoryPage page = lead.history.page(bank, fed.revision, PAGE_BYTES);
       List<Long> unpinned = unpinned();
       if (page.getRevision() == page.getAfter() && unpinned.isEmpty()) {
         lead.scheduler.await(change, LeaderTerm.IDLE);

@@ -42,7 +42,7 @@ public final class Coordinator {
     this.log = log;
     this.scheduler = scheduler;
     changed = new Signal(scheduler);
-    ledger = new Ledger(changed::fire);
+    ledger = new Ledger(log.files(Ledger.NAME), changed::fire);
     log.register(ledger);
     endpoint.serve(ConsortiumClient.LEADER, (_, request) -> answer(request));
   }
@@ -75,7 +75,7 @@ public final class Coordinator {
     Leader current = leader;
     if (current != null && current.lead.holds()) {
       try {
-        return handler(current).answer(RequestHandler.OPERATOR, true, request);
+        return handler(current).answer(Ledger.OPERATOR, true, request);
       } catch (Unavailable e) {
         LOG.log(Level.INFO, "Could not answer an operator: " + e.getMessage());
       }

@@ -2,10 +2,10 @@ package aloof.coordinator;
 
 import aloof.ledger.History;
 import aloof.ledger.Ledger;
-import aloof.ledger.Stored;
 import aloof.model.Refusal;
 import aloof.model.Unavailable;
 import aloof.proto.LedgerCommand;
+import aloof.raft.FeatureLevel;
 import aloof.raft.ReplicatedLog;
 import aloof.solve.coordinator.HintStore;
 import aloof.task.Scheduler;
@@ -87,9 +87,9 @@ public final class LeaderTerm {
     if (ended) {
       throw new Unavailable(Ledger.DEPOSED);
     }
-    command.setFormat(Stored.FORMAT).setTerm(term).setNow(now());
+    command.setFormat(Ledger.FORMAT).setTerm(term).setNow(now());
     try {
-      return log.submit(ledger, command.build().toByteString(), WRITE_TIMEOUT)
+      return log.submit(ledger, FeatureLevel.SECOND, command.build().toByteString(), WRITE_TIMEOUT)
           .asReadOnlyByteBuffer()
           .getLong();
     } catch (Refusal e) {

@@ -16,7 +16,7 @@ import java.util.Optional;
 
 /** Answers what operators and banks ask of the leader. */
 final class RequestHandler {
-  static final String OPERATOR = "operator";
+
   private static final Duration WATCH = Duration.ofMillis(500);
   private static final Duration COPY_WAIT = Duration.ofSeconds(1);
   private static final int MAX_LISTED = 10_000;
@@ -34,7 +34,7 @@ final class RequestHandler {
   }
 
   /**
-   * @param asker {@link #OPERATOR} or a bank's name
+   * @param asker {@link Ledger#OPERATOR} or a bank's name
    */
   LeaderReply answer(String asker, boolean operator, LeaderRequest request) {
     if (!operator
@@ -49,7 +49,7 @@ final class RequestHandler {
       case START -> reply.addRuns(live(known(lead.write(command.setStart(request.getStart())))));
       case WATCH_RUN -> withList(reply, watchRun(request.getWatchRun()));
       case RESULT -> result(request.getResult()).ifPresent(run -> withList(reply, run));
-      case CANCEL -> reply.addRuns(cancel(request.getCancel(), asker));
+      case CANCEL -> reply.addRuns(cancel(request.getCancel(), asker, operator));
       case RUNS -> {
         lead.catchUp();
         lead.history.runs(limit(request.getRuns())).forEach(run -> reply.addRuns(live(run)));
@@ -104,7 +104,7 @@ final class RequestHandler {
 
   private Optional<RunRecord> result(long run) {
     lead.catchUp();
-    return run == 0 ? lead.history.latestCommitted() : Optional.of(ledger.run(run));
+    return run == 0 ? lead.history.latest() : Optional.of(ledger.run(run));
   }
 
   private RunRecord watchRun(long id) {
@@ -113,7 +113,8 @@ final class RequestHandler {
     RunRecord run = ledger.run(id);
     if (run.getStatus() != RunRecord.Status.RUNNING) {
       // Whoever is told that a run has ended will next look for it at a bank.
-      lead.changed.until(() -> leader.isCopied(run.getRevision()), COPY_WAIT);
+      long revision = lead.history.revision();
+      lead.changed.until(() -> leader.isCopied(revision), COPY_WAIT);
     }
     return run;
   }
@@ -127,9 +128,12 @@ final class RequestHandler {
     return ledger.snapshot(version);
   }
 
-  private RunRecord cancel(long id, String asker) {
-    known(id);
-    String by = asker.equals(OPERATOR) ? "The operator" : asker;
+  private RunRecord cancel(long id, String asker, boolean operator) {
+    String starter = known(id).getRequestedBy();
+    if (!operator && !asker.equals(starter)) {
+      throw new Refusal("Only the operator, or the bank that started a run, may cancel it.");
+    }
+    String by = operator ? "The operator" : asker;
     leader
         .driver(id)
         .ifPresent(
@@ -154,6 +158,7 @@ final class RequestHandler {
         .addAllBanks(ledger.banks())
         .addAllUnreachable(leader.unreachable())
         .setSettings(ledger.settings())
+        .setStatus(lead.history.status())
         .addAllRunning(lead.history.running().stream().map(this::live).toList())
         .build();
   }

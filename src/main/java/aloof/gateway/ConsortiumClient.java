@@ -149,7 +149,7 @@ public final class ConsortiumClient {
     return result(ask(request().setResult(run)));
   }
 
-  /** The run that was committed last. */
+  /** The latest list: the first standing question's, on the highest snapshot. */
   public Optional<RunResult> latest() {
     LeaderReply reply = ask(request().setResult(0));
     return reply.getRunsCount() == 0 ? Optional.empty() : Optional.of(result(reply));

@@ -85,7 +85,7 @@ public final class Gateway {
     this.log = log;
     this.scheduler = scheduler;
     Signal changed = new Signal(scheduler);
-    HistoryCopy copy = new HistoryCopy(changed);
+    HistoryCopy copy = new HistoryCopy(log, changed);
     log.register(copy);
     history = copy.history();
     privacy = new Privacy(log, history, config.disclosureCap(), config.indexFolder(), scheduler);
@@ -127,6 +127,11 @@ public final class Gateway {
     return uplink.linked();
   }
 
+  /** Why the bank has no link, as far as this member can tell, or the empty string. */
+  public String linkTrouble() {
+    return uplink.trouble();
+  }
+
   /** Whether any member of this bank does, or did a moment ago. Blocks for 300 ms at most. */
   public boolean bankLinked() {
     return linked() || linkWatch.anyLinked();
@@ -142,7 +147,7 @@ public final class Gateway {
   }
 
   public Optional<RunResult> latest() {
-    return history.latestCommitted().map(this::withList);
+    return history.latest().map(this::withList);
   }
 
   private RunResult withList(RunRecord run) {

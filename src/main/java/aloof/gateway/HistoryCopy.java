@@ -1,20 +1,25 @@
 package aloof.gateway;
 
 import aloof.ledger.History;
+import aloof.ledger.Ledger;
 import aloof.ledger.Stored;
 import aloof.model.Refusal;
 import aloof.proto.CopiedHistory;
 import aloof.proto.HistoryPage;
+import aloof.raft.ReplicatedLog;
 import aloof.raft.StateMachine;
 import aloof.task.Signal;
 import com.google.protobuf.ByteString;
 
 /** A bank's copy of the ledger's history, kept in the bank's own log. */
 final class HistoryCopy implements StateMachine {
-  private final History history = new History();
+  private static final String NAME = "history";
+
+  private final History history;
   private final Signal changed;
 
-  HistoryCopy(Signal changed) {
+  HistoryCopy(ReplicatedLog log, Signal changed) {
+    history = new History(log.files(NAME));
     this.changed = changed;
   }
 
@@ -23,26 +28,26 @@ final class HistoryCopy implements StateMachine {
   }
 
   static ByteString command(HistoryPage page) {
-    return CopiedHistory.newBuilder().setFormat(Stored.FORMAT).setPage(page).build().toByteString();
+    return CopiedHistory.newBuilder().setFormat(Ledger.FORMAT).setPage(page).build().toByteString();
   }
 
-  private static HistoryPage page(ByteString bytes) {
+  private static CopiedHistory parse(ByteString bytes) {
     CopiedHistory copied = Stored.parse(CopiedHistory.parser(), bytes);
-    Stored.checkFormat(copied.getFormat());
+    Ledger.checkFormat(copied.getFormat());
     if (!copied.hasPage()) {
       throw StateMachine.unknownCommand();
     }
-    return copied.getPage();
+    return copied;
   }
 
   @Override
   public String name() {
-    return "history";
+    return NAME;
   }
 
   @Override
   public ByteString apply(long index, ByteString command) {
-    HistoryPage page = page(command);
+    HistoryPage page = parse(command).getPage();
     if (history.ledgerId() != 0 && history.ledgerId() != page.getLedgerId()) {
       throw new Refusal("This bank holds the history of another ledger.");
     }
@@ -53,12 +58,18 @@ final class HistoryCopy implements StateMachine {
 
   @Override
   public ByteString save() {
-    return command(history.page(0, Long.MAX_VALUE));
+    return CopiedHistory.newBuilder()
+        .setFormat(Ledger.FORMAT)
+        .setPage(history.saveRecent())
+        .setIndex(history.saveIndex())
+        .build()
+        .toByteString();
   }
 
   @Override
   public void restore(ByteString saved) {
-    history.replace(page(saved));
+    CopiedHistory copied = parse(saved);
+    history.restore(copied.getPage(), copied.getIndex());
     changed.fire();
   }
 }

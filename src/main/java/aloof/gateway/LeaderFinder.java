@@ -5,13 +5,11 @@ import aloof.proto.LeaderReply;
 import aloof.proto.LeaderRequest;
 import aloof.rpc.Method;
 import aloof.rpc.Network;
+import aloof.task.Failover;
 import aloof.task.Scheduler;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
-import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -52,60 +50,72 @@ final class LeaderFinder {
    */
   LeaderReply ask(
       Supplier<LeaderRequest> request, Duration silence, Duration limit, Consumer<String> notices) {
-    boolean noticed = false;
-    long began = scheduler.nanos();
-    long heard = began;
     String favorite = answeredLast;
-    Map<String, CompletableFuture<LeaderReply>> calls = new TreeMap<>();
-    Map<String, Long> retryAt = new TreeMap<>();
-    while (true) {
-      long now = scheduler.nanos();
-      for (String address : addresses) {
-        CompletableFuture<LeaderReply> call = calls.get(address);
-        if (call != null && call.isDone()) {
-          calls.remove(address);
-          Optional<LeaderReply> reply = outcome(call);
-          if (reply.isPresent() && !reply.get().getNotLeading()) {
-            answeredLast = address;
-            return reply.get();
-          }
-          heard = reply.isPresent() ? now : heard;
-          favorite = "";
-          retryAt.put(address, now + RETRY.toNanos());
-        }
+    List<String> order =
+        addresses.stream().sorted(Comparator.comparing(a -> !a.equals(favorite))).toList();
+    Wait wait = new Wait(silence, limit, notices);
+    Answer answer =
+        new Failover<>(
+                scheduler, () -> order, favorite.isEmpty() ? Duration.ZERO : HEAD_START, RETRY)
+            .ask(
+                address ->
+                    network
+                        .call(address, method, request.get(), CALL_TIMEOUT)
+                        .thenApply(reply -> new Answer(address, wait.hear(reply))),
+                _ -> wait.check());
+    answeredLast = answer.address();
+    return answer.reply();
+  }
+
+  private record Answer(String address, LeaderReply reply) {}
+
+  /** How long one request has waited, and what the peers that can't answer it have said. */
+  private final class Wait {
+    private final Duration silence;
+    private final Duration limit;
+    private final Consumer<String> notices;
+    private final long began = scheduler.nanos();
+    private volatile long coordinatorHeardAt = began;
+    private volatile long troubleHeardAt = began;
+    private volatile String trouble = "";
+    private boolean noticed;
+
+    Wait(Duration silence, Duration limit, Consumer<String> notices) {
+      this.silence = silence;
+      this.limit = limit;
+      this.notices = notices;
+    }
+
+    LeaderReply hear(LeaderReply reply) {
+      if (!reply.getNotLeading()) {
+        return reply;
       }
-      boolean someAnswer = heard != began && now - heard < CALL_TIMEOUT.toNanos();
-      if (now - heard > silence.toNanos() || now - began > limit.toNanos()) {
-        throw new Unavailable(trouble(someAnswer));
+      if (!reply.hasLinkTrouble()) {
+        coordinatorHeardAt = scheduler.nanos();
+      }
+      String said = reply.hasLinkTrouble() ? reply.getLinkTrouble() : Uplink.NO_LEADER;
+      if (!said.isEmpty()) {
+        trouble = said;
+        troubleHeardAt = scheduler.nanos();
+      }
+      throw new Unavailable(said);
+    }
+
+    void check() {
+      long now = scheduler.nanos();
+      if (now - coordinatorHeardAt > silence.toNanos() || now - began > limit.toNanos()) {
+        throw new Unavailable(reason());
       }
       if (!noticed && now - began > NOTICE_AFTER.toNanos()) {
         noticed = true;
-        notices.accept(trouble(someAnswer) + " Waiting.");
+        notices.accept(reason() + " Waiting.");
       }
-      boolean everyone = favorite.isEmpty() || now - began > HEAD_START.toNanos();
-      for (String address : addresses) {
-        if ((everyone || address.equals(favorite))
-            && !calls.containsKey(address)
-            && now - retryAt.getOrDefault(address, now) >= 0) {
-          calls.put(address, network.call(address, method, request.get(), CALL_TIMEOUT));
-        }
-      }
-      scheduler.await(
-          CompletableFuture.anyOf(calls.values().toArray(CompletableFuture<?>[]::new)), RETRY);
     }
-  }
 
-  private String trouble(boolean someAnswer) {
-    return someAnswer
-        ? "The coordinators have no leader: most of them must be up and reach each other."
-        : "No coordinator can be reached through " + String.join(", ", addresses) + ".";
-  }
-
-  private Optional<LeaderReply> outcome(CompletableFuture<LeaderReply> call) {
-    try {
-      return Optional.of(scheduler.join(call));
-    } catch (Unavailable e) {
-      return Optional.empty();
+    private String reason() {
+      return !trouble.isEmpty() && scheduler.nanos() - troubleHeardAt < CALL_TIMEOUT.toNanos()
+          ? trouble
+          : "No coordinator can be reached through " + String.join(", ", addresses) + ".";
     }
   }
 }

@@ -13,6 +13,7 @@ import aloof.proto.RunRecord;
 import aloof.proto.SyncReply;
 import aloof.proto.SyncRequest;
 import aloof.proto.ToBank;
+import aloof.raft.FeatureLevel;
 import aloof.raft.ReplicatedLog;
 import aloof.solve.gateway.BankSolver;
 import aloof.storage.catalog.Bank;
@@ -94,7 +95,12 @@ final class RunHost {
     var copied =
         scheduler.fork(
             "copy history",
-            () -> log.submit(copy, HistoryCopy.command(request.getPage()), WRITE_TIMEOUT));
+            () ->
+                log.submit(
+                    copy,
+                    FeatureLevel.SECOND,
+                    HistoryCopy.command(request.getPage()),
+                    WRITE_TIMEOUT));
     SyncReply.Builder reply = SyncReply.newBuilder();
     request.getPinList().forEach(snapshot -> reply.addPositions(bank.pin(snapshot)));
     scheduler.join(copied);

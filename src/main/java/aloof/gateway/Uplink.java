@@ -19,8 +19,8 @@ import java.io.UncheckedIOException;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +30,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class Uplink {
   private static final System.Logger LOG = System.getLogger("aloof.gateway");
+  static final String NO_LEADER =
+      "The coordinators have no leader: most of them must be up and reach each other.";
+
   private static final Duration TERM_CHECK = Duration.ofMillis(100);
   private static final Duration REDIAL = Duration.ofMillis(400);
   private static final Duration REDIAL_AFTER_REFUSAL = Duration.ofSeconds(10);
@@ -44,6 +47,12 @@ final class Uplink {
   private final Consumer<Crossing> tap;
   private final Signal changed;
   private volatile @Nullable Connection current;
+
+  /** While this member dials: its latest try at each coordinator. */
+  private final Map<String, Connection> tries = new ConcurrentSkipListMap<>();
+
+  /** Why each coordinator turned this bank away, the last time that one of its tries ended. */
+  private final Map<String, String> refusals = new ConcurrentSkipListMap<>();
 
   Uplink(
       Gateway.Config config,
@@ -69,11 +78,32 @@ final class Uplink {
     return current != null;
   }
 
+  /** Why the bank has no link. Empty if it has one, or if only the member that leads can tell. */
+  String trouble() {
+    if (linked()) {
+      return "";
+    }
+    if (log.leaderTerm() == 0) {
+      return log.leader().isPresent()
+          ? ""
+          : "The gateways of %s have no quorum: most of them must be up and reach each other, and after a restart all of them."
+              .formatted(config.bank());
+    }
+    return refusals.values().stream()
+        .findFirst()
+        .map(reason -> "The coordinators refuse " + config.bank() + ": " + reason)
+        .orElseGet(
+            () ->
+                tries.values().stream().anyMatch(Connection::isHeld)
+                    ? NO_LEADER
+                    : config.bank() + " can reach no coordinator.");
+  }
+
   /** Passes a request of the bank's staff to the leading coordinator. */
   LeaderReply ask(LeaderRequest request) {
     Connection connection = current;
     if (connection == null) {
-      throw new Unavailable(config.bank() + " has no link to the coordinators.");
+      return LeaderReply.newBuilder().setNotLeading(true).setLinkTrouble(trouble()).build();
     }
     ToBank answer =
         scheduler.join(connection.calls.make(call -> connection.egress.request(call, request)));
@@ -106,7 +136,7 @@ final class Uplink {
 
   /** Null if this member stops leading first. */
   private @Nullable Connection connect(long term) {
-    Map<String, Connection> tries = new TreeMap<>();
+
     try {
       while (log.leaderTerm() == term) {
         CompletableFuture<Void> change = changed.next();
@@ -114,6 +144,9 @@ final class Uplink {
           Connection tried = tries.get(address);
           if (tried != null && tried.welcomed && !tried.isClosed()) {
             return tries.remove(address);
+          }
+          if (tried != null && tried.isClosed()) {
+            tried.noteEnd();
           }
           if (tried == null || (tried.isClosed() && scheduler.nanos() - tried.redialAt >= 0)) {
             Connection fresh = new Connection(address);
@@ -126,6 +159,8 @@ final class Uplink {
       return null;
     } finally {
       tries.values().forEach(tried -> tried.link.close());
+      tries.clear();
+      refusals.clear();
     }
   }
 
@@ -140,6 +175,7 @@ final class Uplink {
     final Egress egress;
     volatile long redialAt = scheduler.nanos() + REDIAL.toNanos();
     volatile boolean welcomed;
+    volatile String refusal = "";
 
     Connection(String address) {
       this.address = address;
@@ -152,6 +188,19 @@ final class Uplink {
 
     boolean isClosed() {
       return link.closed().isDone();
+    }
+
+    /** Whether a coordinator has the hello, and waits to be elected before it answers. */
+    boolean isHeld() {
+      return !isClosed() && link.bytesReceived() > 0;
+    }
+
+    void noteEnd() {
+      if (!refusal.isEmpty()) {
+        refusals.put(address, refusal);
+      } else {
+        refusals.remove(address);
+      }
     }
 
     void hello(long term) {
@@ -186,6 +235,7 @@ final class Uplink {
         welcomed = true;
         changed.fire();
       } else if (!welcomed) {
+        refusal = message.getRefusal();
         giveUp("The coordinator at " + address + " refused this bank: " + message.getRefusal());
       } else if (message.hasSync() || message.hasSolve()) {
         accounts.begin(message.getSync().getPage().getRunsList());

@@ -1,14 +1,25 @@
 package aloof.ledger;
 
+import static aloof.ledger.Records.append;
+import static aloof.ledger.Records.covers;
+import static aloof.ledger.Records.isSettled;
+import static aloof.ledger.Records.records;
+import static aloof.ledger.Records.revisionOf;
+
 import aloof.model.Entry;
+import aloof.proto.ConsortiumStatus;
+import aloof.proto.HistoryIndex;
 import aloof.proto.HistoryPage;
 import aloof.proto.PackedList;
 import aloof.proto.Question;
 import aloof.proto.RunRecord;
 import aloof.proto.SnapshotRecord;
+import aloof.proto.StandingQuestion;
+import aloof.raft.BulkFiles;
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
-import java.util.HashMap;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -16,26 +27,38 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Runs, snapshots and committed lists. The ledger holds the original and each bank a copy. Every
- * change raises the revision, so a copy catches up by taking the pages after its own. Thread-safe.
+ * change raises the revision, so a copy catches up by taking the pages after its own.
+ *
+ * <p>Memory holds the records that may still change and the newest of the others. The rest are in
+ * the {@link HistoryArchive}, and each distinct list is a bulk file. Thread-safe.
  */
 public final class History {
+  /** The records in a file of the archive. At least as many settled ones stay in memory. */
+  static final int ARCHIVED_AT_ONCE = 64;
+
+  private final BulkFiles files;
+  private final HistoryArchive archive;
   private final NavigableMap<Long, RunRecord> runs = new TreeMap<>();
-  private final NavigableMap<Long, RunRecord> running = new TreeMap<>();
   private final NavigableMap<Long, SnapshotRecord> snapshots = new TreeMap<>();
-  private final NavigableMap<Long, SnapshotRecord> kept = new TreeMap<>();
+
+  /** Those runs and snapshots, and the status. */
   private final NavigableMap<Long, Message> byRevision = new TreeMap<>();
 
-  /** Serialized, because years of lists stay in memory. Equal lists are held once. */
-  private final Map<String, ByteString> lists = new HashMap<>();
-
-  private @Nullable RunRecord latestCommitted;
+  private ConsortiumStatus status = ConsortiumStatus.getDefaultInstance();
+  private RunRecord operatorsNewest = RunRecord.getDefaultInstance();
   private long ledgerId;
   private long revision;
+
+  public History(BulkFiles files) {
+    this.files = files;
+    archive = new HistoryArchive(files);
+  }
 
   /** A question without an audit's suspects, which only a running run's record holds. */
   public static Question brief(Question question) {
@@ -53,39 +76,107 @@ public final class History {
     return revision;
   }
 
+  public synchronized ConsortiumStatus status() {
+    return status;
+  }
+
+  /** Never empty. See {@link StandingQuestions}. */
+  public synchronized List<StandingQuestion> standing() {
+    // A history that release 0.1.0 stored has no status until a coordinator leads.
+    return status.getStandingCount() > 0
+        ? status.getStandingList()
+        : List.of(StandingQuestions.unscheduled(this));
+  }
+
+  /**
+   * Whether a run asks a standing question, on any snapshot and by any method. An audit doesn't.
+   */
+  public boolean isStanding(Question question) {
+    return !AuditRules.isAudit(question) && standing().contains(StandingQuestions.of(question));
+  }
+
+  /** The run of the latest list: the first standing question's, on the highest snapshot. */
+  public synchronized Optional<RunRecord> latest() {
+    return committed(standing().getFirst(), Long.MAX_VALUE);
+  }
+
+  /** The newest run that committed the question on the highest snapshot up to this one. */
+  public synchronized Optional<RunRecord> committed(StandingQuestion question, long upToSnapshot) {
+    TreeSet<RunRecord> found =
+        new TreeSet<>(
+            Comparator.comparingLong((RunRecord run) -> run.getQuestion().getSnapshot())
+                .thenComparingLong(RunRecord::getRevision));
+    LongSupplier better = () -> found.isEmpty() ? 0 : found.last().getQuestion().getSnapshot() + 1;
+    Stream.concat(runs.values().stream(), archive.withLists(question, better, upToSnapshot))
+        .filter(run -> answers(run, question) && run.getQuestion().getSnapshot() <= upToSnapshot)
+        .forEach(found::add);
+    return Optional.ofNullable(found.pollLast());
+  }
+
+  synchronized boolean hasList(StandingQuestion question) {
+    return archive.hasList(question)
+        || runs.values().stream().anyMatch(run -> answers(run, question));
+  }
+
+  private static boolean answers(RunRecord run, StandingQuestion question) {
+    return run.getStatus() == RunRecord.Status.COMMITTED
+        && StandingQuestions.of(run.getQuestion()).equals(question);
+  }
+
+  synchronized Optional<RunRecord> operatorsNewest() {
+    return Optional.of(operatorsNewest).filter(RunRecord::hasQuestion);
+  }
+
+  /**
+   * The last attempt at a latest list that has ended, with a list or without. Reruns of older
+   * snapshots don't count, nor do other questions, except the operator's while there is no
+   * schedule.
+   */
+  public synchronized Optional<RunRecord> lastEnded() {
+    Optional<RunRecord> latest = latest();
+    long listed = latest.map(run -> run.getQuestion().getSnapshot()).orElse(0L);
+    StandingQuestion nightly = standing().getFirst();
+    boolean mayChange = !status.getScheduled() && !hasList(StandingQuestions.USUAL);
+    return runs.values().stream()
+        .filter(run -> run.getStatus() != RunRecord.Status.RUNNING && !run.getQuestion().hasAudit())
+        .filter(run -> run.getQuestion().getSnapshot() >= listed)
+        .filter(
+            run ->
+                StandingQuestions.of(run.getQuestion()).equals(nightly)
+                    || (mayChange && run.getRequestedBy().equals(Ledger.OPERATOR)))
+        .max(Comparator.comparingLong(RunRecord::getRevision))
+        .or(() -> latest);
+  }
+
   public synchronized Optional<RunRecord> run(long run) {
-    return Optional.ofNullable(runs.get(run));
+    return Optional.ofNullable(runs.get(run)).or(() -> archive.run(run));
+  }
+
+  synchronized Optional<RunRecord> runWithKey(String key) {
+    return Stream.concat(
+            runs.values().stream(),
+            archive.withKey(key).flatMap(page -> page.getRunsList().stream()))
+        .filter(run -> run.getKey().equals(key))
+        .findFirst();
   }
 
   /** Newest first. */
   public synchronized List<RunRecord> runs(int limit) {
-    return runs.descendingMap().values().stream().limit(limit).toList();
+    return newest(runs.keySet(), archive.runIds(), limit).flatMap(id -> run(id).stream()).toList();
+  }
+
+  private static Stream<Long> newest(Set<Long> recent, Stream<Long> archived, int limit) {
+    return Stream.concat(archived, recent.stream()).sorted(Comparator.reverseOrder()).limit(limit);
   }
 
   /** Oldest first. */
   public synchronized List<RunRecord> running() {
-    return List.copyOf(running.values());
+    return runs.values().stream().filter(run -> !isSettled(run)).toList();
   }
 
   public synchronized boolean isRunning(long run) {
-    return running.containsKey(run);
-  }
-
-  /** The run that was committed last. */
-  public synchronized Optional<RunRecord> latestCommitted() {
-    return Optional.ofNullable(latestCommitted);
-  }
-
-  /** The run that ended last, with a list or without. Audits don't count. */
-  public synchronized Optional<RunRecord> lastEnded() {
-    for (Message change : byRevision.descendingMap().values()) {
-      if (change instanceof RunRecord run
-          && run.getStatus() != RunRecord.Status.RUNNING
-          && !run.getQuestion().hasAudit()) {
-        return Optional.of(run);
-      }
-    }
-    return Optional.empty();
+    RunRecord recent = runs.get(run);
+    return recent != null && !isSettled(recent);
   }
 
   /** Empty unless the run is committed. */
@@ -97,49 +188,77 @@ public final class History {
     return Stored.parse(PackedList.parser(), storedList(run));
   }
 
-  private synchronized ByteString storedList(RunRecord run) {
-    return lists.getOrDefault(run.getDigest(), ByteString.EMPTY);
+  private ByteString storedList(RunRecord run) {
+    return run.getDigest().isEmpty()
+        ? ByteString.EMPTY
+        : files.read(listName(run.getDigest())).orElseThrow();
+  }
+
+  private static String listName(String digest) {
+    return "list-" + digest;
   }
 
   public synchronized Optional<SnapshotRecord> snapshot(long version) {
-    return Optional.ofNullable(snapshots.get(version));
+    return Optional.ofNullable(snapshots.get(version)).or(() -> archive.snapshot(version));
+  }
+
+  synchronized Optional<SnapshotRecord> snapshotWithKey(String key) {
+    return Stream.concat(
+            snapshots.values().stream(),
+            archive.withKey(key).flatMap(page -> page.getSnapshotsList().stream()))
+        .filter(snapshot -> snapshot.getKey().equals(key))
+        .findFirst();
   }
 
   /** Newest first. */
   public synchronized List<SnapshotRecord> snapshots(int limit) {
-    return snapshots.descendingMap().values().stream().limit(limit).toList();
+    return newest(snapshots.keySet(), archive.snapshotVersions(), limit)
+        .flatMap(version -> snapshot(version).stream())
+        .toList();
   }
 
   /** The snapshots that are being cut, or that are ready, oldest first. */
   public synchronized List<SnapshotRecord> kept(SnapshotRecord.State state) {
-    return kept.values().stream().filter(snapshot -> snapshot.getState() == state).toList();
+    return snapshots.values().stream().filter(snapshot -> snapshot.getState() == state).toList();
   }
 
   /** Whether the snapshot is known to be abandoned or retired. */
   public synchronized boolean isGone(long version) {
-    return snapshots.containsKey(version) && !kept.containsKey(version);
+    SnapshotRecord snapshot = snapshots.get(version);
+    return snapshot == null ? archive.hasSnapshot(version) : isSettled(snapshot);
   }
 
-  /** The changes after a revision, ending with the one that passes {@code maxBytes}. */
-  public synchronized HistoryPage page(long after, long maxBytes) {
+  /**
+   * The changes after a revision, ending with the one that passes {@code maxBytes}. A bank gets
+   * only the runs and snapshots that cover it, so one that joins learns nothing of earlier lists.
+   */
+  public synchronized HistoryPage page(String bank, long after, long maxBytes) {
     HistoryPage.Builder page =
         HistoryPage.newBuilder().setLedgerId(ledgerId).setAfter(after).setRevision(after);
+    Iterable<Message> archived =
+        Iterables.concat(
+            Iterables.transform(
+                archive.after(after), old -> records(old).tailMap(after, false).values()));
     Set<String> digests = new HashSet<>();
     long bytes = 0;
-    for (var change : byRevision.tailMap(after, false).entrySet()) {
+    for (Message change :
+        Iterables.mergeSorted(
+            List.of(archived, byRevision.tailMap(after, false).values()),
+            Comparator.comparingLong(Records::revisionOf))) {
       if (bytes > maxBytes) {
         break;
       }
-      page.setRevision(change.getKey());
-      bytes += change.getValue().getSerializedSize();
-      if (change.getValue() instanceof RunRecord run) {
-        page.addRuns(run);
-        if (!run.getDigest().isEmpty() && digests.add(run.getDigest())) {
-          page.addListsBuilder().setDigest(run.getDigest()).setPacked(storedList(run));
-          bytes += storedList(run).size();
+      page.setRevision(revisionOf(change));
+      if (covers(change, bank)) {
+        append(page, change);
+        bytes += change.getSerializedSize();
+        if (change instanceof RunRecord run
+            && !run.getDigest().isEmpty()
+            && digests.add(run.getDigest())) {
+          ByteString list = storedList(run);
+          page.addListsBuilder().setDigest(run.getDigest()).setPacked(list);
+          bytes += list.size();
         }
-      } else {
-        page.addSnapshots((SnapshotRecord) change.getValue());
       }
     }
     return page.build();
@@ -153,14 +272,23 @@ public final class History {
 
   public synchronized void change(RunRecord.Builder run) {
     put(run.setRevision(++revision).build());
+    archiveOldest();
   }
 
   public synchronized void change(SnapshotRecord.Builder snapshot) {
     put(snapshot.setRevision(++revision).build());
+    archiveOldest();
+  }
+
+  /** Does nothing if the status is the same already. */
+  synchronized void change(ConsortiumStatus.Builder next) {
+    if (!next.setRevision(status.getRevision()).build().equals(status)) {
+      put(next.setRevision(++revision).build());
+    }
   }
 
   public synchronized void commit(RunRecord.Builder run, PackedList list) {
-    lists.putIfAbsent(run.getDigest(), list.toByteString());
+    putList(run.getDigest(), list.toByteString());
     change(run);
   }
 
@@ -170,46 +298,78 @@ public final class History {
       return;
     }
     ledgerId = page.getLedgerId();
-    page.getListsList().forEach(list -> lists.putIfAbsent(list.getDigest(), list.getPacked()));
-    page.getRunsList().forEach(this::put);
-    page.getSnapshotsList().forEach(this::put);
+    page.getListsList().forEach(list -> putList(list.getDigest(), list.getPacked()));
+    // What the page repeats may be in the archive by now.
+    records(page).tailMap(revision, false).values().forEach(this::put);
     revision = page.getRevision();
+    archiveOldest();
   }
 
-  public synchronized void replace(HistoryPage whole) {
-    Stream.of(runs, running, snapshots, kept, byRevision, lists).forEach(Map::clear);
-    latestCommitted = null;
+  /** With {@link #saveIndex} and the bulk files, the whole history. */
+  public synchronized HistoryPage saveRecent() {
+    var page = HistoryPage.newBuilder().setLedgerId(ledgerId).setRevision(revision);
+    byRevision.values().forEach(record -> append(page, record));
+    return page.build();
+  }
+
+  public synchronized HistoryIndex saveIndex() {
+    return HistoryIndex.newBuilder()
+        .addAllArchive(archive.index())
+        .setOperatorsNewest(operatorsNewest)
+        .build();
+  }
+
+  /**
+   * Release 0.1.0 saved no index, and a page with all records and lists, which move to files here.
+   */
+  public synchronized void restore(HistoryPage recent, HistoryIndex index) {
+    Stream.of(runs, snapshots, byRevision).forEach(Map::clear);
+    archive.restore(index.getArchiveList());
+    status = ConsortiumStatus.getDefaultInstance();
+    operatorsNewest = index.getOperatorsNewest();
     revision = 0;
-    merge(whole);
+    merge(recent);
   }
 
-  private void put(RunRecord run) {
-    long id = run.getQuestion().getRun();
-    RunRecord old = runs.put(id, run);
-    if (old != null) {
-      byRevision.remove(old.getRevision());
-    }
-    byRevision.put(run.getRevision(), run);
-    if (run.getStatus() == RunRecord.Status.RUNNING) {
-      running.put(id, run);
-    } else {
-      running.remove(id);
-    }
-    if (run.getStatus() == RunRecord.Status.COMMITTED
-        && (latestCommitted == null || latestCommitted.getRevision() < run.getRevision())) {
-      latestCommitted = run;
+  private void putList(String digest, ByteString packed) {
+    if (!files.contains(listName(digest))) {
+      files.put(listName(digest), packed);
     }
   }
 
-  private void put(SnapshotRecord snapshot) {
-    SnapshotRecord old = snapshots.put(snapshot.getVersion(), snapshot);
+  private void put(Message record) {
+    Message old =
+        switch (record) {
+          case RunRecord run -> runs.put(run.getQuestion().getRun(), run);
+          case SnapshotRecord snapshot -> snapshots.put(snapshot.getVersion(), snapshot);
+          default -> status;
+        };
     if (old != null) {
-      byRevision.remove(old.getRevision());
+      byRevision.remove(revisionOf(old));
     }
-    byRevision.put(snapshot.getRevision(), snapshot);
-    switch (snapshot.getState()) {
-      case CUTTING, READY -> kept.put(snapshot.getVersion(), snapshot);
-      default -> kept.remove(snapshot.getVersion());
+    byRevision.put(revisionOf(record), record);
+    if (record instanceof ConsortiumStatus next) {
+      status = next;
+    } else if (record instanceof RunRecord run
+        && run.getStatus() == RunRecord.Status.COMMITTED
+        && run.getRequestedBy().equals(Ledger.OPERATOR)
+        && run.getRevision() > operatorsNewest.getRevision()) {
+      operatorsNewest = run;
+    }
+  }
+
+  /** The files depend only on the order in which records settled, so all members make the same. */
+  private void archiveOldest() {
+    List<Message> settled = byRevision.values().stream().filter(Records::isSettled).toList();
+    for (int from = 0; from + 2 * ARCHIVED_AT_ONCE <= settled.size(); from += ARCHIVED_AT_ONCE) {
+      HistoryPage.Builder page = HistoryPage.newBuilder();
+      for (Message record : settled.subList(from, from + ARCHIVED_AT_ONCE)) {
+        append(page.setRevision(revisionOf(record)), record);
+        byRevision.remove(revisionOf(record));
+      }
+      page.getRunsList().forEach(run -> runs.remove(run.getQuestion().getRun()));
+      page.getSnapshotsList().forEach(snapshot -> snapshots.remove(snapshot.getVersion()));
+      archive.add(page.build());
     }
   }
 }

@@ -6,6 +6,7 @@ import aloof.model.Refusal;
 import aloof.model.Schema;
 import aloof.proto.BankTally;
 import aloof.proto.ChangeSettings;
+import aloof.proto.ConsortiumStatus;
 import aloof.proto.CutSnapshot;
 import aloof.proto.LedgerCommand;
 import aloof.proto.LedgerSettings;
@@ -19,6 +20,7 @@ import aloof.proto.SchemaMessage;
 import aloof.proto.SnapshotRecord;
 import aloof.proto.SnapshotRecord.State;
 import aloof.proto.StartRun;
+import aloof.raft.BulkFiles;
 import aloof.raft.StateMachine;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
@@ -26,7 +28,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -44,39 +45,41 @@ import java.util.stream.Stream;
  */
 public final class Ledger implements StateMachine {
   public static final String DEPOSED = "Another coordinator has taken the lead.";
+  public static final String NAME = "ledger";
+
+  /** Who asked for a run, if no bank did. */
+  public static final String OPERATOR = "operator";
+
+  public static final String SCHEDULE = "schedule";
+
+  /** Of commands and saved states, the ledger's and its copies'. Release 0.1.0 wrote format 1. */
+  public static final int FORMAT = 2;
+
   static final Duration DEFAULT_RETENTION = Duration.ofDays(30);
   static final int MAX_RUNNING = 64;
   static final int MAX_KEY_CHARS = 200;
   private static final int SETTINGS_KEYS_KEPT = 100;
-
-  /** What decides a list. The method, batch and timing don't. */
-  private record Asked(long snapshot, int top, int neighbors) {
-    Asked(Question question) {
-      this(question.getSnapshot(), question.getTop(), question.getNeighbors());
-    }
-  }
 
   /** What a new leader resumes a run from. */
   public record Saved(int round, List<Entry> best, RunTally tally) {
     static final Saved NOTHING = new Saved(0, List.of(), RunTally.getDefaultInstance());
   }
 
-  private final History history = new History();
+  private final History history;
   private final Runnable changed;
 
   // Guarded by this.
   private final Set<String> banks = new TreeSet<>();
   private final Map<Long, Saved> saved = new TreeMap<>();
   private final List<String> settingsKeys = new ArrayList<>();
-  private final Map<String, Long> runsByKey = new HashMap<>();
-  private final Map<String, Long> snapshotsByKey = new HashMap<>();
-  private final Map<Asked, String> digests = new HashMap<>();
+
   private SchemaMessage schema = SchemaMessage.getDefaultInstance();
   private LedgerSettings settings =
       LedgerSettings.newBuilder().setRetentionMillis(DEFAULT_RETENTION.toMillis()).build();
   private long term;
 
-  public Ledger(Runnable changed) {
+  public Ledger(BulkFiles files, Runnable changed) {
+    history = new History(files);
     this.changed = changed;
   }
 
@@ -112,20 +115,42 @@ public final class Ledger implements StateMachine {
 
   @Override
   public String name() {
-    return "ledger";
+    return NAME;
   }
 
   /** Returns, in eight bytes, the number of the run or snapshot that the command made, or 0. */
   @Override
   public ByteString apply(long index, ByteString bytes) {
     LedgerCommand command = Stored.parse(LedgerCommand.parser(), bytes);
-    Stored.checkFormat(command.getFormat());
-    long number = apply(command);
+    checkFormat(command.getFormat());
+    long number = applyWhole(command);
     changed.run();
     return ByteString.copyFrom(Longs.toByteArray(number));
   }
 
-  private synchronized long apply(LedgerCommand command) {
+  public static void checkFormat(int format) {
+    if (format < 1 || format > FORMAT) {
+      throw new IllegalStateException(
+          "This release can't read format " + format + " of the ledger.");
+    }
+  }
+
+  /** The history's readers see all of a command's changes or none. */
+  private synchronized long applyWhole(LedgerCommand command) {
+    synchronized (history) {
+      long number = apply(command);
+      // A command of format 1 must replay to the revision that the banks' copies have from it.
+      if (command.getFormat() > 1) {
+        history.change(
+            ConsortiumStatus.newBuilder()
+                .addAllStanding(StandingQuestions.of(settings, history))
+                .setScheduled(settings.hasSchedule()));
+      }
+      return number;
+    }
+  }
+
+  private long apply(LedgerCommand command) {
     if (command.hasLead() ? command.getTerm() < term : command.getTerm() != term) {
       throw new Refusal(DEPOSED);
     }
@@ -170,8 +195,10 @@ public final class Ledger implements StateMachine {
 
   private long cut(CutSnapshot cut, String requestedBy, long now) {
     String key = scoped(requestedBy, cut.getKey());
-    return snapshotsByKey.computeIfAbsent(
-        key, _ -> newSnapshot(key, now, now + cut.getDeadlineMillis()));
+    return history
+        .snapshotWithKey(key)
+        .map(SnapshotRecord::getVersion)
+        .orElseGet(() -> newSnapshot(key, now, now + cut.getDeadlineMillis()));
   }
 
   private long newSnapshot(String key, long now, long deadline) {
@@ -236,9 +263,9 @@ public final class Ledger implements StateMachine {
   private long start(StartRun start, String requestedBy, long now) {
     String key = scoped(requestedBy, start.getKey());
     Question question = start.getQuestion().toBuilder().clearRun().build();
-    Long earlier = runsByKey.get(key);
-    if (earlier != null) {
-      RunRecord run = run(earlier);
+    RunRecord run = history.runWithKey(key).orElse(null);
+    if (run != null) {
+      long earlier = run.getQuestion().getRun();
       Question.Builder asked = History.brief(run.getQuestion()).toBuilder().clearRun();
       if (!History.brief(question)
           .equals((run.getOwnSnapshot() ? asked.clearSnapshot() : asked).build())) {
@@ -277,7 +304,7 @@ public final class Ledger implements StateMachine {
         .getBanksList()
         .forEach(b -> run.getTallyBuilder().addBanksBuilder().setBank(b));
     history.change(run);
-    runsByKey.put(key, id);
+
     return id;
   }
 
@@ -316,10 +343,11 @@ public final class Ledger implements StateMachine {
         CommitRules.check(
             question, snapshot(question.getSnapshot()), list, commit.getCertificatesList());
     CommitRules.require(
-        digests.getOrDefault(new Asked(question), digest).equals(digest),
+        history.committed(StandingQuestions.of(question), question.getSnapshot()).stream()
+            .filter(earlier -> earlier.getQuestion().getSnapshot() == question.getSnapshot())
+            .allMatch(earlier -> earlier.getDigest().equals(digest)),
         "it differs from the committed list for the same snapshot, top and neighbors");
 
-    digests.put(new Asked(question), digest);
     saved.remove(commit.getRun());
     history.commit(
         run.toBuilder()
@@ -422,7 +450,7 @@ public final class Ledger implements StateMachine {
         settings.toBuilder().setSchedule(schedule.toBuilder().setNextAt(fire.getNextAt())).build();
     long deadline = fire.getDueAt() + schedule.getDeadlineMillis();
     long run =
-        newRun("schedule/" + fire.getDueAt(), schedule.getQuestion(), "schedule", now, deadline);
+        newRun("schedule/" + fire.getDueAt(), schedule.getQuestion(), SCHEDULE, now, deadline);
     if (now >= deadline) {
       end(
           LedgerCommand.End.newBuilder()
@@ -441,13 +469,14 @@ public final class Ledger implements StateMachine {
   public synchronized ByteString save() {
     LedgerState.Builder state =
         LedgerState.newBuilder()
-            .setFormat(Stored.FORMAT)
+            .setFormat(FORMAT)
             .setTerm(term)
             .setSchema(schema)
             .addAllBanks(banks)
             .setSettings(settings)
             .addAllSettingsKeys(settingsKeys)
-            .setHistory(history.page(0, Long.MAX_VALUE));
+            .setHistory(history.saveRecent())
+            .setIndex(history.saveIndex());
     saved.forEach(
         (run, work) ->
             state
@@ -466,24 +495,15 @@ public final class Ledger implements StateMachine {
   }
 
   private synchronized void replace(LedgerState state) {
-    Stored.checkFormat(state.getFormat());
-    Stream.of(saved, runsByKey, snapshotsByKey, digests).forEach(Map::clear);
+    checkFormat(state.getFormat());
+    saved.clear();
     Stream.of(banks, settingsKeys).forEach(Collection::clear);
     term = state.getTerm();
     schema = state.getSchema();
     banks.addAll(state.getBanksList());
     settings = state.getSettings();
     settingsKeys.addAll(state.getSettingsKeysList());
-    history.replace(state.getHistory());
-    for (RunRecord run : state.getHistory().getRunsList()) {
-      runsByKey.put(run.getKey(), run.getQuestion().getRun());
-      if (run.getStatus() == Status.COMMITTED) {
-        digests.put(new Asked(run.getQuestion()), run.getDigest());
-      }
-    }
-    for (SnapshotRecord snapshot : state.getHistory().getSnapshotsList()) {
-      snapshotsByKey.put(snapshot.getKey(), snapshot.getVersion());
-    }
+    history.restore(state.getHistory(), state.getIndex());
     state.getSavedList().forEach(this::saveRound);
   }
 }

@@ -9,6 +9,7 @@ import aloof.proto.RaftStanding;
 import aloof.proto.RaftSubmission;
 import aloof.rpc.Endpoint;
 import aloof.rpc.Network;
+import aloof.task.Failover;
 import aloof.task.Scheduler;
 import com.google.common.base.Preconditions;
 import com.google.protobuf.ByteString;
@@ -17,12 +18,12 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.apache.ratis.protocol.ClientId;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RatisLog implements ReplicatedLog, AutoCloseable {
   private static final Duration RETRY_PAUSE = Duration.ofMillis(20);
-  private static final Duration LEADER_CHECK_PAUSE = Duration.ofMillis(50);
+
   private static final Duration ATTEMPT = Duration.ofSeconds(3);
   private static final Duration LEVEL_PAUSE = Duration.ofSeconds(1);
   private static final Duration SCRUB_PAUSE = Duration.ofMinutes(1);
@@ -260,26 +261,16 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
 
   /** Tries whoever leads until it works, and gives up on an attempt when the leader changes. */
   private <T> T askLeader(long deadline, IntFunction<CompletableFuture<T>> attempt) {
-    while (true) {
-      try {
-        OptionalInt leader = replica().leaderSeat();
-        if (leader.isEmpty()) {
-          throw new Unavailable("No leader is known.");
-        }
-        CompletableFuture<T> answer = attempt.apply(leader.getAsInt());
-        while (!scheduler.await(answer, LEADER_CHECK_PAUSE)) {
-          if (scheduler.nanos() > deadline || !replica().leaderSeat().equals(leader)) {
-            throw new Unavailable("The leader did not answer.");
-          }
-        }
-        return scheduler.join(answer);
-      } catch (Unavailable e) {
-        if (scheduler.nanos() > deadline) {
-          throw new Unavailable(config.self() + " has no working Raft quorum.", e);
-        }
-        scheduler.sleep(RETRY_PAUSE);
-      }
-    }
+    Supplier<List<Integer>> leader =
+        () -> openReplica().stream().flatMap(open -> open.leaderSeat().stream().boxed()).toList();
+    return new Failover<>(scheduler, leader, Duration.ZERO, RETRY_PAUSE)
+        .ask(
+            attempt::apply,
+            failure -> {
+              if (scheduler.nanos() > deadline) {
+                throw new Unavailable(config.self() + " has no working Raft quorum.", failure);
+              }
+            });
   }
 
   private void awaitApplied(long index, long deadline) {

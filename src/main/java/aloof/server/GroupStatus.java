@@ -84,4 +84,15 @@ public record GroupStatus(List<Seat> members) {
   private long count(State state) {
     return members.stream().filter(seat -> seat.state() == state).count();
   }
+
+  /** Why a bank has no link to the coordinators. Its leader knows best. */
+  public Optional<String> linkTrouble() {
+    return members.stream()
+        .flatMap(seat -> seat.report().stream())
+        .max(
+            Comparator.comparing(MemberReport::getLeader)
+                .thenComparing(report -> !report.getLinkTrouble().isEmpty()))
+        .map(MemberReport::getLinkTrouble)
+        .filter(why -> !why.isEmpty());
+  }
 }

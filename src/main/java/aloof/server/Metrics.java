@@ -102,7 +102,7 @@ final class Metrics {
                     "last.run.committed",
                     "The newest run that ended has a list",
                     status == RunRecord.Status.COMMITTED));
-    history.latestCommitted().ifPresent(this::list);
+    history.latest().ifPresent(this::list);
   }
 
   private void list(RunRecord run) {

@@ -178,7 +178,7 @@ public final class NodeProcess {
       return Optional.of(health.getSummary());
     }
     if (gateway.active() && !gateway.linked()) {
-      return Optional.of("It has no link to the coordinators.");
+      return Optional.of("It has no link to the coordinators. " + gateway.linkTrouble());
     }
     return Optional.empty();
   }

@@ -38,7 +38,9 @@ final class StatusService {
   }
 
   static void serveGateway(Endpoint endpoint, RatisLog log, Bank bank, Gateway gateway) {
-    endpoint.serve(REPORT, (_, _) -> report(log).setBank(bank.health()).build());
+    endpoint.serve(
+        REPORT,
+        (_, _) -> report(log).setBank(bank.health()).setLinkTrouble(gateway.linkTrouble()).build());
     endpoint.serve(OVERVIEW, (_, _) -> gateway.consortium().withPatience(PATIENCE).overview());
   }
 

@@ -2,15 +2,14 @@ package aloof.web;
 
 import aloof.model.Entry;
 import aloof.model.RecordId;
-import aloof.proto.Question;
 import aloof.proto.RunRecord;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.LongFunction;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -42,21 +41,20 @@ final class Comparison {
    * The run to compare with: the same question on the newest snapshot of an earlier night or, with
    * none so old, on the newest earlier snapshot. So a second run after a correction at dawn doesn't
    * make the night's new records look seen.
+   *
+   * @param before finds the question's committed run on the highest snapshot below a version
    */
   static Optional<RunRecord> baseline(
-      RunRecord run, List<RunRecord> history, ToLongFunction<RunRecord> snapshotMillis) {
-    Question asked = run.getQuestion();
+      RunRecord run,
+      LongFunction<Optional<RunRecord>> before,
+      ToLongFunction<RunRecord> snapshotMillis) {
     long nightBefore = snapshotMillis.applyAsLong(run) - NIGHT.toMillis();
-    return history.stream()
-        .filter(other -> other.getStatus() == RunRecord.Status.COMMITTED)
-        .filter(other -> other.getQuestion().getSnapshot() < asked.getSnapshot())
-        .filter(other -> other.getQuestion().getTop() == asked.getTop())
-        .filter(other -> other.getQuestion().getNeighbors() == asked.getNeighbors())
-        .max(
-            Comparator.comparing(
-                    (RunRecord other) -> snapshotMillis.applyAsLong(other) <= nightBefore)
-                .thenComparingLong(other -> other.getQuestion().getSnapshot())
-                .thenComparingLong(other -> -Runs.id(other)));
+    Optional<RunRecord> newest = before.apply(run.getQuestion().getSnapshot());
+    Optional<RunRecord> earlier = newest;
+    while (earlier.isPresent() && snapshotMillis.applyAsLong(earlier.get()) > nightBefore) {
+      earlier = before.apply(earlier.get().getQuestion().getSnapshot());
+    }
+    return earlier.or(() -> newest);
   }
 
   /** The list in its order, then the dropped records in theirs. */

@@ -35,7 +35,7 @@ final class ResultApi {
 
   List<Route> routes() {
     return List.of(
-        Route.of("GET /v1/results/latest", "Gives the newest committed run and its list.", ANALYST)
+        Route.of("GET /v1/results/latest", "Gives the latest list and its run.", ANALYST)
             .replies(Run.class, call -> result(call, runs.named("latest"))),
         Route.of("GET /v1/results/{run}", "Gives a run, with its list if committed.", ANALYST)
             .replies(Run.class, call -> result(call, runs.named(call))));

@@ -1,12 +1,14 @@
 package aloof.web;
 
 import aloof.gateway.Gateway;
+import aloof.ledger.StandingQuestions;
 import aloof.model.Entry;
 import aloof.model.Limits;
 import aloof.model.RecordId;
 import aloof.proto.Explanation;
 import aloof.proto.RunRecord;
 import aloof.proto.SnapshotRecord;
+import aloof.proto.StandingQuestion;
 import aloof.proto.StoredVerdict;
 import aloof.web.Comparison.Line;
 import aloof.web.Explanations.Found;
@@ -63,7 +65,9 @@ final class Reviews {
   }
 
   Optional<RunRecord> baseline(RunRecord run) {
-    return Comparison.baseline(run, gateway.history().runs(Integer.MAX_VALUE), this::cut);
+    StandingQuestion asked = StandingQuestions.of(run.getQuestion());
+    return Comparison.baseline(
+        run, before -> gateway.history().committed(asked, before - 1), this::cut);
   }
 
   long cut(RunRecord run) {

@@ -51,7 +51,7 @@ record RunApi(Gateway gateway, Runs runs) {
             .answers(Run.class, this::start),
         Route.of("GET /v1/runs/{run}", "Shows a run, live while it lasts.", StaffRole.values())
             .answers(Run.class, call -> runs.summary(runs.named(call))),
-        Route.of("POST /v1/runs/{run}/cancel", "Cancels a run.", OPERATOR)
+        Route.of("POST /v1/runs/{run}/cancel", "Cancels a run that this bank started.", OPERATOR)
             .answers(Run.class, this::cancel),
         Route.of("GET /v1/snapshots", "Lists snapshots, newest first.", StaffRole.values())
             .query(Route.OFFSET, Route.LIMIT)
@@ -93,7 +93,11 @@ record RunApi(Gateway gateway, Runs runs) {
   }
 
   private Run cancel(Call call) {
-    return copied(gateway.consortium().cancel(Runs.id(runs.named(call))));
+    RunRecord run = runs.named(call);
+    if (!run.getRequestedBy().equals(gateway.bank())) {
+      throw new Problem(Status.FORBIDDEN_403, "A bank may cancel only the runs that it started.");
+    }
+    return copied(gateway.consortium().cancel(Runs.id(run)));
   }
 
   private Run copied(RunRecord run) {

@@ -3,6 +3,7 @@ package aloof.web;
 import aloof.gateway.Gateway;
 import aloof.ledger.RunJson;
 import aloof.ledger.RunJson.Run;
+import aloof.ledger.StandingQuestions;
 import aloof.proto.RunRecord;
 import aloof.proto.SnapshotRecord;
 import aloof.task.Scheduler;
@@ -29,13 +30,16 @@ record Runs(Gateway gateway, Freshness freshness, Scheduler scheduler) {
     return named(call.path("run"));
   }
 
-  /** A run by its id, or the newest committed one for "latest". */
+  /** A run by its id, or that of the latest list for "latest". */
   RunRecord named(String name) {
     if (name.equals("latest")) {
       return gateway
           .history()
-          .latestCommitted()
-          .orElseThrow(() -> Problem.notFound("No run has been committed yet."));
+          .latest()
+          .orElseThrow(
+              () ->
+                  Problem.notFound(
+                      StandingQuestions.noList(gateway.history().standing().getFirst())));
     }
     return Optional.ofNullable(Longs.tryParse(name))
         .flatMap(this::find)

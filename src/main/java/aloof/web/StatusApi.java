@@ -30,8 +30,8 @@ record StatusApi(Gateway gateway, Bank bank, Runs runs, Gateways gateways, Sched
               "False if the bank can't reach the coordinators, so that a newer run may exist.")
           boolean linked,
       Storage storage,
-      @Nullable Run latestCommitted,
-      @JsonPropertyDescription("The run that ended last, well or badly, audits aside.")
+      @JsonPropertyDescription("The run of the latest list.") @Nullable Run latestCommitted,
+      @JsonPropertyDescription("The last attempt at that list that ended, well or badly.")
           @Nullable Run lastEnded,
       List<Run> running,
       @JsonPropertyDescription("The origins of the bank's other gateways.")
@@ -74,7 +74,7 @@ record StatusApi(Gateway gateway, Bank bank, Runs runs, Gateways gateways, Sched
             health.getPosition(),
             health.getBytes(),
             machines),
-        gateway.history().latestCommitted().map(runs::summary).orElse(null),
+        gateway.history().latest().map(runs::summary).orElse(null),
         gateway.history().lastEnded().map(runs::summary).orElse(null),
         runs.summaries(gateway.history().running()),
         gateways.otherOrigins());

@@ -19,6 +19,7 @@ import aloof.proto.RunAccount;
 import aloof.proto.RunRecord;
 import aloof.proto.SnapshotRecord;
 import aloof.proto.SnapshotRecord.State;
+import aloof.proto.StartRun;
 import aloof.proto.SyncReply;
 import aloof.proto.SyncRequest;
 import aloof.proto.ToBank;
@@ -72,6 +73,11 @@ class CoordinatorTest {
       return request.getSync();
     }
 
+    ToBank ask(LeaderRequest.Builder request) {
+      inbound.accept(FromBank.newBuilder().setCall(-1).setRequest(request).build());
+      return link.take(sim, answer -> answer.getCall() == -1);
+    }
+
     String refusal() {
       return link.take(sim, ToBank::hasRefusal).getRefusal();
     }
@@ -119,6 +125,7 @@ class CoordinatorTest {
   @Test
   void aBankThatWasAwayPinsTheOpenCutsInOrderAndNotTheAbandonedOne() {
     Played a = new Played("a");
+    a.sync(0);
     var first = cut(Duration.ofHours(1));
     a.sync(10);
     var hurried = cut(Duration.ofSeconds(20));
@@ -202,5 +209,27 @@ class CoordinatorTest {
     assertEquals(
         "No coordinator can be reached through coordinator:1.",
         assertThrows(Unavailable.class, operator::overview).getMessage());
+  }
+
+  @Test
+  void aBankMayCancelOnlyItsOwnRuns() {
+    long operators = startRun().getQuestion().getRun();
+    Played a = new Played("a");
+    Played b = new Played("b");
+    var start = StartRun.newBuilder().setKey("k").setDeadlineMillis(60_000);
+    start.getQuestionBuilder().setTop(1).setNeighbors(1);
+    long own =
+        a.ask(LeaderRequest.newBuilder().setStart(start))
+            .getReply()
+            .getRuns(0)
+            .getQuestion()
+            .getRun();
+
+    assertTrue(
+        a.ask(LeaderRequest.newBuilder().setCancel(operators)).getRefusal().contains("Only"));
+    assertTrue(b.ask(LeaderRequest.newBuilder().setCancel(own)).getRefusal().contains("Only"));
+    assertEquals(2, operator.overview().getRunningCount());
+    a.ask(LeaderRequest.newBuilder().setCancel(own));
+    assertEquals("a cancelled the run.", operator.result(own).run().getReason());
   }
 }

@@ -145,6 +145,7 @@ class RunCommandsTest {
 
   @Test
   void anAuditRescoresTheListAndLeavesItInPlace() throws IOException {
+    JsonNode latest = line.run();
     JsonNode run = line.run("--top", 6);
     // The audit is of the run's snapshot, which lacks this record.
     line.put(0, 0, _ -> 1000, 101);
@@ -156,7 +157,7 @@ class RunCommandsTest {
     assertEquals(run.get("run"), audit.at("/audit/run"));
     assertTrue(audit.get("disclosedRecords").longValue() >= 6);
     assertFalse(audit.has("outliers"));
-    assertEquals(run, cluster.run("results", "--json").ok().json());
+    assertEquals(latest, cluster.run("results", "--json").ok().json());
   }
 
   @Test
@@ -212,6 +213,25 @@ class RunCommandsTest {
           assertEquals("", result.out());
           assertTrue(lastLine(result).contains(words), result.err());
         });
+  }
+
+  @Test
+  void aRefusedRunPrintsJsonIfAsked() {
+    for (String option : List.of("--neighbors=101", "--top=100001", "--snapshot=9999")) {
+      Result result = cluster.run("run", option, "--json").exits(2);
+      assertEquals("refused", result.json().get("status").stringValue());
+      assertEquals(lastLine(result), result.json().get("reason").stringValue());
+      assertFalse(result.json().has("outliers"));
+    }
+  }
+
+  @Test
+  void neitherAnotherQuestionNorAnOldSnapshotDisplacesTheLatestList() {
+    JsonNode older = line.run();
+    JsonNode latest = line.run();
+    line.run("--top", 5, "--neighbors", 3);
+    line.run("--snapshot", older.get("snapshot").longValue());
+    assertEquals(latest, cluster.run("results", "--json").ok().json());
   }
 
   private static String lastLine(Result result) {

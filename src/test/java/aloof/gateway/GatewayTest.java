@@ -3,25 +3,31 @@ package aloof.gateway;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import aloof.ledger.History;
+import aloof.ledger.Ledger;
 import aloof.ledger.RunResult;
 import aloof.ledger.Stored;
 import aloof.model.Entry;
 import aloof.model.RecordId;
 import aloof.model.Schema;
+import aloof.model.Unavailable;
 import aloof.node.BankNode;
 import aloof.proto.BankFault;
 import aloof.proto.BankRequest;
+import aloof.proto.BankTally;
 import aloof.proto.FromBank;
 import aloof.proto.LinkHello;
 import aloof.proto.Question;
 import aloof.proto.RunAccount;
 import aloof.proto.RunRecord;
+import aloof.proto.RunTally;
 import aloof.proto.SnapshotRecord;
 import aloof.proto.SyncRequest;
 import aloof.proto.ToBank;
+import aloof.raft.MemoryFiles;
 import aloof.raft.MemoryLog;
 import aloof.rpc.Caller;
 import aloof.rpc.Role;
@@ -52,7 +58,8 @@ class GatewayTest {
   private final Simulation sim = new Simulation(1);
   private final SimProcess process = sim.process("node");
   private final Map<String, Dial> dials = new TreeMap<>();
-  private final History ledger = new History();
+  private final History ledger = new History(new MemoryFiles());
+  private final MemoryLog log = new MemoryLog();
   private BankNode node;
   private Gateway gateway;
   private Dial leader;
@@ -60,7 +67,7 @@ class GatewayTest {
   @BeforeEach
   void start(@TempDir Path dir) {
     var port = new SimNetwork(sim).attach(process, "node:1", new Caller(Role.GATEWAY, "a", "node"));
-    var log = new MemoryLog();
+
     List<String> members = List.of("node:1");
     var config = new BankConfig("a", SCHEMA, new TreeMap<>(Map.of("node", "node:1")), members);
     node = new BankNode(config, "node", "node:1", new FileDisk(dir), log, port, port, process);
@@ -100,7 +107,8 @@ class GatewayTest {
   }
 
   private FromBank sync(Long... pins) {
-    var sync = SyncRequest.newBuilder().setPage(ledger.page(0, 1 << 20)).addAllPin(List.of(pins));
+    var sync =
+        SyncRequest.newBuilder().setPage(ledger.page("a", 0, 1 << 20)).addAllPin(List.of(pins));
     return call(ToBank.newBuilder().setSync(sync));
   }
 
@@ -110,8 +118,9 @@ class GatewayTest {
 
   private RunRecord.Builder run() {
     return RunRecord.newBuilder()
-        .setRequestedBy("operator")
         .setQuestion(QUESTION)
+        .setRequestedBy(Ledger.OPERATOR)
+        .setTally(RunTally.newBuilder().addBanks(BankTally.newBuilder().setBank("a")))
         .setDeadline(process.now().plusSeconds(60).toEpochMilli());
   }
 
@@ -164,7 +173,7 @@ class GatewayTest {
   @Test
   void releasesSnapshotsThatTheLedgerRetiredOrAbandoned() {
     sync(1L, 2L, 3L);
-    var snapshot = SnapshotRecord.newBuilder();
+    var snapshot = SnapshotRecord.newBuilder().addBanks("a");
     ledger.change(snapshot.setVersion(1).setState(SnapshotRecord.State.RETIRED));
     ledger.change(snapshot.setVersion(2).setState(SnapshotRecord.State.READY));
     ledger.change(snapshot.setVersion(3).setState(SnapshotRecord.State.ABANDONED));
@@ -185,5 +194,22 @@ class GatewayTest {
     sim.runFor(Duration.ofSeconds(10));
     assertFalse(gateway.bankLinked());
     assertEquals(list, gateway.latest().orElseThrow().list());
+  }
+
+  private String complaint() {
+    var client = gateway.consortium().withPatience(Duration.ofSeconds(3));
+    return assertThrows(Unavailable.class, client::overview).getMessage();
+  }
+
+  @Test
+  void aBankIsToldWhyItHasNoLink() {
+    leader.link.close();
+    assertEquals("a can reach no coordinator.", complaint());
+
+    dials.get("c1").receiver.accept(ToBank.newBuilder().setRefusal("It is not a member.").build());
+    assertEquals("The coordinators refuse a: It is not a member.", complaint());
+
+    log.leads = false;
+    assertTrue(complaint().startsWith("The gateways of a have no quorum"));
   }
 }

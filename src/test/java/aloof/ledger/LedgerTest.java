@@ -1,6 +1,7 @@
 package aloof.ledger;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -18,8 +19,10 @@ import aloof.proto.RunRecord;
 import aloof.proto.RunRecord.Status;
 import aloof.proto.SnapshotRecord.State;
 import aloof.proto.StartRun;
+import aloof.raft.MemoryFiles;
 import com.google.protobuf.ByteString;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -27,8 +30,10 @@ import org.junit.jupiter.api.Test;
 class LedgerTest {
   private static final List<Entry> LIST = List.of(entry("a", 0, 9), entry("b", 1, 8));
 
-  private Ledger ledger = new Ledger(() -> {});
+  private final MemoryFiles files = new MemoryFiles();
+  private Ledger ledger = new Ledger(files, () -> {});
   private long term = 1;
+  private String asker = Ledger.OPERATOR;
 
   @BeforeEach
   void found() {
@@ -42,15 +47,10 @@ class LedgerTest {
   /** Applies each command twice, with a save and a restore between, as a log may. */
   private long apply(LedgerCommand.Builder command) {
     ByteString bytes =
-        command
-            .setFormat(Stored.FORMAT)
-            .setTerm(term)
-            .setRequestedBy("operator")
-            .build()
-            .toByteString();
+        command.setFormat(Ledger.FORMAT).setTerm(term).setRequestedBy(asker).build().toByteString();
     ByteString result = ledger.apply(1, bytes);
     ByteString state = ledger.save();
-    ledger = new Ledger(() -> {});
+    ledger = new Ledger(files, () -> {});
     ledger.restore(state);
     assertEquals(result, ledger.apply(2, bytes));
     assertEquals(state, ledger.save());
@@ -125,7 +125,7 @@ class LedgerTest {
   void commitsACertifiedListAndCountsPastFourBillion() {
     long run = pinnedRun("k");
     apply(commit(run, LIST));
-    RunRecord record = ledger.history().latestCommitted().orElseThrow();
+    RunRecord record = ledger.history().latest().orElseThrow();
     assertEquals(LIST, ledger.history().list(record));
     assertEquals(Entry.digest(LIST), record.getDigest());
     assertEquals(6_000_000_000L, RunResult.records(record));
@@ -160,7 +160,7 @@ class LedgerTest {
     long again = apply(start("again", 1, 2));
     refused("differs", commit(again, List.of(entry("a", 0, 9), entry("b", 1, 7))));
     apply(commit(again, LIST));
-    assertEquals(1, ledger.history().page(0, Long.MAX_VALUE).getListsCount());
+    assertEquals(1, ledger.history().page("a", 0, Long.MAX_VALUE).getListsCount());
   }
 
   @Test
@@ -269,7 +269,7 @@ class LedgerTest {
         "At rank 2 the committed list has id 1 of b with score 8.0, but the audit found id 7 of a with score 8.5.",
         ledger.run(failed).getReason());
 
-    assertEquals(ledger.run(run), ledger.history().latestCommitted().orElseThrow());
+    assertEquals(ledger.run(run), ledger.history().latest().orElseThrow());
     assertEquals(ledger.run(run), ledger.history().lastEnded().orElseThrow());
     for (long audit : List.of(passed, failed)) {
       assertEquals(List.of(), ledger.history().list(ledger.run(audit)));
@@ -312,5 +312,63 @@ class LedgerTest {
     apply(LeaderTerm.command().setNow(2600).setFire(fire.setDueAt(2000).setNextAt(3000)));
     assertEquals(Status.INCOMPLETE, ledger.run(2).getStatus());
     assertEquals(3000, ledger.settings().getSchedule().getNextAt());
+  }
+
+  private long committed(String by, long snapshot, int top) {
+    asker = by;
+    long run = apply(start(by + ledger.history().revision(), snapshot, top));
+    pin(ledger.run(run).getQuestion().getSnapshot());
+    apply(commit(run, LIST.subList(0, top)));
+    return run;
+  }
+
+  private Optional<Long> latest() {
+    return ledger.history().latest().map(run -> run.getQuestion().getRun());
+  }
+
+  @Test
+  void neitherABanksQuestionNorAnOldSnapshotDisplacesTheLatestList() {
+    committed("a", 0, 2);
+    assertEquals(Optional.empty(), latest());
+    committed(Ledger.OPERATOR, 0, 2);
+    long night = committed(Ledger.OPERATOR, 0, 2);
+    long own = committed("a", 0, 1);
+    committed(Ledger.OPERATOR, 1, 2);
+    apply(end(apply(start("rerun", 2, 2)), Status.CANCELLED));
+    assertEquals(Optional.of(night), latest());
+    assertEquals(ledger.history().latest(), ledger.history().lastEnded());
+    assertFalse(ledger.history().isStanding(ledger.run(own).getQuestion()));
+    assertEquals(Optional.of(committed("b", 0, 2)), latest());
+  }
+
+  @Test
+  void theScheduleNamesTheStandingQuestion() {
+    long one = committed(Ledger.OPERATOR, 0, 1);
+    long two = committed(Ledger.OPERATOR, 0, 2);
+    assertEquals(Optional.of(two), latest());
+    var change = ChangeSettings.newBuilder().setKey("on");
+    change.getScheduleBuilder().setQuestion(ledger.run(one).getQuestion());
+    apply(LeaderTerm.command().setSettings(change));
+    committed(Ledger.OPERATOR, 0, 2);
+    History copy = new History(new MemoryFiles());
+    copy.merge(ledger.history().page("a", 0, Long.MAX_VALUE));
+    assertEquals(Optional.of(ledger.run(one)), copy.latest());
+    assertEquals(copy.latest(), copy.lastEnded());
+    assertTrue(copy.isStanding(ledger.run(one).getQuestion()));
+  }
+
+  @Test
+  void keysAndListsOfArchivedRunsStillCount() {
+    long first = pinnedRun("first");
+    apply(commit(first, LIST));
+    for (int i = 0; i < 2 * History.ARCHIVED_AT_ONCE; i++) {
+      apply(end(apply(start("k" + i, 0, 1)), Status.CANCELLED));
+    }
+    assertFalse(files.names("page-").isEmpty());
+    assertEquals(first, apply(start("first", 0, 2)));
+    assertEquals(Optional.of(first), latest());
+    refused(
+        "differs",
+        commit(apply(start("again", 1, 2)), List.of(entry("a", 0, 9), entry("b", 1, 7))));
   }
 }

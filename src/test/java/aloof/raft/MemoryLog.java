@@ -6,8 +6,10 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 
-/** A log of one member, in memory, that always leads. For unit tests. */
+/** A log of one member, in memory, that leads unless told otherwise. For unit tests. */
 public final class MemoryLog implements ReplicatedLog {
+  public volatile boolean leads = true;
+
   private final Map<String, MemoryFiles> files = new HashMap<>();
   private long index;
 
@@ -30,11 +32,11 @@ public final class MemoryLog implements ReplicatedLog {
 
   @Override
   public long leaderTerm() {
-    return 1;
+    return leads ? 1 : 0;
   }
 
   @Override
   public Optional<String> leader() {
-    return Optional.of("memory");
+    return leads ? Optional.of("memory") : Optional.empty();
   }
 }

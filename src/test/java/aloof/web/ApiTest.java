@@ -23,6 +23,9 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.time.LocalTime;
+import java.time.ZoneOffset;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -118,6 +121,12 @@ class ApiTest {
     foreign.put(LONG, Cards.paying(100_000));
     admin.send("POST", "/v1/loads?key=first", Cards.csv(own)).ok();
     Cards.load(cluster, "bank-02", foreign);
+    // The schedule makes the question a standing one. Its time doesn't come during the test.
+    String later =
+        LocalTime.now(ZoneOffset.UTC).plusHours(12).truncatedTo(ChronoUnit.MINUTES).toString();
+    cluster
+        .run("schedule", "--at", later, "--zone", "UTC", "--top", TOP, "--neighbors", NEIGHBORS)
+        .ok();
     firstRun = run("committed");
     own.remove("gone");
     own.put(AWKWARD, Cards.paying(700_000));
@@ -522,6 +531,12 @@ class ApiTest {
     first.remove(AWKWARD);
     first.put("gone", Cards.paying(200_000));
     return Cards.csv(first);
+  }
+
+  @Test
+  @Order(1)
+  void aBankMayNotCancelAnothersRun() {
+    neighbor.send("POST", "/v1/runs/" + secondRun + "/cancel", "").is(403);
   }
 
   @Test

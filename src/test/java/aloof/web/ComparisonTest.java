@@ -2,15 +2,20 @@ package aloof.web;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import aloof.ledger.History;
+import aloof.ledger.StandingQuestions;
 import aloof.model.Entry;
 import aloof.model.RecordId;
+import aloof.proto.HistoryPage;
 import aloof.proto.Question;
 import aloof.proto.RunRecord;
+import aloof.raft.MemoryFiles;
 import aloof.web.Comparison.Change;
 import aloof.web.Comparison.Line;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class ComparisonTest {
@@ -23,7 +28,15 @@ class ComparisonTest {
   }
 
   private static Optional<Long> baseline(RunRecord run, RunRecord... history) {
-    return Comparison.baseline(run, List.of(history), RunRecord::getRequestedAt).map(Runs::id);
+    var page = HistoryPage.newBuilder().setRevision(history.length);
+    Stream.of(history).forEach(each -> page.addRuns(each.toBuilder().setRevision(Runs.id(each))));
+    History all = new History(new MemoryFiles());
+    all.merge(page.build());
+    return Comparison.baseline(
+            run,
+            before -> all.committed(StandingQuestions.of(run.getQuestion()), before - 1),
+            RunRecord::getRequestedAt)
+        .map(Runs::id);
   }
 
   @Test

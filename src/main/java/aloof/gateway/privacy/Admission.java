@@ -1,6 +1,7 @@
 package aloof.gateway.privacy;
 
 import aloof.ledger.History;
+import aloof.ledger.Ledger;
 import aloof.proto.BankPolicy;
 import aloof.proto.Question;
 import aloof.proto.RunAccount.Rule;
@@ -13,7 +14,6 @@ import java.util.Map;
  * follows from the policy and the bank's copy of the history, so it needs no write of its own.
  */
 public final class Admission {
-  static final String SCHEDULE = "schedule";
 
   private record Verdict(BankPolicy policy, Rule rule) {}
 
@@ -30,7 +30,8 @@ public final class Admission {
 
   /** Whether a member bank asked for the run, so that any bank may decline it. */
   public static boolean isMembers(RunRecord run) {
-    return !run.getRequestedBy().equals("operator") && !run.getRequestedBy().equals(SCHEDULE);
+    return !run.getRequestedBy().equals(Ledger.OPERATOR)
+        && !run.getRequestedBy().equals(Ledger.SCHEDULE);
   }
 
   /** The sentence that ends a run which a bank has declined. */
@@ -77,17 +78,9 @@ public final class Admission {
   /** Whether the run is one that the next night would make anyway. */
   private boolean isRoutine(RunRecord run) {
     Question question = run.getQuestion();
-    long listed =
-        history.latestCommitted().map(last -> last.getQuestion().getSnapshot()).orElse(0L);
+    long listed = history.latest().map(last -> last.getQuestion().getSnapshot()).orElse(0L);
     return question.getMethod() == Question.Method.LADDER
-        && history
-            .latestCommitted()
-            .map(RunRecord::getQuestion)
-            .map(
-                last ->
-                    last.getTop() == question.getTop()
-                        && last.getNeighbors() == question.getNeighbors())
-            .orElse(question.getTop() == 1000 && question.getNeighbors() == 50)
+        && history.isStanding(question)
         && (run.getOwnSnapshot() || question.getSnapshot() > listed);
   }
 

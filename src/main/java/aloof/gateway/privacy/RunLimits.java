@@ -1,6 +1,7 @@
 package aloof.gateway.privacy;
 
 import aloof.ledger.History;
+import aloof.ledger.Ledger;
 import aloof.model.Limits;
 import aloof.model.RecordId;
 import aloof.model.Unavailable;
@@ -266,7 +267,7 @@ public final class RunLimits implements DisclosureLog {
   }
 
   private static boolean isScheduled(RunRecord run) {
-    return run.getRequestedBy().equals(Admission.SCHEDULE);
+    return run.getRequestedBy().equals(Ledger.SCHEDULE);
   }
 
   private Window day() {

@@ -4,6 +4,7 @@ import aloof.model.Unavailable;
 import aloof.proto.BankMachine;
 import aloof.rpc.Method;
 import aloof.rpc.Network;
+import aloof.task.Failover;
 import aloof.task.Scheduler;
 import com.google.protobuf.Message;
 import java.time.Duration;
@@ -100,17 +101,16 @@ public final class BankCaller {
   /** Asks the catalog's members in turn until one answers. The request must be safe to repeat. */
   public <Q extends Message, R extends Message> R askCatalog(Method<Q, R> method, Q request) {
     long start = scheduler.nanos();
-    while (true) {
-      for (String member : doubtfulLast(members, this::suspected)) {
-        try {
-          return call(member, method, request, MEMBER_TIMEOUT);
-        } catch (Unavailable e) {
-          if (scheduler.nanos() - start > PATIENCE.toNanos()) {
-            throw new Unavailable("The bank's catalog can't be reached: " + e.getMessage(), e);
-          }
-        }
-      }
-      scheduler.sleep(RETRY_PAUSE);
-    }
+    return new Failover<>(
+            scheduler, () -> doubtfulLast(members, this::suspected), Duration.ZERO, RETRY_PAUSE)
+        .ask(
+            member ->
+                CompletableFuture.completedFuture(call(member, method, request, MEMBER_TIMEOUT)),
+            failure -> {
+              if (scheduler.nanos() - start > PATIENCE.toNanos()) {
+                throw new Unavailable(
+                    "The bank's catalog can't be reached: " + failure.getMessage(), failure);
+              }
+            });
   }
 }

@@ -29,7 +29,7 @@ final class TestBank implements ReplicatedLog, Scheduler {
   /** Enough records for the default cap to be 100,000. */
   static final long RECORDS = 1_000_000;
 
-  final History history = new History();
+  final History history = new History(new MemoryFiles());
   final List<ByteString> commands = new ArrayList<>();
   final Path folder;
   BulkFiles files = new MemoryFiles();
