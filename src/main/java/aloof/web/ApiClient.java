@@ -36,7 +36,7 @@ public final class ApiClient implements AutoCloseable {
     this.token = token;
   }
 
-  static HttpClient trusting(Path authorities) {
+  public static HttpClient trusting(Path authorities) {
     return HttpClient.newBuilder()
         .version(HttpClient.Version.HTTP_1_1)
         .sslContext(Tls.builder().trust(certificates(authorities)).build().sslContext())

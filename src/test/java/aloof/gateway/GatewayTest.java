@@ -159,7 +159,6 @@ class GatewayTest {
   @Test
   void countsARunningRunsDisclosuresFromItsOwnLogWithoutAnyLink() {
     RunRecord.Builder run = run();
-    run.getTallyBuilder().addBanksBuilder().setBank("a");
     ledger.change(run);
     sync();
     process.start(

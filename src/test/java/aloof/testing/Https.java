@@ -1,0 +1,36 @@
+package aloof.testing;
+
+import aloof.web.ApiClient;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+
+/** Plain requests to a test cluster's HTTP API. */
+public final class Https {
+  private Https() {}
+
+  public static HttpResponse<String> get(TestCluster cluster, String url, String token) {
+    return send(cluster, "GET", url, token, "");
+  }
+
+  public static HttpResponse<String> send(
+      TestCluster cluster, String method, String url, String token, String body) {
+    HttpRequest request =
+        HttpRequest.newBuilder(URI.create(url))
+            .header("Authorization", "Bearer " + token)
+            .timeout(Duration.ofMinutes(3))
+            .method(method, HttpRequest.BodyPublishers.ofString(body))
+            .build();
+    try (HttpClient client = ApiClient.trusting(cluster.folder().caCertificate())) {
+      return client.send(request, HttpResponse.BodyHandlers.ofString());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    } catch (InterruptedException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+}
