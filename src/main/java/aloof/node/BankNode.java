@@ -18,6 +18,7 @@ import aloof.storage.catalog.BankConfig;
 import aloof.storage.catalog.Catalog;
 import aloof.storage.catalog.CatalogLeader;
 import aloof.storage.catalog.CatalogService;
+import aloof.storage.catalog.CopyCount;
 import aloof.storage.catalog.Roster;
 import aloof.storage.piece.Disk;
 import aloof.storage.piece.PieceStore;
@@ -42,6 +43,10 @@ import org.jspecify.annotations.Nullable;
 public final class BankNode {
   private static final Duration SECOND = Duration.ofSeconds(1);
   private static final Duration FIRST_HEARTBEATS = Duration.ofMillis(250);
+
+  /** A larger bank's quick heartbeats would swamp its members while they start. */
+  private static final int MOST_NODES_TO_HURRY = 12;
+
   private static final Duration HEARTBEAT_TIMEOUT = Duration.ofSeconds(5);
   private static final System.Logger LOG = System.getLogger("aloof.storage");
 
@@ -82,7 +87,7 @@ public final class BankNode {
     store = new PieceStore(disk);
     var peers = new BankCaller(config.members(), network, scheduler);
     pace = new Throttle(scheduler);
-    follower = new CatalogCache(config.schema(), peers);
+    follower = new CatalogCache(config.schema(), peers, scheduler);
     var copies = new Copies(name, store, follower, peers);
     holdings = new NodeHoldings(follower, copies, scheduler);
     repairer = new Repairer(name, store, follower, copies, pace, scheduler);
@@ -92,8 +97,8 @@ public final class BankNode {
     var solver =
         new NodeSolver(config.schema(), holdings, IndexStore.inMemory(scheduler), scheduler);
 
-    new PieceService(store, follower, sweeper).serve(endpoint);
     new RecordFinder(holdings).serve(endpoint);
+    new PieceService(store, follower, sweeper, peers, scheduler).serve(endpoint);
     endpoint.serve(BankCalls.CHECK, (_, request) -> checker.check(request));
     endpoint.serve(BankCalls.SOLVE, (_, request) -> pace.foreground(() -> solver.handle(request)));
     endpoint.serve(
@@ -119,8 +124,8 @@ public final class BankNode {
       var roster = new Roster(scheduler);
       log.register(catalog);
       bank = new Bank(config, catalog, roster, log, network, scheduler);
-      new CatalogService(bank, catalog, roster, log).serve(endpoint);
-      chores.add(new Chore("roster", SECOND, roster::tick));
+      new CatalogService(name, bank, catalog, roster, log).serve(endpoint);
+
       chores.add(
           new Chore(
               "catalog leader", SECOND, new CatalogLeader(bank, roster, log, scheduler)::step));
@@ -178,7 +183,7 @@ public final class BankNode {
               .call(member, BankCalls.HEARTBEAT, beat, HEARTBEAT_TIMEOUT)
               .thenAccept(follower::hear);
     }
-    if (beat.getReport().getWholePartitionsCount() > 0) {
+    if (CopyCount.isInformed(beat.getReport()) || config.nodes().size() > MOST_NODES_TO_HURRY) {
       scheduler.sleep(SECOND.minus(FIRST_HEARTBEATS));
     }
   }

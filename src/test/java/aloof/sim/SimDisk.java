@@ -3,6 +3,7 @@ package aloof.sim;
 import aloof.storage.piece.Disk;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -10,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * A machine's disk, which outlives its processes. It can lose what was not synced, fill up, flip
@@ -37,6 +39,7 @@ public final class SimDisk {
   private long changesSynced;
   private boolean full;
   private boolean admitsFull;
+  private long capacityBytes = 1L << 40;
 
   public SimDisk(Simulation sim) {
     this.sim = sim;
@@ -105,6 +108,10 @@ public final class SimDisk {
     this.admitsFull = full && sim.chance(0.5);
   }
 
+  public void capacity(long bytes) {
+    capacityBytes = bytes;
+  }
+
   private File existing(String name) throws NoSuchFileException {
     File file = folder.get(name);
     if (file == null) {
@@ -121,6 +128,9 @@ public final class SimDisk {
   /** The disk as one process uses it. */
   public Disk mount(SimProcess process) {
     return new Disk() {
+      // A file that is mapped keeps its space, also once it is deleted.
+      private final List<File> mapped = new ArrayList<>();
+
       @Override
       public List<String> list() {
         return names();
@@ -176,12 +186,20 @@ public final class SimDisk {
 
       @Override
       public Mapping map(String name) throws IOException {
-        return Mapping.onHeap(existing(name).bytes);
+        File file = existing(name);
+        mapped.add(file);
+        return new Mapping(
+            MemorySegment.ofArray(file.bytes).asReadOnly(), () -> mapped.remove(file));
       }
 
       @Override
       public long freeBytes() {
-        return admitsFull ? 0 : 1L << 40;
+        long used =
+            Stream.concat(folder.values().stream(), mapped.stream())
+                .distinct()
+                .mapToLong(file -> file.bytes.length)
+                .sum();
+        return admitsFull ? 0 : capacityBytes - used;
       }
 
       private void takeTime() {

@@ -14,6 +14,7 @@ import aloof.proto.RecordQuery;
 import aloof.proto.ShardReply;
 import aloof.proto.ShardRequest;
 import aloof.proto.SnapshotPin;
+import aloof.raft.FeatureLevel;
 import aloof.raft.ReplicatedLog;
 import aloof.rpc.Network;
 import aloof.solve.gateway.Machines;
@@ -171,9 +172,16 @@ public final class Bank implements Machines {
     command.setTimeMillis(scheduler.now().toEpochMilli());
     try {
       return CatalogResult.parseFrom(
-          log.submit(catalog, command.build().toByteString(), RAFT_TIMEOUT));
+          log.submit(catalog, level(command), command.build().toByteString(), RAFT_TIMEOUT));
     } catch (InvalidProtocolBufferException e) {
       throw new IllegalStateException(e);
     }
+  }
+
+  private static int level(CatalogCommand.Builder command) {
+    return switch (command.getKindCase()) {
+      case COMMIT, SWAP -> FeatureLevel.SECOND;
+      default -> FeatureLevel.FIRST;
+    };
   }
 }

@@ -2,17 +2,24 @@ package aloof.storage.catalog;
 
 import aloof.model.Unavailable;
 import aloof.proto.BankMachine;
+import aloof.proto.PutReply;
+import aloof.proto.PutRequest;
+import aloof.proto.RoomRequest;
 import aloof.rpc.Method;
 import aloof.rpc.Network;
 import aloof.task.Failover;
 import aloof.task.Scheduler;
 import com.google.protobuf.Message;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
 /**
@@ -21,11 +28,21 @@ import java.util.function.Function;
  */
 public final class BankCaller {
   private static final Duration PING_AFTER = Duration.ofMillis(500);
+
+  /** A machine that stops in mid-call loses its connection in about this time anyway. */
+  private static final Duration PING_AGAIN_AFTER = Duration.ofSeconds(5);
+
   private static final Duration LEAST_SILENCE = Duration.ofSeconds(4);
   private static final Duration MOST_SILENCE = Duration.ofSeconds(30);
   private static final Duration SUSPECT_FOR = Duration.ofSeconds(15);
   private static final Duration RETRY_PAUSE = Duration.ofMillis(200);
   private static final Duration MEMBER_TIMEOUT = Duration.ofSeconds(20);
+
+  /** Members that share one core each with a loader can take minutes to start and elect. */
+  private static final Duration PATIENCE_WITH_RUNNING_MEMBERS = Duration.ofMinutes(3);
+
+  /** Smaller requests cost their receiver less than asking for room would. */
+  private static final long ASK_FOR_ROOM_FROM_BYTES = 512 << 10;
 
   /** How long the catalog, or enough machines for a load, may be missing before a call fails. */
   public static final Duration PATIENCE = Duration.ofSeconds(30);
@@ -37,32 +54,58 @@ public final class BankCaller {
   private long slowPingNanos;
 
   public BankCaller(List<String> members, Network network, Scheduler scheduler) {
-    this.members = List.copyOf(members);
+    // Each caller has its own favorite, so that the members share the work.
+    this.members = new ArrayList<>(members);
+    Collections.rotate(this.members, Math.floorMod(scheduler.randomLong(), members.size()));
     this.network = network;
     this.scheduler = scheduler;
   }
 
   public <Q extends Message, R extends Message> R call(
       String address, Method<Q, R> method, Q request, Duration timeout) {
+    return call(address, method, request, timeout, () -> false);
+  }
+
+  /** Stores pieces on a machine, once it has room for them, unless it turns out to be down. */
+  public PutReply put(String address, PutRequest.Builder put, BooleanSupplier down) {
+    long bytes = put.getFilesList().stream().mapToLong(file -> file.getBytes().size()).sum();
+    if (bytes >= ASK_FOR_ROOM_FROM_BYTES) {
+      var room = RoomRequest.newBuilder().setBytes(bytes).setRelayed(put.getRelaysCount() > 0);
+      put.setLease(
+          call(address, BankCalls.ROOM, room.build(), BankCalls.TRANSFER_TIMEOUT, down).getLease());
+    }
+    return call(address, BankCalls.PUT, put.build(), BankCalls.TRANSFER_TIMEOUT, down);
+  }
+
+  /** The same, but it gives up on a slow machine as soon as {@code down} says so. */
+  public <Q extends Message, R extends Message> R call(
+      String address, Method<Q, R> method, Q request, Duration timeout, BooleanSupplier down) {
     CompletableFuture<R> reply = network.call(address, method, request, timeout);
     try {
+      long pingAt = scheduler.nanos();
       while (!scheduler.await(reply, PING_AFTER)) {
-        ping(address, reply);
+        if (scheduler.nanos() - pingAt >= 0) {
+          ping(address, reply, down);
+          pingAt = scheduler.nanos() + PING_AGAIN_AFTER.toNanos();
+        }
       }
       R result = scheduler.join(reply);
       failedAt.remove(address);
       return result;
     } catch (Unavailable e) {
-      failedAt.put(address, scheduler.nanos());
+      suspect(address);
       throw e;
     }
   }
 
-  private void ping(String address, CompletableFuture<?> reply) {
+  private void ping(String address, CompletableFuture<?> reply, BooleanSupplier down) {
     long start = scheduler.nanos();
     Duration silence = allowedSilence();
     var ping = network.call(address, BankCalls.PING, BankCalls.VOID, silence);
-    scheduler.await(CompletableFuture.anyOf(reply, ping), silence);
+    var any = CompletableFuture.anyOf(reply, ping);
+    while (!scheduler.await(any, PING_AFTER) && !down.getAsBoolean()) {
+      // The ping ends by its own timeout.
+    }
     if (!reply.isDone() && (!ping.isDone() || ping.isCompletedExceptionally())) {
       throw new Unavailable("The machine at " + address + " is silent.");
     }
@@ -77,6 +120,11 @@ public final class BankCaller {
 
   private synchronized void notePing(long nanos) {
     slowPingNanos = Math.max(nanos, slowPingNanos - slowPingNanos / 16);
+  }
+
+  /** Has the machine tried last for a while. */
+  public void suspect(String address) {
+    failedAt.put(address, scheduler.nanos());
   }
 
   public boolean suspected(String address) {
@@ -96,6 +144,31 @@ public final class BankCaller {
         .sorted(Comparator.comparing(Map.Entry::getValue))
         .map(Map.Entry::getKey)
         .toList();
+  }
+
+  /** Like {@link #askCatalog}, but goes on for minutes while most of the members are running. */
+  public <Q extends Message, R extends Message> R awaitCatalog(Method<Q, R> method, Q request) {
+    long start = scheduler.nanos();
+    while (true) {
+      try {
+        return askCatalog(method, request);
+      } catch (Unavailable e) {
+        if (scheduler.nanos() - start > PATIENCE_WITH_RUNNING_MEMBERS.toNanos()
+            || !mostMembersRun()) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  private boolean mostMembersRun() {
+    var pings =
+        members.stream()
+            .map(member -> network.call(member, BankCalls.PING, BankCalls.VOID, MEMBER_TIMEOUT))
+            .toList();
+    pings.forEach(ping -> scheduler.await(ping, MEMBER_TIMEOUT));
+    return 2 * pings.stream().filter(ping -> ping.state() == Future.State.SUCCESS).count()
+        > members.size();
   }
 
   /** Asks the catalog's members in turn until one answers. The request must be safe to repeat. */

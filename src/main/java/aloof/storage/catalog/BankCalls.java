@@ -17,8 +17,11 @@ import aloof.proto.NodeHeartbeatReply;
 import aloof.proto.NodeReport;
 import aloof.proto.PieceFiles;
 import aloof.proto.PieceRefs;
-import aloof.proto.PutPiecesReply;
+import aloof.proto.PutReply;
+import aloof.proto.PutRequest;
 import aloof.proto.RecordQuery;
+import aloof.proto.RoomReply;
+import aloof.proto.RoomRequest;
 import aloof.proto.ShardReply;
 import aloof.proto.ShardRequest;
 import aloof.rpc.Method;
@@ -59,8 +62,10 @@ public final class BankCalls {
 
   // Served by every node.
   public static final Method<BankVoid, BankVoid> PING = method("Ping", VOID, VOID, ALL);
-  public static final Method<PieceFiles, PutPiecesReply> PUT =
-      method("Put", PieceFiles.getDefaultInstance(), PutPiecesReply.getDefaultInstance(), ALL);
+  public static final Method<RoomRequest, RoomReply> ROOM =
+      method("Room", RoomRequest.getDefaultInstance(), RoomReply.getDefaultInstance(), ALL);
+  public static final Method<PutRequest, PutReply> PUT =
+      method("Put", PutRequest.getDefaultInstance(), PutReply.getDefaultInstance(), ALL);
   public static final Method<PieceRefs, HeldPieces> HELD =
       method("Held", PieceRefs.getDefaultInstance(), HeldPieces.getDefaultInstance(), ALL);
   public static final Method<PieceRefs, PieceFiles> FETCH =

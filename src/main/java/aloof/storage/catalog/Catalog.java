@@ -7,6 +7,7 @@ import aloof.proto.CatalogHead;
 import aloof.proto.CatalogQuery;
 import aloof.proto.CatalogResult;
 import aloof.proto.CatalogUpdate;
+import aloof.proto.Detour;
 import aloof.proto.LoadNote;
 import aloof.proto.LoadReceipt;
 import aloof.proto.PartitionPieces;
@@ -41,6 +42,10 @@ import java.util.stream.Collectors;
 public final class Catalog implements StateMachine {
   private static final int FORMAT = 1;
   private static final int KEPT_RECEIPTS = 50_000;
+
+  /** A detour matters only until the nodes' next reports. */
+  private static final int KEPT_DETOURS = 8;
+
   private static final int KEPT_EXPIRY_KEYS = 64;
   private static final Duration LOAD_LIFE = Duration.ofHours(24);
   private static final Duration COMPACTION_LIFE = Duration.ofMinutes(10);
@@ -197,8 +202,13 @@ public final class Catalog implements StateMachine {
       CatalogCommand.Written written) {
     pieces.forEach(piece -> partition.addPieces(piece.toBuilder().setPosition(position).build()));
     partition.setRevision(head.getRevision() + 1);
-    if (written.getDetouredPartitionsList().contains(partition.getPartition())) {
-      partition.setDetourRevision(partition.getRevision());
+    for (Detour detour : written.getDetoursList()) {
+      if (detour.getPartition() == partition.getPartition()) {
+        partition.addDetours(detour.toBuilder().setRevision(partition.getRevision()));
+      }
+      if (partition.getDetoursCount() > KEPT_DETOURS) {
+        partition.removeDetours(0);
+      }
     }
     partitions.set(partition.getPartition(), partition.build());
   }
@@ -209,6 +219,7 @@ public final class Catalog implements StateMachine {
     }
     for (PieceRef piece : written.getPiecesList()) {
       if (piece.getTicket() != written.getTicket()
+          || piece.getDigest().size() != PieceName.DIGEST_BYTES
           || piece.getPartition() < 0
           || piece.getPartition() >= partitions.size()) {
         throw new Refusal("The piece " + PieceName.of(piece) + " is not part of this load.");

@@ -17,12 +17,14 @@ import aloof.rpc.Role;
 
 /** A member's answers to the bank's nodes and loaders. */
 public final class CatalogService {
+  private final String self;
   private final Bank bank;
   private final Catalog catalog;
   private final Roster roster;
   private final ReplicatedLog log;
 
-  public CatalogService(Bank bank, Catalog catalog, Roster roster, ReplicatedLog log) {
+  public CatalogService(String self, Bank bank, Catalog catalog, Roster roster, ReplicatedLog log) {
+    this.self = self;
     this.bank = bank;
     this.catalog = catalog;
     this.roster = roster;
@@ -87,6 +89,9 @@ public final class CatalogService {
   }
 
   private NodeHeartbeatReply heartbeat(Caller caller, NodeHeartbeat beat) {
+    if (caller.name().equals(self)) {
+      roster.tick();
+    }
     roster.hear(caller.name(), beat);
     CatalogHead head = catalog.head();
     return NodeHeartbeatReply.newBuilder()

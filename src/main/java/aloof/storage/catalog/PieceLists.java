@@ -24,6 +24,11 @@ public final class PieceLists {
         .collect(Collectors.groupingBy(PieceRef::getPartition, TreeMap::new, Collectors.toList()));
   }
 
+  /** Tells a partition's pieces apart well enough for counting their copies. */
+  public static int fingerprint(PieceRef piece) {
+    return piece.getDigest().asReadOnlyByteBuffer().getInt();
+  }
+
   public static long bytes(List<PieceRef> pieces) {
     return pieces.stream().mapToLong(PieceRef::getBytes).sum();
   }

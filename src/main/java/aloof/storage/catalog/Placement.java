@@ -4,6 +4,7 @@ import aloof.proto.BankLayout;
 import aloof.proto.BankMachine;
 import aloof.proto.BankMachine.State;
 import aloof.storage.piece.IdKeys;
+import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -62,6 +63,11 @@ public final class Placement {
 
   List<BankMachine> machines() {
     return layout.getMachinesList();
+  }
+
+  /** A machine's place in the layout, which never changes. */
+  public int indexOf(String name) {
+    return Iterables.indexOf(machines(), machine -> machine.getName().equals(name));
   }
 
   public Optional<BankMachine> machine(String name) {

@@ -8,19 +8,18 @@ import aloof.proto.CatalogHead;
 import aloof.proto.MachineHealth;
 import aloof.proto.NodeHeartbeat;
 import aloof.proto.PartitionPieces;
-import aloof.proto.PieceRef;
 import aloof.task.Scheduler;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** What one member has heard from the bank's nodes. Each member has its own, in memory only. */
 public final class Roster {
   private static final Duration DOWN_AFTER = Duration.ofMillis(3500);
 
-  /** Ticks come every second. The rest of a longer gap was a pause of this process. */
+  /** Ticks come every second. For the rest of a longer gap this process was paused or swamped. */
   private static final Duration LONGEST_TICK = Duration.ofMillis(1250);
 
   private record Heard(long nanos, long listened, NodeHeartbeat beat) {}
@@ -36,8 +35,11 @@ public final class Roster {
     this.lastTick = scheduler.nanos();
   }
 
-  /** Called every second. After a long pause of this process, others need time to reconnect. */
-  public synchronized void tick() {
+  /**
+   * Called when this member hears its own heartbeat, which waits in the same queues as the others'.
+   * After a long pause of this process, they need time to reconnect.
+   */
+  synchronized void tick() {
     long now = scheduler.nanos();
     listenedAtTick = listened();
     if (now - lastTick > DOWN_AFTER.toNanos()) {
@@ -72,20 +74,16 @@ public final class Roster {
 
   /** The nodes that really were heard just now, by name, as they describe themselves. */
   List<BankMachine> present() {
-    return heard.keySet().stream()
-        .sorted()
-        .flatMap(
-            name ->
-                recent(name).stream()
-                    .map(b -> BankMachine.newBuilder().setName(name).setAddress(b.getAddress())))
-        .map(BankMachine.Builder::build)
-        .toList();
-  }
-
-  private Optional<NodeHeartbeat> recent(String node) {
-    return Optional.ofNullable(heard.get(node))
-        .filter(last -> scheduler.nanos() - last.nanos() < DOWN_AFTER.toNanos())
-        .map(Heard::beat);
+    return new TreeMap<>(heard)
+        .entrySet().stream()
+            .filter(last -> scheduler.nanos() - last.getValue().nanos() < DOWN_AFTER.toNanos())
+            .map(
+                last ->
+                    BankMachine.newBuilder()
+                        .setName(last.getKey())
+                        .setAddress(last.getValue().beat().getAddress())
+                        .build())
+            .toList();
   }
 
   BankHealth health(
@@ -108,7 +106,7 @@ public final class Roster {
           MachineHealth.newBuilder()
               .setName(machine.getName())
               .setAddress(machine.getAddress())
-              .setUp(recent(machine.getName()).isPresent())
+              .setUp(last != null && listened() - last.listened() < DOWN_AFTER.toNanos())
               .setMember(beat.getMember())
               .setVoting(beat.getVoting())
               .setRetired(machine.getState() == BankMachine.State.RETIRED)
@@ -116,30 +114,36 @@ public final class Roster {
     }
     List<MachineHealth> up =
         health.getMachinesList().stream().filter(MachineHealth::getUp).toList();
+    CopyCount count = new CopyCount(placement, health.getMachinesList());
+    boolean starting = false;
     for (PartitionPieces partition : partitions) {
-      List<MachineHealth> copies = up.stream().filter(node -> isWhole(node, partition)).toList();
-      long atHolders =
-          copies.stream()
-              .filter(n -> placement.holds(n.getName(), partition.getPartition()))
-              .count();
+      CopyCount.Copies copies = count.of(partition);
+      starting |= copies.running() == 0 && awaitsReport(placement, partition.getPartition());
       health
-          .setFewestCopies(Math.min(health.getFewestCopies(), copies.size()))
+          .setFewestCopies(Math.min(health.getFewestCopies(), copies.running()))
           .setPartitionsShort(
-              health.getPartitionsShort() + (atHolders < placement.copies() ? 1 : 0))
+              health.getPartitionsShort() + (copies.atHolders() < placement.copies() ? 1 : 0))
           .setPieces(health.getPieces() + partition.getPiecesCount())
-          .setBytes(
-              health.getBytes()
-                  + partition.getPiecesList().stream().mapToLong(PieceRef::getBytes).sum());
+          .setBytes(health.getBytes() + PieceLists.bytes(partition.getPiecesList()));
+    }
+    if (starting) {
+      return health.setSummary("The bank's machines are starting.").build();
     }
     long serving = up.stream().filter(node -> !node.getRetired()).count();
     long spareMembers = up.stream().filter(MachineHealth::getVoting).count() - (members / 2 + 1);
     return judge(health, placement.copies(), serving, spareMembers).build();
   }
 
-  /** A report stays true through later loads, unless one of them had to pass a holder by. */
-  private static boolean isWhole(MachineHealth node, PartitionPieces partition) {
-    return node.getReport().getRevision() >= partition.getDetourRevision()
-        && node.getReport().getWholePartitionsList().contains(partition.getPartition());
+  /** Whether a holder may be up, and has yet to say what it has. */
+  private boolean awaitsReport(Placement placement, int partition) {
+    for (BankMachine holder : placement.holders(partition)) {
+      Heard last = heard.get(holder.getName());
+      if (isUp(holder.getName())
+          && (last == null || !CopyCount.isInformed(last.beat().getReport()))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static BankHealth.Builder judge(
@@ -148,7 +152,7 @@ public final class Roster {
       return health.setSummary("Most of the catalog's members are down, so loads and runs wait.");
     }
     if (health.getFewestCopies() == 0) {
-      return health.setSummary("Some records have no complete copy on a running machine.");
+      return health.setSummary("Some records have no copy on a running machine.");
     }
     if (serving < Math.min(2, copies)) {
       return health.setSummary("Fewer than two machines are up, so loads fail.");
@@ -163,7 +167,7 @@ public final class Roster {
       return health.setSummary(risk + "the catalog has no member to spare.");
     }
     if (health.getFewestCopies() < 2) {
-      return health.setSummary(risk + "some records have only one complete copy.");
+      return health.setSummary(risk + "some records have only one copy.");
     }
     if (serving < 3) {
       return health.setSummary(risk + "loads need two machines.");

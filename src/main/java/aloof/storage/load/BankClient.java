@@ -47,7 +47,11 @@ public final class BankClient {
   }
 
   public Schema schema() {
-    return Schema.from(state().getHead().getSchema());
+    return Schema.from(
+        peers
+            .awaitCatalog(BankCalls.QUERY, CatalogQuery.getDefaultInstance())
+            .getHead()
+            .getSchema());
   }
 
   /** Begins or resumes a load that adds rows, replacing any stored ones with the same ids. */
@@ -70,7 +74,7 @@ public final class BankClient {
 
   /** What the last committed load with such a {@link Load#note} left. */
   public Optional<ByteString> note(String name) {
-    LoadNote note = peers.askCatalog(BankCalls.NOTE, LoadNote.newBuilder().setName(name).build());
+    LoadNote note = peers.awaitCatalog(BankCalls.NOTE, LoadNote.newBuilder().setName(name).build());
     return note.getName().isEmpty() ? Optional.empty() : Optional.of(note.getValue());
   }
 

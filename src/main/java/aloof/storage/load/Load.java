@@ -116,7 +116,8 @@ public final class Load implements AutoCloseable {
   public void abort() {
     ended = true;
     try {
-      command(CatalogCommand.newBuilder().setAbortTicket(begun.getTicket()));
+      peers.askCatalog(
+          BankCalls.COMMAND, CatalogCommand.newBuilder().setAbortTicket(begun.getTicket()).build());
     } catch (Unavailable e) {
       // It can't commit by itself, and its ticket runs out within a day.
     }
@@ -221,6 +222,6 @@ public final class Load implements AutoCloseable {
   }
 
   private CatalogReply command(CatalogCommand.Builder command) {
-    return peers.askCatalog(BankCalls.COMMAND, command.build());
+    return peers.awaitCatalog(BankCalls.COMMAND, command.build());
   }
 }

@@ -5,21 +5,26 @@ import aloof.proto.BankMachine;
 import aloof.proto.CatalogCommand;
 import aloof.proto.CatalogQuery;
 import aloof.proto.CatalogUpdate;
+import aloof.proto.Detour;
 import aloof.proto.PieceFile;
-import aloof.proto.PieceFiles;
 import aloof.proto.PieceRef;
-import aloof.proto.PutPiecesReply.Outcome;
+import aloof.proto.PutOutcome;
+import aloof.proto.PutReply;
+import aloof.proto.PutRequest;
 import aloof.storage.catalog.BankCaller;
 import aloof.storage.catalog.BankCalls;
 import aloof.storage.catalog.PieceLists;
 import aloof.storage.catalog.Placement;
 import aloof.task.Scheduler;
+import com.google.common.collect.Lists;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -28,11 +33,11 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Makes the pieces of one ticket durable: on three machines where it can, and never on fewer than
- * two. Safe for many threads.
+ * two. A piece goes to one of them, which passes it on to the others. Safe for many threads.
  */
 public final class Uploader {
   private static final Duration RETRY_PAUSE = Duration.ofMillis(500);
-  private static final Duration BUSY_PAUSE = Duration.ofMillis(250);
+
   private static final Duration LAYOUT_LIFE = Duration.ofSeconds(2);
 
   /** No room for enough copies. Waiting won't help, and the load's pieces should go. */
@@ -47,6 +52,10 @@ public final class Uploader {
 
   /** What the catalog last said. */
   record Target(Placement placement, List<String> down, long position, long askedNanos) {
+    String address(String machine) {
+      return placement.machine(machine).orElseThrow().getAddress();
+    }
+
     /** Two, except in a bank of one machine. */
     int leastCopies() {
       return Math.min(2, placement.copies());
@@ -60,12 +69,15 @@ public final class Uploader {
     }
   }
 
+  /** What goes to one machine in a round, and which of that it passes on to whom. */
+  private record Delivery(List<Upload> uploads, SortedMap<String, List<Integer>> relays) {}
+
   private final long ticket;
   private final boolean resumed;
   private final BankCaller peers;
   private final Scheduler scheduler;
   private final Set<String> full = ConcurrentHashMap.newKeySet();
-  private final SortedSet<Integer> detoured = new TreeSet<>();
+  private final List<Detour> detours = new ArrayList<>();
   private volatile Target target;
 
   /**
@@ -96,7 +108,8 @@ public final class Uploader {
     if (scheduler.nanos() - target.askedNanos() > LAYOUT_LIFE.toNanos()) {
       var query = CatalogQuery.newBuilder().setMinPosition(target.position()).build();
       target =
-          targetOf(peers.askCatalog(BankCalls.QUERY, query), target.placement(), scheduler.nanos());
+          targetOf(
+              peers.awaitCatalog(BankCalls.QUERY, query), target.placement(), scheduler.nanos());
     }
     return target;
   }
@@ -106,19 +119,22 @@ public final class Uploader {
     return CatalogCommand.Written.newBuilder()
         .setTicket(ticket)
         .addAllPieces(pieces)
-        .addAllDetouredPartitions(detoured)
+        .addAllDetours(detours)
         .build();
   }
 
   /** Stores pieces that together fit one message. */
   public void store(List<PieceFile> files) {
     List<Upload> uploads = files.stream().map(file -> new Upload(file, new HashSet<>())).toList();
-    long start = scheduler.nanos();
+    if (resumed) {
+      findStored(uploads);
+    }
+    Long failingSince = null;
     while (true) {
       Target now = target();
       int least = now.leastCopies();
       Set<String> failed = new HashSet<>();
-      while (sendRound(uploads, now, least, failed)) {
+      while (sendRound(uploads, now, failed)) {
         // Each round either stores copies or rules out a machine.
       }
       if (uploads.stream().allMatch(upload -> upload.storedOn().size() >= least)) {
@@ -128,7 +144,8 @@ public final class Uploader {
       if (now.placement().candidates(0).size() - full.size() < least) {
         throw new DisksFull(new TreeSet<>(full));
       }
-      if (scheduler.nanos() - start > BankCaller.PATIENCE.toNanos()) {
+      failingSince = failingSince == null ? scheduler.nanos() : failingSince;
+      if (scheduler.nanos() - failingSince > BankCaller.PATIENCE.toNanos()) {
         throw new Unavailable(
             "The load is not stored: fewer than " + least + " of the bank's machines can take it.");
       }
@@ -136,82 +153,131 @@ public final class Uploader {
     }
   }
 
-  /** Sends each piece to the machines it still needs, and says whether there were any. */
-  private boolean sendRound(List<Upload> uploads, Target now, int least, Set<String> failed) {
-    Map<String, List<Upload>> plan = new TreeMap<>();
-    for (Upload upload : uploads) {
-      int copies = upload.storedOn().size();
-      for (BankMachine machine :
-          peers.bestFirst(now.placement().candidates(upload.partition()), now.down())) {
-        String name = machine.getName();
-        // A machine that seems down is worth waiting for only if the load would fail without it.
-        boolean doubtful = now.down().contains(name) || peers.suspected(machine.getAddress());
-        if (copies < (doubtful ? least : now.placement().copies())
-            && !upload.storedOn().contains(name)
-            && !failed.contains(name)
-            && !full.contains(name)) {
-          plan.computeIfAbsent(name, _ -> new ArrayList<>()).add(upload);
-          copies++;
-        }
+  /** The machines that a piece still needs, the best first. */
+  private List<String> targets(Upload upload, Target now, Set<String> failed) {
+    List<String> targets = new ArrayList<>();
+    for (BankMachine machine :
+        peers.bestFirst(now.placement().candidates(upload.partition()), now.down())) {
+      String name = machine.getName();
+      // A machine that seems down is worth waiting for only if the load would fail without it.
+      boolean doubtful = now.down().contains(name) || peers.suspected(machine.getAddress());
+      if (upload.storedOn().size() + targets.size()
+              < (doubtful ? now.leastCopies() : now.placement().copies())
+          && !upload.storedOn().contains(name)
+          && !failed.contains(name)
+          && !full.contains(name)) {
+        targets.add(name);
       }
     }
-    Map<String, CompletableFuture<Boolean>> sent = new TreeMap<>();
+    return targets;
+  }
+
+  /** Sends each piece towards the machines it still needs, and says whether there were any. */
+  private boolean sendRound(List<Upload> uploads, Target now, Set<String> failed) {
+    Map<String, Delivery> plan = new TreeMap<>();
+    for (Upload upload : uploads) {
+      List<String> targets = targets(upload, now, failed);
+      if (!targets.isEmpty()) {
+        Delivery delivery =
+            plan.computeIfAbsent(
+                targets.removeFirst(), _ -> new Delivery(new ArrayList<>(), new TreeMap<>()));
+        targets.forEach(
+            next ->
+                delivery
+                    .relays()
+                    .computeIfAbsent(next, _ -> new ArrayList<>())
+                    .add(delivery.uploads().size()));
+        delivery.uploads().add(upload);
+      }
+    }
+    Map<String, CompletableFuture<PutReply>> replies = new TreeMap<>();
     plan.forEach(
-        (name, share) -> {
-          BankMachine machine = now.placement().machine(name).orElseThrow();
-          List<PieceFile> files = share.stream().map(Upload::file).toList();
-          sent.put(name, scheduler.fork("put", () -> send(machine, files)));
-        });
-    sent.forEach(
-        (name, stored) -> {
-          if (scheduler.join(stored)) {
-            plan.getOrDefault(name, List.of()).forEach(upload -> upload.storedOn().add(name));
-          } else {
-            failed.add(name);
+        (name, delivery) ->
+            replies.put(name, scheduler.fork("put", () -> send(now.address(name), delivery))));
+    plan.forEach(
+        (name, delivery) -> {
+          PutReply reply = scheduler.join(Objects.requireNonNull(replies.get(name)));
+          settle(name, reply.getOutcome(), delivery.uploads(), now, failed);
+          List<String> relays = List.copyOf(delivery.relays().keySet());
+          for (int i = 0; i < reply.getRelayedCount(); i++) {
+            List<Integer> files = delivery.relays().getOrDefault(relays.get(i), List.of());
+            settle(
+                relays.get(i),
+                reply.getRelayed(i),
+                Lists.transform(files, delivery.uploads()::get),
+                now,
+                failed);
           }
         });
     return !plan.isEmpty();
   }
 
-  private boolean send(BankMachine machine, List<PieceFile> files) {
-    String address = machine.getAddress();
-    long start = scheduler.nanos();
+  private PutReply send(String address, Delivery delivery) {
+    var put = PutRequest.newBuilder();
+    delivery.uploads().forEach(upload -> put.addFiles(upload.file()));
+    delivery
+        .relays()
+        .forEach((name, files) -> put.addRelaysBuilder().setMachine(name).addAllFiles(files));
     try {
-      List<PieceFile> lacking = resumed ? lacking(address, files) : files;
-      PieceFiles request = PieceFiles.newBuilder().addAllFiles(lacking).build();
-      while (!lacking.isEmpty()) {
-        Outcome outcome =
-            peers.call(address, BankCalls.PUT, request, BankCalls.TRANSFER_TIMEOUT).getOutcome();
-        if (outcome == Outcome.STORED) {
-          break;
-        }
-        if (outcome != Outcome.BUSY) {
-          full.add(machine.getName());
-          return false;
-        }
-        if (scheduler.nanos() - start > BankCalls.TRANSFER_TIMEOUT.toNanos()) {
-          return false;
-        }
-        scheduler.sleep(BUSY_PAUSE.multipliedBy(1 + Math.floorMod(scheduler.randomLong(), 4)));
-      }
-      return true;
-    } catch (Unavailable e) {
-      return false;
+      return peers.put(address, put, () -> false);
+    } catch (Unavailable _) {
+      return PutReply.getDefaultInstance();
     }
   }
 
-  private List<PieceFile> lacking(String address, List<PieceFile> files) {
-    var refs = PieceLists.refs(files.stream().map(PieceFile::getRef).toList());
-    List<PieceRef> held =
-        peers.call(address, BankCalls.HELD, refs, BankCalls.TRANSFER_TIMEOUT).getPiecesList();
-    return files.stream().filter(file -> !held.contains(file.getRef())).toList();
+  private void settle(
+      String machine, PutOutcome outcome, List<Upload> uploads, Target now, Set<String> failed) {
+    switch (outcome) {
+      case PUT_STORED -> uploads.forEach(upload -> upload.storedOn().add(machine));
+      case PUT_DISK_FAILED -> full.add(machine);
+      case PUT_UNANSWERED, UNRECOGNIZED -> {
+        failed.add(machine);
+        peers.suspect(now.address(machine));
+      }
+    }
+  }
+
+  /** Asks the machines that would get the pieces whether they have them from an earlier attempt. */
+  private void findStored(List<Upload> uploads) {
+    Target now = target();
+    Map<String, List<Upload>> plan = new TreeMap<>();
+    for (Upload upload : uploads) {
+      targets(upload, now, Set.of())
+          .forEach(name -> plan.computeIfAbsent(name, _ -> new ArrayList<>()).add(upload));
+    }
+    Map<String, CompletableFuture<List<PieceRef>>> held = new TreeMap<>();
+    plan.forEach(
+        (name, asked) ->
+            held.put(name, scheduler.fork("held", () -> held(now.address(name), asked))));
+    held.forEach(
+        (name, answer) -> {
+          List<PieceRef> refs = scheduler.join(answer);
+          uploads.stream()
+              .filter(upload -> refs.contains(upload.file().getRef()))
+              .forEach(upload -> upload.storedOn().add(name));
+        });
+  }
+
+  private List<PieceRef> held(String address, List<Upload> uploads) {
+    var refs = PieceLists.refs(uploads.stream().map(upload -> upload.file().getRef()).toList());
+    try {
+      return peers.call(address, BankCalls.HELD, refs, BankCalls.TRANSFER_TIMEOUT).getPiecesList();
+    } catch (Unavailable _) {
+      return List.of();
+    }
   }
 
   private synchronized void noteDetours(List<Upload> uploads, Placement placement) {
     for (Upload upload : uploads) {
       if (!placement.holders(upload.partition()).stream()
           .allMatch(holder -> upload.storedOn().contains(holder.getName()))) {
-        detoured.add(upload.partition());
+        detours.add(
+            Detour.newBuilder()
+                .setPartition(upload.partition())
+                .setPiece(PieceLists.fingerprint(upload.file().getRef()))
+                .addAllMachines(
+                    upload.storedOn().stream().map(placement::indexOf).sorted().toList())
+                .build());
       }
     }
   }

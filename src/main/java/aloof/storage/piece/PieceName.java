@@ -16,6 +16,8 @@ import java.util.regex.Pattern;
  */
 public record PieceName(int partition, long ticket, ByteString digest)
     implements Comparable<PieceName> {
+  public static final int DIGEST_BYTES = PieceShape.DIGEST_BYTES;
+
   private static final Pattern FILE =
       Pattern.compile("(\\d{1,9})-(\\d{1,18})-([0-9a-f]{32})\\.piece");
   private static final Comparator<PieceName> ORDER =

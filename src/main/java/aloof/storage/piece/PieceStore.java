@@ -12,9 +12,11 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,6 +71,11 @@ public final class PieceStore {
 
   public synchronized boolean holds(PieceName name) {
     return files.contains(name) && !damaged.contains(name) && !leaving.contains(name);
+  }
+
+  /** Those of which there is a file. */
+  public synchronized SortedSet<Integer> partitions() {
+    return files.stream().map(PieceName::partition).collect(Collectors.toCollection(TreeSet::new));
   }
 
   public synchronized int damagedCount() {

@@ -10,12 +10,16 @@ import aloof.proto.PartitionPieces;
 import aloof.storage.catalog.BankCaller;
 import aloof.storage.catalog.BankCalls;
 import aloof.storage.catalog.CatalogView;
+import aloof.task.Scheduler;
 import java.util.Collection;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A node's knowledge of the catalog, for the partitions it has had to do with. It is never stored,
@@ -24,11 +28,15 @@ import java.util.TreeSet;
 public final class CatalogCache {
   private final Schema schema;
   private final BankCaller peers;
+  private final Scheduler scheduler;
+  private final AtomicReference<@Nullable CompletableFuture<CatalogView>> refreshing =
+      new AtomicReference<>();
   private volatile CatalogView view = CatalogView.empty();
   private long heardRevision;
   private List<String> down = List.of();
 
-  public CatalogCache(Schema schema, BankCaller peers) {
+  public CatalogCache(Schema schema, BankCaller peers, Scheduler scheduler) {
+    this.scheduler = scheduler;
     this.schema = schema;
     this.peers = peers;
   }
@@ -55,21 +63,40 @@ public final class CatalogCache {
 
   /** A view of these partitions that is as new as the last heartbeat's answer. */
   CatalogView current(Collection<Integer> partitions) {
-    CatalogView known = view;
     long revision = Math.max(1, heardRevision());
-    return known.head().getRevision() >= revision && covers(known, partitions)
-        ? known
-        : refresh(CatalogQuery.newBuilder().setMinRevision(revision), partitions);
+    return atLeast(CatalogQuery.newBuilder().setMinRevision(revision), partitions);
   }
 
   /** A view of these partitions that has reached the position. */
   CatalogView reaching(long position, Collection<Integer> partitions) {
-    CatalogView known = view;
-    return known.head().getRevision() > 0
-            && known.head().getPosition() >= position
-            && covers(known, partitions)
-        ? known
-        : refresh(CatalogQuery.newBuilder().setMinPosition(position), partitions);
+    return atLeast(
+        CatalogQuery.newBuilder().setMinRevision(1).setMinPosition(position), partitions);
+  }
+
+  /** Many calls want a newer view at the same moment, and one answer mostly serves them all. */
+  private CatalogView atLeast(CatalogQuery.Builder query, Collection<Integer> partitions) {
+    while (true) {
+      CatalogView known = view;
+      if (known.head().getRevision() >= query.getMinRevision()
+          && known.head().getPosition() >= query.getMinPosition()
+          && covers(known, partitions)) {
+        return known;
+      }
+      CompletableFuture<CatalogView> mine = new CompletableFuture<>();
+      CompletableFuture<CatalogView> running = refreshing.compareAndExchange(null, mine);
+      if (running == null) {
+        try {
+          return refresh(query, partitions);
+        } catch (RuntimeException e) {
+          mine.completeExceptionally(e);
+          throw e;
+        } finally {
+          refreshing.set(null);
+          mine.complete(view);
+        }
+      }
+      scheduler.join(running);
+    }
   }
 
   /** A view of these partitions with everything that was committed before this call. */

@@ -1,63 +1,126 @@
 package aloof.storage.replica;
 
+import aloof.model.Refusal;
+import aloof.model.Unavailable;
+import aloof.proto.BankMachine;
 import aloof.proto.HeldPieces;
+import aloof.proto.PieceFile;
 import aloof.proto.PieceFiles;
 import aloof.proto.PieceRef;
 import aloof.proto.PieceRefs;
-import aloof.proto.PutPiecesReply;
-import aloof.proto.PutPiecesReply.Outcome;
+import aloof.proto.PutOutcome;
+import aloof.proto.PutReply;
+import aloof.proto.PutRequest;
+import aloof.proto.RoomReply;
 import aloof.rpc.Endpoint;
+import aloof.storage.catalog.BankCaller;
 import aloof.storage.catalog.BankCalls;
 import aloof.storage.piece.PieceName;
 import aloof.storage.piece.PieceStore;
+import aloof.task.Scheduler;
 import java.io.IOException;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /** A node's answers to those who store pieces on it or fetch them from it. */
 public final class PieceService {
-  /** A slow disk would otherwise gather every loader's pieces in this node's heap. */
-  private static final long MAX_WAITING_BYTES = 128 << 20;
+  /** For each core, in each of the two intakes. */
+  private static final long INTAKE_BYTES = 8 << 20;
 
+  private static final int MOST_INTAKE_CORES = 8;
   private static final System.Logger LOG = System.getLogger("aloof.storage");
 
   private final PieceStore store;
   private final CatalogCache follower;
   private final Sweeper sweeper;
-  private final AtomicLong waitingBytes = new AtomicLong();
+  private final BankCaller peers;
+  private final Scheduler scheduler;
 
-  public PieceService(PieceStore store, CatalogCache follower, Sweeper sweeper) {
-    this.sweeper = sweeper;
+  // Relayed requests wait for room on other machines. With one intake, two could wait for each
+  // other.
+  private final Intake relayedIntake;
+  private final Intake finalIntake;
+
+  public PieceService(
+      PieceStore store,
+      CatalogCache follower,
+      Sweeper sweeper,
+      BankCaller peers,
+      Scheduler scheduler) {
     this.store = store;
     this.follower = follower;
+    this.sweeper = sweeper;
+    this.peers = peers;
+    this.scheduler = scheduler;
+    long room = INTAKE_BYTES * Math.min(scheduler.cores(), MOST_INTAKE_CORES);
+    this.relayedIntake = new Intake(room, scheduler);
+    this.finalIntake = new Intake(room, scheduler);
   }
 
   public void serve(Endpoint endpoint) {
     endpoint.serve(BankCalls.PING, (_, nothing) -> nothing);
     endpoint.serve(
-        BankCalls.PUT, (_, files) -> PutPiecesReply.newBuilder().setOutcome(put(files)).build());
+        BankCalls.ROOM,
+        (_, room) ->
+            RoomReply.newBuilder()
+                .setLease(
+                    intake(room.getRelayed()).reserve(room.getBytes(), BankCalls.TRANSFER_TIMEOUT))
+                .build());
+    endpoint.serve(
+        BankCalls.PUT,
+        (_, put) -> intake(put.getRelaysCount() > 0).use(put.getLease(), () -> put(put)));
     endpoint.serve(BankCalls.HELD, (_, refs) -> held(refs));
     endpoint.serve(BankCalls.FETCH, (_, refs) -> fetch(refs));
   }
 
-  private Outcome put(PieceFiles files) {
-    long bytes = files.getSerializedSize();
+  private Intake intake(boolean relayed) {
+    return relayed ? relayedIntake : finalIntake;
+  }
+
+  private PutReply put(PutRequest request) {
+    List<CompletableFuture<PutOutcome>> relayed =
+        request.getRelaysList().stream()
+            .map(relay -> scheduler.fork("relay", () -> relay(relay, request)))
+            .toList();
+    var reply = PutReply.newBuilder().setOutcome(store(request.getFilesList()));
+    relayed.forEach(outcome -> reply.addRelayed(scheduler.join(outcome)));
+    return reply.build();
+  }
+
+  private PutOutcome store(List<PieceFile> files) {
     try {
-      if (waitingBytes.addAndGet(bytes) > MAX_WAITING_BYTES) {
-        return Outcome.BUSY;
-      }
       try {
-        store.put(files.getFilesList());
+        store.put(files);
       } catch (IOException _) {
         // A load that has just been aborted may be what fills the disk.
         sweeper.reclaim();
-        store.put(files.getFilesList());
+        store.put(files);
       }
-      return Outcome.STORED;
+      return PutOutcome.PUT_STORED;
     } catch (IOException e) {
       LOG.log(System.Logger.Level.WARNING, "A piece was not stored: " + e.getMessage());
-      return Outcome.DISK_FAILED;
-    } finally {
-      waitingBytes.addAndGet(-bytes);
+      return PutOutcome.PUT_DISK_FAILED;
+    }
+  }
+
+  /** The sender decides what follows a failure, and itself tries a machine that it can't spare. */
+  private PutOutcome relay(PutRequest.Relay relay, PutRequest request) {
+    String name = relay.getMachine();
+    var put = PutRequest.newBuilder();
+    relay.getFilesList().forEach(file -> put.addFiles(request.getFiles(file)));
+    try {
+      BankMachine machine =
+          follower
+              .view()
+              .placement()
+              .machine(name)
+              .or(() -> follower.latest(List.of()).placement().machine(name))
+              .orElseThrow(() -> new Refusal("This bank has no machine " + name + "."));
+      return peers
+          .put(machine.getAddress(), put, () -> follower.down().contains(name))
+          .getOutcome();
+    } catch (Unavailable _) {
+      return PutOutcome.PUT_UNANSWERED;
     }
   }
 

@@ -9,9 +9,11 @@ import aloof.storage.catalog.PieceLists;
 import aloof.storage.piece.PieceName;
 import aloof.storage.piece.PieceStore;
 import aloof.task.Scheduler;
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.List;
+import java.util.SortedSet;
 import java.util.function.LongConsumer;
 
 /** Keeps a node's copies complete and sound: it finds damage, and fetches what is missing. */
@@ -117,6 +119,7 @@ public final class Repairer {
             .setFreeBytes(store.freeBytes())
             .setDamaged(store.damagedCount())
             .setRepaired(store.repairedCount());
+    SortedSet<Integer> stored = store.partitions();
     for (PartitionPieces partition : view.partitions().values()) {
       List<PieceRef> all = partition.getPiecesList();
       List<PieceRef> missing = copies.missing(all);
@@ -127,10 +130,15 @@ public final class Repairer {
       if (holder) {
         report.setMissing(report.getMissing() + missing.size());
       }
-      if (missing.isEmpty() && (holder || !all.isEmpty())) {
-        report.addWholePartitions(partition.getPartition());
+      if (stored.remove(partition.getPartition()) || holder) {
+        report
+            .addPartitionsBuilder()
+            .setPartition(partition.getPartition())
+            .addAllLacking(Lists.transform(missing, PieceLists::fingerprint));
       }
     }
+    stored.forEach(
+        partition -> report.addPartitionsBuilder().setPartition(partition).setUnread(true));
     return report.build();
   }
 }

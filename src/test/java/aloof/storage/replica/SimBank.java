@@ -33,6 +33,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /** One simulated bank of production nodes. A node's address is its name. */
 final class SimBank {
@@ -180,6 +181,18 @@ final class SimBank {
       rows.put(id(id), Row.of(values));
     }
     return rows;
+  }
+
+  /** Rows of zeros with these ids, for a schema of integer ids. */
+  Batch zeros(int from, int rows) {
+    return Batch.of(LongStream.range(from, from + rows).toArray(), new float[schema.size() * rows]);
+  }
+
+  LoadReceipt load(BankClient from, Batch rows) {
+    try (Load load = from.load("load " + ++loads)) {
+      load.add(rows);
+      return load.commit();
+    }
   }
 
   Batch batch(Map<RecordId, Row> rows) {

@@ -4,7 +4,10 @@ import aloof.rpc.Caller;
 import aloof.rpc.Method;
 import aloof.sim.SimProcess;
 import aloof.storage.catalog.BankCalls;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import com.google.common.reflect.Reflection;
+import com.google.protobuf.Message;
 import java.lang.reflect.InvocationTargetException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -24,6 +27,10 @@ final class Steps {
       Set.of(BankCalls.COMMAND, BankCalls.PUT, BankCalls.CHECK);
 
   final List<String> taken = new ArrayList<>();
+
+  /** The bytes of the requests that each process has sent. */
+  final Multiset<String> sentBytes = HashMultiset.create();
+
   private int strikeAt = -1;
   private Consumer<SimProcess> fault;
 
@@ -50,6 +57,9 @@ final class Steps {
           if (method.getName().equals("serve") && CALLS.contains(arguments[0])) {
             var handler = (BiFunction<Caller, Object, Object>) arguments[1];
             arguments[1] = handler.andThen(reply -> take("handle", process, reply));
+          }
+          if (method.getName().equals("call")) {
+            sentBytes.add(process.name(), ((Message) arguments[2]).getSerializedSize());
           }
           try {
             Object result = method.invoke(target, arguments);

@@ -89,6 +89,24 @@ class StorageFaultTest {
   }
 
   @Test
+  void theSpaceOfALoadThatDidNotFitIsFreeForTheNext() {
+    SimBank bank = new SimBank(12, 3, SCHEMA);
+    bank.disks.values().forEach(disk -> disk.capacity((64 + 20) << 20));
+    Load large = bank.client.load("large");
+    large.add(bank.zeros(0, 800_000));
+    bank.sim.runFor(Duration.ofSeconds(5));
+    // Opens the pieces, as a rehearsal or an index does.
+    bank.disks.keySet().forEach(node -> assertFalse(bank.node(node).sample(700_000).isEmpty()));
+    assertThrows(
+        Unavailable.class,
+        () -> {
+          large.add(bank.zeros(800_000, 800_000));
+          large.commit();
+        });
+    assertEquals(500_000, bank.load(bank.client, bank.zeros(0, 500_000)).getAdded());
+  }
+
+  @Test
   void anIdDeletedWhileACopyWasDownStaysDeleted() {
     SimBank bank = new SimBank(3, 3, SCHEMA);
     bank.load(bank.rows(0, 101, 0));

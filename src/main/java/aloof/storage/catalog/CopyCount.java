@@ -1,0 +1,102 @@
+package aloof.storage.catalog;
+
+import aloof.proto.Detour;
+import aloof.proto.MachineHealth;
+import aloof.proto.NodeReport;
+import aloof.proto.PartitionPieces;
+import aloof.proto.PartitionReport;
+import aloof.proto.PieceRef;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Counts the running machines that hold each listed piece. A machine's report covers the pieces
+ * listed up to its revision. A later piece reached all its holders before it was listed, unless a
+ * {@link Detour} says where it went instead. So a load never lowers a count below the truth while
+ * the reports catch up, and a piece counts wherever it is, also if no one machine has them all.
+ */
+public final class CopyCount {
+  /** Of a partition's worst-off piece: its copies anywhere, and those on its holders. */
+  record Copies(int running, int atHolders) {}
+
+  private record Witness(
+      int index,
+      String name,
+      long revision,
+      Map<Integer, Set<Integer>> lacking,
+      Set<Integer> unread) {
+    boolean has(int partition, int piece, @Nullable Detour detour) {
+      if (detour != null && (detour.getRevision() > revision || unread.contains(partition))) {
+        return detour.getMachinesList().contains(index);
+      }
+      Set<Integer> lacks = lacking.get(partition);
+      return lacks != null && !lacks.contains(piece);
+    }
+  }
+
+  private final Placement placement;
+  private final List<Witness> running = new ArrayList<>();
+
+  /** The machines come in the layout's order. */
+  CopyCount(Placement placement, List<MachineHealth> machines) {
+    this.placement = placement;
+    for (int i = 0; i < machines.size(); i++) {
+      MachineHealth machine = machines.get(i);
+      if (machine.getUp()) {
+        Map<Integer, Set<Integer>> lacking = new HashMap<>();
+        Set<Integer> unread = new HashSet<>();
+        for (PartitionReport partition : machine.getReport().getPartitionsList()) {
+          if (partition.getUnread()) {
+            unread.add(partition.getPartition());
+          } else {
+            lacking.put(partition.getPartition(), Set.copyOf(partition.getLackingList()));
+          }
+        }
+        running.add(
+            new Witness(i, machine.getName(), machine.getReport().getRevision(), lacking, unread));
+      }
+    }
+  }
+
+  /** Whether the node has compared its disk with the catalog since it started. */
+  public static boolean isInformed(NodeReport report) {
+    return report.getPartitionsList().stream().anyMatch(partition -> !partition.getUnread());
+  }
+
+  Copies of(PartitionPieces list) {
+    int partition = list.getPartition();
+    Map<Integer, Detour> detours = new HashMap<>();
+    list.getDetoursList().forEach(detour -> detours.put(detour.getPiece(), detour));
+    List<Witness> involved =
+        running.stream()
+            .filter(
+                m ->
+                    m.lacking.containsKey(partition)
+                        || detours.values().stream()
+                            .anyMatch(d -> d.getMachinesList().contains(m.index)))
+            .toList();
+    List<Witness> holders =
+        involved.stream().filter(m -> placement.holds(m.name, partition)).toList();
+    return new Copies(fewest(involved, list, detours), fewest(holders, list, detours));
+  }
+
+  private static int fewest(
+      List<Witness> machines, PartitionPieces list, Map<Integer, Detour> detours) {
+    int fewest = machines.size();
+    for (PieceRef ref : list.getPiecesList()) {
+      int piece = PieceLists.fingerprint(ref);
+      Detour detour = detours.get(piece);
+      int copies = 0;
+      for (Witness machine : machines) {
+        copies += machine.has(list.getPartition(), piece, detour) ? 1 : 0;
+      }
+      fewest = Math.min(fewest, copies);
+    }
+    return fewest;
+  }
+}
