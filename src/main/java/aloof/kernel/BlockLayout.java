@@ -55,6 +55,10 @@ public record BlockLayout(int features) {
     return words() + 3;
   }
 
+  public int blockBytes() {
+    return fields() * WIDTH * Integer.BYTES;
+  }
+
   /** Has room for the whole vector that the last row's words are written with. */
   public int[] newBlock() {
     return new int[fields() * WIDTH + Math.max(0, Math.ceilDiv(words(), LANES) * LANES - fields())];

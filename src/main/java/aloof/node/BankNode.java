@@ -1,6 +1,7 @@
 package aloof.node;
 
-import aloof.index.store.IndexStore;
+import aloof.index.store.Indexer;
+import aloof.index.store.Memory;
 import aloof.model.Refusal;
 import aloof.model.Rows;
 import aloof.model.Unavailable;
@@ -25,6 +26,7 @@ import aloof.storage.piece.PieceStore;
 import aloof.storage.replica.CatalogCache;
 import aloof.storage.replica.Compactor;
 import aloof.storage.replica.Copies;
+import aloof.storage.replica.IndexFeed;
 import aloof.storage.replica.LoadChecker;
 import aloof.storage.replica.NodeHoldings;
 import aloof.storage.replica.PieceService;
@@ -75,6 +77,8 @@ public final class BankNode {
       String name,
       String address,
       Disk disk,
+      Disk indexDisk,
+      Memory memory,
       @Nullable ReplicatedLog log,
       Network network,
       Endpoint endpoint,
@@ -94,8 +98,10 @@ public final class BankNode {
     var sweeper = new Sweeper(name, store, follower, holdings, peers, pace, scheduler);
     var compactor = new Compactor(name, config.schema(), follower, copies, peers, pace, scheduler);
     var checker = new LoadChecker(config.schema(), follower, copies, scheduler);
-    var solver =
-        new NodeSolver(config.schema(), holdings, IndexStore.inMemory(scheduler), scheduler);
+    var feed =
+        new IndexFeed(name, config.schema(), store, follower, copies, holdings, pace, scheduler);
+    var indexer = new Indexer(indexDisk, memory, feed, scheduler);
+    var solver = new NodeSolver(config.schema(), holdings, indexer.store(), scheduler);
 
     new RecordFinder(holdings).serve(endpoint);
     new PieceService(store, follower, sweeper, peers, scheduler).serve(endpoint);
@@ -106,6 +112,7 @@ public final class BankNode {
         (_, nothing) -> {
           compactor.finish();
           sweeper.reclaim();
+          indexer.erase();
           return nothing;
         });
     endpoint.serve(BankCalls.SCRUB, (_, _) -> repairer.scrubNow());
@@ -116,6 +123,7 @@ public final class BankNode {
     chores.add(new Chore("sweep", Duration.ofSeconds(3), sweeper::sweep));
     chores.add(new Chore("hand-over", Duration.ofSeconds(3), sweeper::dropSpares));
     chores.add(new Chore("compaction", Duration.ofSeconds(3), compactor::step));
+    chores.add(new Chore("indexing", SECOND, indexer::step));
 
     if (log == null) {
       bank = null;

@@ -2,6 +2,7 @@ package aloof.server;
 
 import aloof.gateway.Gateway;
 import aloof.gateway.TrafficRecord;
+import aloof.index.store.Memory;
 import aloof.node.BankNode;
 import aloof.proto.BankHealth;
 import aloof.proto.HttpsConfig;
@@ -138,6 +139,8 @@ public final class NodeProcess {
             context.self.name(),
             config.getAddress(),
             new FileDisk(context.data.resolve("pieces")),
+            new FileDisk(context.data.resolve("index")),
+            new Memory(),
             log,
             context.network,
             context.endpoint,

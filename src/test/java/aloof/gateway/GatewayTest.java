@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import aloof.index.store.Memory;
 import aloof.ledger.History;
 import aloof.ledger.Ledger;
 import aloof.ledger.RunResult;
@@ -70,7 +71,18 @@ class GatewayTest {
 
     List<String> members = List.of("node:1");
     var config = new BankConfig("a", SCHEMA, new TreeMap<>(Map.of("node", "node:1")), members);
-    node = new BankNode(config, "node", "node:1", new FileDisk(dir), log, port, port, process);
+    node =
+        new BankNode(
+            config,
+            "node",
+            "node:1",
+            new FileDisk(dir.resolve("pieces")),
+            new FileDisk(dir.resolve("index")),
+            new Memory(),
+            log,
+            port,
+            port,
+            process);
     gateway =
         new Gateway(
             new Gateway.Config(

@@ -52,6 +52,10 @@ final class Disks {
     return file.toString().endsWith(".piece");
   }
 
+  static boolean isIndex(Path file) {
+    return file.getParent().endsWith("index");
+  }
+
   /** The files that are not empty. */
   static List<Path> files(Path folder) throws IOException {
     if (!Files.exists(folder)) {

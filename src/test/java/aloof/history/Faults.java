@@ -5,9 +5,11 @@ import aloof.storage.load.BankClient;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardWatchEventKinds;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
+import java.util.concurrent.TimeUnit;
 
 /** The faults. Each one begins, lasts a while and is undone before its method returns. */
 final class Faults {
@@ -148,9 +150,41 @@ final class Faults {
     }
   }
 
+  /**
+   * Flips a bit in some index files and deletes others, under the running process. Half of the time
+   * it is then killed as soon as it writes one again.
+   */
+  void damageIndexes(Machine machine) throws IOException {
+    Path folder = machine.dataDir().resolve("index");
+    cluster.pause(machine);
+    Waits.sleep(200);
+    try {
+      for (Path file : Disks.files(folder)) {
+        switch (random.nextInt(3)) {
+          case 0 -> Files.delete(file);
+          case 1 -> Disks.flip(file, random);
+          default -> {}
+        }
+      }
+    } finally {
+      cluster.resume(machine);
+    }
+    if (random.nextBoolean() && Files.exists(folder)) {
+      try (var watcher = folder.getFileSystem().newWatchService()) {
+        folder.register(watcher, StandardWatchEventKinds.ENTRY_CREATE);
+        watcher.poll(5, TimeUnit.SECONDS);
+      } catch (InterruptedException e) {
+        throw new IllegalStateException(e);
+      }
+      kill(List.of(machine));
+    }
+  }
+
   private Optional<Disks.Flip> flip(Machine machine, boolean piece) throws IOException {
     List<Path> files =
-        Disks.files(machine.dataDir()).stream().filter(f -> Disks.isPiece(f) == piece).toList();
+        Disks.files(machine.dataDir()).stream()
+            .filter(f -> Disks.isPiece(f) == piece && !Disks.isIndex(f))
+            .toList();
     return files.isEmpty()
         ? Optional.empty()
         : Optional.of(Disks.flip(files.get(random.nextInt(files.size())), random));

@@ -45,6 +45,7 @@ final class Nemesis {
     OLD_DISK,
     FLIP_IN_PIECE,
     FLIP_ELSEWHERE,
+    DAMAGE_INDEXES,
     LONG_PAUSE;
 
     boolean damagesDisk() {
@@ -155,6 +156,7 @@ final class Nemesis {
       }
       case WIPE -> faults.wipe(machine);
       case OLD_DISK -> faults.restoreOldDisk(machine);
+      case DAMAGE_INDEXES -> faults.damageIndexes(machine);
       case FLIP_IN_PIECE -> {
         return faults.flipInPiece(machine);
       }
@@ -201,7 +203,7 @@ final class Nemesis {
       case RETIRE_MACHINE -> cluster.site(machine.site()).indexOf(machine) == 3;
       case LONG_PAUSE -> redundant && leaders.contains(machine);
       case SPLIT_PAIR -> redundant;
-      case CUT_OFF_BANK, CUT_OFF_BANK_ONE_WAY -> !machine.coordinator();
+      case CUT_OFF_BANK, CUT_OFF_BANK_ONE_WAY, DAMAGE_INDEXES -> !machine.coordinator();
       case WIPE, OLD_DISK -> mayDamage;
       case FLIP_IN_PIECE -> mayDamage && !machine.coordinator();
       case FLIP_ELSEWHERE, FORGET_WHILE_ONE_LAGS -> mayDamage && machine.member();

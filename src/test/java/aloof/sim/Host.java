@@ -7,10 +7,12 @@ import java.util.function.Consumer;
 /** A machine: its disk, its place in a Raft group if it has one, and the process that it runs. */
 final class Host {
   /** Everything that the machine stores, at one moment. */
-  record Backup(Map<String, ByteString> files, SimRaft.Saved state) {}
+  record Backup(
+      Map<String, ByteString> files, Map<String, ByteString> indexFiles, SimRaft.Saved state) {}
 
   final String name;
   final SimDisk disk;
+  final SimDisk indexDisk;
 
   /** Null unless the machine is a member. */
   final SimRaft group;
@@ -25,6 +27,7 @@ final class Host {
     this.group = group;
     this.program = program;
     this.disk = new SimDisk(sim);
+    this.indexDisk = new SimDisk(sim);
   }
 
   static String addressOf(String name) {
@@ -59,10 +62,11 @@ final class Host {
     sim.note("cut the power of " + name);
     process.crash();
     disk.losePower();
+    indexDisk.losePower();
   }
 
   Backup backup() {
-    return new Backup(disk.image(), group == null ? null : group.saved(name));
+    return new Backup(disk.image(), indexDisk.image(), group == null ? null : group.saved(name));
   }
 
   /** Stops the machine and gives it an old disk. */
@@ -70,12 +74,13 @@ final class Host {
     sim.note("give " + name + " a disk with " + backup.files.size() + " files");
     process.crash();
     disk.restore(backup.files);
+    indexDisk.restore(backup.indexFiles);
     if (group != null) {
       group.rollBack(name, backup.state);
     }
   }
 
   void wipe() {
-    rollBack(new Backup(Map.of(), null));
+    rollBack(new Backup(Map.of(), Map.of(), null));
   }
 }

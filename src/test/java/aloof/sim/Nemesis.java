@@ -32,6 +32,7 @@ final class Nemesis implements World.Tap {
     WIPED_DISK,
     OLD_DISK,
     FLIPPED_BIT,
+    DAMAGED_INDEXES,
     REPLAYED_REPLIES,
     NEW_MACHINE
   }
@@ -99,6 +100,7 @@ final class Nemesis implements World.Tap {
   void mend() {
     for (Host host : world.hosts()) {
       host.disk.full(false);
+      host.indexDisk.full(false);
       host.process().slow(false);
       host.process().skew(Duration.ZERO);
       host.process().resume();
@@ -208,6 +210,8 @@ final class Nemesis implements World.Tap {
         sim.note("fill the disk of " + any.name);
         any.disk.full(true);
         undo(() -> any.disk.full(false));
+        any.indexDisk.full(true);
+        undo(() -> any.indexDisk.full(false));
       }
       case WIPED_DISK -> stop(victim(), Host::wipe);
       case OLD_DISK -> {
@@ -215,6 +219,7 @@ final class Nemesis implements World.Tap {
         stop(victim(), host -> host.rollBack(sim.pick(backups.get(host.name))));
       }
       case FLIPPED_BIT -> flipBits(victim());
+      case DAMAGED_INDEXES -> site.hosts.forEach(this::damageIndex);
       case REPLAYED_REPLIES -> replayChance = 0.5;
       case NEW_MACHINE -> {
         if (site.hosts.size() >= 3 && site.hosts.size() < 6) {
@@ -285,6 +290,19 @@ final class Nemesis implements World.Tap {
     world.network.weather(weather);
     if (sim.chance(0.5)) {
       undo(() -> world.network.weather(Weather.CALM));
+    }
+  }
+
+  /** Indexes are derived, so any number of machines may lose theirs at once. */
+  private void damageIndex(Host host) {
+    sim.note("damage the index of " + host.name);
+    for (String file : host.indexDisk.names()) {
+      if (sim.chance(0.5)) {
+        sim.mark("index file damaged");
+        host.indexDisk.flipBit(file);
+      } else if (sim.chance(0.2)) {
+        host.indexDisk.lose(file);
+      }
     }
   }
 

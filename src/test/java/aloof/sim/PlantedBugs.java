@@ -96,21 +96,23 @@ public final class PlantedBugs {
               "a deleted record kept as a remembered neighbor",
               new Edit(
                   "index/search/NeighborCache.java",
-                  "old.witnesses.without(dead)",
-                  "old.witnesses")),
+                  "entry.witnesses.among(live)",
+                  "entry.witnesses")),
           new Variant(
               "a stale ball: records that arrived since are left out",
               new Edit(
                   "index/search/Revisits.java",
-                  "index.from(seen)",
-                  "index.from(index.pieces.size())")),
+                  "index.beyond(seen, scheduler)",
+                  "index.beyond(index.live, scheduler)")),
           new Variant(
-              "a stale ball: it is kept for an earlier snapshot",
-              new Edit("index/search/NeighborCache.java", "revived.isEmpty() ?", "true ?")),
+              "a damaged block of an index is believed",
+              new Edit(
+                  "index/store/FileBlocks.java",
+                  "checksum(into, 0, into.length) != checksum",
+                  "false")),
           new Variant(
               "a stale ball: it answers beyond its edge",
-              new Edit(
-                  "index/search/Revisits.java", "queries.get(q).square() < ball.edge()", "true")),
+              new Edit("index/search/Revisits.java", "queries.get(q).square() < edges[q]", "true")),
           new Variant(
               "a guess taken on trust: a radius that holds too few neighbors",
               new Edit(

@@ -96,6 +96,11 @@ public final class SimDisk {
     }
   }
 
+  /** Removes a file behind the back of the process. */
+  public void lose(String name) {
+    change(files -> files.remove(name));
+  }
+
   /** Whether the file is in place with a flipped bit. */
   public boolean damaged(String name) {
     File file = folder.get(name);

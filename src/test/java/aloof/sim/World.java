@@ -92,6 +92,8 @@ final class World {
               host.name,
               host.address(),
               host.disk.mount(process),
+              host.indexDisk.mount(process),
+              new FixedMemory(sim.pick(List.of(32L << 10, 1L << 30))),
               log,
               port,
               port,

@@ -121,7 +121,7 @@ class RevisitsTest {
   }
 
   @Test
-  void aBallGoesWhenFourRunsHaveNotUsedIt() {
+  void aBallGoesWhenFourRunsHaveNotRenewedIt() {
     SplittableRandom random = new SplittableRandom(1);
     Supplier<double[]> points = () -> random.doubles(40).toArray();
     List<LiveRows> pieces = List.of(IndexPropertiesTest.piece(0, 20_000, points));
@@ -129,11 +129,9 @@ class RevisitsTest {
     double[] point = points.get();
     var exact = revisit(index, point, 7).exact();
     for (int run = 1; run <= 4; run++) {
-      // On an index of its own, since to look for a ball is to use it.
-      Index aside = index.moveTo(pieces, SCHEDULER).orElseThrow();
-      assertEquals(run < 4, exact.equals(revisit(aside, point, 7).probe(1)), "run " + run);
       index = index.moveTo(pieces, SCHEDULER).orElseThrow();
-      var _ = revisit(index, point, 8).exact();
+      // A probe reads it, but only an exact search renews it.
+      assertEquals(run < 4, exact.equals(revisit(index, point, 7).probe(1)), "run " + run);
     }
   }
 

@@ -2,11 +2,16 @@ package aloof.solve;
 
 import aloof.index.search.Index;
 import aloof.index.search.Search;
+import aloof.index.store.IndexStore;
+import aloof.index.store.Shard;
 import aloof.model.Score;
+import aloof.sim.FixedMemory;
+import aloof.storage.piece.FileDisk;
 import aloof.synthetic.Generator;
 import aloof.synthetic.Workload;
 import aloof.task.Scheduler;
 import aloof.task.ThreadScheduler;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -14,8 +19,9 @@ import java.util.function.DoubleSupplier;
 import java.util.stream.IntStream;
 
 /**
- * Times one node's index on one thread, best of several tries. Arguments: workload and records. The
- * figure after each time is the mean distance found, which shows what a change does to the bounds.
+ * Times one node's index on one thread, best of several tries. Arguments: workload, records and, to
+ * search mapped files, a folder. The figure after each time is the mean distance found, which shows
+ * what a change does to the bounds.
  */
 public final class SearchProfile {
   private static final int K = 51;
@@ -29,11 +35,19 @@ public final class SearchProfile {
     consortium.generate(new Generator(Workload.named(args[0]), 1, records, 1, false), false);
     double[] scales = new double[Generator.FEATURES];
     Arrays.fill(scales, 1);
+    Shard shard = new Shard(List.of(0), 1, consortium.data.getFirst().getFirst(), scales);
+    // The index takes 52 bytes a record, and its training sample half of this at most.
+    IndexStore store =
+        args.length > 2
+            ? new IndexStore(
+                new FileDisk(Path.of(args[2])), new FixedMemory(40L * records), scheduler)
+            : IndexStore.inMemory(scheduler);
+    long[] run = {0};
     Index[] index = new Index[1];
     time(
         "build",
         () -> {
-          index[0] = Index.build(scales, consortium.data.getFirst().getFirst(), scheduler);
+          index[0] = store.open(shard, ++run[0], true);
           return 0;
         });
     Search search = new Search(index[0], scheduler);

@@ -4,9 +4,7 @@ import static aloof.kernel.BlockLayout.WIDTH;
 
 import aloof.kernel.BlockLayout;
 import aloof.kernel.Kernel;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import java.util.stream.IntStream;
 
 /**
@@ -14,7 +12,7 @@ import java.util.stream.IntStream;
  * probe more than its scan, so it ranks only the cells of the nearest branches. Immutable.
  */
 public final class Branches {
-  private static final int MAX_LEAVES = 32;
+  static final int MAX_LEAVES = 32;
 
   /** A probe takes this many branches, and one more for each cell that it wants. */
   private static final int LEAST_TAKEN = 8;
@@ -22,46 +20,30 @@ public final class Branches {
   private final int stride;
 
   /** Each branch's first leaf, then the number of leaves. */
-  private final int[] starts;
+  final int[] starts;
 
   private final int count;
   private final float[] columns;
   private final int[] ownBlocks;
   private final int[] leafBlocks;
 
-  /** The leaves must have been numbered. */
-  Branches(BlockLayout layout, Tree.Node root, float[] leafCenters, int leaves) {
+  Branches(BlockLayout layout, int[] starts, float[] leafCenters) {
+    this.starts = starts;
     stride = layout.stride();
-    List<Integer> found = new ArrayList<>();
-    collect(root, leaves, found);
-    found.add(leaves);
-    starts = found.stream().mapToInt(Integer::intValue).toArray();
     count = starts.length - 1;
+    int leaves = starts[count];
     float[] centers = layout.newRows(count);
     for (int branch = 0; branch < count; branch++) {
       int size = starts[branch + 1] - starts[branch];
-      for (int at = starts[branch] * stride; at < starts[branch + 1] * stride; at++) {
-        centers[branch * stride + at % stride] += leafCenters[at] / size;
+      for (int leaf = starts[branch]; leaf < starts[branch + 1]; leaf++) {
+        for (int f = 0; f < stride; f++) {
+          centers[branch * stride + f] += leafCenters[leaf * stride + f] / size;
+        }
       }
     }
     columns = layout.columns(centers, count);
     ownBlocks = IntStream.range(0, Math.ceilDiv(count, WIDTH)).toArray();
     leafBlocks = IntStream.range(0, Math.ceilDiv(leaves, WIDTH)).toArray();
-  }
-
-  private static void collect(Tree.Node node, int end, List<Integer> starts) {
-    if (end - firstLeaf(node) <= MAX_LEAVES) {
-      starts.add(firstLeaf(node));
-      return;
-    }
-    for (int child = 0; child < node.children.length; child++) {
-      boolean last = child + 1 == node.children.length;
-      collect(node.children[child], last ? end : firstLeaf(node.children[child + 1]), starts);
-    }
-  }
-
-  private static int firstLeaf(Tree.Node node) {
-    return node.children.length == 0 ? node.leaf : firstLeaf(node.children[0]);
   }
 
   /** For one thread. */
@@ -71,7 +53,7 @@ public final class Branches {
     private final int[] blocks = new int[leafBlocks.length];
 
     /**
-     * The blocks of {@link Tree#columns} in which a row should look for its nearest cells, in
+     * The blocks of {@link Shape#columns} in which a row should look for its nearest cells, in
      * rising order. There is at least one.
      */
     public int[] near(float[] rows, int row, long cells) {

@@ -4,19 +4,29 @@ import static aloof.kernel.BlockLayout.WIDTH;
 
 import aloof.kernel.BlockLayout;
 import java.nio.DoubleBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Orders one cell's staged rows from the outermost in, collapses equal records, and rewrites the
  * staging arrays as finished blocks. For one thread.
  */
 final class CellPacker {
+  /** A block of staged rows, which is row-major and may be part-filled. */
+  record Staged(int[] data, int size) {}
+
+  /**
+   * A finished block. See {@link Segment} and {@link Twins}.
+   *
+   * @param groups the references of each of the {@code twinRows}
+   */
+  record Packed(int[] data, int size, float reach, float error, int twinRows, List<int[]> groups) {}
+
   private final Shape shape;
   private final BlockLayout layout;
   private final RowRefs pieces;
@@ -37,29 +47,30 @@ final class CellPacker {
     fields = layout.fields();
   }
 
-  /** Packs a cell's staged rows, in blocks that are full but for the last. */
-  Block[] pack(int cell, List<int[]> staged, int stagedRows) {
-    gather(staged, stagedRows);
+  /** Packs some of a cell's rows, in blocks that are full but for the last. */
+  List<Packed> pack(int cell, List<Staged> staged) {
+    gather(staged);
     sort();
     Map<Integer, int[]> twins = collapse();
-    Block[] blocks = new Block[Math.ceilDiv(count, WIDTH)];
-    for (int b = 0; b < blocks.length; b++) {
-      blocks[b] = block(cell, b * WIDTH, staged.get(b), twins);
+    List<Packed> blocks = new ArrayList<>();
+    for (int first = 0; first < count; first += WIDTH) {
+      blocks.add(block(cell, first, staged.get(first / WIDTH).data, twins));
     }
     return blocks;
   }
 
-  private void gather(List<int[]> staged, int stagedRows) {
-    count = stagedRows;
+  private void gather(List<Staged> staged) {
+    count = staged.stream().mapToInt(Staged::size).sum();
     if (count > order.length) {
       int capacity = count + count / 4;
       rows = new int[Math.multiplyExact(capacity, fields)];
       order = new long[capacity];
       moved = new long[capacity];
     }
-    for (int r = 0; r < count; r += WIDTH) {
-      System.arraycopy(
-          staged.get(r / WIDTH), 0, rows, r * fields, Math.min(WIDTH, count - r) * fields);
+    int at = 0;
+    for (Staged block : staged) {
+      System.arraycopy(block.data, 0, rows, at, block.size * fields);
+      at += block.size * fields;
     }
   }
 
@@ -119,7 +130,7 @@ final class CellPacker {
       int ref = rows[(int) order[i] * fields + layout.refField()];
       groups
           .computeIfAbsent(
-              DoubleBuffer.wrap(pieces.point(ref, shape.scales())), _ -> IntStream.builder())
+              DoubleBuffer.wrap(pieces.point(ref, shape.frame().scales)), _ -> IntStream.builder())
           .add(ref);
       if (firstFree + groups.size() > kept) {
         order[kept++] = order[i];
@@ -136,7 +147,7 @@ final class CellPacker {
     return kept;
   }
 
-  private Block block(int cell, int first, int[] data, Map<Integer, int[]> twins) {
+  private Packed block(int cell, int first, int[] data, Map<Integer, int[]> twins) {
     int size = Math.min(WIDTH, count - first);
     if (size < WIDTH) {
       Arrays.fill(data, 0);
@@ -150,16 +161,17 @@ final class CellPacker {
       float coarseness = layout.coarseness(data, r);
       coarsest = coarseness > coarsest ? coarseness : coarsest;
     }
-    int @Nullable [] @Nullable [] groups = null;
+    int twinRows = 0;
+    List<int[]> groups = twins.isEmpty() ? List.of() : new ArrayList<>();
     for (int r = 0; r < size && !twins.isEmpty(); r++) {
       int[] group = twins.get((int) order[first + r]);
       if (group != null) {
-        groups = groups == null ? new int[WIDTH][] : groups;
-        groups[r] = group;
+        twinRows |= 1 << r;
+        groups.add(group);
       }
     }
     double error = shape.error(cell, coarsest);
     double reach = Math.sqrt(layout.norm(data, 0)) * (1 + shape.margins().gamma()) + error;
-    return new Block(data, -1 >>> (32 - size), Margins.up(reach), Margins.up(error), groups);
+    return new Packed(data, size, Margins.up(reach), Margins.up(error), twinRows, groups);
   }
 }

@@ -4,90 +4,104 @@ import aloof.kernel.BlockLayout;
 import aloof.kernel.Kernel;
 import aloof.model.Rows;
 import aloof.task.Scheduler;
+import java.io.Reader;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 
 /**
- * Reads records once, and turns them into the blocks of their cells. Cache misses, not arithmetic,
- * would set the pace, so rows wait at each of the tree's boughs until there are enough to share its
- * tables. All workers fill the same blocks.
+ * Reads records once, and stages each in its cell. Cache misses, not arithmetic, would set the
+ * pace, so rows wait at each of the tree's boughs until there are enough to share its tables. All
+ * workers fill the same blocks.
  */
-public final class Encoder {
+final class Encoder {
   private static final int WAITING_ROWS_PER_CELL = 4;
   private static final int LEAST_WAITING_ROWS = 64;
 
   /** A worker needs this much work to pay for its waiting rows. */
   private static final int RECORDS_PER_WORKER = 250_000;
 
+  private final Tree tree;
   private final Shape shape;
   private final BlockLayout layout;
   private final int stride;
   private final RowRefs pieces;
-  private final List<Router> boughs;
+  private final BitSet wanted;
+  private final Scheduler scheduler;
   private final List<Staging> staged;
   private final Staging wild;
+  private final List<Worker> workers;
 
-  private Encoder(Shape shape, RowRefs pieces) {
-    this.shape = shape;
-    this.layout = shape.layout();
-    this.stride = layout.stride();
+  /** No reference before this one is still to be read. */
+  private int next;
+
+  Encoder(Tree tree, RowRefs pieces, BitSet wanted, long heapBytes, Scheduler scheduler) {
+    this.tree = tree;
     this.pieces = pieces;
-    boughs = shape.tree().boughs;
-    staged = boughs.stream().map(bough -> new Staging(layout, bough.ends.size())).toList();
+    this.wanted = wanted;
+    this.scheduler = scheduler;
+    shape = tree.shape();
+    layout = shape.layout();
+    stride = layout.stride();
+    staged = tree.boughs().stream().map(bough -> new Staging(layout, bough.ends())).toList();
     wild = new Staging(layout, 1);
+    long workerBytes = (long) WAITING_ROWS_PER_CELL * shape.cells() * stride * Float.BYTES;
+    long most = Math.min(wanted.cardinality() / RECORDS_PER_WORKER, heapBytes / 4 / workerBytes);
+    workers = Stream.generate(Worker::new).limit(Math.clamp(most, 1, scheduler.cores())).toList();
   }
 
-  /** Each cell's blocks for the references from {@code first} on. */
-  public static Block[][] encode(Shape shape, RowRefs pieces, int first, Scheduler scheduler) {
-    if (first == pieces.size()) {
-      return new Block[shape.cells()][0];
-    }
-    Encoder encoder = new Encoder(shape, pieces);
-    int count = Math.clamp((pieces.size() - first) / RECORDS_PER_WORKER, 1, scheduler.cores());
-    Chunks chunks = new Chunks(pieces, first);
-    scheduler.parallel(count, _ -> encoder.new Worker().run(chunks));
-    Block[][] cells = new Block[shape.cells()][];
-    AtomicInteger next = new AtomicInteger();
-    scheduler.parallel(count, _ -> encoder.pack(next, cells));
-    return cells;
+  int workers() {
+    return workers.size();
   }
 
-  private void pack(AtomicInteger next, Block[][] cells) {
-    CellPacker packer = new CellPacker(shape, pieces);
-    int bough = 0;
-    for (int cell = next.getAndIncrement(); cell < cells.length; cell = next.getAndIncrement()) {
-      while (bough + 1 < boughs.size() && firstCell(bough + 1) <= cell) {
-        bough++;
-      }
-      Staging staging = cell == shape.wildCell() ? wild : staged.get(bough);
-      int place = cell == shape.wildCell() ? 0 : cell - firstCell(bough);
-      cells[cell] = packer.pack(cell, staging.take(place), staging.count(place));
+  /** Reads about this many more rows, and says whether any are left. If not, all are staged. */
+  boolean advance(int rows) {
+    List<Chunk> chunks = new ArrayList<>();
+    for (int read = 0; read < rows && left(); read += chunks.getLast().count) {
+      chunks.add(nextChunk());
     }
+    boolean left = left();
+    AtomicInteger dealt = new AtomicInteger();
+    scheduler.parallel(
+        workers.size(),
+        w -> {
+          for (int i; (i = dealt.getAndIncrement()) < chunks.size(); ) {
+            workers.get(w).route(chunks.get(i));
+          }
+          for (int bough = 0; !left && bough < staged.size(); bough++) {
+            workers.get(w).stage(bough);
+          }
+        });
+    return left;
   }
 
-  private int firstCell(int bough) {
-    return boughs.get(bough).ends.getFirst().leaf;
+  /** Gives up what has been staged in a cell. */
+  List<CellPacker.Staged> take(int cell) {
+    if (cell == shape.wildCell()) {
+      return wild.take(0);
+    }
+    int found = Arrays.binarySearch(tree.firstCells(), cell);
+    int bough = found >= 0 ? found : -found - 2;
+    return staged.get(bough).take(cell - tree.firstCells()[bough]);
   }
 
-  /** Deals out the references, a chunk of one piece at a time. */
-  private static final class Chunks {
-    private final RowRefs pieces;
-    private int next;
+  /** One of a piece's chunks, and the reference of its first row. */
+  private record Chunk(Rows piece, int from, int count, int firstRef) {}
 
-    Chunks(RowRefs pieces, int first) {
-      this.pieces = pieces;
-      next = first;
-    }
+  private boolean left() {
+    return wanted.nextSetBit(next) >= 0;
+  }
 
-    /** The first reference and the count, which is 0 at the end. */
-    synchronized int[] take() {
-      int from = next;
-      if (from < pieces.size()) {
-        next = Math.min(from + Rows.CHUNK, pieces.start(pieces.pieceOf(from) + 1));
-      }
-      return new int[] {from, next - from};
-    }
+  private Chunk nextChunk() {
+    int ref = wanted.nextSetBit(next);
+    int piece = pieces.pieceOf(ref);
+    int from = (ref - pieces.start(piece)) / Rows.CHUNK * Rows.CHUNK;
+    int count = Math.min(Rows.CHUNK, pieces.rows(piece).count() - from);
+    next = pieces.start(piece) + from + count;
+    return new Chunk(pieces.rows(piece), from, count, next - count);
   }
 
   /** The rows that wait at one bough, and their references. */
@@ -97,16 +111,19 @@ public final class Encoder {
     int count;
 
     Batch(Router bough) {
-      refs = new int[Math.max(LEAST_WAITING_ROWS, WAITING_ROWS_PER_CELL * bough.ends.size())];
+      refs = new int[Math.max(LEAST_WAITING_ROWS, WAITING_ROWS_PER_CELL * bough.ends())];
       rows = layout.newRows(refs.length);
     }
   }
 
   private final class Worker {
-    private final Batch[] waiting = boughs.stream().map(Batch::new).toArray(Batch[]::new);
+    private final Batch[] waiting = tree.boughs().stream().map(Batch::new).toArray(Batch[]::new);
     private final int capacity =
         Stream.of(waiting).mapToInt(batch -> batch.refs.length).max().orElseThrow();
     private final Sorter sorter = new Sorter(stride, capacity);
+    private final Sorter trunkSorter = new Sorter(stride, Rows.CHUNK);
+    private final Frame.Reader reader = shape.frame().new Reader();
+    private final float[] chunkRows = layout.newRows(Rows.CHUNK);
     private final float[] gap = layout.newRows(1);
 
     /** A batch's rows, encoded in the order of their cells. */
@@ -114,42 +131,35 @@ public final class Encoder {
 
     private int used;
 
-    void run(Chunks chunks) {
-      Frame.Reader reader = shape.frame().new Reader();
-      float[] rows = layout.newRows(Rows.CHUNK);
-      Sorter trunkSorter = new Sorter(stride, Rows.CHUNK);
-      Router trunk = shape.tree().trunk;
-      for (int[] chunk = chunks.take(); chunk[1] > 0; chunk = chunks.take()) {
-        int first = chunk[0];
-        int piece = pieces.pieceOf(first);
-        reader.read(pieces.rows(piece), first - pieces.start(piece), chunk[1], rows);
-        trunk.route(
-            trunkSorter,
-            rows,
-            chunk[1],
-            (bough, offsets, from, to) -> hold(bough, rows, first, offsets, from, to));
-      }
-      for (int bough = 0; bough < waiting.length; bough++) {
-        stage(bough);
-      }
+    void route(Chunk chunk) {
+      reader.read(chunk.piece, chunk.from, chunk.count, chunkRows);
+      tree.trunk()
+          .route(
+              trunkSorter,
+              chunkRows,
+              chunk.count,
+              (bough, offsets, from, to) -> hold(bough, chunk.firstRef, offsets, from, to));
     }
 
-    private void hold(int bough, float[] rows, int firstRef, int[] offsets, int from, int to) {
+    private void hold(int bough, int firstRef, int[] offsets, int from, int to) {
       Batch batch = waiting[bough];
       for (int i = from; i < to; i++) {
-        if (batch.count == batch.refs.length) {
-          stage(bough);
+        int ref = firstRef + offsets[i] / stride;
+        if (wanted.get(ref)) {
+          if (batch.count == batch.refs.length) {
+            stage(bough);
+          }
+          System.arraycopy(chunkRows, offsets[i], batch.rows, batch.count * stride, stride);
+          batch.refs[batch.count++] = ref;
         }
-        System.arraycopy(rows, offsets[i], batch.rows, batch.count * stride, stride);
-        batch.refs[batch.count++] = firstRef + offsets[i] / stride;
       }
     }
 
-    private void stage(int bough) {
+    void stage(int bough) {
       Batch batch = waiting[bough];
-      Router router = boughs.get(bough);
-      int firstCell = firstCell(bough);
-      int[] counts = new int[router.ends.size()];
+      Router router = tree.boughs().get(bough);
+      int firstCell = tree.firstCells()[bough];
+      int[] counts = new int[router.ends()];
       used = 0;
       router.route(
           sorter,
@@ -180,12 +190,13 @@ public final class Encoder {
     }
 
     private float encode(int cell, float[] rows, int offset, int ref) {
-      float[] centers = shape.tree().centers;
+      float[] centers = shape.centers();
       double[] anchor = shape.anchors()[cell];
       if (anchor == null) {
         return Kernel.ACTIVE.encode(layout, rows, offset, centers, cell * stride, encoded, used);
       }
-      Frame.offset(shape.frame().precise(pieces.point(ref, shape.scales())), anchor, gap);
+      Frame frame = shape.frame();
+      Frame.offset(frame.precise(pieces.point(ref, frame.scales)), anchor, gap);
       return Kernel.ACTIVE.encode(
           layout, gap, 0, centers, shape.wildCell() * stride, encoded, used);
     }

@@ -3,56 +3,122 @@ package aloof.index.build;
 import aloof.kernel.BlockLayout;
 import aloof.kernel.Kernel;
 import aloof.model.Rows;
-import aloof.model.Score;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
-import java.util.stream.DoubleStream;
 
 /**
  * Maps stored values to float32 rows near zero and near unit size, so that large offsets, tiny
  * values and huge values all keep their precision. Distances shrink or grow by the power of two
  * {@code unit}.
+ *
+ * <p>The defining distance rounds each feature's square, and under 2^-1022 that rounding is no
+ * longer relative: it is up to 2^-1075, and a gap under 2^-538 leaves a square of 0. The methods
+ * that turn lengths in the frame into defining distances allow for both.
  */
 public final class Frame {
+  private static final int SAMPLE = 255;
+
+  /** Records within this distance of each other are at a defining distance of 0. */
+  private static final double VANISHING = 0x1p-538;
+
+  /** Covers the roundings of a conversion. */
+  private static final double UP = 1 + 0x1p-40;
+
   final BlockLayout layout;
   public final double unit;
-  private final double[] scales;
-  private final boolean scaled;
+
+  /** What each stored feature is divided by. */
+  public final double[] scales;
+
+  /** In the frame: how far underflow may move a defining distance, either way. */
+  public final double underflow;
+
   private final double[] origin;
   private final float[] narrowOrigin;
   private final float[] narrowUnit;
   private final boolean narrow;
 
-  /** Centers on the medians of some scaled records. */
-  Frame(double[] scales, List<double[]> sample) {
+  private Frame(double[] scales, double[] origin, double unit) {
     this.scales = scales;
+    this.origin = origin;
+    this.unit = unit;
     layout = new BlockLayout(scales.length);
-    scaled = Arrays.stream(scales).anyMatch(scale -> scale != 1);
-    origin = new double[scales.length];
-    for (int f = 0; f < origin.length; f++) {
-      int feature = f;
-      origin[f] = quantile(sample.stream().mapToDouble(row -> row[feature]), 0.5, 0);
-    }
-    double spread =
-        quantile(
-            sample.stream()
-                .mapToDouble(row -> Score.squaredDistance(row, origin))
-                .filter(square -> square > 0),
-            0.75,
-            1);
-    unit = Math.scalb(1.0, Math.clamp(-Math.getExponent(spread) / 2, -100, 100));
+    underflow = Math.sqrt(scales.length / 2.0) * 0x1p-537 * unit * UP;
     narrowOrigin = layout.newRows(1);
     narrowUnit = layout.newRows(1);
     for (int f = 0; f < origin.length; f++) {
       narrowOrigin[f] = (float) origin[f];
       narrowUnit[f] = (float) unit;
     }
-    narrow = !scaled && Arrays.stream(origin).allMatch(value -> value == (float) value);
+    narrow =
+        unit <= 0x1p100
+            && Arrays.stream(scales).allMatch(scale -> scale == 1)
+            && Arrays.stream(origin).allMatch(value -> value == (float) value);
   }
 
-  private static double quantile(DoubleStream values, double share, double ifNone) {
-    double[] sorted = values.sorted().toArray();
-    return sorted.length == 0 ? ifNone : sorted[(int) (sorted.length * share)];
+  /** Centers on the medians of a sample of some records. */
+  public static Frame around(double[] scales, RowRefs pieces, BitSet refs) {
+    List<double[]> sample =
+        Arrays.stream(RowRefs.spaced(refs, Math.min(SAMPLE, refs.cardinality())))
+            .mapToObj(ref -> pieces.point(ref, scales))
+            .toList();
+    double[] origin = new double[scales.length];
+    Arrays.setAll(
+        origin, f -> quantile(sample.stream().mapToDouble(row -> row[f]).toArray(), 0.5, 0));
+    double[] gaps =
+        sample.stream()
+            .mapToDouble(row -> largestGap(row, origin))
+            .filter(gap -> gap > 0)
+            .toArray();
+    double near = quantile(gaps, 0.25, 1);
+    double far = quantile(gaps, 0.75, 1);
+    // Where many records share a huge code, they are left wild so that the others stay apart.
+    double spread = far > near * Margins.WILD ? near : far;
+    return new Frame(
+        scales, origin, Math.scalb(1.0, Math.clamp(-Math.getExponent(spread), -100, 540)));
+  }
+
+  private static double quantile(double[] values, double share, double ifNone) {
+    Arrays.sort(values);
+    return values.length == 0 ? ifNone : values[(int) (values.length * share)];
+  }
+
+  private static double largestGap(double[] row, double[] origin) {
+    double largest = 0;
+    for (int f = 0; f < row.length; f++) {
+      largest = Math.max(largest, Math.abs(row[f] - origin[f]));
+    }
+    return largest;
+  }
+
+  /** At least the defining distance of two records within this length in the frame. */
+  public double distance(double length) {
+    return length < VANISHING * unit
+        ? 0
+        : Math.sqrt(length * length + underflow * underflow) / unit * UP;
+  }
+
+  /**
+   * At least the sum of k defining distances, whose lengths in the frame have at most this mean.
+   */
+  public double score(int k, double meanLength) {
+    return k * meanLength < VANISHING * unit ? 0 : k * (meanLength + underflow) / unit;
+  }
+
+  /**
+   * At least the length in the frame of a defining squared distance, but for {@link #underflow}.
+   */
+  public double length(double square) {
+    return Math.sqrt(square) * unit * UP;
+  }
+
+  void write(ArrayWriter out) {
+    out.doubles(scales).doubles(origin).number(Math.getExponent(unit));
+  }
+
+  static Frame read(ArrayReader in) {
+    return new Frame(in.doubles(), in.doubles(), Math.scalb(1.0, in.number()));
   }
 
   /** A scaled point in the frame, before it is rounded to float32. */

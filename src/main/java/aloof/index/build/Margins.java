@@ -15,14 +15,17 @@ package aloof.index.build;
  *       result is within {@code gamma (|q| + |x|)²} of the truth, with gamma = 2 (d + 8) u.
  *   <li>That gamma leaves at least 4u spare, far more than the (d + k + 3) 2^-53 by which the
  *       defining float64 distance and sum, or these formulas in float64, can be off.
- *   <li>Underflow adds at most 2^-135 to a float32 square, and 2^-1064 to a float64 one, which is
- *       2^-864 in a frame. The root of either is under {@link #TINY}.
+ *   <li>Underflow adds at most 2^-135 to a float32 square, whose root is under {@link #TINY}. The
+ *       {@link Frame} allows for that of the defining distance.
  *   <li>Nothing overflows, since records and queries past {@link #WILD} get infinite margins.
  * </ol>
  */
 public record Margins(double gamma, double perScale) {
   public static final double TINY = 0x1p-60;
   public static final float WILD = 0x1p40f;
+
+  /** No center has a feature past half of {@link #WILD}, so a wild record's norm is above this. */
+  public static final double LEAST_WILD_NORM = 0.499 * WILD;
 
   static Margins of(int features) {
     return new Margins((features + 8) * 0x1p-23, 0.501 * Math.sqrt(features));

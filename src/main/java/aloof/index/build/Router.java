@@ -1,58 +1,68 @@
 package aloof.index.build;
 
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
-import java.util.function.Predicate;
 
 /**
  * Sends rows down a part of a {@link Tree}. The forks lie in flat arrays in the order of their use,
  * because following the tree's own pointers costs more in cache misses than the arithmetic does.
  * Immutable.
+ *
+ * @param forks for each fork: where its table starts, its number of children, and a link to each. A
+ *     link is a place in this array, or the complement of an end's number
+ * @param root the link to start from
+ * @param ends the number of nodes at which rows stop, which are numbered in the tree's order
  */
-final class Router {
+record Router(int[] forks, float[] tables, int root, int ends) {
   /** Receives the rows that reach one end, as offsets into the routed array. */
   interface Sink {
     void accept(int end, int[] offsets, int from, int to);
   }
 
-  /** The nodes at which rows stop, in the tree's order. */
-  final List<Tree.Node> ends = new ArrayList<>();
-
-  /**
-   * For each fork: where its table starts, its number of children, and a link to each. A link is a
-   * place in this array, or the complement of an end's number.
-   */
-  private int[] forks = {};
-
-  private float[] tables = {};
-  private int forksUsed;
-  private int tablesUsed;
-  private final int root;
-
-  Router(Tree.Node top, Predicate<Tree.Node> isEnd) {
-    root = link(top, isEnd);
+  /** From the top to its largest subtrees of at most this many leaves. */
+  static Router of(Node top, int mostLeaves) {
+    Flattener flat = new Flattener();
+    int root = flat.link(top, mostLeaves);
+    return new Router(
+        Arrays.copyOf(flat.forks, flat.forksUsed),
+        Arrays.copyOf(flat.tables, flat.tablesUsed),
+        root,
+        flat.ends);
   }
 
-  private int link(Tree.Node node, Predicate<Tree.Node> isEnd) {
-    if (isEnd.test(node)) {
-      ends.add(node);
-      return -ends.size();
+  private static final class Flattener {
+    int[] forks = {};
+    float[] tables = {};
+    int forksUsed;
+    int tablesUsed;
+    int ends;
+
+    int link(Node node, int mostLeaves) {
+      if (node.leaves() <= mostLeaves) {
+        return ~ends++;
+      }
+      int fork = forksUsed;
+      int fan = node.children.length;
+      forksUsed += 2 + fan;
+      forks = forks.length < forksUsed ? Arrays.copyOf(forks, 2 * forksUsed) : forks;
+      forks[fork] = tablesUsed;
+      forks[fork + 1] = fan;
+      tablesUsed += node.table.length;
+      tables = tables.length < tablesUsed ? Arrays.copyOf(tables, 2 * tablesUsed) : tables;
+      System.arraycopy(node.table, 0, tables, forks[fork], node.table.length);
+      for (int child = 0; child < fan; child++) {
+        int link = link(node.children[child], mostLeaves);
+        forks[fork + 2 + child] = link;
+      }
+      return fork;
     }
-    int fork = forksUsed;
-    int fan = node.children.length;
-    forksUsed += 2 + fan;
-    forks = forks.length < forksUsed ? Arrays.copyOf(forks, 2 * forksUsed) : forks;
-    forks[fork] = tablesUsed;
-    forks[fork + 1] = fan;
-    tablesUsed += node.table.length;
-    tables = tables.length < tablesUsed ? Arrays.copyOf(tables, 2 * tablesUsed) : tables;
-    System.arraycopy(node.table, 0, tables, forks[fork], node.table.length);
-    for (int child = 0; child < fan; child++) {
-      int link = link(node.children[child], isEnd);
-      forks[fork + 2 + child] = link;
-    }
-    return fork;
+  }
+
+  void write(ArrayWriter out) {
+    out.ints(forks).floats(tables).number(root).number(ends);
+  }
+
+  static Router read(ArrayReader in) {
+    return new Router(in.ints(), in.floats(), in.number(), in.number());
   }
 
   /** Routes the first {@code count} rows. The sink gets the ends in rising order. */

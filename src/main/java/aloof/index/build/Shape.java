@@ -1,50 +1,66 @@
 package aloof.index.build;
 
 import aloof.kernel.BlockLayout;
-import aloof.task.Scheduler;
+import com.google.common.primitives.Floats;
+import com.google.common.primitives.Ints;
+import java.util.Arrays;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The part of an index that doesn't depend on which records it holds.
+ * Where an index's cells lie. Immutable.
  *
+ * @param centers a row for each leaf, then a row of zeros for the cell of wild records
+ * @param columns the leaves' centers, column-major
  * @param anchors null for most cells. A tight cell far from the origin, such as the records that
  *     share a "missing" code of 999999999, would drown in float32 rounding, so its center is held
  *     in float64
  * @param slack for each cell, the error that even a record at its center has
- * @param trainedOn how many records the tree was grown for
  */
 public record Shape(
-    double[] scales,
     Frame frame,
-    Tree tree,
     Margins margins,
+    float[] centers,
+    float[] columns,
+    Branches branches,
     double[] @Nullable [] anchors,
-    double[] slack,
-    int trainedOn) {
-  private static final int FRAME_SAMPLE = 255;
+    double[] slack) {
 
-  public static Shape train(double[] scales, RowRefs pieces, Scheduler scheduler) {
-    int count = Math.min(FRAME_SAMPLE, pieces.size());
-    Frame frame =
-        new Frame(
-            scales,
-            IntStream.range(0, count)
-                .mapToObj(i -> pieces.point((int) ((long) i * pieces.size() / count), scales))
-                .toList());
-    Tree tree = Trainer.train(frame, scales, pieces, scheduler);
-    double[] slack = new double[tree.leaves + 1];
-    double[] @Nullable [] anchors = new double[tree.leaves + 1][];
-    for (int cell = 0; cell < tree.leaves; cell++) {
-      Tree.Node leaf = tree.leafNodes.get(cell);
-      double length = frame.layout.length(tree.centers, cell);
-      boolean tight = leaf.spread > 0 && Margins.position(length) > leaf.spread / 256;
-      anchors[cell] =
-          tight ? anchor(leaf.center, frame.precise(pieces.point(leaf.member, scales))) : null;
-      slack[cell] = tight ? Margins.precisePosition(length) : Margins.position(length);
+  private static Shape of(
+      Frame frame, float[] centers, int[] branchStarts, double[] @Nullable [] anchors) {
+    BlockLayout layout = frame.layout;
+    int leaves = anchors.length - 1;
+    double[] slack = new double[leaves + 1];
+    for (int cell = 0; cell < leaves; cell++) {
+      double length = layout.length(centers, cell);
+      slack[cell] =
+          anchors[cell] == null ? Margins.position(length) : Margins.precisePosition(length);
     }
-    slack[tree.leaves] = Double.POSITIVE_INFINITY;
-    return new Shape(scales, frame, tree, Margins.of(scales.length), anchors, slack, pieces.size());
+    slack[leaves] = Double.POSITIVE_INFINITY;
+    return new Shape(
+        frame,
+        Margins.of(layout.features()),
+        centers,
+        layout.columns(centers, leaves),
+        new Branches(layout, branchStarts, centers),
+        anchors,
+        slack);
+  }
+
+  static Shape of(Frame frame, Node root, RowRefs pieces) {
+    BlockLayout layout = frame.layout;
+    List<Node> leaves = root.subtrees(1);
+    float[] centers = layout.newRows(leaves.size() + 1);
+    double[] @Nullable [] anchors = new double[leaves.size() + 1][];
+    for (int cell = 0; cell < leaves.size(); cell++) {
+      Node leaf = leaves.get(cell);
+      System.arraycopy(leaf.center, 0, centers, cell * layout.stride(), layout.stride());
+      if (leaf.spread > 0 && Margins.position(layout.length(centers, cell)) > leaf.spread / 256) {
+        anchors[cell] = anchor(leaf.center, frame.precise(pieces.point(leaf.member, frame.scales)));
+      }
+    }
+    return of(frame, centers, Node.firstLeaves(root.subtrees(Branches.MAX_LEAVES)), anchors);
   }
 
   /**
@@ -57,17 +73,36 @@ public record Shape(
         .toArray();
   }
 
+  /** These leaves, followed by those of another shape in the same frame. */
+  public Shape with(Shape more) {
+    int stride = layout().stride();
+    double[] @Nullable [] allAnchors = Arrays.copyOf(anchors, leaves() + more.cells());
+    System.arraycopy(more.anchors, 0, allAnchors, leaves(), more.cells());
+    return of(
+        frame,
+        Floats.concat(Arrays.copyOf(centers, leaves() * stride), more.centers),
+        Ints.concat(
+            branches.starts,
+            Arrays.stream(more.branches.starts).skip(1).map(leaf -> leaves() + leaf).toArray()),
+        allAnchors);
+  }
+
   /** How far a cell's true center may be from its float32 one. */
   public double centerError(int cell) {
-    return anchors[cell] == null ? 0 : Margins.position(layout().length(tree.centers, cell));
+    return anchors[cell] == null ? 0 : Margins.position(layout().length(centers, cell));
   }
 
   public BlockLayout layout() {
     return frame.layout;
   }
 
+  /** All cells but the wild one. */
+  public int leaves() {
+    return slack.length - 1;
+  }
+
   public int cells() {
-    return tree.leaves + 1;
+    return slack.length;
   }
 
   /**
@@ -75,7 +110,7 @@ public record Shape(
    * exactly.
    */
   public int wildCell() {
-    return tree.leaves;
+    return leaves();
   }
 
   /** How far a record with this {@link BlockLayout#coarseness} may be from its decoded position. */
@@ -84,7 +119,29 @@ public record Shape(
   }
 
   /** How far a row's record may be from its decoded position. */
-  public double error(int cell, Block block, int row) {
-    return error(cell, layout().coarseness(block.data(), row));
+  public double error(int cell, int[] block, int row) {
+    return error(cell, layout().coarseness(block, row));
+  }
+
+  void write(ArrayWriter out) {
+    frame.write(out);
+    out.floats(centers).ints(branches.starts).number(anchors.length);
+    for (int cell = 0; cell < anchors.length; cell++) {
+      if (anchors[cell] != null) {
+        out.number(cell).doubles(anchors[cell]);
+      }
+    }
+    out.number(-1);
+  }
+
+  static Shape read(ArrayReader in) {
+    Frame frame = Frame.read(in);
+    float[] centers = in.floats();
+    int[] branchStarts = in.ints();
+    double[] @Nullable [] anchors = new double[in.number()][];
+    for (int cell = in.number(); cell >= 0; cell = in.number()) {
+      anchors[cell] = in.doubles();
+    }
+    return of(frame, centers, branchStarts, anchors);
   }
 }

@@ -12,6 +12,8 @@ final class Staging {
   /** A chain, because a list for each cell would have the collector scan them all at each pause. */
   private record Link(int[] block, @Nullable Link earlier) {}
 
+  private static final int[] NONE = {};
+
   private final BlockLayout layout;
   private final int[] counts;
   private final int[][] open;
@@ -54,22 +56,16 @@ final class Staging {
     }
   }
 
-  synchronized int count(int cell) {
-    return counts[cell];
-  }
-
-  /** Gives up a cell's blocks, of which only the last may be part-filled. */
-  List<int[]> take(int cell) {
-    List<int[]> blocks = new ArrayList<>();
-    for (Link link = unlink(cell); link != null; link = link.earlier) {
-      blocks.add(link.block);
+  /** Gives up a cell's blocks, of which only the last may be part-filled, and empties it. */
+  synchronized List<CellPacker.Staged> take(int cell) {
+    List<CellPacker.Staged> blocks = new ArrayList<>();
+    int size = (counts[cell] - 1) % WIDTH + 1;
+    for (Link link = newest[cell]; link != null; link = link.earlier, size = WIDTH) {
+      blocks.add(new CellPacker.Staged(link.block, size));
     }
-    return blocks.reversed();
-  }
-
-  private synchronized @Nullable Link unlink(int cell) {
-    Link link = newest[cell];
     newest[cell] = null;
-    return link;
+    open[cell] = NONE;
+    counts[cell] = 0;
+    return blocks.reversed();
   }
 }

@@ -7,6 +7,7 @@ import aloof.kernel.Kernel;
 import aloof.task.Scheduler;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -21,6 +22,7 @@ public final class Trainer {
 
   private static final int SAMPLES_PER_CELL = 24;
   private static final int SAMPLES_PER_CENTER = 192;
+  private static final int LEAST_SAMPLES = 4096;
   private static final int SAMPLES_AHEAD = 64;
   private static final int ITERATIONS = 4;
   private static final int MAX_DEPTH = 12;
@@ -40,42 +42,46 @@ public final class Trainer {
     this.samplesPerCell = samplesPerCell;
   }
 
-  static Tree train(Frame frame, double[] scales, RowRefs pieces, Scheduler scheduler) {
+  /** A tree for some live records. Its sample takes at most half of the given bytes. */
+  public static Tree train(
+      Frame frame, RowRefs pieces, BitSet all, long heapBytes, Scheduler scheduler) {
     BlockLayout layout = frame.layout;
-    int records = pieces.size();
-    long wanted = Math.max(4096, (long) records * SAMPLES_PER_CELL / CELL_RECORDS);
-    int count = (int) Math.min(Math.min(records, wanted), MAX_SAMPLE_FLOATS / layout.stride());
+    int records = all.cardinality();
+    long affordable = Math.min(MAX_SAMPLE_FLOATS, heapBytes / 2 / Float.BYTES) / layout.stride();
+    long wanted = Math.min((long) records * SAMPLES_PER_CELL / CELL_RECORDS, affordable);
+    int count = (int) Math.min(records, Math.max(LEAST_SAMPLES, wanted));
+    // Ids are hashed, so even spacing brings no bias.
+    int[] refs = RowRefs.spaced(all, count);
     float[] rows = layout.newRows(count);
-    // Evenly spaced and in order, which a disk serves best. Ids are hashed, so spacing brings no
-    // bias.
-    int[] refs = IntStream.range(0, count).map(i -> (int) ((long) i * records / count)).toArray();
-    int parts = scheduler.cores();
     scheduler.parallel(
-        parts,
-        part -> {
-          for (int i = (int) ((long) count * part / parts);
-              i < (long) count * (part + 1) / parts;
-              i++) {
-            if (i + SAMPLES_AHEAD < count) {
-              pieces.expect(refs[i + SAMPLES_AHEAD]);
-            }
-            frame.place(pieces.point(refs[i], scales), rows, i * layout.stride());
-          }
-        });
-    for (int i = 0; i < rows.length; i++) {
-      rows[i] = Math.abs(rows[i]) < Margins.WILD ? rows[i] : 0;
-    }
+        Math.ceilDiv(count, LEAST_SAMPLES),
+        part -> read(frame, pieces, refs, part * LEAST_SAMPLES, rows));
     double perCell = Math.max(12, (double) CELL_RECORDS * count / Math.max(1, records));
-    Tree.Node root = new Tree.Node();
-    int[] all = IntStream.range(0, count).map(i -> i * layout.stride()).toArray();
+    Node root = new Node();
+    int[] members = IntStream.range(0, count).map(i -> i * layout.stride()).toArray();
     Trainer trainer = new Trainer(layout, rows, refs, perCell);
-    int[][] shares = trainer.split(root, all, 0);
+    int[][] shares = trainer.split(root, members, 0);
     scheduler.parallel(
         shares.length, child -> trainer.grow(root.children[child], shares[child], 1));
-    return new Tree(layout, root);
+    return Tree.of(Shape.of(frame, root, pieces), root);
   }
 
-  private void grow(Tree.Node node, int[] members, int depth) {
+  /** Reads one portion of the sample. */
+  private static void read(Frame frame, RowRefs pieces, int[] refs, int from, float[] rows) {
+    int stride = frame.layout.stride();
+    int to = Math.min(refs.length, from + LEAST_SAMPLES);
+    for (int i = from; i < to; i++) {
+      if (i + SAMPLES_AHEAD < refs.length) {
+        pieces.expect(refs[i + SAMPLES_AHEAD]);
+      }
+      frame.place(pieces.point(refs[i], frame.scales), rows, i * stride);
+    }
+    for (int at = from * stride; at < to * stride; at++) {
+      rows[at] = Math.abs(rows[at]) < Margins.WILD / 2 ? rows[at] : 0;
+    }
+  }
+
+  private void grow(Node node, int[] members, int depth) {
     int[][] shares = split(node, members, depth);
     for (int child = 0; child < shares.length; child++) {
       grow(node.children[child], shares[child], depth + 1);
@@ -83,7 +89,7 @@ public final class Trainer {
   }
 
   /** Makes the node a fork and returns its children's members, or makes it a leaf. */
-  private int[][] split(Tree.Node node, int[] members, int depth) {
+  private int[][] split(Node node, int[] members, int depth) {
     int fan = (int) Math.min(LANES, Math.round(members.length / samplesPerCell));
     SplittableRandom random = new SplittableRandom(members.length * 31L + depth);
     List<float[]> centers =
@@ -93,7 +99,7 @@ public final class Trainer {
       return new int[0][];
     }
     node.table = table(centers);
-    node.children = Stream.generate(Tree.Node::new).limit(centers.size()).toArray(Tree.Node[]::new);
+    node.children = Stream.generate(Node::new).limit(centers.size()).toArray(Node[]::new);
     Sorter sorter = sorter(members);
     int[] edges = sorter.split(node.table, 0, centers.size(), rows, 0, members.length);
     return IntStream.range(0, centers.size())
@@ -156,7 +162,7 @@ public final class Trainer {
    * Centers a leaf on the mean without far members, one of which would cost the whole cell its
    * precision.
    */
-  private void center(Tree.Node leaf, int[] members) {
+  private void center(Node leaf, int[] members) {
     float[] mean = mean(members, 0, members.length);
     float[] scratch = layout.newRows(1);
     float[] squares = new float[members.length];

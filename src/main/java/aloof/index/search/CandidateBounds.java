@@ -2,13 +2,13 @@ package aloof.index.search;
 
 import static aloof.kernel.BlockLayout.WIDTH;
 
-import aloof.index.build.Block;
 import aloof.kernel.Kernel;
+import aloof.model.Refusal;
 import aloof.task.Scheduler;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,28 +35,38 @@ public final class CandidateBounds {
   }
 
   private final Index index;
+  private final Cells cells;
   private final Search search;
   private final Scheduler scheduler;
   private final int k;
-  private final @Nullable State[][] states;
+
+  /** By block. */
+  private final @Nullable State[] states;
 
   public CandidateBounds(Index index, int k, Scheduler scheduler) {
     this.index = index;
     this.k = k;
     this.scheduler = scheduler;
     search = new Search(index, scheduler);
-    states = new State[index.cells.length][];
+    cells = index.cells;
+    long bytes = (long) cells.blockCount() * WIDTH * (Float.BYTES * (k + 3) + Double.BYTES);
+    if (bytes > Runtime.getRuntime().maxMemory() * 0.8) {
+      throw new Refusal(
+          "The classic method needs %,d MB of memory on one machine, which has too little. The ladder needs next to none."
+              .formatted(bytes / 1_000_000));
+    }
+    states = new State[cells.blockCount()];
     scheduler.parallel(
-        states.length,
+        cells.count(),
         cell ->
-            states[cell] = Arrays.stream(index.cells[cell]).map(this::start).toArray(State[]::new));
+            IntStream.range(cells.first(cell), cells.end(cell)).forEach(b -> states[b] = start(b)));
   }
 
-  private State start(Block block) {
+  private State start(int block) {
     State state = new State();
-    state.active = block.live();
+    state.active = cells.live(block);
     for (int row = 0; row < WIDTH; row++) {
-      boolean open = (block.live() >>> row & 1) != 0 && block.copies(row) <= k;
+      boolean open = (state.active >>> row & 1) != 0 && cells.copies(block * WIDTH + row) <= k;
       state.limits[row] = open ? Float.POSITIVE_INFINITY : Float.NEGATIVE_INFINITY;
       state.bounds[row] = open ? Double.POSITIVE_INFINITY : 0;
     }
@@ -75,15 +85,15 @@ public final class CandidateBounds {
         wanted,
         new Scanner.Watcher() {
           @Override
-          public boolean watches(int cell, int block) {
-            return states[cell][block] != null;
+          public boolean watches(int block) {
+            return states[block] != null;
           }
 
           @Override
-          public void see(int cell, int block, int query, double offset, float[] squares, int at) {
-            State state = Objects.requireNonNull(states[cell][block]);
+          public void see(int block, int query, double offset, float[] squares, int at) {
+            State state = Objects.requireNonNull(states[block]);
             int rows = Kernel.ACTIVE.under(squares, at, state.limits, 0);
-            if (rows != 0 && fresh.get(query) && errors[query] < Double.POSITIVE_INFINITY) {
+            if (rows != 0 && fresh.get(query)) {
               state.offset = Math.max(state.offset, offset);
               state.error = Math.max(state.error, errors[query]);
               insert(state, rows, squares, at);
@@ -118,10 +128,9 @@ public final class CandidateBounds {
         parts.length,
         part -> {
           parts[part] = new Ranking();
-          for (int cell = part; cell < states.length; cell += parts.length) {
-            for (int b = 0; b < states[cell].length; b++) {
-              review(cell, b, cutoff, parts[part]);
-            }
+          Block block = new Block(index.layout);
+          for (int b = part; b < states.length; b += parts.length) {
+            review(b, block, cutoff, parts[part]);
           }
         });
     Ranking all = new Ranking();
@@ -131,30 +140,32 @@ public final class CandidateBounds {
     return all;
   }
 
-  private void review(int cell, int b, double cutoff, Ranking open) {
-    State state = states[cell][b];
+  private void review(int b, Block block, double cutoff, Ranking open) {
+    State state = states[b];
     if (state == null) {
       return;
     }
-    Block block = index.cells[cell][b];
+    if (state.changed != 0) {
+      cells.load(b, block);
+    }
     for (int bits = state.active; bits != 0; bits &= bits - 1) {
       int row = Integer.numberOfTrailingZeros(bits);
       if ((state.changed >>> row & 1) != 0 && state.sizes[row] > k) {
-        state.bounds[row] = Math.min(state.bounds[row], bound(cell, block, state, row));
+        state.bounds[row] = Math.min(state.bounds[row], bound(cells.cellOf(b), block, state, row));
       }
       if (state.bounds[row] < cutoff) {
         state.active &= ~(1 << row);
         state.limits[row] = Float.NEGATIVE_INFINITY;
       } else {
-        int slot = index.slot(cell, b, row);
+        int slot = b * WIDTH + row;
         open.add(
-            state.bounds[row] < Double.POSITIVE_INFINITY ? state.bounds[row] : shuffled(block, row),
+            state.bounds[row] < Double.POSITIVE_INFINITY ? state.bounds[row] : shuffled(slot),
             slot);
       }
     }
     state.changed = 0;
     if (state.active == 0) {
-      states[cell][b] = null;
+      states[b] = null;
     }
   }
 
@@ -163,12 +174,12 @@ public final class CandidateBounds {
    * batch needs. It comes from the id, so a stand-in or a restarted node doesn't disclose other
    * records.
    */
-  private double shuffled(Block block, int row) {
-    return Ranking.unbounded(index.id(block.ref(index.layout, row)));
+  private double shuffled(int slot) {
+    return Ranking.unbounded(index.id(index.ref(slot)));
   }
 
   private double bound(int cell, Block block, State state, int row) {
-    double doubt = index.shape.margins().square(state.offset, block.reach());
+    double doubt = index.shape.margins().square(state.offset, block.reach);
     double sum = 0;
     float least = Float.POSITIVE_INFINITY;
     for (int i = row * (k + 1); i < (row + 1) * (k + 1); i++) {
@@ -178,7 +189,7 @@ public final class CandidateBounds {
     if (sum == Double.POSITIVE_INFINITY) {
       return sum;
     }
-    double error = state.error + index.shape.error(cell, block, row);
-    return (sum - Math.sqrt(Math.max(0, least + doubt)) + k * error) / index.shape.frame().unit;
+    double error = state.error + index.shape.error(cell, block.data, row);
+    return index.shape.frame().score(k, (sum - Math.sqrt(Math.max(0, least + doubt))) / k + error);
   }
 }

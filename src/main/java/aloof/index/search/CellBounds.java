@@ -3,7 +3,7 @@ package aloof.index.search;
 import static aloof.kernel.BlockLayout.WIDTH;
 import static aloof.kernel.Kernel.GROUP;
 
-import aloof.index.build.Block;
+import aloof.index.build.Frame;
 import aloof.index.build.Margins;
 import aloof.index.build.Threshold;
 import aloof.kernel.BlockLayout;
@@ -25,20 +25,31 @@ final class CellBounds {
   private final BlockLayout layout;
   private final int k;
   private final int stride;
-  private final double unit;
+  private final Cells cells;
+  private final Frame frame;
+
+  /** The block whose rows are being bounded. */
+  private final Block block;
+
   private final float[] own;
   private final float[] centered;
   private final float[] norms = new float[GROUP];
+  private final double[] errors = new double[GROUP];
   private final float[] noLimits = new float[GROUP];
   private final Pool pool;
   private float[] out = new float[WIDTH];
+
+  /** Keeps the compiler from removing {@link Block#touch}. */
+  int touched;
 
   CellBounds(Index index, int k) {
     this.index = index;
     this.k = k;
     layout = index.layout;
     stride = layout.stride();
-    unit = index.shape.frame().unit;
+    cells = index.cells;
+    frame = index.shape.frame();
+    block = new Block(layout);
     own = new float[layout.tileFloats()];
     centered = layout.newRows(GROUP);
     pool = new Pool(index);
@@ -46,14 +57,13 @@ final class CellBounds {
 
   /** A bound for each whole block: through the center, the core is within the two reaches. */
   void byReach(int cell, Ranking into) {
-    Block[] blocks = index.cells[cell];
-    int core = Block.inner(blocks, k + 1);
-    for (int b = 0; b < blocks.length; b++) {
+    int core = cells.inner(cell, k + 1);
+    for (int b = cells.first(cell); b < cells.end(cell); b++) {
       into.add(
           core < 0
               ? Double.POSITIVE_INFINITY
-              : k * ((double) blocks[b].reach() + blocks[core].reach()) / unit,
-          index.slot(cell, b, 0));
+              : frame.score(k, (double) cells.reach(b) + cells.reach(core)),
+          b * WIDTH);
     }
   }
 
@@ -65,21 +75,21 @@ final class CellBounds {
    * same goes for their mean error.
    */
   void byMoments(int cell, long[] items, int from, int to, Ranking into) {
-    Block[] blocks = index.cells[cell];
-    int core = cell == index.shape.wildCell() ? -1 : Block.inner(blocks, k + 1);
+    int core = cell == index.shape.wildCell() ? -1 : cells.inner(cell, k + 1);
     Moments moments = core < 0 ? null : moments(cell, core);
     for (int i = from; i < to; i++) {
       int slot = Ranked.number(items[i]);
-      Block block = index.blockOf(slot);
+      cells.load(slot / WIDTH, block);
+      touched += block.touch();
       double doubt = 0;
       double factor = 1;
       if (moments != null) {
         Kernel.ACTIVE.scanOne(
-            layout, block.data(), block.live(), centered, 0, moments.meanNorm(), out, 0);
-        doubt = index.shape.margins().square(block.reach(), blocks[core].reach());
-        factor = index.placeOf(slot) >= core ? moments.rows() / (moments.rows() - 1.0) : 1;
+            layout, block.data, block.live, centered, 0, moments.meanNorm(), out, 0);
+        doubt = index.shape.margins().square(block.reach, cells.reach(core));
+        factor = slot / WIDTH >= core ? moments.rows() / (moments.rows() - 1.0) : 1;
       }
-      for (int bits = block.live(); bits != 0; bits &= bits - 1) {
+      for (int bits = block.live; bits != 0; bits &= bits - 1) {
         int row = Integer.numberOfTrailingZeros(bits);
         double bound = Ranked.bound(items[i]);
         if (block.copies(row) > k) {
@@ -88,7 +98,9 @@ final class CellBounds {
           bound =
               Math.min(
                   bound,
-                  score((out[row] + doubt) * factor, cell, block, row, moments.error() * factor));
+                  score(
+                      (out[row] + doubt) * factor,
+                      index.shape.error(cell, block.data, row) + moments.error() * factor));
         }
         into.add(bound, slot + row);
       }
@@ -99,18 +111,18 @@ final class CellBounds {
 
   /** Also leaves the core's mean in {@code centered}, as a query. */
   private Moments moments(int cell, int core) {
-    Block[] blocks = index.cells[cell];
     double[] sums = new double[stride + 1];
     int rows = 0;
     double errors = 0;
-    for (int b = core; b < blocks.length; b++) {
-      Kernel.ACTIVE.decode(layout, blocks[b].data(), blocks[b].live(), own, 0);
-      for (int bits = blocks[b].live(); bits != 0; bits &= bits - 1) {
+    for (int b = core; b < cells.end(cell); b++) {
+      cells.load(b, block);
+      Kernel.ACTIVE.decode(layout, block.data, block.live, own, 0);
+      for (int bits = block.live; bits != 0; bits &= bits - 1) {
         int row = Integer.numberOfTrailingZeros(bits);
         for (int f = 0; f <= stride; f++) {
           sums[f] += own[f * WIDTH + row];
         }
-        errors += index.shape.error(cell, blocks[b], row);
+        errors += index.shape.error(cell, block.data, row);
         rows++;
       }
     }
@@ -137,36 +149,38 @@ final class CellBounds {
     for (int i = from; i < to; i += GROUP) {
       int members = Math.min(GROUP, to - i);
       for (int j = 0; j < members; j++) {
-        decoded = query(Ranked.number(items[i + j]), decoded, j);
+        decoded = query(cell, Ranked.number(items[i + j]), decoded, j);
       }
       Kernel.ACTIVE.scan(stride, pool.tile, count, centered, norms, 0, noLimits, out);
       for (int j = 0; j < members; j++) {
         into.add(
-            fromSquares(cell, items[i + j], j * count * WIDTH, count * WIDTH),
+            fromSquares(cell, items[i + j], errors[j], j * count * WIDTH, count * WIDTH),
             Ranked.number(items[i + j]));
       }
     }
   }
 
   /** Makes a row query {@code j}, and returns the number of the block that is now decoded. */
-  private int query(int slot, int decoded, int j) {
+  private int query(int cell, int slot, int decoded, int j) {
     if (slot / WIDTH != decoded) {
-      Kernel.ACTIVE.decode(layout, index.blockOf(slot).data(), -1, own, 0);
+      cells.load(slot / WIDTH, block);
+      Kernel.ACTIVE.decode(layout, block.data, -1, own, 0);
     }
     int row = slot % WIDTH;
     for (int f = 0; f < stride; f++) {
       centered[j * stride + f] = -2 * own[f * WIDTH + row];
     }
     norms[j] = own[stride * WIDTH + row];
+    errors[j] = index.shape.error(cell, block.data, row);
     return slot / WIDTH;
   }
 
-  private double fromSquares(int cell, long item, int at, int count) {
+  private double fromSquares(int cell, long item, double ownError, int at, int count) {
     int slot = Ranked.number(item);
-    Block block = index.blockOf(slot);
+    double ownReach = cells.reach(slot / WIDTH);
     double reach = pool.reach;
-    int self = index.placeOf(slot) >= pool.first ? 1 : 0;
-    double guess = Math.min(Ranked.bound(item) * unit / k, block.reach() + reach);
+    int self = slot / WIDTH >= pool.first ? 1 : 0;
+    double guess = Math.min(Ranked.bound(item) * frame.unit / k, ownReach + reach);
     float limit = Threshold.find(out, at, count, k + self, (float) (guess * guess));
     int others = Kernel.ACTIVE.countUnder(out, at, count, limit) - self;
     if (others < k || cell == index.shape.wildCell()) {
@@ -174,7 +188,7 @@ final class CellBounds {
     }
     // Each computed square plus its doubt is at least zero, p's own too, so keeping that one is
     // safe.
-    double doubt = index.shape.margins().square(block.reach(), reach) * SUM_MARGIN;
+    double doubt = index.shape.margins().square(ownReach, reach) * SUM_MARGIN;
     double sum =
         (Kernel.ACTIVE.sumUnder(out, at, count, limit, out, at) + doubt * (others + self))
             * SUM_MARGIN;
@@ -185,13 +199,11 @@ final class CellBounds {
     sum -= (double) (others - kept) * rim;
     float coarse = Kernel.ACTIVE.sumUnder(out, at, count, limit, pool.coarseness, 0);
     double error = index.shape.error(cell, Margins.up(coarse * SUM_MARGIN / kept)) + pool.slack;
-    return Math.min(Ranked.bound(item), score(sum / kept, cell, block, slot % WIDTH, error));
+    return Math.min(Ranked.bound(item), score(sum / kept, ownError + error));
   }
 
   /** The bound from a mean square between decoded positions, in the records' own units. */
-  private double score(double meanSquare, int cell, Block block, int row, double othersError) {
-    return k
-        * (Math.sqrt(Math.max(0, meanSquare)) + index.shape.error(cell, block, row) + othersError)
-        / unit;
+  private double score(double meanSquare, double errors) {
+    return frame.score(k, Math.sqrt(Math.max(0, meanSquare)) + errors);
   }
 }

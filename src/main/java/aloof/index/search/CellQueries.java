@@ -1,6 +1,5 @@
 package aloof.index.search;
 
-import aloof.index.build.Block;
 import aloof.index.build.Frame;
 import aloof.index.build.Shape;
 import aloof.kernel.BlockLayout;
@@ -53,7 +52,7 @@ final class CellQueries {
 
   void add(int cell, int query) {
     double[] anchor = shape.anchors()[cell];
-    float[] centers = shape.tree().centers;
+    float[] centers = shape.centers();
     if (anchor == null) {
       norms[count] =
           Kernel.ACTIVE.center(
@@ -88,8 +87,8 @@ final class CellQueries {
         block,
         row,
         square,
-        twoGammas * (norms[v] + layout.norm(block.data(), row)),
-        (float) (errors[v] + shape.error(cell, block, row)));
+        twoGammas * (norms[v] + layout.norm(block.data, row)),
+        (float) (errors[v] + shape.error(cell, block.data, row)));
   }
 
   /** Passes on a radius that offers have shrunk. The caller holds the lock. */

@@ -2,7 +2,6 @@ package aloof.index.search;
 
 import static aloof.kernel.BlockLayout.WIDTH;
 
-import aloof.index.build.Block;
 import aloof.task.Scheduler;
 import java.util.Arrays;
 import java.util.List;
@@ -44,8 +43,8 @@ public final class Climber {
 
     /** The lowest rung's items are whole blocks. */
     long records(long item) {
-      Block block = index.blockOf(Ranked.number(item));
-      return this == reach ? block.records() : block.copies(Ranked.number(item) % WIDTH);
+      int slot = Ranked.number(item);
+      return this == reach ? index.cells.records(slot / WIDTH) : index.cells.copies(slot);
     }
 
     void settle(Ranking items, double cutoff) {
@@ -102,7 +101,7 @@ public final class Climber {
     rungs = List.of(reach, moments, inner, own, near, top);
     long start = scheduler.nanos();
     CellBounds bounds = new CellBounds(index, k);
-    for (int cell = 0; cell < index.cells.length; cell++) {
+    for (int cell = 0; cell < index.cells.count(); cell++) {
       bounds.byReach(cell, reach.waiting);
     }
     reach.nanos = scheduler.nanos() - start;

@@ -1,6 +1,5 @@
 package aloof.index.search;
 
-import aloof.index.build.Block;
 import aloof.model.Score;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,8 +16,8 @@ final class ExactNearest extends Nearest {
   private final List<Suspect> suspects = new ArrayList<>();
   private final List<Search.Neighbor> found = new ArrayList<>();
 
-  ExactNearest(Index index, Search.Query query, int k, double radius) {
-    super(index.layout, k, radius);
+  ExactNearest(Index index, Search.Query query, int k) {
+    super(k, index.shape.frame().length(query.square()));
     this.index = index;
     this.query = query;
   }
@@ -30,7 +29,7 @@ final class ExactNearest extends Nearest {
       return;
     }
     super.offer(block, row, square, doubt, error);
-    suspects.add(new Suspect(lower, block.refs(index.layout, row)));
+    suspects.add(new Suspect(lower, block.refs(row, k)));
     // Float32 can't rank the neighbors of a very distant query, so their number must be bounded.
     if (suspects.size() >= 8 * k + 256) {
       suspects.removeIf(suspect -> suspect.lower > radius);
@@ -51,7 +50,7 @@ final class ExactNearest extends Nearest {
     for (Suspect suspect : suspects) {
       if (suspect.lower <= radius) {
         double square = Score.squaredDistance(index.point(suspect.refs[0]), query.point());
-        for (int copy = 0; square <= limit && copy < Math.min(k, suspect.refs.length); copy++) {
+        for (int copy = 0; square <= limit && copy < suspect.refs.length; copy++) {
           found.add(new Search.Neighbor(square, suspect.refs[copy]));
         }
       }
@@ -59,6 +58,12 @@ final class ExactNearest extends Nearest {
     suspects.clear();
     found.sort(Search.Neighbor.NEAREST_FIRST);
     found.subList(Math.min(k, found.size()), found.size()).clear();
+    if (found.size() == k) {
+      // Nothing is nearer than 0, however many records underflow to it.
+      double last = found.getLast().square();
+      radius =
+          last == 0 ? Double.NEGATIVE_INFINITY : Math.min(radius, index.shape.frame().length(last));
+    }
     return found;
   }
 }

@@ -1,215 +1,220 @@
 package aloof.index.search;
 
-import aloof.index.build.Block;
-import aloof.index.build.Encoder;
+import static aloof.kernel.BlockLayout.WIDTH;
+
+import aloof.index.build.Frame;
 import aloof.index.build.RowRefs;
+import aloof.index.build.SegmentMaker;
 import aloof.index.build.Shape;
 import aloof.index.build.Trainer;
+import aloof.index.build.Tree;
+import aloof.index.build.Workspace;
 import aloof.kernel.BlockLayout;
 import aloof.model.LiveRows;
 import aloof.model.RecordId;
 import aloof.model.Score;
 import aloof.task.Scheduler;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Some partitions' records at one snapshot, clustered into cells and held at a byte a feature. It
- * is derived: it holds no bound on a score, and exact distances come from the stored values. Only
- * its {@link NeighborCache} changes.
+ * Some partitions' records at one snapshot, clustered into cells and held at a byte a feature:
+ * those of a {@link Base} that are still alive, and the {@link Arrivals}. It is derived: it holds
+ * no bound on a score, and exact distances come from the stored values. Only its {@link
+ * NeighborCache} changes.
  */
 public final class Index {
   /** The records that a cell aims to hold. */
   public static final int CELL_RECORDS = Trainer.CELL_RECORDS;
 
-  /** Rebuild when the blocks take this many times the room of a fresh build. */
-  private static final double MAX_GROWTH = 1.5;
+  /** Past this share of records that have come or gone since the base, a fresh build is better. */
+  private static final double MAX_DRIFT = 1 / 3.0;
+
+  /** Past this share, searching all records is no dearer than indexing the unseen ones. */
+  private static final double MAX_UNSEEN = 1 / 8.0;
 
   final Shape shape;
   final BlockLayout layout;
   final RowRefs pieces;
+
+  /** The references of its records. */
+  final BitSet live;
+
   final NeighborCache memory;
-
-  /** Each cell's live blocks, from the outermost in. */
-  final Block[][] cells;
-
-  /** The same with the dead records, from which any other snapshot's index is made. */
-  private final Block[][] stored;
-
-  /** How many live blocks come before each cell. */
-  private final int[] firstBlocks;
-
-  private final int[] cellOfBlock;
-  private final long builtBlocks;
+  final Cells cells;
+  private final Base base;
+  private final Arrivals arrivals;
+  private final Workspace space;
   private final long records;
-  private final Map<Integer, Index> arrivals = new ConcurrentHashMap<>();
+  private final Map<BitSet, Index> unseen = Collections.synchronizedMap(new IdentityHashMap<>());
 
+  /** Takes the base's records that are among the live ones. */
   private Index(
-      Shape shape,
+      Base base,
+      Arrivals arrivals,
       RowRefs pieces,
-      Block[][] stored,
-      long builtBlocks,
-      NeighborCache inherited,
-      List<LiveRows> snapshot) {
-    this.shape = shape;
-    this.layout = shape.layout();
+      BitSet live,
+      Workspace space,
+      Scheduler scheduler) {
+    this.base = base;
+    this.arrivals = arrivals;
     this.pieces = pieces;
-    this.stored = stored;
-    this.builtBlocks = builtBlocks;
-    records = snapshot.stream().mapToLong(LiveRows::count).sum();
-    BitSet dead = pieces.dead(snapshot);
-    memory = inherited.without(dead);
-    cells =
-        dead.isEmpty()
-            ? stored
-            : Arrays.stream(stored).map(cell -> without(cell, dead)).toArray(Block[][]::new);
-    firstBlocks = firstBlocks(cells);
-    cellOfBlock = cellOfBlock(firstBlocks);
+    this.live = live;
+    this.space = space;
+    shape = arrivals.shape();
+    layout = shape.layout();
+    memory = base.findings().memory();
+    records = live.cardinality();
+    List<Cells.Part> parts = new ArrayList<>(arrivals.parts());
+    parts.addFirst(new Cells.Part(base.segment(), 0, live));
+    cells = new Cells(shape, parts, scheduler);
   }
 
-  private Index(Index whole, Block[][] cells) {
-    shape = whole.shape;
-    layout = whole.layout;
-    pieces = whole.pieces;
-    memory = whole.memory;
-    builtBlocks = whole.builtBlocks;
-    this.cells = cells;
-    stored = cells;
-    records = Arrays.stream(cells).flatMap(Arrays::stream).mapToLong(Block::records).sum();
-    firstBlocks = firstBlocks(cells);
-    cellOfBlock = cellOfBlock(firstBlocks);
-  }
-
-  private static int[] firstBlocks(Block[][] cells) {
-    int[] firsts = new int[cells.length + 1];
-    for (int cell = 0; cell < cells.length; cell++) {
-      firsts[cell + 1] = firsts[cell] + cells[cell].length;
-    }
-    return firsts;
-  }
-
-  private static int[] cellOfBlock(int[] firsts) {
-    int[] cells = new int[firsts[firsts.length - 1]];
-    for (int cell = 0; cell + 1 < firsts.length; cell++) {
-      Arrays.fill(cells, firsts[cell], firsts[cell + 1], cell);
-    }
-    return cells;
-  }
-
-  /**
-   * The records that came after an earlier index of this size, for searching. No block holds
-   * records of two moves.
-   */
-  Index from(int size) {
-    return arrivals.computeIfAbsent(size, this::cutFrom);
-  }
-
-  private Index cutFrom(int size) {
-    return new Index(
-        this,
-        Arrays.stream(cells)
-            .map(
-                cell ->
-                    Arrays.stream(cell)
-                        .filter(
-                            block ->
-                                block.ref(layout, Integer.numberOfTrailingZeros(block.live()))
-                                    >= size)
-                        .toArray(Block[]::new))
-            .toArray(Block[][]::new));
-  }
-
-  private Block[] without(Block[] cell, BitSet dead) {
-    return Arrays.stream(cell)
-        .map(block -> block.without(layout, dead))
-        .filter(block -> block.live() != 0)
-        .toArray(Block[]::new);
-  }
-
+  /** On the heap. The rows of the pieces that have any live ones are numbered in order, from 0. */
   public static Index build(double[] scales, List<LiveRows> snapshot, Scheduler scheduler) {
-    RowRefs pieces = RowRefs.NONE.at(snapshot);
-    Shape shape = Shape.train(scales, pieces, scheduler);
-    Block[][] cells =
-        join(new Block[shape.cells()][0], Encoder.encode(shape, pieces, 0, scheduler));
-    return new Index(shape, pieces, cells, blocks(cells), new NeighborCache(), snapshot);
+    return build(scales, snapshot, null, Workspace.HEAP, scheduler);
   }
 
   /**
-   * The index of another snapshot, earlier or later, which reads only the pieces that this one
-   * lacks. Empty if so much has changed that a fresh build serves better.
+   * In a workspace.
+   *
+   * @param earlier what searches found with the same scales, which is taken over if possible
    */
-  public Optional<Index> moveTo(List<LiveRows> snapshot, Scheduler scheduler) {
-    RowRefs moved = pieces.at(snapshot);
-    if (moved.size() > MAX_GROWTH * Math.min(shape.trainedOn(), moved.held())) {
+  public static Index build(
+      double[] scales,
+      List<LiveRows> snapshot,
+      @Nullable Findings earlier,
+      Workspace space,
+      Scheduler scheduler) {
+    Findings findings =
+        earlier == null || earlier.numbering().isSparse(snapshot) ? new Findings() : earlier;
+    RowRefs pieces = findings.numbering().at(snapshot);
+    findings.memory().nextRun();
+    return build(scales, findings, pieces, pieces.live(), space, scheduler);
+  }
+
+  private static Index build(
+      double[] scales,
+      Findings findings,
+      RowRefs pieces,
+      BitSet refs,
+      Workspace space,
+      Scheduler scheduler) {
+    Frame frame = Frame.around(scales, pieces, refs);
+    Tree tree = Trainer.train(frame, pieces, refs, space.heapBytes(), scheduler);
+    Base base = new Base(findings, tree, SegmentMaker.make(tree, pieces, refs, space, scheduler));
+    return new Index(
+        base,
+        Arrivals.of(base, pieces, new BitSet(), space, scheduler),
+        pieces,
+        refs,
+        space,
+        scheduler);
+  }
+
+  /**
+   * The index of any snapshot, which reads only the records that the base lacks. Empty if the base
+   * is damaged, or if so much has changed that a fresh build serves better.
+   */
+  public static Optional<Index> over(
+      Base base, List<LiveRows> snapshot, Workspace space, Scheduler scheduler) {
+    return over(base, null, snapshot, space, scheduler);
+  }
+
+  private static Optional<Index> over(
+      Base base,
+      @Nullable Arrivals known,
+      List<LiveRows> snapshot,
+      Workspace space,
+      Scheduler scheduler) {
+    RowRefs pieces = base.findings().numbering().at(snapshot);
+    if (drift(base, pieces) > MAX_DRIFT || !base.segment().blocks().isSound()) {
       return Optional.empty();
     }
-    Block[][] grown = join(stored, Encoder.encode(shape, moved, pieces.size(), scheduler));
-    for (int cell = 0; cell < grown.length; cell++) {
-      // New records that lie outside all cells pile up in one, which then bounds nothing.
-      if (grown[cell].length
-          > 2 * stored[cell].length + 4 * Trainer.CELL_RECORDS / BlockLayout.WIDTH) {
-        return Optional.empty();
-      }
-    }
-    return blocks(grown) > MAX_GROWTH * builtBlocks + 8
-        ? Optional.empty()
-        : Optional.of(new Index(shape, moved, grown, builtBlocks, memory, snapshot));
+    base.findings().memory().nextRun();
+    BitSet missing = pieces.liveExcept(base.segment().refs());
+    Arrivals arrivals =
+        known != null && known.refs().equals(missing) && known.isSound()
+            ? known
+            : Arrivals.of(base, pieces, missing, space, scheduler);
+    return Optional.of(new Index(base, arrivals, pieces, pieces.live(), space, scheduler));
   }
 
-  private static Block[][] join(Block[][] old, Block[][] added) {
-    Block[][] cells = new Block[old.length][];
-    for (int cell = 0; cell < cells.length; cell++) {
-      cells[cell] = Arrays.copyOf(old[cell], old[cell].length + added[cell].length);
-      System.arraycopy(added[cell], 0, cells[cell], old[cell].length, added[cell].length);
-      Arrays.sort(cells[cell], (a, b) -> Float.compare(b.reach(), a.reach()));
-    }
-    return cells;
+  /** See {@link #over}. */
+  public Optional<Index> moveTo(List<LiveRows> snapshot, Scheduler scheduler) {
+    return moveTo(snapshot, space, scheduler);
   }
 
-  private static long blocks(Block[][] cells) {
-    return Arrays.stream(cells).mapToLong(cell -> cell.length).sum();
+  /** The same in another workspace. */
+  public Optional<Index> moveTo(List<LiveRows> snapshot, Workspace other, Scheduler scheduler) {
+    return over(base, arrivals, snapshot, other, scheduler);
+  }
+
+  public Base base() {
+    return base;
+  }
+
+  /** The names of the pieces whose records it describes, dead or alive. */
+  public Set<String> pieces() {
+    BitSet described = (BitSet) arrivals.refs().clone();
+    described.or(base.segment().refs());
+    return base.findings().numbering().namesOf(described);
+  }
+
+  /** The records that have come or gone since the base, as a share of the snapshot's. */
+  public double drift() {
+    return drift(base, pieces);
+  }
+
+  private static double drift(Base base, RowRefs pieces) {
+    BitSet changed = new BitSet();
+    changed.or(pieces.live());
+    changed.xor(base.segment().refs());
+    return (double) changed.cardinality() / Math.max(1, pieces.live().cardinality());
+  }
+
+  /** An index, for exact searches, that has at least the records that are not among these. */
+  Index beyond(BitSet seen, Scheduler scheduler) {
+    Index known = unseen.get(seen);
+    if (known == null) {
+      BitSet refs = pieces.liveExcept(seen);
+      known =
+          refs.cardinality() > MAX_UNSEEN * records
+              ? this
+              : build(base.scales(), base.findings(), pieces, refs, space, scheduler);
+      unseen.put(seen, known);
+    }
+    return known;
   }
 
   public long records() {
     return records;
   }
 
-  /** Numbers a row of a block. Slots rise with the cell. */
-  int slot(int cell, int block, int row) {
-    return (firstBlocks[cell] + block) * BlockLayout.WIDTH + row;
-  }
-
   int cellOf(int slot) {
-    return cellOfBlock[slot / BlockLayout.WIDTH];
-  }
-
-  /** The block's place in its cell. */
-  int placeOf(int slot) {
-    return slot / BlockLayout.WIDTH - firstBlocks[cellOf(slot)];
-  }
-
-  Block blockOf(int slot) {
-    return cells[cellOf(slot)][placeOf(slot)];
-  }
-
-  /** The reference of one of the equal records in a slot. */
-  int ref(int slot) {
-    return blockOf(slot).ref(layout, slot % BlockLayout.WIDTH);
+    return cells.cellOf(slot / WIDTH);
   }
 
   /** The references of the equal records in a slot. */
   public int[] refs(int slot) {
-    return blockOf(slot).refs(layout, slot % BlockLayout.WIDTH);
+    return cells.refs(slot, Integer.MAX_VALUE);
+  }
+
+  /** The reference of one of them. */
+  int ref(int slot) {
+    return cells.refs(slot, 1)[0];
   }
 
   /** A live record's scaled values. */
   public double[] point(int ref) {
-    return pieces.point(ref, shape.scales());
+    return pieces.point(ref, base.scales());
   }
 
   /** Some live records' defining squared distances from a point, in a list that may be changed. */

@@ -3,13 +3,13 @@ package aloof.index.search;
 import static aloof.kernel.BlockLayout.WIDTH;
 
 import aloof.index.build.Branches;
+import aloof.index.build.Shape;
 import aloof.index.build.Shortlist;
-import aloof.index.build.Tree;
 import aloof.kernel.Kernel;
 
 /** Finds about a given number of the cells whose centers are nearest a row. For one thread. */
 final class NearCells {
-  private final Tree tree;
+  private final Shape shape;
   private final int stride;
   private final Branches.Finder branches;
   private final Shortlist nearest = new Shortlist();
@@ -17,17 +17,17 @@ final class NearCells {
   private int[] blocks = {};
 
   NearCells(Index index) {
-    tree = index.shape.tree();
+    shape = index.shape;
     stride = index.layout.stride();
-    branches = tree.branches.new Finder();
-    squares = new float[Math.ceilDiv(tree.leaves, WIDTH) * WIDTH];
+    branches = shape.branches().new Finder();
+    squares = new float[Math.ceilDiv(shape.leaves(), WIDTH) * WIDTH];
   }
 
   /** Returns how many it found. They are in the order of their numbers. */
   int find(float[] rows, int row, long wanted) {
     blocks = branches.near(rows, row, wanted);
-    Kernel.ACTIVE.blockSquares(stride, tree.columns, blocks, rows, row, squares);
-    int unused = Math.max(0, (blocks[blocks.length - 1] + 1) * WIDTH - tree.leaves);
+    Kernel.ACTIVE.blockSquares(stride, shape.columns(), blocks, rows, row, squares);
+    int unused = Math.max(0, (blocks[blocks.length - 1] + 1) * WIDTH - shape.leaves());
     return nearest.pick(squares, blocks.length * WIDTH - unused, wanted);
   }
 

@@ -2,11 +2,11 @@ package aloof.index.search;
 
 import static aloof.kernel.BlockLayout.WIDTH;
 
-import aloof.index.build.Block;
+import aloof.index.build.Frame;
 import aloof.index.build.Threshold;
-import aloof.kernel.BlockLayout;
 import aloof.kernel.Kernel;
 import java.util.Arrays;
+import java.util.function.DoubleUnaryOperator;
 
 /**
  * What one query has found so far: upper bounds on the distances of different records, in the
@@ -19,13 +19,11 @@ class Nearest {
   /** No record beyond this can matter. */
   double radius;
 
-  private final BlockLayout layout;
   private float[] uppers = {};
   private int[] refs = {};
   private int size;
 
-  Nearest(BlockLayout layout, int k, double radius) {
-    this.layout = layout;
+  Nearest(int k, double radius) {
     this.k = k;
     this.radius = radius;
   }
@@ -50,7 +48,7 @@ class Nearest {
       if (size == uppers.length) {
         makeRoom();
       }
-      refs[size] = copy == 0 ? block.ref(layout, row) : block.refs(layout, row)[copy];
+      refs[size] = block.ref(row, copy);
       uppers[size++] = upper;
     }
   }
@@ -90,7 +88,7 @@ class Nearest {
 
   /** Keeps exactly the k smallest, in order. */
   void sort() {
-    long[] items = thinned();
+    long[] items = thinned(upper -> upper);
     Arrays.sort(items);
     size = Math.min(size, k);
     for (int i = 0; i < size; i++) {
@@ -102,15 +100,15 @@ class Nearest {
     }
   }
 
-  private long[] thinned() {
+  private long[] thinned(DoubleUnaryOperator bound) {
     thin();
     long[] items = new long[size];
-    Arrays.setAll(items, i -> Ranked.item(uppers[i], refs[i]));
+    Arrays.setAll(items, i -> Ranked.item(bound.applyAsDouble(uppers[i]), refs[i]));
     return items;
   }
 
   /** The k nearest and few more. */
-  Witnesses witnesses() {
-    return size == 0 ? Witnesses.NONE : new Witnesses(thinned());
+  Witnesses witnesses(Frame frame) {
+    return size == 0 ? Witnesses.NONE : new Witnesses(thinned(frame::distance));
   }
 }

@@ -1,16 +1,26 @@
 package aloof.index.search;
 
+import aloof.index.build.ArrayReader;
+import aloof.index.build.ArrayWriter;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What searches of one index found. The next snapshot's index inherits the records that are still
- * alive, and so bounds and scores most records without a search. No bound is inherited, since a
- * deletion raises scores. Only the bank's own records have their distances kept.
+ * What searches have found, for all snapshots whose records share a {@link
+ * aloof.index.build.RowNumbering}. With it the next run bounds and scores most records without a
+ * search. It holds no bound on a score, since a deletion raises scores: a reader drops the records
+ * that its snapshot lacks. Only the bank's own records have their distances kept. Safe for many
+ * threads.
  */
 final class NeighborCache {
   /** What was searched for. */
@@ -19,7 +29,7 @@ final class NeighborCache {
   /** A record of this index. */
   record Ref(int ref) implements Key {}
 
-  /** A point that the gateway asked about, by a digest of its values and its query's salt. */
+  /** A point that was asked about, by a digest of its values and its query's salt. */
   record Point(HashCode digest) implements Key {
     /** One of the bank's own records. */
     Point(double[] values) {
@@ -40,32 +50,58 @@ final class NeighborCache {
   }
 
   /**
+   * What an exact search proved: every record in {@code seen} that isn't among its entry's
+   * witnesses has a defining squared distance of at least {@code edge}. Stored records never
+   * change, so that stays true.
+   */
+  record Proof(BitSet seen, double edge) {}
+
+  /**
    * @param wanted how many neighbors the search was for
    * @param cells how many cells it looked at
    */
-  record Entry(Witnesses witnesses, int wanted, int cells) {}
+  record Entry(Witnesses witnesses, int wanted, int cells, @Nullable Proof proof) {}
 
-  private static final long WITNESS_BYTES = 48 << 20;
-  private static final long BALL_BYTES = 24 << 20;
+  /** The cells of an exact search. */
+  static final int ALL_CELLS = Integer.MAX_VALUE;
 
-  final AgingCache<Point, Ball> balls;
-  private final AgingCache<Key, Entry> entries;
-  private final BitSet dead;
-  private final boolean inherited;
+  /** How many runs may pass an entry over. */
+  private static final int MAX_IDLE = 3;
 
-  NeighborCache() {
-    this(
-        new AgingCache<>(BALL_BYTES, ball -> Integer.BYTES * ball.refs().length),
-        new AgingCache<>(WITNESS_BYTES, entry -> Long.BYTES * entry.witnesses.size()),
-        new BitSet());
+  /** What an entry takes besides its witnesses. */
+  private static final int ENTRY_BYTES = 160;
+
+  private static final class Item {
+    final Entry entry;
+    int usedIn;
+
+    Item(Entry entry, int usedIn) {
+      this.entry = entry;
+      this.usedIn = usedIn;
+    }
+
+    long bytes() {
+      return ENTRY_BYTES + (long) Long.BYTES * entry.witnesses.size();
+    }
   }
 
-  private NeighborCache(
-      AgingCache<Point, Ball> balls, AgingCache<Key, Entry> entries, BitSet dead) {
-    this.balls = balls;
-    this.entries = entries;
-    this.dead = dead;
-    inherited = !entries.isEmpty();
+  private final long maxBytes;
+  private final Map<Key, Item> items = new HashMap<>();
+
+  /** What records and what points take. Records come first in a run, and must leave room. */
+  private final long[] bytes = new long[2];
+
+  private int run;
+  private boolean used;
+  private long changes;
+
+  NeighborCache() {
+    this(Math.min(40 << 20, Runtime.getRuntime().maxMemory() / 32));
+  }
+
+  /** With this much room for records, and again for points. */
+  NeighborCache(long maxBytes) {
+    this.maxBytes = maxBytes;
   }
 
   /** How many witnesses to look for, so that enough outlive several nights' deletions. */
@@ -73,38 +109,111 @@ final class NeighborCache {
     return wanted + wanted / 6 + 1;
   }
 
-  /** The memory for an index that has all of this one's references, some of them dead. */
-  NeighborCache without(BitSet dead) {
-    // In an earlier snapshot, records are alive that no ball has accounted for.
-    BitSet revived = (BitSet) this.dead.clone();
-    revived.andNot(dead);
-    return new NeighborCache(
-        balls.next(ball -> revived.isEmpty() ? ball.without(dead) : null),
-        entries.next(
-            old -> {
-              Witnesses alive = old.witnesses.without(dead);
-              boolean spent = alive.size() < old.wanted && old.witnesses.size() >= old.wanted;
-              return spent ? null : new Entry(alive, old.wanted, old.cells);
-            }),
-        dead);
+  /** Ages the entries, if any has been asked for since the last call. */
+  synchronized void nextRun() {
+    if (used) {
+      used = false;
+      run++;
+      items.values().removeIf(item -> run - item.usedIn > MAX_IDLE);
+      Arrays.fill(bytes, 0);
+      items.forEach((key, item) -> bytes[kind(key)] += item.bytes());
+    }
   }
 
-  /** Whether an earlier run left any witnesses. */
-  boolean inherited() {
-    return inherited;
+  synchronized boolean hasRecords() {
+    return bytes[0] > 0;
   }
 
-  /** What a search at least this thorough found, if there was one. */
-  @Nullable Entry recall(Key key, int wanted, int cells) {
-    Entry entry = entries.get(key);
-    return entry == null || entry.wanted < wanted || entry.cells < cells ? null : entry;
+  /** Rises whenever {@link #write} would write something new. */
+  synchronized long changes() {
+    return changes;
   }
 
-  /** Adds a search's findings, and returns all that is now known. */
-  Witnesses add(Key key, Witnesses found, int wanted, int cells) {
-    Entry old = entries.get(key);
-    Witnesses all = old == null ? found : found.union(old.witnesses, withSpare(wanted));
-    entries.put(key, new Entry(all, wanted, cells));
+  /** The entry as it was put, with records of any snapshot. */
+  synchronized @Nullable Entry get(Key key) {
+    used = true;
+    Item item = items.get(key);
+    // A proof keeps its snapshot's references in memory, so only renewing it keeps it.
+    if (item != null && item.entry.proof == null) {
+      item.usedIn = run;
+    }
+    return item == null ? null : item.entry;
+  }
+
+  /** A full cache doesn't grow. The best bounds come first, so it holds the dearest work. */
+  synchronized void put(Key key, Entry entry) {
+    used = true;
+    Item item = new Item(entry, run);
+    Item old = items.get(key);
+    long growth = item.bytes() - (old == null ? 0 : old.bytes());
+    if (bytes[kind(key)] < maxBytes || growth <= 0) {
+      items.put(key, item);
+      bytes[kind(key)] += growth;
+      changes += key instanceof Ref ? 1 : 0;
+    }
+  }
+
+  private static int kind(Key key) {
+    return key instanceof Ref ? 0 : 1;
+  }
+
+  /**
+   * The live part of what a search at least this thorough found. Null if there was none, or if it
+   * has lost too many records.
+   */
+  @Nullable Entry recall(Key key, int wanted, int cells, BitSet live) {
+    Entry entry = get(key);
+    if (entry == null || entry.wanted < wanted || entry.cells < cells) {
+      return null;
+    }
+    Witnesses alive = entry.witnesses.among(live);
+    return isSpent(entry, alive, wanted) ? null : new Entry(alive, entry.wanted, entry.cells, null);
+  }
+
+  private static boolean isSpent(Entry entry, Witnesses alive, int wanted) {
+    int found = entry.witnesses.size();
+    return alive.size() < wanted && (found >= wanted || withSpare(alive.size()) < found);
+  }
+
+  /** Adds the findings for one of the bank's own records, and returns all that is now known. */
+  Witnesses add(Key key, Witnesses found, int wanted, int cells, BitSet live) {
+    Entry old = get(key);
+    Witnesses all = old == null ? found : found.union(old.witnesses.among(live), withSpare(wanted));
+    // More witnesses leave a proof true, but it must keep all of its own.
+    put(
+        key,
+        old == null || old.proof == null || old.wanted < wanted
+            ? new Entry(all, wanted, cells, null)
+            : new Entry(
+                all.union(old.witnesses, Integer.MAX_VALUE), old.wanted, old.cells, old.proof));
     return all;
+  }
+
+  /** Writes what is known among some of the index's records. Points' entries stay in memory. */
+  synchronized void write(ArrayWriter out, BitSet refs) {
+    IntStream.Builder heads = IntStream.builder();
+    List<long[]> witnesses = new ArrayList<>();
+    items.forEach(
+        (key, item) -> {
+          if (key instanceof Ref(int ref) && refs.get(ref)) {
+            Entry entry = item.entry;
+            Witnesses kept = entry.witnesses.among(refs);
+            if (!isSpent(entry, kept, entry.wanted)) {
+              heads.add(ref).add(entry.wanted).add(entry.cells);
+              witnesses.add(kept.items);
+            }
+          }
+        });
+    out.ints(heads.build().toArray());
+    witnesses.forEach(out::longs);
+  }
+
+  void read(ArrayReader in) {
+    int[] heads = in.ints();
+    for (int at = 0; at < heads.length; at += 3) {
+      put(
+          new Ref(heads[at]),
+          new Entry(new Witnesses(in.longs()), heads[at + 1], heads[at + 2], null));
+    }
   }
 }

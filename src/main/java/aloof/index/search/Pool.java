@@ -2,7 +2,6 @@ package aloof.index.search;
 
 import static aloof.kernel.BlockLayout.WIDTH;
 
-import aloof.index.build.Block;
 import aloof.index.build.Margins;
 import aloof.index.build.Shape;
 import aloof.index.build.Trainer;
@@ -32,7 +31,7 @@ final class Pool {
 
   int blocks;
 
-  /** The place in the cell of the outermost of its own blocks that are here. */
+  /** The outermost of the cell's own blocks that are here. */
   int first;
 
   /** No decoded offset is longer. */
@@ -41,7 +40,8 @@ final class Pool {
   /** How much farther than a row of the cell itself a row may be from its record. */
   double slack;
 
-  private final Index index;
+  private final Cells cells;
+  private final Block[] loaded;
   private final BlockLayout layout;
   private final Shape shape;
   private final NearCells nearCells;
@@ -51,7 +51,8 @@ final class Pool {
   int touched;
 
   Pool(Index index) {
-    this.index = index;
+    cells = index.cells;
+    loaded = Block.array(index.layout, Stretches.BLOCKS);
     layout = index.layout;
     shape = index.shape;
     nearCells = new NearCells(index);
@@ -62,9 +63,9 @@ final class Pool {
   void fill(int cell, int rows) {
     blocks = 0;
     slack = 0;
-    first = Math.max(0, Block.inner(index.cells[cell], rows));
-    reach = index.cells[cell][first].reach();
-    add(index.cells[cell], first);
+    first = Math.max(cells.first(cell), cells.inner(cell, rows));
+    reach = cells.reach(first);
+    add(cell, first);
   }
 
   /** Adds rows from about this many other cells. */
@@ -72,9 +73,8 @@ final class Pool {
     if (lenders < LEAST_LENDERS || cell == shape.wildCell() || shape.anchors()[cell] != null) {
       return;
     }
-    Block[] own = index.cells[cell];
-    double radius = own[own.length / 2].reach();
-    int found = nearCells.find(shape.tree().centers, cell * layout.stride(), lenders + 1);
+    double radius = cells.reach((cells.first(cell) + cells.end(cell)) / 2);
+    int found = nearCells.find(shape.centers(), cell * layout.stride(), lenders + 1);
     for (int i = 0; i < Math.min(found, 2 * lenders); i++) {
       int lender = nearCells.cell(i);
       // Cells overlap only in many dimensions. In few, another's inner rows are too far to help.
@@ -92,38 +92,40 @@ final class Pool {
    * squares.
    */
   private void borrow(int cell, int lender, double radius) {
-    Block[] lent = index.cells[lender];
-    int from = Block.inner(lent, LOAN);
+    int from = cells.inner(lender, LOAN);
     // A much wider cell would raise the margins of all rows.
-    if (from < 0 || lent[from].reach() > 2 * radius) {
+    if (from < 0 || cells.reach(from) > 2 * radius) {
       return;
     }
     int stride = layout.stride();
-    float[] centers = shape.tree().centers;
+    float[] centers = shape.centers();
     float square =
         Kernel.ACTIVE.center(stride, centers, lender * stride, centers, cell * stride, gap, 0);
     int start = blocks;
-    add(lent, from);
+    add(lender, from);
     for (int b = start; b < blocks; b++) {
       Kernel.ACTIVE.move(stride, tile, b * layout.tileFloats(), gap);
     }
     double far =
-        (Math.sqrt(square) + lent[from].reach()) * (1 + shape.margins().gamma()) + Margins.TINY;
+        (Math.sqrt(square) + cells.reach(from)) * (1 + shape.margins().gamma()) + Margins.TINY;
     reach = Math.max(reach, far);
     slack = Math.max(slack, shape.error(lender, 0) + Margins.position(far));
   }
 
-  private void add(Block[] cell, int from) {
-    int needed = blocks + cell.length - from;
+  private void add(int cell, int from) {
+    int needed = blocks + cells.end(cell) - from;
     if (coarseness.length < needed * WIDTH) {
       coarseness = Arrays.copyOf(coarseness, (needed + needed / 2) * WIDTH);
       tile = Arrays.copyOf(tile, (needed + needed / 2) * layout.tileFloats());
     }
-    touched += Block.touch(cell, from, cell.length);
-    for (int b = from; b < cell.length; b++, blocks++) {
-      int[] data = cell[b].data();
-      Kernel.ACTIVE.decode(layout, data, cell[b].live(), tile, blocks * layout.tileFloats());
-      Kernel.ACTIVE.coarseness(layout, data, coarseness, blocks * WIDTH);
+    for (int next = from, count; next < cells.end(cell); next += count) {
+      count = Math.min(loaded.length, cells.end(cell) - next);
+      touched += cells.load(next, count, loaded);
+      for (int b = 0; b < count; b++, blocks++) {
+        int[] data = loaded[b].data;
+        Kernel.ACTIVE.decode(layout, data, loaded[b].live, tile, blocks * layout.tileFloats());
+        Kernel.ACTIVE.coarseness(layout, data, coarseness, blocks * WIDTH);
+      }
     }
   }
 }

@@ -3,6 +3,7 @@ package aloof.index.search;
 import aloof.task.Scheduler;
 import com.google.common.collect.Lists;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -16,13 +17,15 @@ final class ProbeBounds {
 
   private final Index index;
   private final int k;
-  private final double unit;
+  private final BitSet live;
+  private final boolean inherited;
   private final Prober prober;
 
   ProbeBounds(Index index, int k, Scheduler scheduler) {
     this.index = index;
     this.k = k;
-    unit = index.shape.frame().unit;
+    live = index.live;
+    inherited = index.memory.hasRecords();
     prober = new Prober(index, scheduler);
   }
 
@@ -45,14 +48,14 @@ final class ProbeBounds {
         NeighborCache.withSpare(k + 1),
         cells,
         (q, found) -> {
-          double bound = found.score(k, unit);
+          double bound = found.score(k);
           boolean nearMiss = last && bound >= floor && bound < floor * Search.LOOSENESS;
           Witnesses near = nearMiss ? found.measured(index, index.point(refs.get(q))) : found;
           bounds[q] =
               index
                   .memory
-                  .add(new NeighborCache.Ref(refs.get(q)), near, k + 1, cells)
-                  .score(k, unit);
+                  .add(new NeighborCache.Ref(refs.get(q)), near, k + 1, cells, live)
+                  .score(k);
         });
     Ranking into = new Ranking();
     for (int q = 0; q < items.length; q++) {
@@ -63,20 +66,20 @@ final class ProbeBounds {
 
   /** Null unless an earlier run probed the slot's record. */
   @Nullable Recalled recall(int slot) {
-    NeighborCache.Entry known = index.memory.inherited() ? entry(slot) : null;
-    return known == null ? null : new Recalled(known.witnesses().score(k, unit), known.cells());
+    NeighborCache.Entry known = inherited ? entry(slot) : null;
+    return known == null ? null : new Recalled(known.witnesses().score(k), known.cells());
   }
 
   /** Files a record's neighbors under its values too, which is how the gateway will ask. */
   void fileByValues(int slot) {
     NeighborCache.Entry known = entry(slot);
     NeighborCache.Key key = new NeighborCache.Point(index.point(index.ref(slot)));
-    if (known != null && index.memory.recall(key, k + 1, known.cells()) == null) {
-      var _ = index.memory.add(key, known.witnesses(), k + 1, known.cells());
+    if (known != null && index.memory.recall(key, k + 1, known.cells(), live) == null) {
+      var _ = index.memory.add(key, known.witnesses(), k + 1, known.cells(), live);
     }
   }
 
   private NeighborCache.@Nullable Entry entry(int slot) {
-    return index.memory.recall(new NeighborCache.Ref(index.ref(slot)), k + 1, 0);
+    return index.memory.recall(new NeighborCache.Ref(index.ref(slot)), k + 1, 0, live);
   }
 }

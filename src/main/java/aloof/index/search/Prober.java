@@ -1,15 +1,17 @@
 package aloof.index.search;
 
 import aloof.task.Scheduler;
+import com.google.common.collect.Lists;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /**
  * Looks for neighbors only in the {@link Stretches} chosen for each query, in waves from the most
- * promising. It reads no stored value.
+ * promising. It reads no stored value, unless a query is wild.
  *
  * <p>Fetching a stretch costs as much as measuring ten queries against it. So all cores work on one
  * large batch of queries, and deal out the stretches.
@@ -74,23 +76,25 @@ final class Prober {
             }
           }
         };
-    int cores = Math.min(scheduler.cores(), count / portion / PORTIONS_PER_CORE);
-    if (cores > 1) {
-      scheduler.parallel(cores, core);
-    } else if (count > 0) {
-      core.accept(0);
-    }
+    int cores = Math.clamp(count / portion / PORTIONS_PER_CORE, 1, scheduler.cores());
+    scheduler.parallel(count > 0 ? cores : 0, core);
   }
 
   private final class Batch {
     private final Queries queries;
     private final Nearest[] nearest;
     private final int waves;
+    private final List<double[]> points;
+    private final int k;
+    private final int cells;
 
     /** Each query's stretches by wave. */
     private final int[][][] routes;
 
     Batch(List<double[]> points, double[] radii, int k, int cells) {
+      this.points = points;
+      this.k = k;
+      this.cells = cells;
       queries = new Queries(index, radii.length);
       nearest = new Nearest[radii.length];
       routes = new int[radii.length][][];
@@ -103,7 +107,7 @@ final class Prober {
             StretchChooser chooser = new StretchChooser(index, stretches, cells, sizes);
             return q -> {
               queries.set(q, points.get(q));
-              nearest[q] = new Nearest(index.layout, k, radii[q]);
+              nearest[q] = new Nearest(k, radii[q]);
               routes[q] = chooser.choose(queries, q);
             };
           });
@@ -112,11 +116,21 @@ final class Prober {
     void run(Receiver receiver) {
       for (int wave = 0; wave < waves; wave++) {
         scan(visits(wave));
-        IntConsumer after =
-            wave + 1 < waves
-                ? q -> nearest[q].thin()
-                : q -> receiver.accept(q, nearest[q].witnesses());
+        IntConsumer after = wave + 1 < waves ? q -> nearest[q].thin() : q -> report(q, receiver);
         deal(queries.count, QUERIES, () -> after);
+      }
+      List<Integer> wild =
+          IntStream.range(0, queries.count).filter(queries::isWild).boxed().toList();
+      List<List<Search.Neighbor>> found =
+          new WildSearch(index, scheduler).probe(Lists.transform(wild, points::get), k, cells);
+      for (int i = 0; i < wild.size(); i++) {
+        receiver.accept(wild.get(i), Witnesses.of(found.get(i)));
+      }
+    }
+
+    private void report(int q, Receiver receiver) {
+      if (!queries.isWild(q)) {
+        receiver.accept(q, nearest[q].witnesses(index.shape.frame()));
       }
     }
 

@@ -32,12 +32,20 @@ final class Queries {
     errors = new double[count];
   }
 
+  /** For exact searches, whose margins must also cover the defining distance's underflow. */
   static Queries of(Index index, List<double[]> points) {
     Queries queries = new Queries(index, points.size());
     for (int q = 0; q < points.size(); q++) {
       queries.set(q, points.get(q));
+      queries.pointErrors[q] += queries.frame.underflow;
+      queries.errors[q] += queries.frame.underflow;
     }
     return queries;
+  }
+
+  /** Whether a query is too far out for float32. */
+  boolean isWild(int q) {
+    return errors[q] == Double.POSITIVE_INFINITY;
   }
 
   void set(int q, double[] scaled) {

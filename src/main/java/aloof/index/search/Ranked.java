@@ -3,18 +3,22 @@ package aloof.index.search;
 import java.util.Arrays;
 
 /**
- * A bound and a number in one long, the item. Neither is negative, so items order by their bounds,
- * then by their numbers.
+ * A bound and a number in one long, the item. The bound is the high half of a float64, which has
+ * the range that scores need. Neither is negative, so items order by their bounds, then by their
+ * numbers.
  */
 public final class Ranked {
+  private static final long LOW_HALF = 0xffffffffL;
+
   private Ranked() {}
 
-  static long item(float bound, int number) {
-    return (long) Float.floatToRawIntBits(bound) << 32 | number;
+  /** Rounds the bound up. */
+  static long item(double bound, int number) {
+    return ((Double.doubleToRawLongBits(bound) + LOW_HALF) & ~LOW_HALF) | number;
   }
 
   public static double bound(long item) {
-    return Float.intBitsToFloat((int) (item >> 32));
+    return Double.longBitsToDouble(item & ~LOW_HALF);
   }
 
   public static int number(long item) {

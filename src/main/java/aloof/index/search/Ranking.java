@@ -10,30 +10,24 @@ import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
-/**
- * {@link Ranked} items, from which the highest can be taken in bulk. Bounds are rounded up to
- * float32.
- */
+/** {@link Ranked} items, from which the highest can be taken in bulk. Bounds are rounded up. */
 public final class Ranking {
   private long[] items = new long[16];
 
   private int size;
 
   /**
-   * A float32 above any possible score (at most 6.4e34), in an order that looks random and depends
+   * A bound above any possible score (at most 6.4e34), in an order that looks random and depends
    * only on the id.
    */
   public static double unbounded(RecordId id) {
-    return (float)
-        (1e37
-            * (2
-                + Hashing.murmur3_32_fixed().hashBytes(id.bytes().asReadOnlyByteBuffer()).asInt()
-                    * 0x1p-32));
+    int hash = Hashing.murmur3_32_fixed().hashBytes(id.bytes().asReadOnlyByteBuffer()).asInt();
+    // Eight powers of two, in the steps that an item can hold.
+    return Ranked.bound(Ranked.item(0x1p118, 0) + ((long) (hash >>> 9) << 32));
   }
 
   void add(double bound, int number) {
-    float rounded = (float) bound;
-    add(Ranked.item(rounded < bound ? Math.nextUp(rounded) : rounded, number));
+    add(Ranked.item(bound, number));
   }
 
   private void add(long item) {

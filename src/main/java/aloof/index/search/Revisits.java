@@ -5,23 +5,26 @@ import aloof.index.search.Search.Query;
 import aloof.task.Scheduler;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
+import java.util.Objects;
 import java.util.function.IntConsumer;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * One batch of searches for points that are likely to be asked about again. Each leaves a {@link
- * Ball}, and a later search measures only the ball's records and those that have arrived since.
- * Every distance in an answer is computed afresh.
+ * One batch of searches for points that are likely to be asked about again. Each leaves the records
+ * that it found in the {@link NeighborCache}, without their distances, and a later search measures
+ * only those and the records that have arrived since. Every distance in an answer is computed
+ * afresh.
  */
 public final class Revisits {
   /** A first exact search looks this much farther, so that a later radius may be a little wider. */
   public static final double SPARE_SQUARE = 1.03;
-
-  private static final Ball EMPTY = Ball.of(List.of(), 0, 0, 0, 0);
 
   private final Index index;
   private final Scheduler scheduler;
@@ -29,10 +32,12 @@ public final class Revisits {
   private final List<Query> queries;
   private final int k;
   private final List<NeighborCache.Point> keys;
-  private final List<Ball> balls = new ArrayList<>();
 
   /** All that is known for each query, nearest first. */
   private final List<List<Neighbor>> near;
+
+  /** For each query, no live record that {@link #near} lacks has a smaller square than this. */
+  private final double[] edges;
 
   public Revisits(Index index, List<Query> queries, int k, Scheduler scheduler) {
     this.index = index;
@@ -44,87 +49,112 @@ public final class Revisits {
         queries.stream()
             .map(query -> new NeighborCache.Point(query.point(), query.salt()))
             .toList();
-    for (NeighborCache.Point key : keys) {
-      Ball ball = index.memory.balls.get(key);
-      balls.add(ball == null || ball.wanted() < k ? EMPTY : ball);
-    }
     near = new ArrayList<>(Collections.nCopies(queries.size(), List.of()));
+    edges = new double[queries.size()];
+    Arrays.fill(edges, -1);
   }
 
   /** For each query, up to k near records within its radius, nearest first. */
   public List<List<Neighbor>> probe(int cells) {
-    List<Integer> open = all().filter(q -> balls.get(q).cells() < cells).boxed().toList();
-    List<Integer> known = all().filter(q -> balls.get(q).cells() >= cells).boxed().toList();
-    Witnesses[] found = search.witnesses(Lists.transform(open, queries::get), k, cells);
-    each(
-        open.size(),
-        i -> {
-          int q = open.get(i);
-          take(q, found[i].neighbors(index, queries.get(q).point()));
-          keep(q, 0, cells);
-        });
-    each(known.size(), i -> take(known.get(i), List.of()));
+    Witnesses[] found = new Witnesses[queries.size()];
+    for (int q = 0; q < found.length; q++) {
+      NeighborCache.Entry known = index.memory.recall(keys.get(q), k, cells, index.live);
+      if (known != null) {
+        found[q] = known.witnesses();
+      }
+    }
+    List<Integer> open = all().filter(q -> found[q] == null).boxed().toList();
+    Witnesses[] fresh = search.witnesses(Lists.transform(open, queries::get), k, cells);
+    for (int i = 0; i < fresh.length; i++) {
+      found[open.get(i)] = fresh[i];
+    }
+    each(found.length, q -> take(q, found[q], List.of()));
+    open.forEach(q -> keep(q, cells));
     return answers();
   }
 
   /** For each query, exactly its k nearest records within its radius, nearest first. */
   public List<List<Neighbor>> exact() {
-    Map<Integer, List<Integer>> bySeen = new TreeMap<>();
-    all()
-        .filter(q -> balls.get(q).cells() == Ball.ALL_CELLS)
-        .forEach(q -> bySeen.computeIfAbsent(balls.get(q).seen(), _ -> new ArrayList<>()).add(q));
-    bySeen.forEach(
-        (seen, group) ->
-            complete(index.from(seen), group, Lists.transform(group, q -> balls.get(q).edge())));
+    List<NeighborCache.@Nullable Entry> known = new ArrayList<>();
+    List<BitSet> seens = new ArrayList<>();
+    IdentityHashMap<BitSet, List<Integer>> bySeen = new IdentityHashMap<>();
+    for (int q = 0; q < queries.size(); q++) {
+      NeighborCache.Entry entry = index.memory.get(keys.get(q));
+      known.add(entry);
+      if (entry != null && entry.proof() != null && entry.wanted() >= k) {
+        edges[q] = entry.proof().edge();
+        if (bySeen.putIfAbsent(entry.proof().seen(), new ArrayList<>()) == null) {
+          seens.add(entry.proof().seen());
+        }
+        Objects.requireNonNull(bySeen.get(entry.proof().seen())).add(q);
+      }
+    }
+    for (BitSet seen : seens) {
+      complete(
+          index.beyond(seen, scheduler),
+          Objects.requireNonNull(bySeen.get(seen)),
+          q -> Objects.requireNonNull(known.get(q)).witnesses().among(index.live));
+    }
     List<Integer> open = all().filter(q -> !answered(q)).boxed().toList();
-    complete(
-        index,
-        open,
-        Lists.transform(open, q -> Math.nextUp(queries.get(q).square() * SPARE_SQUARE)));
+    open.forEach(q -> edges[q] = Math.nextUp(queries.get(q).square() * SPARE_SQUARE));
+    complete(index, open, _ -> Witnesses.NONE);
     return answers();
   }
 
-  /** Searches the records that some balls may lack, as far as the edges that they are to have. */
-  private void complete(Index unseen, List<Integer> group, List<Double> edges) {
+  /** Searches the records that some queries' witnesses may lack, as far as their edges. */
+  private void complete(Index unseen, List<Integer> group, IntFunction<Witnesses> witnesses) {
     int most = NeighborCache.withSpare(k);
     List<List<Neighbor>> found =
         new Search(unseen, scheduler)
             .exact(
-                IntStream.range(0, group.size())
-                    .mapToObj(i -> new Query(queries.get(group.get(i)).point(), edges.get(i)))
-                    .toList(),
+                group.stream().map(q -> new Query(queries.get(q).point(), edges[q])).toList(),
                 most);
     each(
         group.size(),
         i -> {
-          List<Neighbor> fresh = found.get(i);
-          take(group.get(i), fresh);
+          int q = group.get(i);
+          take(q, witnesses.apply(q), found.get(i));
           // A full list has left out only records that are no nearer than its last.
-          keep(
-              group.get(i),
-              fresh.size() == most ? fresh.getLast().square() : edges.get(i),
-              Ball.ALL_CELLS);
+          edges[q] = found.get(i).size() == most ? found.get(i).getLast().square() : edges[q];
+          keep(q, NeighborCache.ALL_CELLS);
         });
   }
 
   /**
-   * Whether no record outside the ball can change the answer: it would be beyond the radius, or no
-   * nearer than the k-th.
+   * Whether no further record can change the answer: it would be beyond the radius, or no nearer
+   * than the k-th.
    */
   private boolean answered(int q) {
-    Ball ball = balls.get(q);
-    return ball.cells() == Ball.ALL_CELLS
-        && (queries.get(q).square() < ball.edge()
-            || (near.get(q).size() >= k && near.get(q).get(k - 1).square() <= ball.edge()));
+    return queries.get(q).square() < edges[q]
+        || (near.get(q).size() >= k && near.get(q).get(k - 1).square() <= edges[q]);
   }
 
-  private void take(int q, List<Neighbor> found) {
-    near.set(q, balls.get(q).measure(index, queries.get(q).point(), found));
+  /** Measures some witnesses from their stored values, and adds the others that are new. */
+  private void take(int q, Witnesses witnesses, List<Neighbor> others) {
+    int[] refs = witnesses.refs();
+    Arrays.sort(refs);
+    List<Neighbor> all = index.measure(refs, queries.get(q).point());
+    for (Neighbor other : others) {
+      if (Arrays.binarySearch(refs, other.ref()) < 0) {
+        all.add(other);
+      }
+    }
+    all.sort(Neighbor.NEAREST_FIRST);
+    near.set(q, all);
   }
 
-  private void keep(int q, double edge, int cells) {
-    balls.set(q, Ball.of(near.get(q), edge, index.pieces.size(), k, cells));
-    index.memory.balls.put(keys.get(q), balls.get(q));
+  /** Leaving a record out draws in the edge. */
+  private void keep(int q, int cells) {
+    List<Neighbor> all = near.get(q);
+    int count = Math.min(all.size(), NeighborCache.withSpare(k));
+    double edge = count < all.size() ? Math.min(edges[q], all.get(count).square()) : edges[q];
+    index.memory.put(
+        keys.get(q),
+        new NeighborCache.Entry(
+            Witnesses.unmeasured(all.subList(0, count)),
+            k,
+            cells,
+            edge < 0 ? null : new NeighborCache.Proof(index.live, edge)));
   }
 
   private List<List<Neighbor>> answers() {

@@ -3,7 +3,6 @@ package aloof.index.search;
 import static aloof.kernel.BlockLayout.WIDTH;
 import static aloof.kernel.Kernel.GROUP;
 
-import aloof.index.build.Block;
 import aloof.index.build.Margins;
 import aloof.kernel.BlockLayout;
 import aloof.kernel.Kernel;
@@ -19,9 +18,9 @@ final class Scanner {
   /** Sees the computed squares from one query to one block, whatever the query's radius. */
   interface Watcher {
     /** Whether it wants anything from this block. */
-    boolean watches(int cell, int block);
+    boolean watches(int block);
 
-    void see(int cell, int block, int query, double offset, float[] squares, int at);
+    void see(int block, int query, double offset, float[] squares, int at);
   }
 
   private static final int TILE_BLOCKS = 4;
@@ -32,7 +31,7 @@ final class Scanner {
   /** The sieve pays while {@link #busy} is under this. */
   private static final double QUIET = 0.4;
 
-  private final Index index;
+  private final Cells cells;
   private final BlockLayout layout;
   private final Margins margins;
   private final int stride;
@@ -41,6 +40,10 @@ final class Scanner {
   private final StretchProbe harvester;
   private final CellQueries visitors;
   private final Sieve sieve;
+
+  /** The blocks of the present step. */
+  private final Block[] blocks;
+
   private final float[] tile;
   private final float[] out = new float[GROUP * TILE_BLOCKS * WIDTH];
   private final float[] limits = new float[GROUP];
@@ -70,12 +73,13 @@ final class Scanner {
    */
   Scanner(Index index, Queries queries, Nearest[] nearest, double[] radii, int capacity) {
     this.queries = queries;
-    this.index = index;
+    cells = index.cells;
     this.radii = radii;
     layout = index.layout;
     margins = index.shape.margins();
     stride = layout.stride();
     tile = new float[TILE_BLOCKS * layout.tileFloats()];
+    blocks = Block.array(layout, Math.max(Math.max(TILE_BLOCKS, Sieve.BLOCKS), Stretches.BLOCKS));
     visitors = new CellQueries(index.shape, queries, nearest, radii, capacity);
     harvester = new StretchProbe(layout, visitors);
     sieve = new Sieve(layout, capacity);
@@ -108,18 +112,19 @@ final class Scanner {
    * near the center to be within its radius, which for an outlier is mostly after the first.
    */
   void scan(int cell, @Nullable Watcher watcher) {
-    Block[] blocks = index.cells[cell];
+    int first = cells.first(cell);
+    int size = cells.end(cell) - first;
     probing = false;
     int admitted = visitors.count;
-    for (int b = 0, count; b < blocks.length && visitors.count > 0; b += count) {
+    for (int b = 0, count; b < size && visitors.count > 0; b += count) {
       if (watcher == null) {
-        visitors.dismiss(blocks[b].reach(), rounded ? sieve : null);
+        visitors.dismiss(cells.reach(first + b), rounded ? sieve : null);
       }
       // Steps start small, and in float32, since visitors that leave do so fastest at first.
       boolean sifting = watcher == null && (staying || b >= 2) && worthSifting();
       int most = sifting ? Sieve.BLOCKS : TILE_BLOCKS;
-      count = Math.min(sifting && staying ? most : Math.clamp(b, 1, most), blocks.length - b);
-      step(cell, b, count, sifting, watcher);
+      count = Math.min(sifting && staying ? most : Math.clamp(b, 1, most), size - b);
+      step(cell, first + b, count, sifting, watcher);
     }
     staying = 2 * visitors.count > admitted;
     leave();
@@ -129,16 +134,15 @@ final class Scanner {
    * Scans a stretch for upper bounds only: it may pass over a row at the very edge of the radius.
    */
   void probe(int cell, int from, int to) {
-    Block[] blocks = index.cells[cell];
     probing = true;
-    visitors.dismiss(blocks[from].reach(), null);
+    visitors.dismiss(cells.reach(from), null);
     if (worthSifting()) {
       for (int b = from; b < to; b += Sieve.BLOCKS) {
         step(cell, b, Math.min(Sieve.BLOCKS, to - b), true, null);
       }
     } else if (visitors.count > 0) {
-      touched += Block.touch(blocks, from, to);
-      observe(harvester.harvest(cell, blocks, from, to - from), to - from);
+      touched += cells.load(from, to - from, blocks);
+      observe(harvester.harvest(cell, blocks, to - from), to - from);
     }
     leave();
   }
@@ -158,12 +162,12 @@ final class Scanner {
     if (visitors.count == 0) {
       return;
     }
-    touched += Block.touch(index.cells[cell], first, first + count);
+    touched += cells.load(first, count, blocks);
     if (watcher == null && visitors.count < TILE_VISITORS) {
-      scanAlone(cell, first, count);
+      scanAlone(cell, count);
       return;
     }
-    observe(sifting ? sift(cell, first, count) : scanTile(cell, first, count, watcher), count);
+    observe(sifting ? sift(cell, count) : scanTile(cell, first, count, watcher), count);
   }
 
   private void observe(int found, int count) {
@@ -171,27 +175,26 @@ final class Scanner {
     busy = (64 * busy + found) / (64 + count * visitors.count);
   }
 
-  private void scanAlone(int cell, int first, int count) {
-    for (int b = first; b < first + count; b++) {
-      Block block = index.cells[cell][b];
+  private void scanAlone(int cell, int count) {
+    for (int b = 0; b < count; b++) {
+      Block block = blocks[b];
       for (int v = 0; v < visitors.count; v++) {
-        measure(cell, block, block.live(), v, limit(v, block.reach(), block.error()));
+        measure(cell, block, block.live, v, limit(v, block.reach, block.error));
       }
     }
   }
 
   /** Returns how many pairs of a block and a visitor had a row to offer. */
   private int scanTile(int cell, int first, int count, @Nullable Watcher watcher) {
-    Block[] blocks = index.cells[cell];
     double error = 0;
     int watched = 0;
     for (int b = 0; b < count; b++) {
-      Block block = blocks[first + b];
-      Kernel.ACTIVE.decode(layout, block.data(), block.live(), tile, b * layout.tileFloats());
-      error = Math.max(error, block.error());
-      watched |= watcher != null && watcher.watches(cell, first + b) ? 1 << b : 0;
+      Block block = blocks[b];
+      Kernel.ACTIVE.decode(layout, block.data, block.live, tile, b * layout.tileFloats());
+      error = Math.max(error, block.error);
+      watched |= watcher != null && watcher.watches(first + b) ? 1 << b : 0;
     }
-    double reach = blocks[first].reach();
+    double reach = blocks[0].reach;
     int found = 0;
     for (int v = 0; v < visitors.count; v += GROUP) {
       int members = Math.min(GROUP, visitors.count - v);
@@ -206,13 +209,12 @@ final class Scanner {
         int b = Integer.numberOfTrailingZeros(hits) / GROUP;
         int j = Integer.numberOfTrailingZeros(hits) % GROUP;
         int at = (j * count + b) * WIDTH;
-        collect(cell, blocks[first + b], v + j, at, Kernel.ACTIVE.under(out, at, limits[j]));
+        collect(cell, blocks[b], v + j, at, Kernel.ACTIVE.under(out, at, limits[j]));
       }
       for (int bits = watched; watcher != null && bits != 0; bits &= bits - 1) {
         int b = Integer.numberOfTrailingZeros(bits);
         for (int j = 0; j < members; j++) {
           watcher.see(
-              cell,
               first + b,
               visitors.numbers[v + j],
               visitors.offsets[v + j],
@@ -225,25 +227,24 @@ final class Scanner {
   }
 
   /** Returns how many pairs of a block and a visitor had a row that passed the sieve. */
-  private int sift(int cell, int first, int count) {
-    Block[] blocks = index.cells[cell];
+  private int sift(int cell, int count) {
     double error = 0;
     float least = Float.POSITIVE_INFINITY;
     float most = 0;
-    for (int b = first; b < first + count; b++) {
-      error = Math.max(error, blocks[b].error());
-      least = Math.min(least, blocks[b].leastNorm(layout));
-      most = Math.max(most, blocks[b].mostNorm(layout));
+    for (int b = 0; b < count; b++) {
+      error = Math.max(error, blocks[b].error);
+      least = Math.min(least, blocks[b].leastNorm());
+      most = Math.max(most, blocks[b].mostNorm());
     }
     if (!rounded) {
       sieve.setQueries(visitors.centered, visitors.offsets, visitors.count);
       rounded = true;
     }
     sieve.startTile(least, most);
-    for (int b = first; b < first + count; b++) {
-      sieve.addBlock(blocks[b].data());
+    for (int b = 0; b < count; b++) {
+      sieve.addBlock(blocks[b].data);
     }
-    double reach = blocks[first].reach();
+    double reach = blocks[0].reach;
     int found = 0;
     for (int v = 0; v < visitors.count; v += GROUP) {
       int members = Math.min(GROUP, visitors.count - v);
@@ -256,7 +257,7 @@ final class Scanner {
       for (; hits != 0; hits &= hits - 1) {
         int hit = Long.numberOfTrailingZeros(hits);
         int j = hit % GROUP;
-        measure(cell, blocks[first + hit / GROUP], sieve.halves(hit), v + j, limits[j]);
+        measure(cell, blocks[hit / GROUP], sieve.halves(hit), v + j, limits[j]);
       }
     }
     return found;
@@ -264,7 +265,7 @@ final class Scanner {
 
   private void measure(int cell, Block block, int rows, int v, float limit) {
     Kernel.ACTIVE.scanOne(
-        layout, block.data(), rows, visitors.centered, v * stride, visitors.norms[v], out, 0);
+        layout, block.data, rows, visitors.centered, v * stride, visitors.norms[v], out, 0);
     collect(cell, block, v, 0, rows & Kernel.ACTIVE.under(out, 0, limit));
   }
 
@@ -287,7 +288,7 @@ final class Scanner {
     }
     Nearest best = visitors.nearest(v);
     synchronized (best) {
-      for (int bits = rows & block.live(); bits != 0; bits &= bits - 1) {
+      for (int bits = rows & block.live; bits != 0; bits &= bits - 1) {
         int row = Integer.numberOfTrailingZeros(bits);
         visitors.offer(v, best, cell, block, row, out[at + row]);
       }

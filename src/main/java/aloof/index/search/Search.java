@@ -51,18 +51,21 @@ public final class Search {
   /** Floats of queries in one pass over the cells: they should stay in the second-level cache. */
   private static final int BATCH_FLOATS = 2048 * 40;
 
+  /** The cells that a core scans between two chances to be cancelled. */
+  private static final int PORTION_CELLS = 256;
+
   /** The index's bounds on distances are rarely looser than this. */
   static final double LOOSENESS = 1.012;
 
   private final Index index;
   private final Scheduler scheduler;
-  private final double unit;
+
   private final int stride;
 
   public Search(Index index, Scheduler scheduler) {
     this.index = index;
     this.scheduler = scheduler;
-    unit = index.shape.frame().unit;
+
     stride = index.layout.stride();
   }
 
@@ -72,8 +75,8 @@ public final class Search {
     NeighborCache.Key[] keys = new NeighborCache.Key[queries.size()];
     for (int q = 0; how.own && q < found.length; q++) {
       keys[q] = new NeighborCache.Point(queries.get(q).point);
-      NeighborCache.Entry known = index.memory.recall(keys[q], k, how.cells);
-      if (known != null) {
+      NeighborCache.Entry known = index.memory.recall(keys[q], k, how.cells, index.live);
+      if (known != null && (known.witnesses().isMeasured() || known.witnesses().size() == 0)) {
         found[q] = known.witnesses();
       }
     }
@@ -85,10 +88,10 @@ public final class Search {
         (i, near) -> {
           int q = open[i];
           Witnesses best = how.measured ? near.measured(index, queries.get(q).point) : near;
-          found[q] = how.own ? index.memory.add(keys[q], best, k, how.cells) : best;
+          found[q] = how.own ? index.memory.add(keys[q], best, k, how.cells, index.live) : best;
         });
     double[][] squares = new double[found.length][];
-    Arrays.setAll(squares, q -> found[q].squares(k, queries.get(q).square, unit));
+    Arrays.setAll(squares, q -> found[q].squares(k, queries.get(q).square));
     return squares;
   }
 
@@ -104,7 +107,9 @@ public final class Search {
         .probe(
             Lists.transform(queries, Query::point),
             queries.stream()
-                .mapToDouble(query -> radius(query) * (how.measured ? LOOSENESS : 1))
+                .mapToDouble(
+                    query ->
+                        index.shape.frame().length(query.square) * (how.measured ? LOOSENESS : 1))
                 .toArray(),
             k,
             how.cells,
@@ -117,9 +122,10 @@ public final class Search {
       var _ =
           index.memory.add(
               new NeighborCache.Point(queries.get(q).point),
-              Witnesses.of(found.get(q), unit),
+              Witnesses.of(found.get(q)),
               k,
-              Ball.ALL_CELLS);
+              NeighborCache.ALL_CELLS,
+              index.live);
     }
   }
 
@@ -128,9 +134,9 @@ public final class Search {
     void run(int from, int to);
   }
 
-  /** Splits queries over the cores. */
+  /** Splits queries over the cores, in short portions. */
   void inBatches(int count, Range range) {
-    int size = Math.max(64, Math.ceilDiv(count, scheduler.cores()));
+    int size = Math.clamp(Math.ceilDiv(count, scheduler.cores()), 64, 1024);
     scheduler.parallel(
         Math.ceilDiv(count, size),
         part -> range.run(part * size, Math.min(count, (part + 1) * size)));
@@ -145,43 +151,35 @@ public final class Search {
     return found;
   }
 
-  /** With a watcher no cell is skipped, and it sees every square. */
+  /** With a watcher no cell is skipped, and it sees every square between tame points. */
   List<List<Neighbor>> sweep(List<Query> part, int k, Scanner.@Nullable Watcher watcher) {
-    Queries queries = place(part);
+    Queries queries = Queries.of(index, Lists.transform(part, Query::point));
     float[] columns = index.layout.columns(queries.rows, queries.count);
     int workers = Math.clamp(index.records() * part.size() / 4_000_000, 1, scheduler.cores());
     ExactNearest[][] nearest = new ExactNearest[workers][part.size()];
-    AtomicInteger next = new AtomicInteger();
-    scheduler.parallel(
-        workers,
-        w -> {
-          Arrays.setAll(
-              nearest[w], q -> new ExactNearest(index, part.get(q), k, radius(part.get(q))));
-          Scanner scanner = new Scanner(index, queries, nearest[w]);
-          float[] squares = new float[Math.ceilDiv(queries.count, WIDTH) * WIDTH];
-          for (int cell = next.getAndIncrement();
-              cell < index.cells.length;
-              cell = next.getAndIncrement()) {
-            if (index.cells[cell].length > 0) {
-              Kernel.ACTIVE.squares(
-                  stride,
-                  columns,
-                  queries.count,
-                  index.shape.tree().centers,
-                  cell * stride,
-                  squares);
-              admit(
-                  scanner,
-                  cell,
-                  squares,
-                  queries.errors,
-                  watcher == null
-                      ? index.cells[cell][0].reach() + index.shape.centerError(cell)
-                      : Double.POSITIVE_INFINITY);
-              scanner.scan(cell, watcher);
+    Scanner[] scanners = new Scanner[workers];
+    for (int w = 0; w < workers; w++) {
+      Arrays.setAll(nearest[w], q -> new ExactNearest(index, part.get(q), k));
+      scanners[w] = new Scanner(index, queries, nearest[w]);
+    }
+    int leaves = index.shape.leaves();
+    for (int from = 0; from < leaves; from += PORTION_CELLS * workers) {
+      AtomicInteger next = new AtomicInteger(from);
+      int to = Math.min(leaves, from + PORTION_CELLS * workers);
+      scheduler.parallel(
+          workers,
+          w -> {
+            float[] squares = new float[Math.ceilDiv(queries.count, WIDTH) * WIDTH];
+            for (int cell; (cell = next.getAndIncrement()) < to; ) {
+              if (index.cells.first(cell) < index.cells.end(cell)) {
+                Kernel.ACTIVE.squares(
+                    stride, columns, queries.count, index.shape.centers(), cell * stride, squares);
+                admit(scanners[w], cell, squares, queries, watcher != null);
+                scanners[w].scan(cell, watcher);
+              }
             }
-          }
-        });
+          });
+    }
     List<List<Neighbor>> found = new ArrayList<>(Collections.nCopies(part.size(), List.of()));
     inBatches(
         part.size(),
@@ -190,13 +188,15 @@ public final class Search {
             found.set(q, merge(nearest, q, k));
           }
         });
+    new WildSearch(index, scheduler).complete(part, queries, k, found);
     return found;
   }
 
-  private static void admit(
-      Scanner scanner, int cell, float[] squares, double[] errors, double reach) {
-    for (int q = 0; q < errors.length; q++) {
-      if (scanner.reaches(q, (float) Math.sqrt(squares[q]), errors[q], reach)) {
+  private void admit(Scanner scanner, int cell, float[] squares, Queries queries, boolean all) {
+    double reach = index.cells.reach(index.cells.first(cell)) + index.shape.centerError(cell);
+    for (int q = 0; q < queries.count; q++) {
+      if (!queries.isWild(q)
+          && (all || scanner.reaches(q, (float) Math.sqrt(squares[q]), queries.errors[q], reach))) {
         scanner.admit(cell, q);
       }
     }
@@ -216,13 +216,5 @@ public final class Search {
     }
     all.sort(Neighbor.NEAREST_FIRST);
     return all.subList(0, Math.min(k, all.size()));
-  }
-
-  private Queries place(List<Query> queries) {
-    return Queries.of(index, queries.stream().map(Query::point).toList());
-  }
-
-  private double radius(Query query) {
-    return Math.sqrt(query.square()) * unit * (1 + 0x1p-40);
   }
 }

@@ -40,7 +40,7 @@ final class StretchChooser {
 
   /** A query's stretches for each wave. */
   int[][] choose(Queries queries, int query) {
-    int count = queries.errors[query] < Double.POSITIVE_INFINITY ? score(queries, query) : 0;
+    int count = queries.isWild(query) ? 0 : score(queries, query);
     int[][] route = new int[waves.length][];
     for (int wave = 0, taken = 0; wave < waves.length; wave++) {
       Shortlist best = bestStretches[wave];

@@ -3,7 +3,6 @@ package aloof.index.search;
 import static aloof.kernel.BlockLayout.WIDTH;
 import static aloof.kernel.Kernel.GROUP;
 
-import aloof.index.build.Block;
 import aloof.index.build.Threshold;
 import aloof.kernel.BlockLayout;
 import aloof.kernel.Kernel;
@@ -27,50 +26,50 @@ final class StretchProbe {
   }
 
   /** Returns how many rows it offered. */
-  int harvest(int cell, Block[] blocks, int first, int count) {
+  int harvest(int cell, Block[] blocks, int count) {
     int rows = count * WIDTH;
     int found = 0;
     if (visitors.count < Scanner.TILE_VISITORS) {
       for (int v = 0; v < visitors.count; v++) {
-        measureAlone(blocks, first, count, v);
-        found += offer(cell, blocks, first, v, 0, rows);
+        measureAlone(blocks, count, v);
+        found += offer(cell, blocks, v, 0, rows);
       }
       return found;
     }
     for (int b = 0; b < count; b++) {
-      Block block = blocks[first + b];
-      Kernel.ACTIVE.decode(layout, block.data(), block.live(), tile, b * layout.tileFloats());
+      Block block = blocks[b];
+      Kernel.ACTIVE.decode(layout, block.data, block.live, tile, b * layout.tileFloats());
     }
     for (int v = 0; v < visitors.count; v += GROUP) {
       Kernel.ACTIVE.scan(
           layout.stride(), tile, count, visitors.centered, visitors.norms, v, noLimits, squares);
       for (int j = 0; j < Math.min(GROUP, visitors.count - v); j++) {
-        found += offer(cell, blocks, first, v + j, j * rows, rows);
+        found += offer(cell, blocks, v + j, j * rows, rows);
       }
     }
     return found;
   }
 
-  private void measureAlone(Block[] blocks, int first, int count, int v) {
+  private void measureAlone(Block[] blocks, int count, int v) {
     for (int b = 0; b < count; b++) {
-      Block block = blocks[first + b];
+      Block block = blocks[b];
       Kernel.ACTIVE.scanOne(
           layout,
-          block.data(),
+          block.data,
           -1,
           visitors.centered,
           v * layout.stride(),
           visitors.norms[v],
           squares,
           b * WIDTH);
-      for (int dead = ~block.live() & BlockLayout.ALL_ROWS; dead != 0; dead &= dead - 1) {
+      for (int dead = ~block.live & BlockLayout.ALL_ROWS; dead != 0; dead &= dead - 1) {
         squares[b * WIDTH + Integer.numberOfTrailingZeros(dead)] = Float.POSITIVE_INFINITY;
       }
     }
   }
 
   /** Dead rows have infinite squares, so they are under no limit. */
-  private int offer(int cell, Block[] blocks, int first, int v, int at, int rows) {
+  private int offer(int cell, Block[] blocks, int v, int at, int rows) {
     Nearest best = visitors.nearest(v);
     float limit = (float) (visitors.radii[v] * visitors.radii[v]);
     if (Kernel.ACTIVE.countUnder(squares, at, rows, limit) > best.k + best.k / 2) {
@@ -81,8 +80,7 @@ final class StretchProbe {
       synchronized (best) {
         for (int i = 0; i < found; i++) {
           int place = places[i];
-          visitors.offer(
-              v, best, cell, blocks[first + place / WIDTH], place % WIDTH, squares[at + place]);
+          visitors.offer(v, best, cell, blocks[place / WIDTH], place % WIDTH, squares[at + place]);
         }
         visitors.shrink(v, best);
       }

@@ -15,7 +15,7 @@ final class Stretches {
   private static final int ROWS = Trainer.CELL_RECORDS / 4;
   static final int BLOCKS = Math.ceilDiv(ROWS, WIDTH);
 
-  private final Index index;
+  private final Cells blocks;
   private final int cells;
 
   /** The number of each cell's innermost stretch. */
@@ -23,21 +23,23 @@ final class Stretches {
 
   private final int[] cellOf;
 
-  /** Each is 0 until it is first asked for. Threads that race write the same value. */
   private final float[] radii;
 
   Stretches(Index index) {
-    this.index = index;
-    cells = index.shape.tree().leaves;
+    blocks = index.cells;
+    cells = index.shape.leaves();
     firsts = new int[cells + 1];
     for (int cell = 0; cell < cells; cell++) {
-      firsts[cell + 1] = firsts[cell] + Math.ceilDiv(index.cells[cell].length, BLOCKS);
+      firsts[cell + 1] = firsts[cell] + Math.ceilDiv(blocks.end(cell) - blocks.first(cell), BLOCKS);
     }
     cellOf = new int[firsts[cells]];
     for (int cell = 0; cell < cells; cell++) {
       Arrays.fill(cellOf, firsts[cell], firsts[cell + 1], cell);
     }
     radii = new float[count()];
+    for (int stretch = 0; stretch < radii.length; stretch++) {
+      radii[stretch] = blocks.reach((from(stretch) + to(stretch)) / 2);
+    }
   }
 
   int count() {
@@ -53,20 +55,18 @@ final class Stretches {
     return cellOf[stretch];
   }
 
-  /** The place in its cell of a stretch's outermost block. */
+  /** A stretch's outermost block. */
   int from(int stretch) {
-    return Math.max(0, to(stretch) - BLOCKS);
+    return Math.max(blocks.first(cell(stretch)), to(stretch) - BLOCKS);
   }
 
   int to(int stretch) {
-    return index.cells[cellOf[stretch]].length - (stretch - firsts[cellOf[stretch]]) * BLOCKS;
+    return blocks.end(cellOf[stretch]) - (stretch - firsts[cellOf[stretch]]) * BLOCKS;
   }
 
   /** About how far a stretch's rows are from their center. */
   float radius(int stretch) {
-    if (radii[stretch] == 0) {
-      radii[stretch] = index.cells[cell(stretch)][(from(stretch) + to(stretch)) / 2].reach();
-    }
+
     return radii[stretch];
   }
 

@@ -1,21 +1,20 @@
 package aloof.index.search;
 
-import aloof.index.build.Margins;
 import com.google.common.primitives.Longs;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 
 /**
- * Different records near one point, nearest first, each with an upper bound on its distance in the
- * frame's units. Stored records never change, so this stays true at any snapshot of those that the
+ * Different records near one point, nearest first, each with an upper bound on its defining
+ * distance. Stored records never change, so this stays true at any snapshot of those that the
  * snapshot holds. Immutable.
  */
 final class Witnesses {
   static final Witnesses NONE = new Witnesses(new long[0]);
 
   /** {@link Ranked} items of a distance and a reference. */
-  private final long[] items;
+  final long[] items;
 
   /** Takes over the items, which must be about different records. */
   Witnesses(long[] items) {
@@ -23,37 +22,48 @@ final class Witnesses {
     this.items = items;
   }
 
-  private static long measuredItem(double square, int ref, double unit) {
-    return Ranked.item(Margins.up(Math.sqrt(square) * unit + Margins.TINY), ref);
+  /** The factor lets {@link #squares} undo the root's rounding. */
+  static Witnesses of(List<Search.Neighbor> neighbors) {
+    long[] items = new long[neighbors.size()];
+    for (int i = 0; i < items.length; i++) {
+      Search.Neighbor neighbor = neighbors.get(i);
+      items[i] = Ranked.item(Math.sqrt(neighbor.square()) * (1 + 0x1p-40), neighbor.ref());
+    }
+    return new Witnesses(items);
   }
 
-  static Witnesses of(List<Search.Neighbor> neighbors, double unit) {
-    return new Witnesses(
-        neighbors.stream()
-            .mapToLong(neighbor -> measuredItem(neighbor.square(), neighbor.ref(), unit))
-            .toArray());
+  /** Without their distances or their order, which could locate another bank's record. */
+  static Witnesses unmeasured(List<Search.Neighbor> neighbors) {
+    long[] items = new long[neighbors.size()];
+    Arrays.setAll(items, i -> Ranked.item(Double.POSITIVE_INFINITY, neighbors.get(i).ref()));
+    return new Witnesses(items);
   }
 
   int size() {
     return items.length;
   }
 
+  /** Whether any has a finite bound. */
+  boolean isMeasured() {
+    return items.length > 0 && Ranked.bound(items[0]) < Double.POSITIVE_INFINITY;
+  }
+
   /** The same records without the index's margins, at one stored read each. */
   Witnesses measured(Index index, double[] point) {
-    return of(neighbors(index, point), index.shape.frame().unit);
+    return of(index.measure(refs(), point));
   }
 
-  List<Search.Neighbor> neighbors(Index index, double[] point) {
+  int[] refs() {
     int[] refs = new int[items.length];
     Arrays.setAll(refs, i -> Ranked.number(items[i]));
-    return index.measure(refs, point);
+    return refs;
   }
 
-  Witnesses without(BitSet dead) {
+  Witnesses among(BitSet live) {
     long[] alive = new long[items.length];
     int count = 0;
     for (long item : items) {
-      if (!dead.get(Ranked.number(item))) {
+      if (live.get(Ranked.number(item))) {
         alive[count++] = item;
       }
     }
@@ -78,7 +88,7 @@ final class Witnesses {
    * A bound on the score of an indexed record at this point. At most one witness is the record
    * itself, and leaving out the nearest can only raise the others.
    */
-  double score(int k, double unit) {
+  double score(int k) {
     if (items.length <= k) {
       return Double.POSITIVE_INFINITY;
     }
@@ -86,15 +96,15 @@ final class Witnesses {
     for (int i = 1; i <= k; i++) {
       sum += Ranked.bound(items[i]);
     }
-    return sum / unit;
+    return sum;
   }
 
-  /** The first bounds as squares in the records' own units, up to a squared radius. */
-  double[] squares(int most, double limit, double unit) {
+  /** The first finite bounds as squares, up to a squared radius. */
+  double[] squares(int most, double limit) {
     double[] squares = new double[Math.min(most, items.length)];
     for (int i = 0; i < squares.length; i++) {
-      squares[i] = Ranked.bound(items[i]) / unit * (Ranked.bound(items[i]) / unit);
-      if (squares[i] > limit) {
+      squares[i] = Ranked.bound(items[i]) * Ranked.bound(items[i]);
+      if (squares[i] > Math.min(limit, Double.MAX_VALUE)) {
         return Arrays.copyOf(squares, i);
       }
     }

@@ -1,117 +1,224 @@
 package aloof.index.store;
 
+import aloof.index.build.Blocks;
+import aloof.index.build.Workspace;
+import aloof.index.search.Base;
+import aloof.index.search.Findings;
 import aloof.index.search.Index;
+import aloof.kernel.BlockLayout;
+import aloof.model.Unavailable;
+import aloof.storage.piece.Disk;
 import aloof.task.Scheduler;
 import aloof.task.SerialQueue;
 import com.google.common.primitives.Doubles;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
-/** Keeps each shard's newest index from one night to the next. Safe for many threads. */
+/**
+ * Gives runs the indexes of a node's shards. It starts from what the {@link Indexer} has prepared,
+ * never waits for it, and makes the rest on the spot. Safe for many threads.
+ */
 public final class IndexStore {
-  /**
-   * An index that this many runs have passed over belongs to a stand-in that is no longer needed.
-   */
-  private static final int KEPT_FOR_RUNS = 3;
-
-  private record Key(List<Integer> partitions, List<Double> scales) {}
-
-  /**
-   * @param builtIn the newest run when the build began. To that run and earlier ones the index is
-   *     no earlier work, so they may use it even if they are cold
-   */
-  private record Kept(Index index, long position, long openedAs, long builtIn) {}
-
+  private final @Nullable IndexFolder folder;
+  private final Memory memory;
   private final Scheduler scheduler;
-  private final Map<Key, Kept> indexes = new HashMap<>();
-  private final Map<Key, SerialQueue> openings = new HashMap<>();
-  private long lastRun;
-  private long runsOpened;
+  private final Map<List<Integer>, Slot> slots = new LinkedHashMap<>();
 
-  private IndexStore(Scheduler scheduler) {
+  /** One at a time, so that each sees what the others have left of the heap. */
+  private final SerialQueue builds;
+
+  private long lastRun;
+  private long lastPosition;
+  private List<Double> lastScales = List.of();
+
+  /** Without a disk, all indexes are on the heap. With one, an {@link Indexer} should tend it. */
+  public IndexStore(@Nullable Disk disk, Memory memory, Scheduler scheduler) {
+    folder = disk == null ? null : new IndexFolder(disk, scheduler);
+    this.memory = memory;
     this.scheduler = scheduler;
+    builds = new SerialQueue(scheduler);
   }
 
   /** A store that ends with its process. */
   public static IndexStore inMemory(Scheduler scheduler) {
-    return new IndexStore(scheduler);
+    return new IndexStore(null, new Memory(), scheduler);
   }
 
   /**
    * The index of exactly a shard's live records. It blocks while it indexes what is missing. The
-   * index needs no closing. If a search of it throws {@link aloof.model.Unavailable}, drop it and
-   * all that was derived from it, and open the shard again.
+   * index needs no closing. If a search of it throws {@link Unavailable}, drop it and all that was
+   * derived from it, and open the shard again.
    *
    * @param run the asking run's number, or 0 outside a run
    * @param cold whether to use nothing that was made before that run began
    */
   public Index open(Shard shard, long run, boolean cold) {
-    Key key = new Key(shard.partitions(), shard.scales());
-    return opening(key)
-        .take(
-            () -> {
-              noteRun(key, run);
-              return reuse(key, shard, run, cold).orElseGet(() -> rebuild(key, shard));
-            });
+    Slot slot = slot(shard.partitions());
+    slot.openedAt = scheduler.nanos();
+    return slot.turns.take(
+        () -> {
+          note(shard, run);
+          if (folder != null && !cold) {
+            slot.load(folder);
+          }
+          return reuse(slot, shard, cold ? run : 0)
+              .orElseGet(() -> builds.take(() -> unswept(() -> build(slot, shard, cold))));
+        });
   }
 
-  private synchronized SerialQueue opening(Key key) {
-    return openings.computeIfAbsent(key, _ -> new SerialQueue(scheduler));
+  private Index unswept(Supplier<Index> build) {
+    return folder == null ? build.get() : folder.unswept(build::get);
   }
 
-  private synchronized void noteRun(Key key, long run) {
-    if (run > lastRun) {
-      lastRun = run;
-      runsOpened++;
-      indexes
-          .entrySet()
-          .removeIf(
-              old ->
-                  !old.getKey().equals(key)
-                      && runsOpened - old.getValue().openedAs > KEPT_FOR_RUNS);
+  private synchronized void note(Shard shard, long run) {
+    lastRun = Math.max(lastRun, run);
+    if (shard.position() >= lastPosition) {
+      lastPosition = shard.position();
+      lastScales = shard.scales();
     }
   }
 
-  private Optional<Index> reuse(Key key, Shard shard, long run, boolean cold) {
-    Kept kept;
-    synchronized (this) {
-      kept = indexes.get(key);
-    }
-    if (kept == null || (cold && kept.builtIn < run)) {
+  private Optional<Index> reuse(Slot slot, Shard shard, long builtSince) {
+    Slot.Kept kept = slot.kept();
+    if (kept == null || kept.builtIn() < builtSince) {
       return Optional.empty();
     }
-    Optional<Index> moved = kept.index.moveTo(shard.pieces(), scheduler);
-    moved.ifPresent(
-        index ->
-            keep(
-                key,
-                kept.position > shard.position() ? kept.index : index,
-                Math.max(kept.position, shard.position()),
-                kept.builtIn));
-    return moved;
-  }
-
-  /** Lets go of the old index first, so that memory holds both only while a run uses it. */
-  private Index rebuild(Key key, Shard shard) {
-    long builtIn;
-    synchronized (this) {
-      builtIn = lastRun;
+    prepare(kept.base());
+    Optional<Index> index = move(kept, shard, workspace(1), scheduler);
+    if (index.isPresent() && shard.position() >= kept.position()) {
+      slot.replace(kept, new Slot.Kept(index.get(), shard.position(), kept.builtIn()));
     }
-    scheduler.released(drop(key) * shard.scales().size());
-    Index index = Index.build(Doubles.toArray(shard.scales()), shard.pieces(), scheduler);
-    keep(key, index, shard.position(), builtIn);
     return index;
   }
 
-  private synchronized void keep(Key key, Index index, long position, long builtIn) {
-    indexes.put(key, new Kept(index, position, runsOpened, builtIn));
+  /** Empty if the shard needs a fresh build. */
+  static Optional<Index> move(Slot.Kept kept, Shard shard, Workspace space, Scheduler scheduler) {
+    if (!fits(kept.base(), shard)) {
+      return Optional.empty();
+    }
+    try {
+      return kept.last() == null
+          ? Index.over(kept.base(), shard.pieces(), space, scheduler)
+          : kept.last().moveTo(shard.pieces(), space, scheduler);
+    } catch (Unavailable e) {
+      if (kept.base().segment().blocks().isSound()) {
+        throw e;
+      }
+      return Optional.empty();
+    }
   }
 
-  /** Returns how many records the index had. */
-  private synchronized long drop(Key key) {
-    Kept dropped = indexes.remove(key);
-    return dropped == null ? 0 : dropped.index.records();
+  private static boolean fits(Base base, Shard shard) {
+    return Doubles.asList(base.scales()).equals(shard.scales());
+  }
+
+  /** What searches found with the kept base, if it holds for this shard. */
+  static @Nullable Findings findings(Slot.@Nullable Kept kept, Shard shard) {
+    return kept != null && fits(kept.base(), shard) ? kept.base().findings() : null;
+  }
+
+  private Index build(Slot slot, Shard shard, boolean cold) {
+    Findings earlier = cold ? null : findings(slot.kept(), shard);
+    long builtIn = earlier == null ? lastRun() : 0;
+    boolean replaces = makeRoom(slot, shard, cold);
+    memory.collect();
+    try (Space space = workspace(1)) {
+      Index index =
+          Index.build(Doubles.toArray(shard.scales()), shard.pieces(), earlier, space, scheduler);
+      prepare(index.base());
+      if (replaces) {
+        slot.keep(new Slot.Kept(index, shard.position(), builtIn));
+      } else {
+        memory.retire(index.base());
+      }
+      return index;
+    }
+  }
+
+  /**
+   * Lets go of the kept base, so that memory holds both only while a run uses it. But a run on an
+   * old snapshot leaves a sound one for the night's run.
+   */
+  private boolean makeRoom(Slot slot, Shard shard, boolean cold) {
+    Slot.Kept kept = slot.kept();
+    if (kept == null) {
+      return true;
+    }
+    if (!cold && shard.position() < kept.position() && kept.base().segment().blocks().isSound()) {
+      return false;
+    }
+    slot.keep(null);
+
+    return true;
+  }
+
+  private void prepare(Base base) {
+    if (base.segment().blocks() instanceof FileBlocks blocks) {
+      blocks.prepare(memory::total);
+    }
+  }
+
+  /** A workspace that takes one in so many parts of the heap's room. */
+  Space workspace(int parts) {
+    return new Space(parts);
+  }
+
+  /** Closing it frees the files of a build that failed, without waiting for a collection. */
+  final class Space implements Workspace, AutoCloseable {
+    private final int parts;
+    private final List<FileBlocks.Writer> writers = new CopyOnWriteArrayList<>();
+
+    private Space(int parts) {
+      this.parts = parts;
+    }
+
+    @Override
+    public long heapBytes() {
+      return folder == null ? Long.MAX_VALUE : memory.heapRoom() / parts;
+    }
+
+    @Override
+    public Blocks.Sink newFiles(BlockLayout layout) {
+      var writer = new FileBlocks.Writer(folder(), layout);
+      writers.add(writer);
+      return writer;
+    }
+
+    @Override
+    public void close() {
+      writers.forEach(FileBlocks.Writer::close);
+      writers.clear();
+    }
+  }
+
+  IndexFolder folder() {
+    return Objects.requireNonNull(folder);
+  }
+
+  synchronized Slot slot(List<Integer> partitions) {
+    return slots.computeIfAbsent(List.copyOf(partitions), key -> new Slot(key, memory, scheduler));
+  }
+
+  synchronized Map<List<Integer>, Slot> slots() {
+    return new LinkedHashMap<>(slots);
+  }
+
+  synchronized void remove(List<Integer> partitions) {
+    slots.remove(partitions);
+  }
+
+  private synchronized long lastRun() {
+    return lastRun;
+  }
+
+  /** Those of the newest snapshot that a run has opened, here or before a restart. Else none. */
+  synchronized List<Double> scalesFor(Slot.@Nullable Kept kept) {
+    return lastScales.isEmpty() && kept != null ? Doubles.asList(kept.base().scales()) : lastScales;
   }
 }

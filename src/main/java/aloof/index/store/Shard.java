@@ -15,4 +15,8 @@ public record Shard(
   public Shard(List<Integer> partitions, long position, List<LiveRows> pieces, double[] scales) {
     this(partitions, position, pieces, Doubles.asList(scales));
   }
+
+  Shard scaledBy(List<Double> others) {
+    return new Shard(partitions, position, pieces, others);
+  }
 }

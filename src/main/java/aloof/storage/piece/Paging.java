@@ -13,7 +13,7 @@ import java.lang.invoke.MethodHandle;
  * Tells the system how mapped files are read. Left to guess, it reads up to megabytes around every
  * row that is not in memory, which pushes out the rest when the records exceed the memory.
  */
-final class Paging {
+public final class Paging {
   private static final int RANDOM = 1;
   private static final int WILL_NEED = 3;
 
@@ -28,14 +28,14 @@ final class Paging {
   }
 
   /** Starts to fetch some bytes, without waiting for them. */
-  static void expect(MemorySegment file, long at, long length) {
+  public static void expect(MemorySegment file, long at, long length) {
     if (file.isMapped()) {
       long start = at - at % ALIGNMENT;
       advise(file.asSlice(start, at + length - start), WILL_NEED);
     }
   }
 
-  static boolean isResident(MemorySegment file, long at, long length) {
+  public static boolean isResident(MemorySegment file, long at, long length) {
     return !file.isMapped() || file.asSlice(at, length).isLoaded();
   }
 

@@ -47,6 +47,7 @@ public final class PieceStore {
   private final AtomicLong arrivingBytes = new AtomicLong();
 
   private long repaired;
+  private long storedBytes;
 
   public PieceStore(Disk disk) {
     this.disk = disk;
@@ -90,6 +91,11 @@ public final class PieceStore {
   /** How many damaged copies this process has replaced. */
   public synchronized long repairedCount() {
     return repaired;
+  }
+
+  /** How much this process has stored. */
+  public synchronized long storedBytes() {
+    return storedBytes;
   }
 
   public long freeBytes() {
@@ -138,6 +144,7 @@ public final class PieceStore {
     }
     synchronized (this) {
       files.addAll(names);
+      storedBytes += pieces.stream().mapToLong(piece -> piece.getBytes().size()).sum();
     }
     for (PieceName name : names) {
       remap(name);

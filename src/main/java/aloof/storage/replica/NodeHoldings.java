@@ -66,7 +66,7 @@ public final class NodeHoldings implements Holdings {
     }
   }
 
-  private List<LiveRows> read(CatalogView view, long position, List<Integer> partitions) {
+  List<LiveRows> read(CatalogView view, long position, List<Integer> partitions) {
     if (view.nextReadable(position) != position) {
       throw new Refusal("The snapshot at position " + position + " is retired.");
     }

@@ -58,7 +58,12 @@ public final class Throttle {
     return paidUntil;
   }
 
-  public synchronized boolean inRun() {
-    return solving > 0 || scheduler.nanos() - solvedAt < RUN_OVER_AFTER.toNanos();
+  public boolean inRun() {
+    return sinceRun().compareTo(RUN_OVER_AFTER) < 0;
+  }
+
+  /** Zero while the node works for a run. */
+  synchronized Duration sinceRun() {
+    return Duration.ofNanos(solving > 0 ? 0 : scheduler.nanos() - solvedAt);
   }
 }

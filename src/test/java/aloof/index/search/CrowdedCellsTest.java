@@ -81,8 +81,7 @@ class CrowdedCellsTest {
   /** The first of the twins, if there are two. */
   private int liveRecordAt(double[][] places, int cell, double[] offset, double error) {
     double[] place = new double[FEATURES];
-    Arrays.setAll(
-        place, f -> offset[f] + index.shape.tree().centers[cell * index.layout.stride() + f]);
+    Arrays.setAll(place, f -> offset[f] + index.shape.centers()[cell * index.layout.stride() + f]);
     return IntStream.range(0, RECORDS)
         .filter(ref -> Math.abs(places[ref][0] - place[0]) <= error && !dead.get(ref))
         .filter(ref -> Score.squaredDistance(places[ref], place) <= error * error)
@@ -98,12 +97,11 @@ class CrowdedCellsTest {
             .toList();
     Witnesses[] found = new Search(index, SCHEDULER).witnesses(queries, 30, 32);
     for (int q = 0; q < found.length; q++) {
-      List<Search.Neighbor> neighbors = found[q].neighbors(index, queries.get(q).point());
+      List<Search.Neighbor> neighbors = index.measure(found[q].refs(), queries.get(q).point());
       assertTrue(neighbors.size() >= 30);
       assertEquals(
           neighbors.size(), neighbors.stream().map(Search.Neighbor::ref).distinct().count());
-      double[] bounds =
-          found[q].squares(neighbors.size(), Double.POSITIVE_INFINITY, index.shape.frame().unit);
+      double[] bounds = found[q].squares(neighbors.size(), Double.POSITIVE_INFINITY);
       for (int i = 0; i < bounds.length; i++) {
         assertFalse(dead.get(neighbors.get(i).ref()));
         assertTrue(bounds[i] >= neighbors.get(i).square());

@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import aloof.index.store.Memory;
 import aloof.model.LiveRows;
 import aloof.model.RecordId;
 import aloof.model.Schema;
@@ -102,6 +103,8 @@ final class SimBank {
             node,
             node,
             steps.watch(Disk.class, disk, process),
+            new SimDisk(sim).mount(process),
+            new Memory(),
             log,
             steps.watch(Network.class, port, process),
             steps.watch(Endpoint.class, port, process),

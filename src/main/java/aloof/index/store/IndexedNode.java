@@ -1,0 +1,27 @@
+package aloof.index.store;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/** What the {@link Indexer} needs to know of its node. */
+public interface IndexedNode {
+  /** The lists of partitions that runs are likely to ask for, the likeliest first. */
+  List<List<Integer>> shards();
+
+  /** Changes whenever their newest records may have. */
+  long revision(List<Integer> partitions);
+
+  /** Their newest records, with the schema's scales. Empty while the node lacks some. */
+  Optional<Shard> newest(List<Integer> partitions);
+
+  /** The names of all pieces on the node's disk. */
+  Set<String> pieces();
+
+  /** How long ago the node last worked for a run. Zero while it does. */
+  Duration sinceRun();
+
+  /** Whether a large load or a compaction is writing to the node. */
+  boolean isLoading();
+}

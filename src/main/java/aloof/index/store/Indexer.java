@@ -1,0 +1,117 @@
+package aloof.index.store;
+
+import aloof.model.Unavailable;
+import aloof.storage.piece.Disk;
+import aloof.task.Scheduler;
+import aloof.task.SerialQueue;
+import com.google.common.collect.Sets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * Keeps a node's indexes current and on disk between runs, and erases them with their records. All
+ * of it gives way to a run within a few milliseconds.
+ */
+public final class Indexer {
+  /** An index that only a stand-in needed goes this long after its last use, as its pieces do. */
+  private static final Duration SPARE_LIFE = Duration.ofMinutes(10);
+
+  private final IndexFolder folder;
+  private final Memory memory;
+  private final IndexStore store;
+  private final IndexedNode node;
+  private final Scheduler scheduler;
+  private final SerialQueue turns;
+  private final Map<List<Integer>, Upkeep> upkeeps = new HashMap<>();
+  private long collectedAt;
+
+  /** The disk is a folder of its own. */
+  public Indexer(Disk disk, Memory memory, IndexedNode node, Scheduler scheduler) {
+    this.memory = memory;
+    this.node = node;
+    this.scheduler = scheduler;
+    store = new IndexStore(disk, memory, scheduler);
+    folder = store.folder();
+    turns = new SerialQueue(scheduler);
+    collectedAt = scheduler.nanos();
+  }
+
+  public IndexStore store() {
+    return store;
+  }
+
+  /** Does what is due. Call it about once a second. */
+  public void step() {
+    turns.take(() -> tend(false));
+  }
+
+  /** Erases, now, whatever describes a piece that the node no longer has. */
+  public void erase() {
+    turns.take(() -> tend(true));
+  }
+
+  /** Every shard gets its turn, and the first failure is thrown afterwards. */
+  private boolean tend(boolean erasing) {
+    List<List<Integer>> wanted = node.shards();
+    wanted.forEach(store::slot);
+    Set<String> pieces = node.pieces();
+
+    List<Unavailable> failures = new ArrayList<>();
+    Map<List<Integer>, Slot> slots = store.slots();
+    for (List<Integer> partitions : Sets.union(new LinkedHashSet<>(wanted), slots.keySet())) {
+      Slot slot = store.slot(partitions);
+
+      try {
+        if (wanted.contains(partitions)) {
+          upkeep(partitions).tend(pieces, erasing, partitions.equals(wanted.getFirst()));
+        } else if (slot.describesOtherThan(pieces)
+            || scheduler.nanos() - slot.openedAt > SPARE_LIFE.toNanos()) {
+          slot.keep(null);
+          slot.store(null);
+          store.remove(partitions);
+          upkeeps.remove(partitions);
+        }
+      } catch (Unavailable e) {
+        failures.add(e);
+      }
+    }
+    folder.sweep(
+        () ->
+            store.slots().values().stream()
+                .flatMap(slot -> slot.claims().stream())
+                .collect(Collectors.toSet()));
+    collect(erasing);
+    if (!failures.isEmpty() && !erasing) {
+      throw failures.getFirst();
+    }
+    return true;
+  }
+
+  private Upkeep upkeep(List<Integer> partitions) {
+    return upkeeps.computeIfAbsent(
+        partitions,
+        _ ->
+            new Upkeep(
+                partitions,
+                store,
+                node,
+                new Saver(store.slot(partitions), folder, scheduler),
+                scheduler));
+  }
+
+  private void collect(boolean now) {
+    if (now
+        || (node.sinceRun().compareTo(Upkeep.PAUSE_IN_A_RUN) >= 0
+            && scheduler.nanos() - collectedAt > Upkeep.RUN_OVER.toNanos())) {
+      if (memory.collect()) {
+        collectedAt = scheduler.nanos();
+      }
+    }
+  }
+}

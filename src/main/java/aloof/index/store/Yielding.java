@@ -1,0 +1,65 @@
+package aloof.index.store;
+
+import aloof.task.Scheduler;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntConsumer;
+
+/** Computes on the caller's thread alone, and gives up between two tasks once it is in the way. */
+record Yielding(Scheduler scheduler, BooleanSupplier inTheWay) implements Scheduler {
+  /** Work has been given up, to be started again later. */
+  static final class GaveWay extends RuntimeException {}
+
+  void check() {
+    if (inTheWay.getAsBoolean()) {
+      throw new GaveWay();
+    }
+  }
+
+  @Override
+  public void parallel(int count, IntConsumer task) {
+    for (int i = 0; i < count; i++) {
+      int number = i;
+      check();
+      scheduler.parallel(1, _ -> task.accept(number));
+    }
+  }
+
+  @Override
+  public int cores() {
+    return 1;
+  }
+
+  @Override
+  public long nanos() {
+    return scheduler.nanos();
+  }
+
+  @Override
+  public Instant now() {
+    return scheduler.now();
+  }
+
+  @Override
+  public long randomLong() {
+    return scheduler.randomLong();
+  }
+
+  @Override
+  public <T> CompletableFuture<T> fork(String name, Callable<T> task) {
+    return scheduler.fork(name, task);
+  }
+
+  @Override
+  public void start(String name, Runnable task) {
+    scheduler.start(name, task);
+  }
+
+  @Override
+  public boolean await(CompletableFuture<?> future, Duration timeout) {
+    return scheduler.await(future, timeout);
+  }
+}

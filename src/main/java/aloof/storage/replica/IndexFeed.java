@@ -1,0 +1,115 @@
+package aloof.storage.replica;
+
+import aloof.index.store.IndexedNode;
+import aloof.index.store.Shard;
+import aloof.model.Schema;
+import aloof.storage.catalog.CatalogView;
+import aloof.storage.catalog.Placement;
+import aloof.storage.piece.PieceName;
+import aloof.storage.piece.PieceStore;
+import aloof.task.Scheduler;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Tells the indexer what its node holds and does. */
+public final class IndexFeed implements IndexedNode {
+  /** A node that stores this much within this time is being loaded, and for as long after. */
+  private static final long LOAD_BYTES = 1 << 20;
+
+  private static final Duration LOAD_TIME = Duration.ofSeconds(3);
+
+  private final String self;
+  private final Schema schema;
+  private final PieceStore store;
+  private final CatalogCache follower;
+  private final Copies copies;
+  private final NodeHoldings holdings;
+  private final Throttle pace;
+  private final Scheduler scheduler;
+  private long countedBytes;
+  private long countedAt;
+  private boolean loading;
+
+  public IndexFeed(
+      String self,
+      Schema schema,
+      PieceStore store,
+      CatalogCache follower,
+      Copies copies,
+      NodeHoldings holdings,
+      Throttle pace,
+      Scheduler scheduler) {
+    this.self = self;
+    this.schema = schema;
+    this.store = store;
+    this.follower = follower;
+    this.copies = copies;
+    this.holdings = holdings;
+    this.pace = pace;
+    this.scheduler = scheduler;
+    countedAt = scheduler.nanos();
+  }
+
+  /** Together those for which it is the first choice, then each for which it is the second. */
+  @Override
+  public List<List<Integer>> shards() {
+    Placement placement = follower.current(List.of()).placement();
+    return Stream.concat(
+            Stream.of(ranking(placement, 0)), ranking(placement, 1).stream().map(List::of))
+        .filter(partitions -> !partitions.isEmpty())
+        .toList();
+  }
+
+  private List<Integer> ranking(Placement placement, int rank) {
+    return placement.partitionsOf(self).stream()
+        .filter(
+            p -> rank < placement.copies() && placement.holders(p).get(rank).getName().equals(self))
+        .toList();
+  }
+
+  @Override
+  public long revision(List<Integer> partitions) {
+    CatalogView view = follower.current(partitions);
+    return view.head().getPosition()
+        + partitions.stream().mapToLong(p -> view.partition(p).getRevision()).sum();
+  }
+
+  /** Fetching what is missing is left to the repair, which keeps to its pace. */
+  @Override
+  public Optional<Shard> newest(List<Integer> partitions) {
+    CatalogView view = follower.current(partitions);
+    long position = view.head().getPosition();
+    if (partitions.stream().anyMatch(p -> !copies.missing(view.pieces(p, position)).isEmpty())) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        new Shard(
+            partitions, position, holdings.read(view, position, partitions), schema.scales()));
+  }
+
+  @Override
+  public Set<String> pieces() {
+    return store.names().stream().map(PieceName::toString).collect(Collectors.toSet());
+  }
+
+  @Override
+  public Duration sinceRun() {
+    return pace.sinceRun();
+  }
+
+  @Override
+  public synchronized boolean isLoading() {
+    long stored = store.storedBytes();
+    boolean much = stored - countedBytes >= LOAD_BYTES;
+    if (much || scheduler.nanos() - countedAt > LOAD_TIME.toNanos()) {
+      loading = much;
+      countedBytes = stored;
+      countedAt = scheduler.nanos();
+    }
+    return loading;
+  }
+}

@@ -1,0 +1,334 @@
+package aloof.index.store;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import aloof.index.search.Index;
+import aloof.model.Unavailable;
+import aloof.sim.FixedMemory;
+import aloof.sim.SimDisk;
+import aloof.sim.SimProcess;
+import aloof.sim.Simulation;
+import aloof.storage.piece.Disk;
+import aloof.synthetic.Generator;
+import com.google.common.reflect.Reflection;
+import com.google.protobuf.ByteString;
+import java.lang.reflect.InvocationTargetException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.DoubleStream;
+import java.util.stream.IntStream;
+import java.util.zip.CRC32C;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The background's work and the runs that use it, on a simulated disk and clock. */
+class IndexerTest {
+  private static final int RECORDS = 5000;
+  private static final long ROOMY = 1 << 30;
+  private static final long TIGHT = 64 << 10;
+  private static final Set<String> DISK_CHANGES =
+      Set.of("write", "sync", "rename", "delete", "syncFolder");
+
+  private final Simulation sim = new Simulation(1);
+  private final SimDisk disk = new SimDisk(sim);
+  private final TestNode node = new TestNode("cards", RECORDS);
+  private long heap = ROOMY;
+  private SimProcess process;
+  private Indexer indexer;
+
+  /** The process dies when this has been counted down by changes to the disk. */
+  private int stepsToLive = -1;
+
+  IndexerTest() {
+    restart();
+  }
+
+  private void restart() {
+    if (process != null) {
+      process.crash();
+    }
+    process = sim.process("node");
+    Disk mounted = disk.mount(process);
+    Disk watched =
+        Reflection.newProxy(
+            Disk.class,
+            (_, method, arguments) -> {
+              try {
+                return method.invoke(mounted, arguments);
+              } catch (InvocationTargetException e) {
+                throw e.getCause();
+              } finally {
+                if (DISK_CHANGES.contains(method.getName()) && --stepsToLive == 0) {
+                  process.crash();
+                  process.sleep(Duration.ofSeconds(1));
+                }
+              }
+            });
+    indexer = new Indexer(watched, new FixedMemory(heap), node, process);
+  }
+
+  /** Null if the process has died. */
+  private <T> T perform(Callable<T> task) {
+    CompletableFuture<T> done = process.fork("test", task);
+    sim.runUntil(() -> done.isDone() || process.crashed(), Duration.ofDays(1));
+    return process.crashed() ? null : done.join();
+  }
+
+  private void idle(int seconds) {
+    perform(
+        () -> {
+          for (int second = 0; second < seconds; second++) {
+            try {
+              indexer.step();
+            } catch (Unavailable _) {
+              // As the node's chore does.
+            }
+            process.sleep(Duration.ofSeconds(1));
+          }
+          return true;
+        });
+  }
+
+  /** Returns how many rows it indexed. */
+  private long run() {
+    return perform(() -> node.run(indexer.store(), process));
+  }
+
+  private long diskBytes() {
+    return disk.image().values().stream().mapToLong(ByteString::size).sum();
+  }
+
+  private String file(String suffix) {
+    return disk.names().stream().filter(name -> name.endsWith(suffix)).findFirst().orElseThrow();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {ROOMY, TIGHT})
+  void aRunAfterARestartIndexesOnlyWhatHasArrivedSince(long room) {
+    heap = room;
+    restart();
+    idle(3);
+    node.nextNight();
+    restart();
+    assertEquals(RECORDS / 100, run());
+  }
+
+  @Test
+  void aRunsOwnBuildIsStoredWithItsNeighborsInTheFirstPause() {
+    node.sinceRun = Duration.ZERO;
+    idle(3);
+    assertEquals(RECORDS, run());
+    idle(3);
+    assertEquals(List.of(), disk.names());
+    node.sinceRun = Duration.ofSeconds(2);
+    idle(1);
+    restart();
+    assertEquals(0, run());
+    assertTrue(disk.image().get(file(".neighbors")).size() > 10 * Long.BYTES * RECORDS);
+  }
+
+  @Test
+  void theBackgroundWaitsForALoadButNotForever() {
+    node.loading = true;
+    idle(500);
+    assertEquals(0, node.indexed.get());
+    idle(150);
+    assertEquals(0, run());
+  }
+
+  @Test
+  void aColdRunUsesOnlyWhatWasBuiltSinceItBegan() {
+    idle(3);
+    List<Long> indexed = new ArrayList<>();
+    for (long run : new long[] {2, 1, 2, 3}) {
+      long before = node.indexed.get();
+      perform(() -> indexer.store().open(node.shard(), run, true));
+      indexed.add(node.indexed.get() - before);
+    }
+    assertEquals(List.of((long) RECORDS, 0L, 0L, (long) RECORDS), indexed);
+  }
+
+  @Test
+  void anIndexServesOnlyItsOwnScalesAndTheBackgroundFollowsTheRuns() {
+    idle(3);
+    node.scales = DoubleStream.iterate(1, scale -> scale + 1).limit(Generator.FEATURES).toArray();
+    assertEquals(RECORDS, run());
+    idle(3);
+    restart();
+    IntStream.range(0, 5).forEach(_ -> node.nextNight());
+    idle(3);
+    assertEquals(0, run());
+  }
+
+  @Test
+  void anOldSnapshotLeavesTheNewestIndexInPlace() {
+    Shard old = node.shard();
+    IntStream.range(0, 50).forEach(_ -> node.nextNight());
+    idle(3);
+    perform(
+        () -> {
+          TestNode.check(indexer.store().open(old, 1, false), old, process);
+          return true;
+        });
+    assertEquals(0, run());
+  }
+
+  @Test
+  void workAndDiskLevelOffOverThirtyNights() {
+    idle(3);
+    run();
+    idle(3);
+    long first = diskBytes();
+    for (int night = 0; night < 30; night++) {
+      node.nextNight();
+      // The night's own rows, once for the index and once for the searches that it revisits.
+      assertTrue(run() <= 2 * RECORDS / 100);
+      idle(70);
+      assertTrue(Math.abs(diskBytes() - first) < first / 10);
+      assertEquals(3, disk.names().size());
+    }
+  }
+
+  @Test
+  void oneErasedRecordTakesItsIndexWithIt() {
+    node.add("one record", -1, new float[Generator.FEATURES]);
+    idle(3);
+    String blocks = file(".blocks");
+    node.pieces.removeLast();
+    node.deleteFirstRow();
+    idle(310);
+    assertFalse(disk.names().contains(blocks));
+    assertEquals(0, run());
+  }
+
+  @Test
+  void anIndexIsErasedAlsoIfRunsNeverPause() {
+    idle(3);
+    node.sinceRun = Duration.ZERO;
+    node.nextNight();
+    idle(610);
+    assertEquals(List.of(), disk.names());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 100})
+  void erasingOnRequestDoesNotWait(int secondsSinceRun) {
+    idle(3);
+    String blocks = file(".blocks");
+    node.nextNight();
+    node.sinceRun = Duration.ofSeconds(secondsSinceRun);
+    perform(
+        () -> {
+          indexer.erase();
+          return true;
+        });
+    assertFalse(disk.names().contains(blocks));
+    assertEquals(secondsSinceRun == 0 ? RECORDS : 0, run());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {".index", ".blocks", ".neighbors"})
+  void aFlippedBitOrAMissingFileCostsOnlyTime(String suffix) {
+    for (int trial = 0; trial < 12; trial++) {
+      run();
+      idle(3);
+      if (trial % 4 == 3) {
+        disk.lose(file(suffix));
+      } else {
+        disk.flipBit(file(suffix));
+      }
+      if (trial % 2 == 0) {
+        restart();
+      }
+      node.deleteFirstRow();
+      run();
+      idle(3700);
+      restart();
+      assertEquals(0, run(), "it has been mended");
+    }
+  }
+
+  @Test
+  void damageUnderAnOpenIndexIsRefusedAndThenRebuilt() {
+    idle(3);
+    Index open = perform(() -> node.open(indexer.store(), false));
+    IntStream.range(0, 20).forEach(_ -> disk.flipBit(file(".blocks")));
+    perform(
+        () -> assertThrows(Unavailable.class, () -> TestNode.check(open, node.shard(), process)));
+    assertEquals(RECORDS, run());
+  }
+
+  /** The header's second and third numbers, with a checksum that fits. */
+  @ParameterizedTest
+  @ValueSource(ints = {4, 8})
+  void anotherFormatOrVectorWidthIsRebuilt(int offset) {
+    idle(3);
+    Map<String, ByteString> image = disk.image();
+    byte[] manifest = image.get(file(".index")).toByteArray();
+    manifest[offset] ^= 48;
+    CRC32C crc = new CRC32C();
+    crc.update(manifest, 0, manifest.length - 4);
+    ByteBuffer.wrap(manifest)
+        .order(ByteOrder.LITTLE_ENDIAN)
+        .putInt(manifest.length - 4, (int) crc.getValue());
+    image.put(file(".index"), ByteString.copyFrom(manifest));
+    process.crash();
+    disk.restore(image);
+    restart();
+    assertEquals(RECORDS, run());
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {ROOMY, TIGHT})
+  void aKillOrAPowerLossAtEveryStepCostsOnlyTime(long room) {
+    heap = room;
+    restart();
+    run();
+    idle(3);
+    IntStream.range(0, 5).forEach(_ -> node.nextNight());
+    Map<String, ByteString> before = disk.image();
+    int step = 0;
+    for (boolean struck = true; struck; ) {
+      process.crash();
+      disk.restore(before);
+      restart();
+      stepsToLive = 1 + step / 2;
+      idle(5);
+      struck = process.crashed();
+      stepsToLive = -1;
+      if (step++ % 2 == 0) {
+        process.crash();
+        disk.losePower();
+      }
+      restart();
+      assertTrue(run() <= 5 * RECORDS / 100, "the old index or the new one is there");
+      idle(5);
+      assertEquals(3, disk.names().size(), disk.names()::toString);
+    }
+    assertTrue(step > 20, step + " steps");
+  }
+
+  @Test
+  void aFullDiskLeavesTheIndexOnTheHeap() {
+    disk.full(true);
+    idle(3);
+    run();
+    idle(30);
+    assertEquals(0, run());
+    disk.full(false);
+    idle(30);
+    restart();
+    assertEquals(0, run());
+  }
+}
