@@ -4,6 +4,8 @@ import aloof.ingest.table.BadCell;
 import aloof.ingest.table.Cells;
 import aloof.ingest.table.ColumnMap;
 import aloof.ingest.table.EventTimes;
+import aloof.ingest.table.Ids;
+import aloof.ingest.table.NumberText;
 import aloof.ingest.table.RowBlock;
 import aloof.ingest.table.Table;
 import aloof.ingest.table.Values;
@@ -11,21 +13,31 @@ import aloof.model.Limits;
 import aloof.storage.piece.Batch;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Turns one block into checked records, and says what is wrong with the rest of its rows. */
 final class Decoder {
-  /** What a load takes from each row. A deletion takes no features. */
+  /** Columns become rows in tiles that stay in the processor's cache. */
+  private static final int TILE_VALUES = 8192;
+
+  /**
+   * What a load takes from each row. A deletion takes no features.
+   *
+   * @param fromRejects the table is a {@link RejectsFile}
+   */
   record Plan(
       ColumnMap layout,
       List<Table.Column> columns,
       boolean textIds,
+      boolean verbatimIds,
+      boolean fromRejects,
       double[] scales,
       EventTimes times) {}
 
-  record Decoded(Batch batch, List<Reject> rejects, Profile profile, long work) {}
+  record Decoded(Batch batch, List<Reject> rejects, Profile profile, Doubts doubts, long work) {}
 
   /** A bad row. Its cells are the id, the features and the time, as far as they could be read. */
   record Reject(String place, String column, String reason, String text, List<String> cells) {}
@@ -39,8 +51,21 @@ final class Decoder {
   private final @Nullable Cells timeCells;
   private final long[] ids;
   private final byte[][] textIds;
-  private final double[] values;
   private final long[] times;
+  private final int tileRows;
+  private final double[] tile;
+
+  /** A size up to which a value is surely within the limit after any feature's scaling. */
+  private final double safeSize;
+
+  private final List<Reject> rejects = new ArrayList<>();
+  private final Doubts doubts = new Doubts();
+
+  /** The good rows' values, until one is no exact float32 and {@link #doubles} takes over. */
+  private final float[] floats;
+
+  private double @Nullable [] doubles;
+  private int good;
 
   /** The column being read, and the item if it is a list, for the message if the cell is bad. */
   private int column;
@@ -58,83 +83,132 @@ final class Decoder {
     timeCells = layout.time() == ColumnMap.NONE ? null : block.cells(layout.time());
     ids = new long[block.rows()];
     textIds = new byte[block.rows()][];
-    values = new double[block.rows() * width];
     times = new long[block.rows()];
+    floats = new float[block.rows() * width];
+    tileRows = Math.max(32, TILE_VALUES / Math.max(1, width));
+    tile = new double[tileRows * width];
+    safeSize = Limits.MAX_VALUE / 2 * Math.min(1, Arrays.stream(plan.scales()).min().orElse(1));
   }
 
   static Decoded decode(Plan plan, RowBlock block) {
-    return new Decoder(plan, block).decode();
+    var decoder = new Decoder(plan, block);
+    var profile = new Profile(decoder.width);
+    for (int from = 0; from < block.rows(); from += decoder.tileRows) {
+      profile.add(
+          decoder.tile, decoder.readTile(from, Math.min(block.rows(), from + decoder.tileRows)));
+    }
+    return new Decoded(decoder.batch(), decoder.rejects, profile, decoder.doubts, block.work());
   }
 
-  private Decoded decode() {
-    List<Reject> rejects = new ArrayList<>();
-    var profile = new Profile(width);
-    int good = 0;
-    for (int row = 0; row < block.rows(); row++) {
-      RowBlock.Flaw flaw = block.flaw(row);
-      if (flaw != null) {
-        rejects.add(
-            new Reject(block.place(row), flaw.column(), flaw.reason(), flaw.text(), List.of()));
-        continue;
-      }
-      try {
-        readRow(row, good);
-        profile.add(values, good * width);
+  /** Leaves the good rows' values at the start of the tile, and returns their number. */
+  private int readTile(int from, int to) {
+    for (int f = 0; f < featureCells.length; f++) {
+      featureCells[f].numbers(from, to, tile, f, width);
+    }
+    int first = good;
+    for (int row = from; row < to; row++) {
+      int at = (row - from) * width;
+      if (readRow(row, at)) {
+        if (good - first < row - from) {
+          System.arraycopy(tile, at, tile, (good - first) * width, width);
+        }
         good++;
-      } catch (BadCell bad) {
-        String subject = item > 0 ? "item " + item + " " : "the value ";
-        String name = plan.columns().get(column).name();
-        rejects.add(new Reject(block.place(row), name, subject + bad.reason, "", texts(row)));
       }
     }
-    return new Decoded(batch(good), rejects, profile, block.work());
+    keep(first * width, (good - first) * width);
+    return good - first;
   }
 
-  private void readRow(int row, int slot) {
-    ColumnMap layout = plan.layout();
-    item = 0;
-    column = layout.id();
+  private boolean readRow(int row, int at) {
+    RowBlock.Flaw flaw = block.flaw(row);
+    if (flaw != null) {
+      rejects.add(
+          new Reject(block.place(row), flaw.column(), flaw.reason(), flaw.text(), List.of()));
+      return false;
+    }
+    try {
+      item = 0;
+      readIdAndTime(row);
+      if (listCells != null) {
+        listCells.items(row, width, tile, at);
+      }
+      if (!allSafe(at)) {
+        readWithCare(row, at);
+      }
+      return true;
+    } catch (BadCell bad) {
+      String subject = item > 0 ? "item " + item + " " : "the value ";
+      String name = plan.columns().get(column).name();
+      rejects.add(new Reject(block.place(row), name, subject + bad.reason, "", texts(row)));
+      return false;
+    }
+  }
+
+  private void readIdAndTime(int row) {
+    column = plan.layout().id();
     if (plan.textIds()) {
-      textIds[slot] = Values.textId(idCells.get(row));
+      String id = Ids.text(id(row), plan.verbatimIds());
+      textIds[good] = Ids.bytes(id);
+      if (!plan.verbatimIds()) {
+        doubts.addTextId(id);
+      }
     } else {
-      ids[slot] = Values.integer(idCells.get(row), block.numberText());
+      ids[good] = Ids.integer(id(row), idCells.spelling());
     }
     if (timeCells != null) {
-      column = layout.time();
+      column = plan.layout().time();
       Object time = timeCells.get(row);
-      times[slot] = time == null ? Batch.NO_TIME : plan.times().millis(time);
-    }
-    if (listCells != null) {
-      column = layout.list();
-      readList(listCells.get(row), slot);
-    }
-    for (int f = 0; f < featureCells.length; f++) {
-      double value = featureCells[f].quick(row);
-      if (!withinLimit(value, f)) {
-        column = layout.features().get(f);
-        value = feature(featureCells[f].get(row), f);
-      }
-      values[slot * width + f] = value;
+      times[good] = plan.times().millis(time);
+      doubts.addTime(time, times[good]);
     }
   }
 
-  private void readList(@Nullable Object cell, int slot) {
-    if (!(cell instanceof List<?> list)) {
-      throw new BadCell(cell == null ? "is empty" : "is not a list");
+  private @Nullable Object id(int row) {
+    Object id = idCells.get(row);
+    return plan.fromRejects() && id instanceof String text ? RejectsFile.unescape(text) : id;
+  }
+
+  private boolean allSafe(int at) {
+    for (int f = at; f < at + width; f++) {
+      if (!(Math.abs(tile[f]) <= safeSize)) {
+        return false;
+      }
     }
+    return true;
+  }
+
+  private void readWithCare(int row, int at) {
+    if (listCells != null) {
+      column = plan.layout().list();
+      readList(Values.list(listCells.get(row)), at);
+    }
+    for (int f = 0; f < featureCells.length; f++) {
+      if (!(Math.abs(tile[at + f]) <= safeSize)) {
+        column = plan.layout().features().get(f);
+        Object cell = featureCells[f].get(row);
+        tile[at + f] = feature(cell, featureCells[f].spelling(), f);
+        String currency = Values.currency(cell);
+        if (currency != null) {
+          doubts.addCurrency(plan.columns().get(column).name(), currency);
+        }
+      }
+    }
+  }
+
+  private void readList(List<?> list, int at) {
     if (list.size() != width) {
       throw new BadCell(
           "has " + list.size() + " items where the schema has " + width + " features");
     }
     for (int f = 0; f < width; f++) {
       item = f + 1;
-      values[slot * width + f] = feature(list.get(f), f);
+      tile[at + f] = feature(list.get(f), NumberText.POINT_LIKELY, f);
     }
   }
 
-  private double feature(@Nullable Object cell, int f) {
-    double value = Values.number(cell, block.numberText());
-    if (!withinLimit(value, f)) {
+  private double feature(@Nullable Object cell, NumberText spelling, int f) {
+    double value = Values.number(cell, spelling);
+    if (!(Math.abs(value / plan.scales()[f]) <= Limits.MAX_VALUE)) {
       throw new BadCell(
           Double.isFinite(value)
               ? "is past the limit of 1e30 after scaling"
@@ -143,59 +217,79 @@ final class Decoder {
     return value;
   }
 
-  private boolean withinLimit(double value, int f) {
-    return Math.abs(value / plan.scales()[f]) <= Limits.MAX_VALUE;
-  }
-
-  private Batch batch(int rows) {
-    float[] floats = width == 0 ? null : narrow(rows * width);
-    return new Batch(
-        rows,
-        plan.textIds() ? null : Arrays.copyOf(ids, rows),
-        plan.textIds() ? Arrays.copyOf(textIds, rows) : null,
-        floats,
-        width == 0 || floats != null ? null : Arrays.copyOf(values, rows * width),
-        timeCells == null ? null : Arrays.copyOf(times, rows));
-  }
-
-  /**
-   * Null unless every value is an exact float32. Doing this here spares the loader's one thread.
-   */
-  private float @Nullable [] narrow(int count) {
-    float[] floats = new float[count];
-    for (int i = 0; i < count; i++) {
-      floats[i] = (float) values[i];
-      if (floats[i] != values[i]) {
-        return null;
+  /** Narrowing here spares the loader's one thread. */
+  private void keep(int at, int count) {
+    if (doubles == null && !narrow(at, count)) {
+      doubles = new double[floats.length];
+      for (int i = 0; i < at; i++) {
+        doubles[i] = floats[i];
       }
     }
-    return floats;
+    if (doubles != null) {
+      System.arraycopy(tile, 0, doubles, at, count);
+    }
+  }
+
+  /** Without a branch, so that the compiler can use vector instructions. */
+  private boolean narrow(int at, int count) {
+    long lost = 0;
+    for (int i = 0; i < count; i++) {
+      float narrowed = (float) tile[i];
+      floats[at + i] = narrowed;
+      lost |= Double.doubleToRawLongBits(narrowed - tile[i]);
+    }
+    return lost == 0;
+  }
+
+  private Batch batch() {
+    return new Batch(
+        good,
+        plan.textIds() ? null : ids,
+        plan.textIds() ? textIds : null,
+        width == 0 || doubles != null ? null : floats,
+        doubles,
+        timeCells == null ? null : times);
   }
 
   private List<String> texts(int row) {
     List<String> texts = new ArrayList<>();
-    texts.add(Objects.toString(idCells.get(row), ""));
+    texts.add(idText(id(row)));
     for (Cells cells : featureCells) {
-      texts.add(featureText(cells.get(row)));
+      texts.add(featureText(cells.get(row), cells.spelling()));
     }
     if (listCells != null) {
-      List<?> list = listCells.get(row) instanceof List<?> items ? items : List.of();
+      List<?> list = Values.itemsOrNone(listCells.get(row));
       for (int f = 0; f < width; f++) {
-        texts.add(list.size() == width ? featureText(list.get(f)) : "");
+        texts.add(list.size() == width ? featureText(list.get(f), NumberText.POINT_LIKELY) : "");
       }
     }
     if (timeCells != null) {
-      texts.add(Objects.toString(timeCells.get(row), ""));
+      texts.add(text(timeCells.get(row)));
     }
     return texts;
   }
 
-  /** Good cells are respelled, so that the mended row loads with the very same values. */
-  private String featureText(@Nullable Object cell) {
+  /** A typed id is spelled as it would be stored, which 101.00 or 1.0E7 is not. */
+  private String idText(@Nullable Object id) {
     try {
-      return Double.toString(Values.number(cell, block.numberText()));
+      return Ids.text(id, plan.verbatimIds());
     } catch (BadCell _) {
-      return Objects.toString(cell, "");
+      return text(id);
     }
+  }
+
+  /** Good cells are respelled, so that the mended row loads with the very same values. */
+  private static String featureText(@Nullable Object cell, NumberText spelling) {
+    try {
+      return Double.toString(Values.number(cell, spelling));
+    } catch (BadCell _) {
+      return text(cell);
+    }
+  }
+
+  private static String text(@Nullable Object cell) {
+    return cell instanceof byte[] bytes
+        ? HexFormat.of().formatHex(bytes)
+        : Objects.toString(cell, "");
   }
 }

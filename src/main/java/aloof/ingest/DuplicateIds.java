@@ -7,19 +7,21 @@ import aloof.model.Schema;
 import aloof.model.Unavailable;
 import aloof.storage.piece.Batch;
 import com.google.common.hash.Hashing;
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
-import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.OutputStream;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A dry run's check for an id that comes twice, which in a real load the bank makes. Ids go by hash
@@ -50,38 +52,61 @@ final class DuplicateIds implements AutoCloseable {
     long[] ids = batch.ids();
     try {
       for (int row = 0; row < batch.rows(); row++) {
-        byte[] id =
-            ids == null
-                ? Objects.requireNonNull(batch.textIds())[row]
-                : RecordId.of(ids[row]).bytes().toByteArray();
-        OutputStream bucket =
-            buckets.get(Hashing.murmur3_32_fixed().hashBytes(id).asInt() & (BUCKETS - 1));
-        bucket.write(id.length);
-        bucket.write(id);
+        if (ids == null) {
+          byte[] id = Objects.requireNonNull(batch.textIds())[row];
+          OutputStream bucket = bucket(Hashing.murmur3_32_fixed().hashBytes(id).asInt());
+          bucket.write(id.length);
+          bucket.write(id);
+        } else {
+          bucket(ids[row]).write(Longs.toByteArray(ids[row]));
+        }
       }
     } catch (IOException e) {
       throw noRoom(e);
     }
   }
 
+  /** Fibonacci hashing, which spreads ids that rise in any steps. */
+  private OutputStream bucket(long key) {
+    return buckets.get((int) ((key * 0x9e3779b97f4a7c15L) >>> 56));
+  }
+
   void check(Schema schema) {
     try {
       for (int bucket = 0; bucket < BUCKETS; bucket++) {
         buckets.get(bucket).close();
-        Set<ByteString> seen = new HashSet<>();
-        try (InputStream in = new BufferedInputStream(Files.newInputStream(file(bucket)))) {
-          for (int length = in.read(); length > 0; length = in.read()) {
-            ByteString id = ByteString.copyFrom(in.readNBytes(length));
-            if (!seen.add(id)) {
-              throw new Refusal(
-                  "The id " + schema.format(new RecordId(id)) + " appears twice in this load.");
-            }
-          }
+        var ids = ByteBuffer.wrap(Files.readAllBytes(file(bucket)));
+        RecordId twice = schema.textIds() ? repeatedText(ids) : repeatedInteger(ids);
+        if (twice != null) {
+          throw new Refusal("The id " + schema.format(twice) + " appears twice in this load.");
         }
       }
     } catch (IOException e) {
       throw noRoom(e);
     }
+  }
+
+  private static @Nullable RecordId repeatedText(ByteBuffer ids) {
+    Set<ByteString> seen = new HashSet<>();
+    while (ids.hasRemaining()) {
+      ByteString id = ByteString.copyFrom(ids, ids.get());
+      if (!seen.add(id)) {
+        return new RecordId(id);
+      }
+    }
+    return null;
+  }
+
+  private static @Nullable RecordId repeatedInteger(ByteBuffer bytes) {
+    long[] ids = new long[bytes.remaining() / Long.BYTES];
+    bytes.asLongBuffer().get(ids);
+    Arrays.sort(ids);
+    for (int at = 1; at < ids.length; at++) {
+      if (ids[at] == ids[at - 1]) {
+        return RecordId.of(ids[at]);
+      }
+    }
+    return null;
   }
 
   private static Unavailable noRoom(IOException error) {

@@ -48,31 +48,52 @@ final class Profile {
         .build();
   }
 
-  /** Adds the row that starts at {@code from}, by Welford's method. */
-  void add(double[] values, int from) {
-    double weight = 1.0 / ++rows;
+  /** Adds the first {@code count} rows of these values. */
+  void add(double[] values, int count) {
+    if (count == 0) {
+      return;
+    }
     for (int f = 0; f < means.length; f++) {
-      double value = values[from + f];
-      double gap = value - means[f];
-      means[f] += gap * weight;
-      squares[f] += gap * (value - means[f]);
+      addColumn(values, count, f);
+    }
+    rows += count;
+  }
+
+  /** Sums are taken from the first value, so that a large mean doesn't drown the variance. */
+  private void addColumn(double[] values, int count, int f) {
+    double origin = values[f];
+    double sum = 0;
+    double squared = 0;
+    int nonzero = 0;
+    long exponent = 0;
+    for (int row = 0; row < count; row++) {
+      double value = values[row * means.length + f];
+      sum += value - origin;
+      squared += (value - origin) * (value - origin);
       if (value != 0) {
-        nonzeros[f]++;
-        exponents[f] += Math.getExponent(value);
+        nonzero++;
+        exponent += Math.getExponent(value);
       }
     }
+    merge(f, count, origin + sum / count, Math.max(0, squared - sum * sum / count));
+    nonzeros[f] += nonzero;
+    exponents[f] += exponent;
   }
 
   void add(Profile other) {
-    double share = other.rows / (double) Math.max(1, rows + other.rows);
     for (int f = 0; f < means.length; f++) {
-      double gap = other.means[f] - means[f];
-      means[f] += gap * share;
-      squares[f] += other.squares[f] + gap * gap * rows * share;
+      merge(f, other.rows, other.means[f], other.squares[f]);
       nonzeros[f] += other.nonzeros[f];
       exponents[f] += other.exponents[f];
     }
     rows += other.rows;
+  }
+
+  private void merge(int f, long count, double mean, double squared) {
+    double share = count / (double) Math.max(1, rows + count);
+    double gap = mean - means[f];
+    means[f] += gap * share;
+    squares[f] += squared + gap * gap * rows * share;
   }
 
   private double deviation(int f) {

@@ -1,8 +1,11 @@
 package aloof.ingest;
 
 import aloof.ingest.table.FileErrors;
+import aloof.ingest.table.Table;
+import com.google.common.base.CharMatcher;
 import de.siegmar.fastcsv.writer.CsvWriter;
 import de.siegmar.fastcsv.writer.LineDelimiter;
+import de.siegmar.fastcsv.writer.QuoteStrategy;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -16,7 +19,16 @@ final class RejectsFile implements AutoCloseable {
   private static final List<String> OWN_COLUMNS =
       List.of("reject_source", "reject_row", "reject_column", "reject_reason", "reject_text");
   private static final Pattern FORMULA =
-      Pattern.compile("(?s)(?![+-]([\\d.]+([eE][+-]?\\d+)?|Infinity)$)[=+\\-@\\t\\r].*");
+      Pattern.compile("(?s)(?![+-]([\\d.]+([eE][+-]?\\d+)?|Infinity)$)[=+\\-@\\t\\r'].*");
+
+  /** The reader trims a field that has no quotes. */
+  private static final QuoteStrategy KEEP_SPACES =
+      new QuoteStrategy() {
+        @Override
+        public boolean quoteValue(int line, int field, String value) {
+          return !CharMatcher.whitespace().trimFrom(value).equals(value);
+        }
+      };
 
   private final Path file;
   private final CsvWriter writer;
@@ -26,11 +38,27 @@ final class RejectsFile implements AutoCloseable {
     this.file = file;
     width = columns.size();
     try {
-      writer = CsvWriter.builder().lineDelimiter(LineDelimiter.LF).build(file);
+      writer =
+          CsvWriter.builder()
+              .lineDelimiter(LineDelimiter.LF)
+              .quoteStrategy(KEEP_SPACES)
+              .build(file);
     } catch (IOException e) {
       throw FileErrors.unwritable(file, e);
     }
     write(OWN_COLUMNS, columns);
+  }
+
+  static boolean is(Table table) {
+    return table.columns().stream()
+        .anyMatch(column -> column.name().equals(OWN_COLUMNS.getFirst()));
+  }
+
+  /** The cell as it was before {@link #write} guarded it. */
+  static String unescape(String cell) {
+    return cell.startsWith("'") && FORMULA.matcher(cell.substring(1)).matches()
+        ? cell.substring(1)
+        : cell;
   }
 
   void add(String source, Decoder.Reject reject) {

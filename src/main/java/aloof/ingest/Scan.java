@@ -1,7 +1,5 @@
 package aloof.ingest;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import aloof.ingest.table.ColumnMap;
 import aloof.ingest.table.EventTimes;
 import aloof.ingest.table.Listener;
@@ -12,19 +10,16 @@ import aloof.model.Refusal;
 import aloof.model.Schema;
 import aloof.storage.piece.Batch;
 import java.nio.file.Path;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.regex.Pattern;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** One pass over a load's tables: it passes on the good rows, in order, and deals with the bad. */
 final class Scan implements AutoCloseable {
-  private static final Pattern TOTALS = Pattern.compile("(?i)((grand )?totals?|sum):?");
-
   private final Schema schema;
   private final ReadOptions options;
   private final Listener listener;
@@ -33,12 +28,11 @@ final class Scan implements AutoCloseable {
   private final EventTimes times;
   private final @Nullable RejectsFile rejects;
   private final Set<String> noted = new HashSet<>();
-  private final List<String> doubts = new ArrayList<>();
+  private final List<String> idWarnings = new ArrayList<>();
+  private final Doubts doubts = new Doubts();
   private final Profile profile;
   private long accepted;
   private long rejected;
-  private long untimed;
-  private String lastTextId = "";
 
   /** Without a {@code rejectsFile}, the first bad row is a {@link Refusal}. */
   Scan(
@@ -68,8 +62,12 @@ final class Scan implements AutoCloseable {
   }
 
   void read(InputFiles input, Consumer<Batch> sink) {
+    List<String> expected = columnNames(features, options);
+    if (options.listColumn() != null) {
+      expected.add(options.listColumn());
+    }
     for (Path file : input.files()) {
-      try (Table table = InputFiles.open(file, columnNames(features, options), options)) {
+      try (Table table = Formats.open(file, expected, options)) {
         read(table, sink);
       }
     }
@@ -84,14 +82,27 @@ final class Scan implements AutoCloseable {
     if (!ignored.isEmpty() && !features.isEmpty()) {
       note("ignoring the column" + (ignored.size() > 1 ? "s " : " ") + ColumnMap.names(ignored));
     }
-    var plan = new Decoder.Plan(layout, table.columns(), schema.textIds(), scales, times);
+    var plan =
+        new Decoder.Plan(
+            layout,
+            table.columns(),
+            schema.textIds(),
+            options.verbatimIds(),
+            RejectsFile.is(table),
+            scales,
+            times);
+    var seen = new Doubts();
     Parallel.map(table.read(layout.wanted()), block -> Decoder.decode(plan, block))
-        .forEachOrdered(decoded -> take(table.name(), decoded, sink));
-    // With text ids, a spreadsheet's line of sums passes for a record, and would lead the list.
-    if (TOTALS.matcher(lastTextId).matches()) {
-      doubts.add("The last row of " + table.name() + " looks like a line of totals.");
+        .forEachOrdered(
+            decoded -> {
+              take(table.name(), decoded, sink);
+              seen.add(decoded.doubts());
+            });
+    idWarnings.addAll(seen.judgeIds(table.name()));
+    doubts.add(seen);
+    if (seen.sawInstants() && !options.zone().equals(ZoneOffset.UTC)) {
+      note("--time-zone is not used for times whose type fixes their zone");
     }
-    lastTextId = "";
   }
 
   private void take(String source, Decoder.Decoded decoded, Consumer<Batch> sink) {
@@ -107,11 +118,7 @@ final class Scan implements AutoCloseable {
     Batch batch = decoded.batch();
     if (batch.rows() > 0) {
       sink.accept(batch);
-      byte[][] ids = batch.textIds();
-      lastTextId = ids == null ? "" : new String(ids[batch.rows() - 1], UTF_8);
     }
-    long[] stamps = batch.times();
-    untimed += stamps == null ? 0 : LongStream.of(stamps).filter(t -> t == Batch.NO_TIME).count();
     accepted += batch.rows();
     profile.add(decoded.profile());
     listener.progress(decoded.work());
@@ -137,11 +144,9 @@ final class Scan implements AutoCloseable {
   }
 
   List<String> warnings(Profile earlier) {
-    List<String> warnings = new ArrayList<>(doubts);
+    List<String> warnings = new ArrayList<>(idWarnings);
     warnings.addAll(profile.warnings(schema, earlier));
-    if (untimed > 0) {
-      warnings.add(untimed + " of the rows have no event time and will never expire.");
-    }
+    warnings.addAll(doubts.judgeTimes());
     return warnings;
   }
 

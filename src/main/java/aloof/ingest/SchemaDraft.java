@@ -3,12 +3,14 @@ package aloof.ingest;
 import aloof.ingest.table.BadCell;
 import aloof.ingest.table.Cells;
 import aloof.ingest.table.ColumnMap;
+import aloof.ingest.table.Ids;
 import aloof.ingest.table.Listener;
 import aloof.ingest.table.NumberText;
 import aloof.ingest.table.ReadOptions;
 import aloof.ingest.table.RowBlock;
 import aloof.ingest.table.Table;
 import aloof.ingest.table.Values;
+import aloof.model.Limits;
 import aloof.model.Refusal;
 import aloof.model.Schema;
 import com.google.common.math.StatsAccumulator;
@@ -16,16 +18,25 @@ import java.math.BigDecimal;
 import java.math.MathContext;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedSet;
-import java.util.TreeSet;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Drafts a schema from a sample file: its numeric columns, each scaled by its deviation. */
+/** Drafts a schema from sample files: their numeric columns, each scaled by its deviation. */
 public final class SchemaDraft {
   private static final int SAMPLE_ROWS = 200_000;
   private static final MathContext SCALE_DIGITS = new MathContext(2);
+
+  /** What the row numbers of pandas and R are called once they have been saved and read again. */
+  private static final Pattern ROW_NUMBERS =
+      Pattern.compile("Unnamed: 0(\\.\\d+)?|index|level_0|_c0|\\.\\.\\.1");
 
   /** One column, or one item of a list column. */
   private static final class Candidate {
@@ -39,17 +50,20 @@ public final class SchemaDraft {
 
     void add(@Nullable Object cell, NumberText spelling) {
       try {
-        double value = Values.number(cell, spelling);
-        if (Double.isFinite(value)) {
-          numbers.add(value);
-        }
+        add(Values.number(cell, spelling));
       } catch (BadCell _) {
         others += cell == null ? 0 : 1;
       }
     }
 
+    void add(double value) {
+      if (Double.isFinite(value)) {
+        numbers.add(value);
+      }
+    }
+
     boolean numeric() {
-      return numbers.count() > others;
+      return numbers.count() > others && !ROW_NUMBERS.matcher(name).matches();
     }
 
     Schema.Feature feature() {
@@ -60,28 +74,32 @@ public final class SchemaDraft {
     }
   }
 
-  private final List<Candidate> plain = new ArrayList<>();
+  private final Map<String, Candidate> plain = new LinkedHashMap<>();
   private final List<Candidate> listed = new ArrayList<>();
   private boolean textIds;
+  private boolean fromList;
+  private int rows;
 
   private SchemaDraft() {}
 
   public static Schema of(Path sample, ReadOptions options, Listener listener) {
-    Path file = InputFiles.of(List.of(sample), listener::note).files().getFirst();
     var draft = new SchemaDraft();
-    try (Table table = InputFiles.open(file, List.of(options.idColumn()), options)) {
-      draft.read(table, ColumnMap.match(table, List.of(), options));
+    Iterator<Path> files = InputFiles.of(List.of(sample), listener::note).files().iterator();
+    while (draft.rows < SAMPLE_ROWS && files.hasNext()) {
+      try (Table table = Formats.open(files.next(), List.of(options.idColumn()), options)) {
+        draft.read(table, ColumnMap.match(table, List.of(), options));
+      }
     }
-    boolean fromList =
-        options.listColumn() != null || draft.plain.stream().noneMatch(Candidate::numeric);
-    List<Candidate> chosen = fromList ? draft.listed : draft.plain;
+    Collection<Candidate> plain = draft.plain.values();
+    boolean fromList = draft.fromList || plain.stream().noneMatch(Candidate::numeric);
     List<Schema.Feature> features =
-        chosen.stream().filter(Candidate::numeric).map(Candidate::feature).toList();
+        (fromList ? draft.listed : plain)
+            .stream().filter(Candidate::numeric).map(Candidate::feature).toList();
     if (features.isEmpty()) {
-      throw new Refusal(file + " has no rows, or no numeric column besides the id.");
+      throw new Refusal(sample + " has no rows, or no numeric column besides the id.");
     }
     List<String> leftOut =
-        draft.plain.stream()
+        plain.stream()
             .filter(column -> fromList || !column.numeric())
             .map(column -> column.name)
             .toList();
@@ -94,49 +112,65 @@ public final class SchemaDraft {
   private void read(Table table, ColumnMap layout) {
     int[] lists = ColumnMap.lists(table);
     int list = layout.list() == ColumnMap.NONE && lists.length == 1 ? lists[0] : layout.list();
-    List<Integer> columns = new ArrayList<>();
+    fromList |=
+        layout.list() != ColumnMap.NONE
+            || (list != ColumnMap.NONE && ColumnMap.namesFeatures(table.columns().get(list)));
+    Map<Integer, Candidate> columns = new HashMap<>();
+    SortedSet<Integer> wanted = layout.wanted();
     for (int at = 0; at < table.columns().size(); at++) {
       Table.Column column = table.columns().get(at);
-      if (!layout.wanted().contains(at) && !column.list() && !column.name().isBlank()) {
-        columns.add(at);
-        plain.add(new Candidate(column.name()));
+      if (!wanted.contains(at) && column.kind() == Table.Column.Kind.PLAIN) {
+        columns.put(at, plain.computeIfAbsent(column.name(), Candidate::new));
       }
     }
-    SortedSet<Integer> wanted = new TreeSet<>(columns);
-    wanted.addAll(List.of(layout.id(), list));
+    wanted.addAll(columns.keySet());
+    wanted.add(list);
     wanted.remove(ColumnMap.NONE);
-    Iterator<RowBlock> blocks = table.read(wanted).iterator();
-    for (int rows = 0; rows < SAMPLE_ROWS && blocks.hasNext(); ) {
-      RowBlock block = blocks.next();
-      List<Cells> cells = columns.stream().map(block::cells).toList();
-      for (int row = 0; row < block.rows(); row++, rows++) {
-        if (block.flaw(row) != null) {
-          continue;
-        }
-        textIds |= needsText(block.cells(layout.id()).get(row), block.numberText());
-        for (int at = 0; at < cells.size(); at++) {
-          plain.get(at).add(cells.get(at).get(row), block.numberText());
-        }
-        if (list != ColumnMap.NONE && block.cells(list).get(row) instanceof List<?> items) {
-          addItems(items, block.numberText());
-        }
-      }
-    }
+    table
+        .read(wanted)
+        .takeWhile(_ -> rows < SAMPLE_ROWS)
+        .forEachOrdered(block -> add(block, layout.id(), columns, list));
   }
 
-  private void addItems(List<?> items, NumberText spelling) {
-    for (int f = 0; f < items.size(); f++) {
+  private void add(RowBlock block, int id, Map<Integer, Candidate> columns, int list) {
+    int[] whole = IntStream.range(0, block.rows()).filter(row -> block.flaw(row) == null).toArray();
+    double[] numbers = new double[block.rows()];
+    columns.forEach(
+        (column, candidate) -> {
+          Cells cells = block.cells(column);
+          cells.numbers(0, numbers.length, numbers, 0, 1);
+          for (int row : whole) {
+            if (Double.isNaN(numbers[row])) {
+              candidate.add(cells.get(row), cells.spelling());
+            } else {
+              candidate.add(numbers[row]);
+            }
+          }
+        });
+    Cells ids = block.cells(id);
+    for (int row : whole) {
+      textIds |= needsText(ids.get(row), ids.spelling());
+      if (list != ColumnMap.NONE) {
+        addItems(Values.itemsOrNone(block.cells(list).get(row)));
+      }
+    }
+    rows += block.rows();
+  }
+
+  private void addItems(List<?> items) {
+    // One past the limit, so that the schema is refused for it.
+    for (int f = 0; f < Math.min(items.size(), Limits.MAX_FEATURES + 1); f++) {
       if (f == listed.size()) {
         listed.add(new Candidate("f" + f));
       }
-      listed.get(f).add(items.get(f), spelling);
+      listed.get(f).add(items.get(f), NumberText.POINT_LIKELY);
     }
   }
 
   /** Leading zeros are part of an id, and an integer would lose them. */
   private static boolean needsText(@Nullable Object id, NumberText spelling) {
     try {
-      Values.integer(id, spelling);
+      Ids.integer(id, spelling);
       return id instanceof String text && text.matches("0\\d+");
     } catch (BadCell _) {
       return id != null;

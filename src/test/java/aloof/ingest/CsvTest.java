@@ -1,6 +1,9 @@
 package aloof.ingest;
 
 import static aloof.ingest.Scanned.AB;
+import static aloof.ingest.Scanned.TEXT;
+import static aloof.ingest.Scanned.assertRefused;
+import static aloof.ingest.Scanned.options;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -12,13 +15,14 @@ import static org.junit.jupiter.params.provider.Arguments.arguments;
 import aloof.ingest.table.ReadOptions;
 import aloof.model.Refusal;
 import aloof.model.Schema;
-import aloof.storage.piece.Batch;
+import com.google.common.primitives.Bytes;
+import io.airlift.compress.zstd.ZstdOutputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Instant;
-import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -27,6 +31,7 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
+import org.apache.commons.compress.compressors.bzip2.BZip2CompressorOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -37,7 +42,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 class CsvTest {
   private static final String CLEAN = "id,a,b\n1,1234.5,-0.1\n2,1.234,7\n";
   private static final List<String> RECORDS = List.of("1:[1234.5, -0.1]", "2:[1.234, 7.0]");
-  private static final Schema TEXT = Scanned.schema(true, "a", "b");
 
   @TempDir Path dir;
 
@@ -70,6 +74,11 @@ class CsvTest {
         "id,a,b\n1,１２３４.５,－０.１\n2,1.234,7\n",
         "id,a,b,,\n1,1234.5,-0.1\n2,1.234,7\n",
         "id,a,b\n1,1234.5,-0.1\n\ufeffid,a,b\n2,1.234,7\n",
+        "# id,a,b\n1.000000000000000000e+00,1.2345e+03,-1e-01\n2.0e0,1.234,7\n",
+        "id,a,b\n1,\"$1,234.50\",-$0.10\n2,1.234,$7.00\n",
+        "id;a;b\n1;1.234,50 €;-0,10 €\n2;1,234;7\n",
+        " id |   a    |  b\n----+--------+-----\n  1 | 1234.5 | -0.1\n  2 |  1.234 |    7\n(2 rows)\n\n",
+        "id,a,b\n--,--,--\n1,+0001234.50,-.1\n2,1.234E+000,7.\n\n(2 rows affected)\n",
       })
   void everyOrdinarySpellingGivesTheSameRecords(String text) throws IOException {
     assertEquals(RECORDS, Scanned.of(AB, file(text)).rows);
@@ -107,6 +116,14 @@ class CsvTest {
         arguments("id,a\n1,2\n", "lacks the schema's column 'b'"),
         arguments("key,a,b\n1,2,3\n", "--id-column"),
         arguments("id,a,b,A\n1,2,3,4\n", "more than one column named 'a'"),
+        arguments("id,a,b\n1,\\N,3\n", "column 'a': the value is empty"),
+        arguments("1,2,3\nid,a,b\n2,2,3\n", "line 1: a row stands above the header"),
+        arguments("id,a,b\n1,2,3\nid,b,a\n2,3,2\n", "line 3: a second header"),
+        arguments("id,a,b\n1,\"5\\\" disk\",3\n", "not doubled"),
+        arguments("id,a,b\n" + ",".repeat(200_000) + "1\n", "more than 100,000 fields"),
+        arguments("id,a,b\n" + ",".repeat(7_000_000) + "1\n", "4 million characters"),
+        arguments("{\"id\": 1}\n", "JSON"),
+        arguments("ORC\n\6", "ORC"),
         arguments("1,2,3\n", "header"),
         arguments("", "is empty"));
   }
@@ -195,9 +212,10 @@ class CsvTest {
   }
 
   @Test
-  void aLineOfTotalsDrawsAWarning() throws IOException {
-    List<String> warnings = Scanned.of(TEXT, file("id,a,b\nx,1,2\nTotal,1,2\n")).warnings;
-    assertTrue(warnings.getFirst().contains("line of totals"));
+  void aLineOfTotalsIsNotTakenForARecord() throws IOException {
+    Path file = file("id,a,b\nx,1,2\nTotal,1,2\n");
+    assertRefused("line of totals", () -> Scanned.of(TEXT, file));
+    assertEquals(2, Scanned.of(TEXT, file, options("verbatimIds", "")).rows.size());
   }
 
   @Test
@@ -227,50 +245,69 @@ class CsvTest {
     assertEquals(List.of("2:[2.0, -1.234]"), Scanned.of(AB, mended).rows);
   }
 
-  private List<Long> times(String format, String... cells) throws IOException {
-    var options =
-        new ReadOptions("id", null, "at", format, ZoneId.of("Europe/Rome"), null, UTF_8, false);
-    Path file = file("id,a,b,at\n1,1,1," + String.join("\n1,1,1,", cells));
-    return Scanned.of(AB, file, options, null).times;
+  @Test
+  void aMendedRejectKeepsAnIdThatASpreadsheetWouldRun() throws IOException {
+    Path rejects = dir.resolve("rejects.csv");
+    Scanned.of(
+        TEXT, file("id,a,b\n-x,BAD,1\n'-x,BAD,1\n\"y \",BAD,1\n"), ReadOptions.DEFAULT, rejects);
+    assertEquals(
+        List.of("-x:[2.0, 1.0]", "'-x:[2.0, 1.0]", "y :[2.0, 1.0]"),
+        Scanned.of(TEXT, file(Files.readString(rejects).replace("BAD", "2"))).rows);
   }
 
   @Test
-  void eventTimesAreReadOrRefusedButNeverGuessed() throws IOException {
-    long t = Instant.parse("2024-01-31T23:00:00Z").toEpochMilli();
+  void readsBooleansAndListsAsDatabasesExportThem() throws IOException {
+    assertEquals(List.of("1:[1.0, 0.0]"), Scanned.of(AB, file("id,a,b\n1,t,f\n")).rows);
+    Path lists = file("id,v\n1,\"{1,234}\"\n2,\"[1.5, -2]\"\n3,[ 1.  2.]\n");
     assertEquals(
-        List.of(t, t, t, t + 500, t, t, t, Batch.NO_TIME),
-        times(
-            null,
-            "2024-01-31T23:00:00Z",
-            "2024-02-01",
-            "2024-02-01 00:00",
-            "2024-02-01 01:00:00.5+02",
-            "2024-02-01T04:30:00+05:30",
-            "2024-01-31 18:00:00 -0500",
-            "2024-01-31 23:00:00 UTC",
-            ""));
-    assertEquals(
-        List.of(t, t, t, t),
-        times(null, "2024/02/01", "01.02.2024 00:00", "1 Feb 2024", "01-FEB-2024"));
-    assertEquals(List.of(t), times("dd.MM.yyyy HH:mm", "01.02.2024 00:00"));
-    assertEquals(List.of(t), times("epoch-seconds", "" + t / 1000));
-    assertThrows(Refusal.class, () -> times("epoch-seconds", "" + t));
-    assertThrows(Refusal.class, () -> times(null, "01/02/2024"));
-    assertThrows(Refusal.class, () -> times(null, "2023-02-29"));
-    assertThrows(Refusal.class, () -> times(null, "" + t));
+        List.of("1:[1.0, 234.0]", "2:[1.5, -2.0]", "3:[1.0, 2.0]"),
+        Scanned.of(AB, lists, options("listColumn", "v")).rows);
   }
 
   @Test
-  void foldersAreReadInNameOrderWithoutBookkeepingFiles() throws IOException {
-    Files.createDirectories(dir.resolve("day=2"));
-    assertTrue(refusal(AB, dir).contains("holds no Parquet or CSV"));
-    Files.writeString(dir.resolve("day=2/part-0.csv"), "b,a,id\n7,1.234,2\n");
-    Files.writeString(dir.resolve("a.csv"), "id,a,b\n1,1234.5,-0.1\n");
-    for (String other : List.of("_SUCCESS", ".a.csv.crc", "README.md")) {
-      Files.writeString(dir.resolve(other), "not data");
+  void aColumnOfTwoCurrenciesIsRefused() {
+    assertRefused("more than one currency", () -> Scanned.of(AB, file("id,a,b\n1,$5,1\n2,£5,1\n")));
+  }
+
+  private static byte[] packed(String codec, String text) throws IOException {
+    var bytes = new ByteArrayOutputStream();
+    try (OutputStream out =
+        switch (codec) {
+          case "gzip" -> new GZIPOutputStream(bytes);
+          case "bzip2" -> new BZip2CompressorOutputStream(bytes);
+          default -> new ZstdOutputStream(bytes);
+        }) {
+      out.write(text.getBytes(UTF_8));
     }
-    Scanned scanned = Scanned.of(AB, dir);
-    assertEquals(RECORDS, scanned.rows);
-    assertEquals(1, scanned.notes.size());
+    return bytes.toByteArray();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"gzip", "bzip2", "zstd"})
+  void joinedArchivesAreReadWholeOrRefused(String codec) throws IOException {
+    byte[] first = packed(codec, "id,a,b\n1,1234.5,-0.1\n");
+    byte[] second = packed(codec, "2,1.234,7\n");
+    Path file = Files.write(dir.resolve("in"), Bytes.concat(first, second));
+    assertEquals(RECORDS, Scanned.of(AB, file).rows);
+    for (int cut : new int[] {4, 6, second.length - 1}) {
+      Files.write(file, Bytes.concat(first, Arrays.copyOf(second, cut)));
+      assertRefused("Cannot read", () -> Scanned.of(AB, file));
+    }
+    second[0] = 0;
+    Files.write(file, Bytes.concat(first, second));
+    assertRefused("Cannot read", () -> Scanned.of(AB, file));
+  }
+
+  @Test
+  void twoBillionBlankLinesAreRefused() throws IOException {
+    byte[] million = packed("gzip", "\n".repeat(1_000_000));
+    Path file = dir.resolve("in.csv.gz");
+    try (var out = Files.newOutputStream(file)) {
+      out.write(packed("gzip", CLEAN));
+      for (int part = 0; part < 2000; part++) {
+        out.write(million);
+      }
+    }
+    assertRefused("blank lines", () -> Scanned.of(AB, file));
   }
 }

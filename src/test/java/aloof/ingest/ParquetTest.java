@@ -1,6 +1,8 @@
 package aloof.ingest;
 
 import static aloof.ingest.Scanned.AB;
+import static aloof.ingest.Scanned.TEXT;
+import static aloof.ingest.Scanned.assertRefused;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -10,23 +12,40 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import aloof.ingest.table.Listener;
 import aloof.ingest.table.ReadOptions;
 import aloof.model.Refusal;
+import aloof.model.Schema;
+import aloof.server.Launcher;
 import aloof.storage.piece.Batch;
 import aloof.synthetic.GeneratedFiles;
 import aloof.synthetic.Generator;
 import aloof.synthetic.Workload;
+import aloof.testing.Aloof;
+import com.google.common.primitives.Bytes;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.Util;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.NullSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The small files beside this test were written by Apache Arrow, an independent implementation. */
+/**
+ * The small files beside this test were written by Arrow and Spark, independent implementations.
+ */
 class ParquetTest {
   @TempDir Path dir;
 
@@ -97,7 +116,7 @@ class ParquetTest {
   void readsTheCodec(String codec) throws IOException {
     Scanned scanned = Scanned.of(AB, fixture("codec-" + codec), options("id", "at"), null);
     assertEquals(List.of("1:[0.5, 4.0]", "2:[1.5, 5.0]", "3:[2.5, 6.0]"), scanned.rows);
-    assertEquals(1700000000123L, scanned.times.getLast());
+    assertEquals(1699996400123L, scanned.times.getLast(), "an INT96 without a zone is local");
   }
 
   @Test
@@ -151,6 +170,164 @@ class ParquetTest {
           assertThrows(Refusal.class, () -> Scanned.of(Generator.SCHEMA, copy)).getMessage();
       assertTrue(message.contains("damaged"), message);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"v1", "v2"})
+  void readsEveryEncodingAcrossPagesAndRowGroups(String version) throws IOException {
+    Path file = fixture("encodings-" + version);
+    Path rejects = dir.resolve("rejects.csv");
+    var schema = Scanned.schema(false, "delta split coded flag prefixed lengths".split(" "));
+    int[] whole = IntStream.range(0, 600).filter(i -> i % 50 != 49).toArray();
+    assertEquals(
+        Arrays.stream(whole)
+            .mapToObj(
+                i ->
+                    i
+                        + ":"
+                        + Arrays.toString(
+                            new double[] {
+                              -3 * i, i / 4.0, i % 5 / 2.0, i % 3 == 0 ? 1 : 0, i, i / 2.0
+                            }))
+            .toList(),
+        Scanned.of(schema, file, ReadOptions.DEFAULT, rejects).rows);
+    assertEquals(
+        Arrays.stream(whole).mapToObj(i -> i + ":" + List.of((double) i, i % 5 / 2.0)).toList(),
+        Scanned.of(AB, file, Scanned.options("listColumn", "list"), rejects).rows);
+  }
+
+  @ParameterizedTest
+  @NullSource
+  @ValueSource(strings = {"features", "features.values"})
+  void readsSparksVectorsDenseOrSparse(String list) throws IOException {
+    var options = Scanned.options("listColumn", list, "timeColumn", "at", "timeZone", "Asia/Tokyo");
+    Scanned scanned =
+        Scanned.of(Scanned.schema(false, "abcdef".split("")), fixture("spark-vectors"), options);
+    assertEquals(
+        List.of(
+            "1:[0.0, 0.0, 0.0, 0.0, 0.0, 2.5]",
+            "2:[1.0, 2.0, 3.0, 4.0, 5.0, 6.0]",
+            "3:[0.0, 0.0, 0.0, 0.0, 0.0, 0.0]"),
+        scanned.rows);
+    assertEquals(Instant.parse("2026-12-01T09:30:00Z").toEpochMilli(), scanned.times.getFirst());
+    assertTrue(scanned.notes.getLast().contains("--time-zone is not used"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"local, 2026-12-01T17:30:00Z", "zoned, 2026-12-01T09:30:00Z"})
+  void anInt96IsInTheGivenZoneUnlessItsWriterKnewOne(String column, Instant time)
+      throws IOException {
+    var options = Scanned.options("timeColumn", column, "timeZone", "America/Los_Angeles");
+    assertEquals(List.of(time.toEpochMilli()), Scanned.of(AB, fixture("kinds"), options).times);
+  }
+
+  @Test
+  void aTextIdIsTheSameInAnyTypeAndBinaryIsNamed() throws IOException {
+    Path file = fixture("kinds");
+    assertEquals(List.of("101:[1.0, 2.0]"), Scanned.of(TEXT, file, options("decimal", null)).rows);
+    assertEquals(List.of("x-1:[1.0, 2.0]"), Scanned.of(TEXT, file, options("bytes", null)).rows);
+    assertRefused("is binary", () -> Scanned.of(TEXT, file, options("binary", null)));
+  }
+
+  @Test
+  void anUnrelatedListIsNotTakenForMisnamedFeatures() {
+    assertRefused(
+        "lacks the schema's columns",
+        () -> Scanned.of(Scanned.schema(false, "x", "y"), fixture("kinds")));
+  }
+
+  @Test
+  void aPandasIndexGivesIdsButIsNoFeature() throws IOException {
+    assertEquals(
+        List.of("10:[1.0, 4.0]", "12:[2.0, 5.0]", "14:[3.0, 6.0]"),
+        Scanned.of(AB, fixture("pandas-range")).rows);
+    assertRefused("pandas index", () -> Scanned.of(AB, fixture("pandas-range-part")));
+    assertEquals(
+        List.of("a", "b"),
+        SchemaDraft.of(fixture("pandas-shuffled"), ReadOptions.DEFAULT, Listener.SILENT)
+            .features()
+            .stream()
+            .map(Schema.Feature::name)
+            .toList());
+  }
+
+  private Path withFooter(Consumer<FileMetaData> change) throws IOException {
+    Path file = fixture("dictionary");
+    byte[] bytes = Files.readAllBytes(file);
+    ByteBuffer tail =
+        ByteBuffer.wrap(Arrays.copyOfRange(bytes, bytes.length - 8, bytes.length))
+            .order(ByteOrder.LITTLE_ENDIAN);
+    int start = bytes.length - 8 - tail.getInt(0);
+    FileMetaData footer =
+        Util.readFileMetaData(new ByteArrayInputStream(bytes, start, tail.getInt(0)));
+    change.accept(footer);
+    var changed = new ByteArrayOutputStream();
+    Util.writeFileMetaData(footer, changed);
+    return Files.write(
+        file,
+        Bytes.concat(
+            Arrays.copyOf(bytes, start),
+            changed.toByteArray(),
+            tail.putInt(0, changed.size()).array()));
+  }
+
+  @Test
+  void aWritersKnownSlipsInTheFooterLoseNoRow() throws IOException {
+    List<String> rows = List.of("1:[7.0, 1.0]", "2:[7.0, 2.0]", "3:[7.0, 1.0]");
+    assertEquals(rows, Scanned.of(AB, withFooter(footer -> footer.setNum_rows(0))).rows);
+    // Early writers left the dictionary's header out of a chunk's size.
+    Path file =
+        withFooter(
+            footer ->
+                footer
+                    .getRow_groups()
+                    .getFirst()
+                    .getColumns()
+                    .forEach(chunk -> chunk.getMeta_data().total_compressed_size -= 14));
+    assertEquals(rows, Scanned.of(AB, file).rows);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2, 4})
+  void aFooterThatMiscountsThePagesRowsIsRefused(int rows) throws IOException {
+    Path file =
+        withFooter(footer -> footer.setNum_rows(rows).getRow_groups().getFirst().setNum_rows(rows));
+    assertRefused("rows than its footer says", () -> Scanned.of(AB, file));
+  }
+
+  @Test
+  void filesJoinedEndToEndAreRefused() throws IOException {
+    byte[] one = Files.readAllBytes(fixture("dictionary"));
+    Path file = Files.write(dir.resolve("joined"), Bytes.concat(one, one));
+    assertRefused("several files", () -> Scanned.of(AB, file));
+  }
+
+  @Test
+  void noDamagedByteHangsOrCrashesTheReader() throws IOException {
+    byte[] whole = Files.readAllBytes(fixture("dictionary"));
+    int refused = 0;
+    for (int at = 0; at < whole.length; at++) {
+      for (int value : new int[] {0, 1, 255}) {
+        byte[] bytes = whole.clone();
+        bytes[at] = (byte) value;
+        Path file = Files.write(dir.resolve("damaged"), bytes);
+        try {
+          assertEquals(3, Scanned.of(AB, file).rows.size(), "byte " + at + " as " + value);
+        } catch (Refusal _) {
+          refused++;
+        }
+      }
+    }
+    assertTrue(refused > whole.length);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"snappy", "zstd", "lz4", "brotli"})
+  void aCodecNeedsNoLibraryInTheTemporaryFolder(String codec) throws IOException {
+    Path file = fixture("codec-" + codec);
+    ProcessBuilder command = Launcher.command(List.of("schema", file.toString()));
+    command.environment().put("ALOOF_JAVA_OPTS", "-Djava.io.tmpdir=" + file.resolve("none"));
+    assertEquals(2, Aloof.start(command).join().ok().json().get("features").size());
   }
 
   @Test

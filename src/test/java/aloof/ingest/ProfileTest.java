@@ -19,7 +19,7 @@ class ProfileTest {
       var profile = new Profile(2);
       for (int row = 0; row < 50; row++) {
         profile.add(
-            new double[] {factor * random.nextGaussian() + shift, random.nextGaussian()}, 0);
+            new double[] {factor * random.nextGaussian() + shift, random.nextGaussian()}, 1);
       }
       whole.add(profile);
     }

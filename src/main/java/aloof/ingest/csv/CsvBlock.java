@@ -23,8 +23,15 @@ record CsvBlock(
       }
 
       @Override
-      public double quick(int row) {
-        return chunk.quickNumber(first + row, column, shape.spelling());
+      public void numbers(int from, int to, double[] out, int at, int step) {
+        for (int row = from; row < to; row++) {
+          out[at + (row - from) * step] = chunk.quickNumber(first + row, column, shape.spelling());
+        }
+      }
+
+      @Override
+      public NumberText spelling() {
+        return shape.spelling();
       }
     };
   }
@@ -33,11 +40,6 @@ record CsvBlock(
   public String place(int row) {
     long line = linesBefore + chunk.line(first + row);
     return "row " + (rowsBefore + first + row + 1) + " (line " + line + ")";
-  }
-
-  @Override
-  public NumberText numberText() {
-    return shape.spelling();
   }
 
   /**

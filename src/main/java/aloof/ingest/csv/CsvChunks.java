@@ -9,7 +9,7 @@ import java.io.Reader;
  */
 final class CsvChunks {
   /** A quote that is never closed would otherwise pull the rest of the file into memory. */
-  private static final int MAX_CHARS = 16 << 20;
+  private static final int MAX_CHARS = 4 << 20;
 
   private static final int MIN_READ_CHARS = 16 << 10;
 
@@ -29,7 +29,7 @@ final class CsvChunks {
     int end = recordEnd(text, chars);
     while (end < 0) {
       if (text.length() > MAX_CHARS) {
-        throw new IOException("a row is over 16 million characters long; is a quote left open?");
+        throw new IOException("a row is over 4 million characters long; is a quote left open?");
       }
       String more = read(Math.max(chars - text.length(), text.length() / 4) + MIN_READ_CHARS);
       text += more;

@@ -7,6 +7,7 @@ import de.siegmar.fastcsv.reader.CsvReader.CsvReaderBuilder;
 import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 record CsvHeader(int linesAbove, char separator) {
   private static final int MAX_LINES = 100;
   private static final char[] SEPARATORS = {',', ';', '\t', '|'};
+  private static final Pattern NUMBER = Pattern.compile("\\s*[-+]?[\\d.,]+([eE][-+]?\\d+)?\\s*");
 
   static @Nullable CsvHeader find(String head, List<String> expectedNames) {
     List<String> lines = head.lines().limit(MAX_LINES).toList();
@@ -26,7 +28,7 @@ record CsvHeader(int linesAbove, char separator) {
     for (int line = 0; line < lines.size() && bestMatches < expected.size(); line++) {
       for (char separator : SEPARATORS) {
         long matches =
-            fields(lines.get(line), separator).stream()
+            uncommented(fields(lines.get(line), separator), expectedNames).stream()
                 .map(ColumnMap::key)
                 .distinct()
                 .filter(expected::contains)
@@ -38,6 +40,31 @@ record CsvHeader(int linesAbove, char separator) {
       }
     }
     return best;
+  }
+
+  /** NumPy writes its header as a comment. */
+  static List<String> uncommented(List<String> names, List<String> expectedNames) {
+    return names.stream()
+        .map(
+            name ->
+                name.startsWith("# ") && expectedNames.contains(name.substring(2))
+                    ? name.substring(2)
+                    : name)
+        .toList();
+  }
+
+  /** The first line above the header, from 1, that is as wide and mostly numbers, or else 0. */
+  int rowAbove(String head) {
+    List<String> lines = head.lines().limit(linesAbove + 1L).toList();
+    int width = fields(lines.getLast(), separator).size();
+    for (int line = 0; line < linesAbove; line++) {
+      List<String> fields = fields(lines.get(line), separator);
+      if (fields.size() == width
+          && 2 * fields.stream().filter(NUMBER.asMatchPredicate()).count() > width) {
+        return line + 1;
+      }
+    }
+    return 0;
   }
 
   private static List<String> fields(String line, char separator) {

@@ -5,10 +5,22 @@ import de.siegmar.fastcsv.reader.AbstractBaseCsvCallbackHandler;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The rows of one chunk of CSV, with their fields end to end in one array and not as strings. */
 final class CsvRows {
+  private static final int MAX_FIELDS = 100_000;
+
+  /** The rule under the header and the count at the end, as psql and sqlcmd print them. */
+  private static final Pattern DECORATION = Pattern.compile("--[-+]*|\\(\\d+ rows?( affected)?\\)");
+
+  /** Why the chunk was given up at this line, counted from 1. */
+  record Break(long line, String reason) {}
+
   private final char[] chars;
   private int[] fieldStarts;
   private int[] rowStarts = new int[1024];
@@ -16,7 +28,7 @@ final class CsvRows {
   private int fields;
   private int rows;
   private final long lineCount;
-  private long brokenLine;
+  private @Nullable Break broken;
 
   /** Leaves out blank rows, and repeats of the header, which files joined end to end have. */
   CsvRows(String chunk, char separator, List<String> header) {
@@ -27,19 +39,33 @@ final class CsvRows {
     try {
       CsvHeader.dialect(separator).build(splitter, chunk).forEach(_ -> {});
     } catch (CsvParseException _) {
-      brokenLine = splitter.line();
+      giveUp(
+          splitter.line(),
+          "a quoted field is not closed properly, or has a quote inside that is not doubled");
     }
+  }
+
+  private void giveUp(long line, String reason) {
+    broken = broken == null ? new Break(line, reason) : broken;
   }
 
   private final class Splitter extends AbstractBaseCsvCallbackHandler<Boolean> {
     private final List<String> header;
+    private final Set<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
 
     Splitter(List<String> header) {
       this.header = header;
+      header.stream()
+          .filter(name -> name.chars().anyMatch(Character::isLetter))
+          .forEach(names::add);
     }
 
     @Override
     protected void handleField(int index, char[] source, int offset, int length, boolean quoted) {
+      if (index >= MAX_FIELDS) {
+        giveUp(line(), "the row has more than 100,000 fields");
+        return;
+      }
       int from = offset;
       int to = offset + length;
       while (!quoted && from < to && isSpace(source[from])) {
@@ -68,15 +94,37 @@ final class CsvRows {
       }
       lines[rows] = (int) line();
       rowStarts[rows + 1] = fields;
-      // In a lone column, what looks like the header might be a text id.
-      boolean repeat =
-          header.size() > 1 && text(rows, 1).equals(header.get(1)) && texts(rows).equals(header);
-      if (repeat || emptyFrom(rows, 0)) {
+      if (emptyFrom(rows, 0) || (header.size() > 1 && (isHeader() || isDecoration()))) {
         fields = rowStarts[rows];
       } else {
         rows++;
       }
       return true;
+    }
+
+    /** Not asked of a lone column, where what looks like the header might be a text id. */
+    private boolean isHeader() {
+      if (!names.contains(text(rows, 0)) && !names.contains(text(rows, 1))) {
+        return false;
+      }
+      List<String> texts = texts(rows);
+      if (texts.equals(header)) {
+        return true;
+      }
+      // Set aside as a bad row, it would leave the rows under it to be read by the wrong names.
+      if (2 * texts.stream().distinct().filter(names::contains).count()
+          > Math.max(2, names.size())) {
+        giveUp(
+            line(), "a second header has other columns than the first; load each part by itself");
+      }
+      return false;
+    }
+
+    private boolean isDecoration() {
+      char first = chars[fieldStarts[rowStarts[rows]]];
+      return (first == '-' || first == '(')
+          && DECORATION.matcher(text(rows, 0)).matches()
+          && texts(rows).stream().allMatch(DECORATION.asMatchPredicate());
     }
 
     long line() {
@@ -88,9 +136,8 @@ final class CsvRows {
     return lineCount;
   }
 
-  /** The line, from 1, of a row with bad quoting at which the chunk was given up, or else 0. */
-  long brokenLine() {
-    return brokenLine;
+  @Nullable Break broken() {
+    return broken;
   }
 
   int rows() {

@@ -12,11 +12,9 @@ import com.google.common.io.CountingInputStream;
 import java.io.BufferedInputStream;
 import java.io.BufferedReader;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -24,13 +22,16 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.SortedSet;
 import java.util.stream.Stream;
-import java.util.zip.GZIPInputStream;
 import org.jspecify.annotations.Nullable;
 
-/** A CSV file, plain or gzipped. */
+/** A CSV file. */
 public final class CsvTable implements Table {
   private static final int CHUNK_CHARS = 1 << 20;
   private static final int HEAD_CHARS = 256 << 10;
+
+  /** Room for a spreadsheet's million empty rows, but not for hours of unpacking nothing. */
+  private static final int MAX_BLANK_CHUNKS = 64;
+
   private static final int ENOUGH_PROOFS = 100;
 
   private final Path file;
@@ -41,35 +42,35 @@ public final class CsvTable implements Table {
   private final List<String> header;
 
   private CsvBlock.@Nullable Shape shape;
+  private int blankChunks;
   private long rowsRead;
   private long linesRead;
   private long bytesReported;
 
-  public CsvTable(Path file, boolean gzipped, List<String> expectedNames, ReadOptions options)
+  /** Reads {@code in}, which is the file's {@code bytes} after any decompression. */
+  public CsvTable(
+      Path file,
+      BufferedInputStream in,
+      CountingInputStream bytes,
+      List<String> expectedNames,
+      ReadOptions options)
       throws IOException {
     this.file = file;
+    this.bytes = bytes;
     decimalComma = options.decimalComma();
-    bytes = new CountingInputStream(Files.newInputStream(file));
-    try {
-      BufferedReader text =
-          decode(gzipped ? new GZIPInputStream(bytes, 1 << 16) : bytes, options.encoding());
-      CsvHeader found = skipToHeader(text, expectedNames);
-      separator = found.separator();
-      chunks = new CsvChunks(text, separator);
-      linesRead = found.linesAbove();
-      var names = new CsvRows(chunks.next(0), separator, List.of());
-      checkQuotes(names);
-      header = names.texts(0);
-      linesRead += names.lineCount();
-    } catch (IOException | Refusal e) {
-      bytes.close();
-      throw e;
-    }
+    BufferedReader text = decode(in, options.encoding());
+    CsvHeader found = skipToHeader(text, expectedNames);
+    separator = found.separator();
+    chunks = new CsvChunks(text, separator);
+    linesRead = found.linesAbove();
+    var names = new CsvRows(chunks.next(0), separator, List.of());
+    checkWhole(names);
+    header = CsvHeader.uncommented(names.texts(0), expectedNames);
+    linesRead += names.lineCount();
   }
 
   /** A byte-order mark overrules the given encoding. */
-  private static BufferedReader decode(InputStream raw, Charset given) throws IOException {
-    var in = new BufferedInputStream(raw, 1 << 16);
+  private static BufferedReader decode(BufferedInputStream in, Charset given) throws IOException {
     in.mark(3);
     String start = HexFormat.of().formatHex(in.readNBytes(3));
     in.reset();
@@ -89,11 +90,18 @@ public final class CsvTable implements Table {
     text.mark(HEAD_CHARS + 1);
     int length = CsvChunks.fill(text, head, HEAD_CHARS);
     text.reset();
-    CsvHeader found = CsvHeader.find(new String(head, 0, length), expectedNames);
+    String start = new String(head, 0, length);
+    CsvHeader found = CsvHeader.find(start, expectedNames);
     if (found == null) {
       throw new Refusal(
           "%s is not Parquet, nor CSV with a header that names %s between commas, semicolons, tabs or bars."
               .formatted(file, ColumnMap.names(expectedNames)));
+    }
+    int row = found.rowAbove(start);
+    if (row > 0) {
+      throw new Refusal(
+          "%s, line %s: a row stands above the header, which is in line %s."
+              .formatted(file, row, found.linesAbove() + 1));
     }
     for (int line = 0; line < found.linesAbove(); line++) {
       text.readLine();
@@ -108,7 +116,9 @@ public final class CsvTable implements Table {
 
   @Override
   public List<Column> columns() {
-    return header.stream().map(name -> new Column(name, false)).toList();
+    return header.stream()
+        .map(name -> new Column(name, name.isBlank() ? Column.Kind.IMPLIED : Column.Kind.PLAIN))
+        .toList();
   }
 
   @Override
@@ -121,14 +131,17 @@ public final class CsvTable implements Table {
   private String nextChunk() {
     try {
       return chunks.next(CHUNK_CHARS);
-    } catch (IOException e) {
+    } catch (IOException | RuntimeException e) {
       throw FileErrors.unreadable(file, e);
     }
   }
 
   /** Called for each chunk in turn, since only here do its rows get their numbers. */
   private List<RowBlock> blocks(CsvRows chunk, SortedSet<Integer> wanted) {
-    checkQuotes(chunk);
+    checkWhole(chunk);
+    if (chunk.rows() == 0 && ++blankChunks > MAX_BLANK_CHUNKS) {
+      throw new Refusal(file + " has more than 64 million characters of blank lines.");
+    }
     List<RowBlock> blocks = new ArrayList<>();
     int step = Table.blockRows(header.size());
     for (int first = 0; first < chunk.rows(); first += step) {
@@ -145,11 +158,11 @@ public final class CsvTable implements Table {
     return blocks;
   }
 
-  private void checkQuotes(CsvRows chunk) {
-    if (chunk.brokenLine() > 0) {
+  private void checkWhole(CsvRows chunk) {
+    CsvRows.Break broken = chunk.broken();
+    if (broken != null) {
       throw new Refusal(
-          "%s, line %s: a quoted field is not closed properly."
-              .formatted(file, linesRead + chunk.brokenLine()));
+          "%s, line %s: %s.".formatted(file, linesRead + broken.line(), broken.reason()));
     }
   }
 

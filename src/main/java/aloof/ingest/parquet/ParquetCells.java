@@ -1,140 +1,150 @@
 package aloof.ingest.parquet;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import aloof.ingest.parquet.LeafType.Meaning;
 import aloof.ingest.table.Cells;
-import dev.hardwood.metadata.LogicalType;
-import dev.hardwood.metadata.PhysicalType;
-import dev.hardwood.reader.ColumnReader;
-import dev.hardwood.reader.LayerKind;
-import dev.hardwood.reader.Validity;
+import aloof.ingest.table.Values;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.ZoneOffset;
-import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
 import java.util.UUID;
-import java.util.function.IntFunction;
-import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
+import org.apache.parquet.format.Type;
 import org.jspecify.annotations.Nullable;
 
-/** A column reader's current batch, with Parquet's logical types applied to its raw values. */
-record ParquetCells(Validity validity, IntFunction<Object> boxed, IntToDoubleFunction unboxed)
-    implements Cells {
+/** A leaf's slots in one block, with their logical type applied. */
+record ParquetCells(LeafValues values, LeafType type) implements Cells {
   private static final long JULIAN_DAY_OF_EPOCH = 2_440_588;
 
-  @Override
-  public @Nullable Object get(int row) {
-    return validity.isNull(row) ? null : boxed.apply(row);
-  }
+  /** 10^22 is the last power of ten that a float64 holds exactly. */
+  private static final int MAX_EXACT_SCALE = 22;
 
   @Override
-  public double quick(int row) {
-    return validity.isNull(row) ? Double.NaN : unboxed.applyAsDouble(row);
-  }
-
-  /** Stays valid when the reader moves on, because each batch gets new arrays. */
-  static Cells of(ColumnReader reader) {
-    Cells leaves = leaves(reader);
-    for (int layer = 0; layer < reader.getLayerCount(); layer++) {
-      if (reader.getLayerKind(layer) == LayerKind.REPEATED) {
-        Validity lists = reader.getLayerValidity(layer);
-        int[] offsets = reader.getLayerOffsets(layer);
-        return row ->
-            lists.isNull(row)
-                ? null
-                : IntStream.range(offsets[row], offsets[row + 1])
-                    .<@Nullable Object>mapToObj(leaves::get)
-                    .toList();
-      }
+  public @Nullable Object get(int slot) {
+    if (values.nulls.get(slot)) {
+      return null;
     }
-    return leaves;
-  }
-
-  private static Cells leaves(ColumnReader reader) {
-    Validity validity = reader.getLeafValidity();
-    LogicalType type = reader.getColumnSchema().logicalType();
-    PhysicalType physical = reader.getColumnSchema().type();
-    boolean plain = type == null || (type instanceof LogicalType.IntType i && i.isSigned());
-    return switch (physical) {
-      case FLOAT -> {
-        float[] floats = reader.getFloats();
-        yield new ParquetCells(validity, at -> floats[at], at -> floats[at]);
-      }
-      case DOUBLE -> {
-        double[] doubles = reader.getDoubles();
-        yield new ParquetCells(validity, at -> doubles[at], at -> doubles[at]);
-      }
-      case BOOLEAN -> {
-        boolean[] flags = reader.getBooleans();
-        yield new ParquetCells(validity, at -> flags[at], at -> flags[at] ? 1 : 0);
-      }
-      case INT32 -> {
-        int[] ints = reader.getInts();
-        boolean unsigned = type instanceof LogicalType.IntType i && !i.isSigned();
-        yield new ParquetCells(
-            validity,
-            at -> whole(unsigned ? Integer.toUnsignedLong(ints[at]) : ints[at], type),
-            at -> plain ? ints[at] : Double.NaN);
-      }
-      case INT64 -> {
-        long[] longs = reader.getLongs();
-        yield new ParquetCells(
-            validity, at -> whole(longs[at], type), at -> plain ? (double) longs[at] : Double.NaN);
-      }
-      case INT96, BYTE_ARRAY, FIXED_LEN_BYTE_ARRAY -> {
-        byte[] bytes = reader.getBinaryValues();
-        int[] offsets = reader.getBinaryOffsets();
-        yield new ParquetCells(
-            validity,
-            at -> binary(Arrays.copyOfRange(bytes, offsets[at], offsets[at + 1]), physical, type),
-            _ -> Double.NaN);
-      }
+    ByteBuffer fixed = values.fixed;
+    int at = slot * values.width;
+    return switch (type.stored()) {
+      case BOOLEAN -> fixed.get(at) != 0;
+      case FLOAT -> fixed.getFloat(at);
+      case DOUBLE -> fixed.getDouble(at);
+      case INT32 ->
+          whole(
+              type.meaning() == Meaning.UNSIGNED
+                  ? Integer.toUnsignedLong(fixed.getInt(at))
+                  : fixed.getInt(at));
+      case INT64 -> whole(fixed.getLong(at));
+      case INT96 ->
+          time(
+              Instant.ofEpochSecond(
+                  (fixed.getInt(at + 8) - JULIAN_DAY_OF_EPOCH) * 86_400, fixed.getLong(at)));
+      case FIXED_LEN_BYTE_ARRAY -> binary(Arrays.copyOfRange(values.bytes, at, at + values.width));
+      case BYTE_ARRAY -> binary(values.blobs[slot]);
     };
   }
 
-  private static Object whole(long value, @Nullable LogicalType type) {
-    return switch (type) {
-      case LogicalType.IntType i when !i.isSigned() && value < 0 ->
-          new BigInteger(Long.toUnsignedString(value));
-      case LogicalType.DecimalType decimal -> BigDecimal.valueOf(value, decimal.scale());
-      case LogicalType.DateType _ -> LocalDate.ofEpochDay(value);
-      case LogicalType.TimeType time -> LocalTime.MIDNIGHT.plus(value, unit(time.unit()));
-      case LogicalType.TimestampType stamp -> {
-        Instant time = Instant.EPOCH.plus(value, unit(stamp.unit()));
-        yield stamp.isAdjustedToUTC() ? time : LocalDateTime.ofInstant(time, ZoneOffset.UTC);
+  @Override
+  public void numbers(int from, int to, double[] out, int at, int step) {
+    ByteBuffer fixed = values.fixed;
+    if (type.stored() == Type.FLOAT) {
+      for (int slot = from; slot < to; slot++) {
+        out[at + (slot - from) * step] = fixed.getFloat(slot * Float.BYTES);
       }
-      case null, default -> value;
+    } else if (type.stored() == Type.DOUBLE) {
+      for (int slot = from; slot < to; slot++) {
+        out[at + (slot - from) * step] = fixed.getDouble(slot * Double.BYTES);
+      }
+    } else {
+      integers(from, to, out, at, step);
+    }
+    for (int slot = values.nulls.nextSetBit(from);
+        slot >= 0 && slot < to;
+        slot = values.nulls.nextSetBit(slot + 1)) {
+      out[at + (slot - from) * step] = Double.NaN;
+    }
+  }
+
+  /** The quotient of two exact float64s is the float64 nearest to the decimal. */
+  private void integers(int from, int to, double[] out, int at, int step) {
+    boolean exact =
+        type.meaning() == Meaning.PLAIN
+            || (type.meaning() == Meaning.DECIMAL
+                && type.scale() >= 0
+                && type.scale() <= MAX_EXACT_SCALE);
+    double divisor = exact ? Math.pow(10, type.scale()) : Double.NaN;
+    for (int slot = from; slot < to; slot++) {
+      long value =
+          switch (type.stored()) {
+            case BOOLEAN -> values.fixed.get(slot);
+            case INT32 -> values.fixed.getInt(slot * Integer.BYTES);
+            case INT64 -> values.fixed.getLong(slot * Long.BYTES);
+            default -> Long.MAX_VALUE;
+          };
+      out[at + (slot - from) * step] =
+          value > -(1L << 53) && value < 1L << 53 ? (double) value / divisor : Double.NaN;
+    }
+  }
+
+  private Object whole(long value) {
+    return switch (type.meaning()) {
+      case UNSIGNED -> value < 0 ? new BigInteger(Long.toUnsignedString(value)) : (Object) value;
+      case DECIMAL -> BigDecimal.valueOf(value, type.scale());
+      case DATE -> LocalDate.ofEpochDay(value);
+      case TIME -> LocalTime.MIDNIGHT.plus(value, type.unit());
+      case INSTANT, LOCAL_TIME -> time(Instant.EPOCH.plus(value, type.unit()));
+      default -> value;
     };
   }
 
-  private static ChronoUnit unit(LogicalType.TimeUnit unit) {
-    return switch (unit) {
-      case MILLIS -> ChronoUnit.MILLIS;
-      case MICROS -> ChronoUnit.MICROS;
-      case NANOS -> ChronoUnit.NANOS;
-    };
+  private Object time(Instant time) {
+    return type.meaning() == Meaning.INSTANT ? time : LocalDateTime.ofInstant(time, ZoneOffset.UTC);
   }
 
-  private static Object binary(byte[] bytes, PhysicalType physical, @Nullable LogicalType type) {
+  private Object binary(byte[] bytes) {
     ByteBuffer buffer = ByteBuffer.wrap(bytes);
-    if (physical == PhysicalType.INT96) {
-      long nanos = buffer.order(ByteOrder.LITTLE_ENDIAN).getLong();
-      return Instant.ofEpochSecond((buffer.getInt() - JULIAN_DAY_OF_EPOCH) * 86_400, nanos);
+    if (type.meaning() == Meaning.DECIMAL && bytes.length > 0) {
+      return new BigDecimal(new BigInteger(bytes), type.scale());
     }
-    return switch (type) {
-      case LogicalType.DecimalType decimal ->
-          new BigDecimal(new BigInteger(bytes), decimal.scale());
-      case LogicalType.Float16Type _ ->
-          Float.float16ToFloat(buffer.order(ByteOrder.LITTLE_ENDIAN).getShort());
-      case LogicalType.UuidType _ -> new UUID(buffer.getLong(), buffer.getLong());
-      case null, default -> new String(bytes, StandardCharsets.UTF_8);
+    if (type.meaning() == Meaning.FLOAT16 && bytes.length == 2) {
+      return Float.float16ToFloat(buffer.order(ByteOrder.LITTLE_ENDIAN).getShort());
+    }
+    if (type.meaning() == Meaning.UUID && bytes.length == 16) {
+      return new UUID(buffer.getLong(), buffer.getLong());
+    }
+    return type.meaning() == Meaning.TEXT ? new String(bytes, UTF_8) : Values.textOrBytes(bytes);
+  }
+
+  /** These slots as the items of lists, one list a row. */
+  Cells lists() {
+    int[] starts = values.starts;
+    return new Cells() {
+      @Override
+      public @Nullable Object get(int row) {
+        return values.nullLists.get(row)
+            ? null
+            : IntStream.range(starts[row], starts[row + 1])
+                .<@Nullable Object>mapToObj(ParquetCells.this::get)
+                .toList();
+      }
+
+      @Override
+      public void items(int row, int count, double[] out, int at) {
+        if (starts[row + 1] - starts[row] == count) {
+          ParquetCells.this.numbers(starts[row], starts[row + 1], out, at, 1);
+        } else {
+          Cells.super.items(row, count, out, at);
+        }
+      }
     };
   }
 }

@@ -1,29 +1,31 @@
 package aloof.ingest.parquet;
 
-import static com.google.common.base.Preconditions.checkState;
-
+import aloof.ingest.parquet.Fields.Field;
 import aloof.ingest.table.Cells;
 import aloof.ingest.table.FileErrors;
+import aloof.ingest.table.Parallel;
 import aloof.ingest.table.RowBlock;
 import aloof.ingest.table.Table;
 import aloof.model.Refusal;
-import dev.hardwood.InputFile;
-import dev.hardwood.reader.ColumnReader;
-import dev.hardwood.reader.ColumnReaders;
-import dev.hardwood.reader.ParquetFileReader;
-import dev.hardwood.schema.ColumnProjection;
-import dev.hardwood.schema.ColumnSchema;
+import aloof.model.Unavailable;
+import com.google.common.base.Throwables;
+import io.airlift.compress.IncompatibleJvmException;
 import java.io.IOException;
-import java.nio.file.Files;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SortedSet;
-import java.util.logging.Level;
-import java.util.logging.Logger;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
+import org.apache.parquet.format.RowGroup;
 import org.jspecify.annotations.Nullable;
 
 /** A Parquet file. A field of a struct is named by its dotted path. */
@@ -31,18 +33,14 @@ public final class ParquetTable implements Table {
   /** Stands in for a list's length, which is not known before it is read. */
   private static final int LIST_WEIGHT = 100;
 
-  /** The library logs to the user's terminal. Held here, since loggers are weakly referenced. */
-  private static final Logger LIBRARY_LOG = Logger.getLogger("dev.hardwood");
-
-  static {
-    LIBRARY_LOG.setLevel(Level.SEVERE);
-  }
-
   private final Path file;
-  private final long bytes;
-  private final ParquetFileReader reader;
-  private final List<ColumnSchema> leaves;
-  private @Nullable ColumnReaders batches;
+  private final Arena arena = Arena.ofShared();
+  private final PageMemory memory = new PageMemory(arena);
+  private final MemorySegment bytes;
+  private final Footer footer;
+  private final List<Field> fields;
+  private final Iterator<RowGroup> groups;
+  private long groupRowsLeft;
   private long rowsRead;
 
   private record ParquetBlock(int rows, Map<Integer, Cells> columns, long rowsBefore, long work)
@@ -58,15 +56,21 @@ public final class ParquetTable implements Table {
     }
   }
 
+  private record Source(LeafReader reader, LeafType type) {}
+
   public ParquetTable(Path file) throws IOException {
     this.file = file;
-    bytes = Files.size(file);
-    try {
-      reader = ParquetFileReader.open(InputFile.of(file));
-    } catch (IOException | RuntimeException e) {
-      throw damaged(e);
+    try (FileChannel channel = FileChannel.open(file)) {
+      bytes = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena);
     }
-    leaves = reader.getFileSchema().getColumns();
+    try {
+      footer = Footer.read(bytes);
+      fields = Fields.of(footer, name());
+    } catch (IOException | RuntimeException | InternalError e) {
+      arena.close();
+      throw failure(e);
+    }
+    groups = footer.groups();
   }
 
   @Override
@@ -76,92 +80,117 @@ public final class ParquetTable implements Table {
 
   @Override
   public List<Column> columns() {
-    return leaves.stream()
-        .map(
-            leaf ->
-                isList(leaf)
-                    ? new Column(leaf.fieldPath().topLevelName(), true)
-                    : new Column(path(leaf), false))
-        .toList();
-  }
-
-  /** Whether this is a plain list, not a map or a list of structs or lists. */
-  private boolean isList(ColumnSchema leaf) {
-    String top = leaf.fieldPath().topLevelName();
-    return leaf.maxRepetitionLevel() == 1
-        && leaves.stream().filter(other -> other.fieldPath().topLevelName().equals(top)).count()
-            == 1;
-  }
-
-  private static String path(ColumnSchema leaf) {
-    return String.join(".", leaf.fieldPath().elements());
+    return fields.stream().map(Field::column).toList();
   }
 
   @Override
   public Stream<RowBlock> read(SortedSet<Integer> wanted) {
-    if (reader.getFileMetaData().numRows() == 0) {
-      return Stream.empty();
-    }
-    // The library can't project a column with a dot in its name, so such a file is read whole.
-    boolean whole =
-        wanted.stream()
-            .flatMap(at -> leaves.get(at).fieldPath().elements().stream())
-            .anyMatch(name -> name.contains("."));
-    String[] paths = wanted.stream().map(at -> path(leaves.get(at))).toArray(String[]::new);
-    int width = wanted.stream().mapToInt(at -> isList(leaves.get(at)) ? LIST_WEIGHT : 1).sum();
+    Map<Integer, Source> sources = new TreeMap<>();
     try {
-      ColumnReaders opened =
-          reader
-              .buildColumnReaders(whole ? ColumnProjection.all() : ColumnProjection.columns(paths))
-              .batchSize(Table.blockRows(width))
-              .build();
-      batches = opened;
-      return Stream.generate(() -> nextBlock(opened, wanted)).takeWhile(block -> block.rows() > 0);
+      for (int column : wanted) {
+        for (Leaf leaf : fields.get(column).leaves()) {
+          LeafType type = LeafType.of(leaf.type(), () -> Fields.holdsInstants(footer, leaf));
+          sources.put(leaf.index(), new Source(new LeafReader(leaf, bytes, memory), type));
+        }
+      }
     } catch (RuntimeException e) {
-      throw damaged(e);
+      throw failure(e);
+    }
+    List<Source> all = List.copyOf(sources.values());
+    int rows =
+        Table.blockRows(
+            all.stream().mapToInt(source -> source.reader().leaf().list() ? LIST_WEIGHT : 1).sum());
+    return Stream.generate(() -> nextBlock(all, wanted, rows)).takeWhile(block -> block.rows() > 0);
+  }
+
+  private RowBlock nextBlock(List<Source> sources, SortedSet<Integer> wanted, int mostRows) {
+    try {
+      while (groupRowsLeft == 0 && groups.hasNext()) {
+        RowGroup group = groups.next();
+        groupRowsLeft = group.getNum_rows();
+        for (Source source : sources) {
+          LeafReader reader = source.reader();
+          reader.start(Footer.chunk(group, reader.leaf()));
+          if (groupRowsLeft == 0) {
+            reader.finish();
+          }
+        }
+      }
+      long before = rowsRead;
+      int rows = (int) Math.min(mostRows, groupRowsLeft);
+      if (rows == 0) {
+        return new ParquetBlock(0, Map.of(), before, 0);
+      }
+      groupRowsLeft -= rows;
+      rowsRead += rows;
+      Map<Integer, Cells> leaves = decode(sources, rows);
+      Map<Integer, Cells> columns = new HashMap<>();
+      for (int column : wanted) {
+        Field field = fields.get(column);
+        List<Cells> parts =
+            field.leaves().stream()
+                .map(leaf -> Objects.requireNonNull(leaves.get(leaf.index())))
+                .toList();
+        columns.put(column, field.assembly().cells(parts, before));
+      }
+      return new ParquetBlock(rows, columns, before, bytesUpTo(rowsRead) - bytesUpTo(before));
+    } catch (RuntimeException e) {
+      throw failure(e);
     }
   }
 
-  private RowBlock nextBlock(ColumnReaders opened, SortedSet<Integer> wanted) {
-    long before = rowsRead;
-    Map<Integer, Cells> columns = new HashMap<>();
-    try {
-      if (!opened.nextBatch()) {
-        checkState(
-            rowsRead == reader.getFileMetaData().numRows(),
-            "it holds fewer or more rows than its footer says");
-        return new ParquetBlock(0, columns, before, 0);
-      }
-      for (int at = 0; at < opened.getColumnCount(); at++) {
-        ColumnReader column = opened.getColumnReader(at);
-        if (wanted.contains(column.getColumnSchema().columnIndex())) {
-          columns.put(column.getColumnSchema().columnIndex(), ParquetCells.of(column));
-        }
-      }
-      int rows = opened.getRecordCount();
-      rowsRead += rows;
-      return new ParquetBlock(rows, columns, before, bytesUpTo(rowsRead) - bytesUpTo(before));
-    } catch (RuntimeException e) {
-      throw damaged(e);
+  /** Throws only once every leaf is done, since a codec must not run while the file is unmapped. */
+  private Map<Integer, Cells> decode(List<Source> sources, int rows) {
+    Map<Integer, Cells> leaves = new ConcurrentHashMap<>();
+    var error = new AtomicReference<@Nullable Throwable>();
+    (Parallel.SEVERAL ? sources.parallelStream() : sources.stream())
+        .forEach(
+            source -> {
+              LeafReader reader = source.reader();
+              try {
+                var cells = new ParquetCells(reader.read(rows), source.type());
+                leaves.put(reader.leaf().index(), reader.leaf().list() ? cells.lists() : cells);
+                if (groupRowsLeft == 0) {
+                  reader.finish();
+                }
+              } catch (IOException | RuntimeException | Error e) {
+                error.set(e);
+              }
+            });
+    Throwable failed = error.get();
+    if (failed != null) {
+      throw failure(failed);
     }
+    return leaves;
   }
 
   private long bytesUpTo(long row) {
-    return Math.round((double) row / reader.getFileMetaData().numRows() * bytes);
+    return Math.round((double) row / footer.rows() * bytes.byteSize());
   }
 
-  private Refusal damaged(Exception error) {
+  private RuntimeException failure(Throwable error) {
+    return switch (Throwables.getRootCause(error)) {
+      case Refusal refusal -> refusal;
+      case Unavailable unavailable -> unavailable;
+      case OutOfMemoryError _ ->
+          new Refusal(file + " is damaged, or needs a larger heap: see -Xmx in ALOOF_JAVA_OPTS.");
+      case IncompatibleJvmException _, LinkageError _ ->
+          new Unavailable(
+              "This JVM can't run the codec of " + file + ": " + FileErrors.reason(error) + ".");
+      case IllegalStateException _, IOException _ -> damaged(FileErrors.reason(error));
+      default -> damaged("its contents contradict each other");
+    };
+  }
+
+  private Refusal damaged(String reason) {
     return new Refusal(
-        "%s is cut short, damaged or an unsupported kind of Parquet (%s)."
-            .formatted(file, FileErrors.reason(error)));
+        "%s is cut short, damaged or an unsupported kind of Parquet (%s).".formatted(file, reason));
   }
 
   @Override
   public void close() {
-    try (reader) {
-      if (batches != null) {
-        batches.close();
-      }
+    try (memory) {
+      arena.close();
     } catch (IOException e) {
       throw FileErrors.unreadable(file, e);
     }

@@ -64,7 +64,10 @@ public final class SqlTable implements Table {
         // PostgreSQL's driver gives both kinds of timestamp one type code.
         boolean zoned = meta.getColumnTypeName(at).equals("timestamptz");
         types.add(zoned ? Types.TIMESTAMP_WITH_TIMEZONE : meta.getColumnType(at));
-        columns.add(new Column(meta.getColumnLabel(at), types.getLast() == Types.ARRAY));
+        columns.add(
+            new Column(
+                meta.getColumnLabel(at),
+                types.getLast() == Types.ARRAY ? Column.Kind.LIST : Column.Kind.PLAIN));
       }
     }
   }

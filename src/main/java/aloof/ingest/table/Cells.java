@@ -1,15 +1,34 @@
 package aloof.ingest.table;
 
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** One column of a block. */
 @FunctionalInterface
 public interface Cells {
-  /** Null if empty, else a number, boolean, string, java.time value, UUID, or a list of those. */
+  /**
+   * Null if empty, else a number, boolean, string, byte array, java.time value, UUID, or a list of
+   * those.
+   */
   @Nullable Object get(int row);
 
-  /** The cell as a number without boxing, or NaN to send the caller to {@link #get}. */
-  default double quick(int row) {
-    return Double.NaN;
+  /**
+   * Writes the numbers in rows [from, to) without boxing, {@code step} apart from {@code out[at]}
+   * on. NaN sends the caller to {@link #get}.
+   */
+  default void numbers(int from, int to, double[] out, int at, int step) {
+    for (int row = from; row < to; row++) {
+      out[at + (row - from) * step] = Double.NaN;
+    }
+  }
+
+  /** As {@link #numbers} for the items of one list, which should have {@code count} of them. */
+  default void items(int row, int count, double[] out, int at) {
+    Arrays.fill(out, at, at + count, Double.NaN);
+  }
+
+  /** How the column spells numbers that it holds as text. */
+  default NumberText spelling() {
+    return NumberText.POINT_LIKELY;
   }
 }

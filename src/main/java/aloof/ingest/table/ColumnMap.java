@@ -33,7 +33,11 @@ public record ColumnMap(int id, List<Integer> features, int list, int time) {
     }
     int[] lists = lists(table);
     if (missing.size() == featureNames.size() && lists.length == 1) {
-      return new ColumnMap(id, List.of(), lists[0], time);
+      var listed = new ColumnMap(id, List.of(), lists[0], time);
+      // Beside other columns, a list may be anything, and they may be the features, misnamed.
+      if (listed.ignored(table).isEmpty() || namesFeatures(table.columns().get(lists[0]))) {
+        return listed;
+      }
     }
     throw new Refusal(
         "%s lacks the schema's %s %s%s."
@@ -41,22 +45,35 @@ public record ColumnMap(int id, List<Integer> features, int list, int time) {
                 table.name(),
                 missing.size() == 1 ? "column" : "columns",
                 names(missing),
-                lists.length > 1 ? "; --list-column names a list that holds the features" : ""));
+                missing.size() == featureNames.size()
+                    ? "; --list-column names a list that holds the features"
+                    : ""));
+  }
+
+  /** Whether a list has the name that Spark gives to a vector of features. */
+  public static boolean namesFeatures(Table.Column list) {
+    return key(list.name()).equals("features");
   }
 
   public static int[] lists(Table table) {
     List<Table.Column> columns = table.columns();
-    return IntStream.range(0, columns.size()).filter(at -> columns.get(at).list()).toArray();
+    return IntStream.range(0, columns.size())
+        .filter(at -> columns.get(at).kind() == Table.Column.Kind.LIST)
+        .toArray();
   }
 
   /** The column with this name. {@code option} is how the user can name another. */
   public static int require(Table table, String name, String option) {
-    List<String> keys = table.columns().stream().map(column -> key(column.name())).toList();
-    if (!keys.contains(key(name))) {
+    List<String> present = table.columns().stream().map(Table.Column::name).toList();
+    List<String> keys = present.stream().map(ColumnMap::key).toList();
+    // Parquet's tools show a list by the path of its items.
+    String known = keys.contains(key(name)) ? name : name.replaceFirst("\\.list\\.element$", "");
+    if (!keys.contains(key(known))) {
       throw new Refusal(
-          "%s has no column '%s'; name another with %s.".formatted(table.name(), name, option));
+          "%s has no column '%s'; name one of %s with %s."
+              .formatted(table.name(), name, names(present), option));
     }
-    return find(table, keys, name);
+    return find(table, keys, known);
   }
 
   private static int find(Table table, List<String> keys, String name) {
@@ -83,9 +100,9 @@ public record ColumnMap(int id, List<Integer> features, int list, int time) {
     SortedSet<Integer> wanted = wanted();
     List<String> ignored = new ArrayList<>();
     for (int column = 0; column < table.columns().size(); column++) {
-      String name = table.columns().get(column).name();
-      if (!wanted.contains(column) && !name.isBlank()) {
-        ignored.add(name);
+      Table.Column named = table.columns().get(column);
+      if (!wanted.contains(column) && named.kind() != Table.Column.Kind.IMPLIED) {
+        ignored.add(named.name());
       }
     }
     return ignored;

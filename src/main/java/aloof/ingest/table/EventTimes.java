@@ -1,6 +1,6 @@
 package aloof.ingest.table;
 
-import aloof.model.Refusal;
+import aloof.storage.piece.Batch;
 import java.math.BigDecimal;
 import java.time.DateTimeException;
 import java.time.Instant;
@@ -10,59 +10,53 @@ import java.time.OffsetDateTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
-import java.time.format.DateTimeFormatter;
-import java.time.format.DateTimeFormatterBuilder;
-import java.time.format.ResolverStyle;
-import java.time.temporal.ChronoField;
-import java.util.Locale;
+import java.time.temporal.Temporal;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Converts cells to epoch milliseconds. It never guesses: a wrong time expires a live record. */
 public final class EventTimes {
-  /** ISO 8601, and the other dates that can be read only one way, unlike 01/02/2024. */
-  private static final DateTimeFormatter USUAL =
-      new DateTimeFormatterBuilder()
-          .parseCaseInsensitive()
-          .appendPattern("[uuuu-MM-dd][uuuu/M/d][d.M.uuuu][d MMM uuuu][d-MMM-uuuu][MMM d, uuuu]")
-          .appendPattern("[['T'][ ]")
-          .append(DateTimeFormatter.ISO_LOCAL_TIME)
-          .appendPattern("[ ][XXX][X]['UTC']]")
-          .toFormatter(Locale.ENGLISH)
-          .withResolverStyle(ResolverStyle.STRICT);
+  /** The power of ten that turns each unit into milliseconds. */
+  private static final Map<String, Integer> UNITS =
+      Map.of("epoch-seconds", 3, "epoch-millis", 0, "epoch-micros", -3, "epoch-nanos", -6);
 
-  private static final long EARLIEST = Instant.parse("0001-01-01T00:00:00Z").toEpochMilli();
-  private static final long LATEST = Instant.parse("+10000-01-01T00:00:00Z").toEpochMilli();
+  /**
+   * A count in another unit, a date such as 20261201 or a spreadsheet's serial day falls outside
+   * these years.
+   */
+  private static final BigDecimal FIRST_COUNT = BigDecimal.valueOf(startOf(1980));
+
+  private static final BigDecimal END_OF_COUNTS = BigDecimal.valueOf(startOf(2200));
+  private static final long FIRST = startOf(1);
+  private static final long END = startOf(10_000);
+
+  /** NumPy's missing value, PostgreSQL's time after all others, and MySQL's zero date. */
+  private static final Pattern NEVER = Pattern.compile("(?i)nan|infinity|0000-00-00[ 0:.]*");
 
   private final ZoneId zone;
-  private final long millisPerUnit;
-  private final DateTimeFormatter format;
+  private final @Nullable Integer unit;
+  private final Function<String, Temporal> parser;
 
-  public EventTimes(@Nullable String pattern, ZoneId zone) {
+  public EventTimes(@Nullable String format, ZoneId zone) {
     this.zone = zone;
-    millisPerUnit = "epoch-seconds".equals(pattern) ? 1000 : "epoch-millis".equals(pattern) ? 1 : 0;
-    format = pattern == null || millisPerUnit > 0 ? USUAL : formatter(pattern);
+    unit = format == null ? null : UNITS.get(format);
+    parser = format == null || unit != null ? TimeText::parse : new TimePattern(format)::parse;
   }
 
-  private static DateTimeFormatter formatter(String pattern) {
-    try {
-      return new DateTimeFormatterBuilder()
-          .parseCaseInsensitive()
-          .appendPattern(pattern)
-          // Strict parsing needs an era to go with the customary yyyy.
-          .parseDefaulting(ChronoField.ERA, 1)
-          .toFormatter(Locale.ENGLISH)
-          .withResolverStyle(ResolverStyle.STRICT);
-    } catch (IllegalArgumentException _) {
-      throw new Refusal(
-          "The time format must be epoch-seconds, epoch-millis or a pattern such as"
-              + " 'dd.MM.yyyy HH:mm'.");
+  private static long startOf(int year) {
+    return LocalDate.of(year, 1, 1).atStartOfDay(ZoneOffset.UTC).toInstant().toEpochMilli();
+  }
+
+  /** {@link Batch#NO_TIME} for an empty cell. */
+  public long millis(@Nullable Object cell) {
+    if (cell == null || isNever(cell)) {
+      return Batch.NO_TIME;
     }
-  }
-
-  public long millis(Object cell) {
     try {
       long millis = convert(cell);
-      if (millis < EARLIEST || millis >= LATEST) {
+      if (millis < FIRST || millis >= END) {
         throw new BadCell("is not a time in the years 1 to 9999");
       }
       return millis;
@@ -71,25 +65,39 @@ public final class EventTimes {
     }
   }
 
+  private static boolean isNever(Object cell) {
+    return switch (cell) {
+      case String text -> Values.meansNothing(text) || NEVER.matcher(text).matches();
+      case Double number -> number.isNaN();
+      default ->
+          cell.equals(OffsetDateTime.MAX)
+              || cell.equals(LocalDateTime.MAX)
+              || cell.equals(LocalDate.MAX);
+    };
+  }
+
   private long convert(Object cell) {
     return switch (cell) {
-      case Instant time -> time.toEpochMilli();
-      case OffsetDateTime time -> time.toInstant().toEpochMilli();
-      case ZonedDateTime time -> time.toInstant().toEpochMilli();
+      case Instant _, OffsetDateTime _, ZonedDateTime _ ->
+          Instant.from((Temporal) cell).toEpochMilli();
+      case LocalDateTime time when zone.getRules().getValidOffsets(time).isEmpty() ->
+          throw new BadCell("is in an hour that the clocks of its zone skipped; check --time-zone");
       case LocalDateTime time -> convert(time.atZone(zone));
       case LocalDate date -> convert(date.atStartOfDay(zone));
-      case Number number when millisPerUnit > 0 -> Math.round(number.doubleValue() * millisPerUnit);
-      case String text when millisPerUnit > 0 -> convert(new BigDecimal(text));
-      case String _, Long _, Integer _ -> convert(parse(cell.toString()));
+      case Number _, String _ when unit != null ->
+          count(new BigDecimal(cell.toString().strip()).scaleByPowerOfTen(unit));
+      case String _, Long _, Integer _ -> convert(parser.apply(cell.toString().strip()));
       default -> throw notTime();
     };
   }
 
-  private Object parse(String text) {
-    Object time = format.parseBest(text, ZonedDateTime::from, LocalDateTime::from, LocalDate::from);
-    return time instanceof LocalDateTime local && text.endsWith("UTC")
-        ? local.toInstant(ZoneOffset.UTC)
-        : time;
+  private static long count(BigDecimal millis) {
+    if (millis.compareTo(FIRST_COUNT) < 0 || millis.compareTo(END_OF_COUNTS) >= 0) {
+      throw new BadCell(
+          "is not in the years 1980 to 2199; check whether --time-format should be epoch-seconds,"
+              + " epoch-millis, epoch-micros or epoch-nanos");
+    }
+    return millis.longValue();
   }
 
   private static BadCell notTime() {

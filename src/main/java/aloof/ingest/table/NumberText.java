@@ -34,7 +34,7 @@ public enum NumberText {
 
   /** The mark that this text proves, or null if it fits both or neither. */
   public static @Nullable NumberText provenBy(String text) {
-    String usual = respell(text);
+    String usual = respell(Values.withoutCurrency(text));
     boolean point = read(WITH_POINT, usual) != null;
     boolean comma = read(WITH_COMMA, usual) != null;
     return point == comma ? null : point ? POINT : COMMA;
@@ -69,7 +69,7 @@ public enum NumberText {
     if (!settled && comma != null && !comma.equals(point)) {
       throw new BadCell(
           "is ambiguous, since its mark could be a decimal or a thousands mark;"
-              + " give --decimal point or --decimal comma");
+              + " set --decimal to point or comma");
     }
     return point;
   }
@@ -111,6 +111,9 @@ public enum NumberText {
   private static String whyNot(String text) {
     if (NOT_FINITE.matcher(text).matches()) {
       return "is not a finite number";
+    }
+    if (text.matches("#[A-Z0/]+[!?]|##+")) {
+      return "is a spreadsheet's error mark, not a number";
     }
     return CharMatcher.inRange('0', '9').matchesAnyOf(text)
         ? "is not a number: it has a unit or a stray character"

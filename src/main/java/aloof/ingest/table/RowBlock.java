@@ -20,9 +20,4 @@ public interface RowBlock {
   default @Nullable Flaw flaw(int row) {
     return null;
   }
-
-  /** How the table spells numbers that it holds as text. */
-  default NumberText numberText() {
-    return NumberText.POINT_LIKELY;
-  }
 }

@@ -6,7 +6,14 @@ import java.util.stream.Stream;
 
 /** A file or a query's result: named columns, read once, in blocks of rows. */
 public interface Table extends AutoCloseable {
-  record Column(String name, boolean list) {}
+  record Column(String name, Kind kind) {
+    public enum Kind {
+      PLAIN,
+      LIST,
+      /** Not one of the table's own, such as an index or a folder's name. Used only if named. */
+      IMPLIED
+    }
+  }
 
   /** For messages. */
   String name();
@@ -21,6 +28,6 @@ public interface Table extends AutoCloseable {
 
   /** Rows in a block, so that its size hardly depends on the table's width. */
   static int blockRows(int columns) {
-    return Math.clamp(200_000 / columns, 64, 8192);
+    return Math.clamp(200_000 / Math.max(1, columns), 64, 8192);
   }
 }

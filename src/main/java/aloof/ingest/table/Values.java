@@ -1,18 +1,23 @@
 package aloof.ingest.table;
 
-import aloof.model.Limits;
-import com.google.common.primitives.Longs;
-import java.math.BigDecimal;
-import java.math.BigInteger;
-import java.nio.charset.StandardCharsets;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
 import java.time.temporal.Temporal;
-import java.util.UUID;
+import java.util.List;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** Converts a cell of any source to a feature value or an id, or throws {@link BadCell}. */
+/** Converts a cell of any source to feature values, or throws {@link BadCell}. */
 public final class Values {
-  private static final Pattern WHOLE = Pattern.compile("-?\\d+(\\.0*)?");
+  /** How databases, R and pandas spell an empty cell in their exports. */
+  private static final Pattern NOTHING = Pattern.compile("(?i)|\\\\N|NULL|NA|<NA>|#?N/A|None|NaT");
+
+  private static final Pattern CURRENCY = Pattern.compile("\\h?(\\p{Sc})\\h?");
+  private static final Pattern PRICE = Pattern.compile("[-(]?\\p{Sc}\\P{Sc}+|\\P{Sc}+\\p{Sc}[-)]?");
+  private static final Pattern LIST = Pattern.compile("(?s)\\[.*]|\\{.*}");
 
   private Values() {}
 
@@ -21,73 +26,55 @@ public final class Values {
       case null -> throw new BadCell("is empty");
       case Number number -> number.doubleValue();
       case Boolean flag -> flag ? 1 : 0;
-      case String text when text.equalsIgnoreCase("true") -> 1;
-      case String text when text.equalsIgnoreCase("false") -> 0;
-      case String text -> spelling.parse(text.strip());
+      // PostgreSQL exports booleans as t and f.
+      case String text when text.equalsIgnoreCase("true") || text.equals("t") -> 1;
+      case String text when text.equalsIgnoreCase("false") || text.equals("f") -> 0;
+      case String text when meansNothing(text) -> throw new BadCell("is empty");
+      case String text -> spelling.parse(withoutCurrency(text.strip()));
       case Temporal _ -> throw new BadCell("is a date or time, not a number");
       default -> throw new BadCell("is not a number");
     };
   }
 
-  public static long integer(@Nullable Object cell, NumberText spelling) {
-    try {
-      return switch (cell) {
-        case null -> throw new BadCell("is empty");
-        case Long _, Integer _, Short _, Byte _ -> ((Number) cell).longValue();
-        case BigInteger big -> big.longValueExact();
-        case BigDecimal big -> big.longValueExact();
-        // Larger floats may be another id, rounded.
-        case Double real when Math.abs(real) < 0x1p53 -> new BigDecimal(real).longValueExact();
-        case Float real when Math.abs(real) < 0x1p24 -> new BigDecimal(real).longValueExact();
-        case String text -> integerText(text.strip(), spelling);
-        default -> throw notInteger();
-      };
-    } catch (ArithmeticException _) {
-      throw notInteger();
-    }
+  /** The items of a list, also of one exported as text: {@code {1,2}}, [1, 2] or [1. 2.]. */
+  public static List<?> list(@Nullable Object cell) {
+    return switch (cell) {
+      case null -> throw new BadCell("is empty");
+      case List<?> list -> list;
+      case String text when LIST.matcher(text).matches() ->
+          (text.contains(",")
+                  ? Splitter.on(',').trimResults()
+                  : Splitter.on(CharMatcher.whitespace()).omitEmptyStrings())
+              .splitToList(text.substring(1, text.length() - 1));
+      default -> throw new BadCell("is not a list");
+    };
   }
 
-  private static long integerText(String text, NumberText spelling) {
-    Long plain = Longs.tryParse(text);
-    if (plain != null) {
-      return plain;
-    }
-    String number;
+  public static List<?> itemsOrNone(@Nullable Object cell) {
     try {
-      number = spelling.plain(text);
+      return list(cell);
     } catch (BadCell _) {
-      throw notInteger();
+      return List.of();
     }
-    // A spreadsheet's 1.23457E+15 has lost its last digits.
-    if (!WHOLE.matcher(number).matches()) {
-      throw notInteger();
-    }
-    return new BigDecimal(number).longValueExact();
   }
 
-  private static BadCell notInteger() {
-    return new BadCell("is not a whole number that fits 64 signed bits");
+  /** Impala and MySQL keep text in binary columns, and others keep UUIDs and digests there. */
+  public static Object textOrBytes(byte[] bytes) {
+    String text = new String(bytes, UTF_8);
+    return text.chars().anyMatch(c -> c < ' ' || c == '\ufffd') ? bytes : text;
   }
 
-  public static byte[] textId(@Nullable Object cell) {
-    String text =
-        switch (cell) {
-          case null -> "";
-          case String _, UUID _, Long _, Integer _, Short _, BigInteger _ -> cell.toString();
-          case BigDecimal big -> big.toPlainString();
-          default -> throw new BadCell("is neither text nor a whole number");
-        };
-    if (text.isEmpty()) {
-      throw new BadCell("is empty");
-    }
-    // Decoders put this in place of bad bytes, which would merge distinct ids.
-    if (text.indexOf('\ufffd') >= 0) {
-      throw new BadCell("is not valid text; save the file as UTF-8 or give --encoding");
-    }
-    byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
-    if (bytes.length > Limits.MAX_ID_BYTES) {
-      throw new BadCell("is longer than the 64 bytes that an id may have");
-    }
-    return bytes;
+  static boolean meansNothing(String text) {
+    return NOTHING.matcher(text.strip()).matches();
+  }
+
+  /** The sign of the currency in a cell such as $1,200.00, or null. */
+  public static @Nullable String currency(@Nullable Object cell) {
+    Matcher sign = CURRENCY.matcher(cell instanceof String text ? text : "");
+    return sign.find() ? sign.group(1) : null;
+  }
+
+  static String withoutCurrency(String text) {
+    return PRICE.matcher(text).matches() ? CURRENCY.matcher(text).replaceFirst("") : text;
   }
 }

@@ -1,0 +1,92 @@
+package aloof.ingest;
+
+import aloof.ingest.table.Ids;
+import aloof.model.Refusal;
+import aloof.storage.piece.Batch;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** What no single cell shows to be wrong, but a whole column may. */
+final class Doubts {
+  private static final Pattern TOTALS = Pattern.compile("(?i)((grand )?totals?|sum):?");
+  private static final long JANUARY_1970 = Duration.ofDays(31).toMillis();
+
+  private final Map<String, String> currencies = new HashMap<>();
+  private long textIds;
+  private long changedIds;
+  private String lastId = "";
+  private long untimed;
+  private long atEpoch;
+  private boolean instants;
+
+  void addTextId(String id) {
+    textIds++;
+    changedIds += Ids.looksChanged(id) ? 1 : 0;
+    lastId = id;
+  }
+
+  void addTime(@Nullable Object cell, long millis) {
+    untimed += millis == Batch.NO_TIME ? 1 : 0;
+    atEpoch += millis >= 0 && millis < JANUARY_1970 ? 1 : 0;
+    instants |= cell instanceof Instant || cell instanceof OffsetDateTime;
+  }
+
+  void addCurrency(String column, String sign) {
+    if (!currencies.computeIfAbsent(column, _ -> sign).equals(sign)) {
+      throw new Refusal("The column '" + column + "' has amounts in more than one currency.");
+    }
+  }
+
+  void add(Doubts later) {
+    later.currencies.forEach(this::addCurrency);
+    textIds += later.textIds;
+    changedIds += later.changedIds;
+    lastId = later.textIds > 0 ? later.lastId : lastId;
+    untimed += later.untimed;
+    atEpoch += later.atEpoch;
+    instants |= later.instants;
+  }
+
+  /** Whether some times had a type that fixes their zone. */
+  boolean sawInstants() {
+    return instants;
+  }
+
+  /** The warnings about one table's ids. An export changes a whole column, and that is refused. */
+  List<String> judgeIds(String table) {
+    String changed =
+        "padded with spaces or spelled like 101.0, and so are not the same ids as without";
+    if (2 * changedIds > textIds) {
+      throw new Refusal(
+          "%s: most ids are %s. Export them as plain text, or give --verbatim-ids if they are right."
+              .formatted(table, changed));
+    }
+    // With text ids, a spreadsheet's line of sums passes for a record, and would lead the list.
+    if (TOTALS.matcher(lastId).matches()) {
+      throw new Refusal(
+          table
+              + " ends in a line of totals. Remove it, or give --verbatim-ids if it is a record.");
+    }
+    return changedIds == 0
+        ? List.of()
+        : List.of("%s of the ids in %s are %s.".formatted(changedIds, table, changed));
+  }
+
+  List<String> judgeTimes() {
+    List<String> warnings = new ArrayList<>();
+    if (untimed > 0) {
+      warnings.add(untimed + " of the rows have no event time and will never expire.");
+    }
+    if (atEpoch > 0) {
+      warnings.add(atEpoch + " of the rows are dated January 1970, as if counted in a wrong unit.");
+    }
+    return warnings;
+  }
+}

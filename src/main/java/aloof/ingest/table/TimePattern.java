@@ -1,0 +1,93 @@
+package aloof.ingest.table;
+
+import aloof.model.Refusal;
+import java.time.LocalDate;
+import java.time.LocalTime;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.time.ZonedDateTime;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
+import java.time.format.ResolverStyle;
+import java.time.temporal.ChronoField;
+import java.time.temporal.Temporal;
+import java.time.temporal.TemporalAccessor;
+import java.time.temporal.TemporalQueries;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/** Reads times by the user's pattern, and refuses where the library would drop part of the text. */
+final class TimePattern {
+  private static final Pattern QUOTED = Pattern.compile("'[^']*'");
+  private static final Pattern UTC = Pattern.compile("(?i).*(\\d\\h?Z|UTC|GMT)");
+
+  /** Each is in use in several zones. */
+  private static final Pattern SHARED_NAMES = Pattern.compile("(?i).*\\b[ABCGIS]ST\\b.*");
+
+  private static final DateTimeFormatter ZONE_NAME =
+      DateTimeFormatter.ofPattern("z", Locale.ENGLISH);
+  private static final Pattern ABBREVIATION = Pattern.compile("\\b(?!GMT)[A-Z]{2,3}T\\b");
+  private static final List<ChronoField> TIME_FIELDS =
+      Stream.of(ChronoField.values()).filter(ChronoField::isTimeBased).toList();
+
+  private final DateTimeFormatter format;
+  private final boolean namesZones;
+
+  TimePattern(String pattern) {
+    String letters = QUOTED.matcher(pattern).replaceAll("");
+    if (letters.matches(".*[hK].*") && !letters.matches(".*[aB].*")) {
+      throw new Refusal(
+          "In --time-format, hh is a 12-hour clock and needs an a for AM or PM; HH is 0 to 23.");
+    }
+    if (pattern.matches(".*[-+]\\d.*")) {
+      throw new Refusal("In --time-format, write XXX for an offset, or it would be ignored.");
+    }
+    namesZones = letters.matches(".*[zv].*");
+    try {
+      format =
+          new DateTimeFormatterBuilder()
+              .parseCaseInsensitive()
+              .appendPattern(pattern)
+              // Strict parsing needs an era to go with the customary yyyy.
+              .parseDefaulting(ChronoField.ERA, 1)
+              .toFormatter(Locale.ENGLISH)
+              .withResolverStyle(ResolverStyle.STRICT);
+    } catch (IllegalArgumentException _) {
+      throw new Refusal(
+          "--time-format takes epoch-seconds, epoch-millis, epoch-micros, epoch-nanos or a pattern"
+              + " such as 'dd.MM.yyyy HH:mm'.");
+    }
+  }
+
+  Temporal parse(String text) {
+    TemporalAccessor fields = format.parse(text);
+    LocalDate date = LocalDate.from(fields);
+    LocalTime time = fields.query(TemporalQueries.localTime());
+    if (time == null && TIME_FIELDS.stream().anyMatch(fields::isSupported)) {
+      throw new BadCell("has a time of day that --time-format reads only in part; it is HH:mm:ss");
+    }
+    ZoneId zone = fields.query(TemporalQueries.offset());
+    if (zone == null) {
+      zone = UTC.matcher(text).matches() ? ZoneOffset.UTC : fields.query(TemporalQueries.zoneId());
+    }
+    if (zone == null) {
+      return time == null ? date : date.atTime(time);
+    }
+    ZonedDateTime zoned = time == null ? date.atStartOfDay(zone) : date.atTime(time).atZone(zone);
+    return namesZones && !(zone instanceof ZoneOffset) && ABBREVIATION.matcher(text).find()
+        ? named(zoned, text)
+        : zoned;
+  }
+
+  /** The library takes EST for New York, even in July. */
+  private static ZonedDateTime named(ZonedDateTime time, String text) {
+    return Stream.of(time, time.withLaterOffsetAtOverlap())
+        .filter(
+            choice ->
+                text.contains(ZONE_NAME.format(choice)) && !SHARED_NAMES.matcher(text).matches())
+        .findFirst()
+        .orElseThrow(TimeText::unclearZone);
+  }
+}

@@ -1,0 +1,98 @@
+package aloof.ingest;
+
+import static aloof.ingest.Scanned.AB;
+import static aloof.ingest.Scanned.assertRefused;
+import static aloof.ingest.Scanned.options;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import aloof.storage.piece.Batch;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Every data file under a folder is loaded, or refuses the load. */
+class FoldersTest {
+  private static final String ROW = "id,a,b\n1,1,1\n";
+
+  @TempDir Path dir;
+
+  private Path write(String name, String text) throws IOException {
+    Path file = dir.resolve(name);
+    Files.createDirectories(file.getParent());
+    return Files.writeString(file, text);
+  }
+
+  @Test
+  void dataIsReadInNameOrderWhateverItsNameAndBookkeepingIsNot() throws IOException {
+    Files.createDirectories(dir.resolve("_day=2"));
+    assertRefused("holds no Parquet or CSV", () -> Scanned.of(AB, dir));
+    write("_day=2/000000_0", "b,a,id\n2,1,1\n");
+    write("a.txt", "id,a,b\n2,1,2\n");
+    write("b.dat", "id,a,b\n3,1,2\n");
+    write("part-00000.csv", "");
+    for (String other : List.of("_SUCCESS", ".a.txt.crc", "_metadata", "._a.txt", "README.md")) {
+      write(other, "not data");
+    }
+    Scanned scanned = Scanned.of(AB, dir);
+    assertEquals(List.of("1:[1.0, 2.0]", "2:[1.0, 2.0]", "3:[1.0, 2.0]"), scanned.rows);
+    assertEquals(1, scanned.notes.size());
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "b.json, is not Parquet",
+    "_late.csv, hidden",
+    ".old/b.csv, hidden",
+    "b.csv.part, not finished",
+    "_temporary/0/b.csv, not finished",
+    "delta_0000002_0000002_0000/bucket_00000, transactional Hive"
+  })
+  void whatMayHoldRowsIsNeverPassedOver(String name, String cause) throws IOException {
+    write("a.csv", ROW);
+    write(name, "something");
+    assertRefused(cause, () -> Scanned.of(AB, dir));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "_delta_log/0.json, Delta",
+    ".hoodie/hoodie.properties, Hudi",
+    "metadata/v2.metadata.json, Iceberg",
+    "metadata/00001-5f0c2f0e-aa.gz.metadata.json, Iceberg",
+    "_spark_metadata/0, Spark streaming",
+    "schema/schema-0, Paimon"
+  })
+  void aLakeTableIsRefusedWhicheverPartIsNamed(String marker, String kind) throws IOException {
+    write("table/" + marker, "");
+    Path file = write("table/data/d=1/part-0.csv", ROW);
+    Path link = Files.createSymbolicLink(dir.resolve("link"), file.getParent());
+    Path links = Files.createDirectory(dir.resolve("links"));
+    Files.createSymbolicLink(links.resolve("day"), file.getParent());
+    for (Path part : List.of(dir, dir.resolve("table"), file.getParent(), file, link, links)) {
+      assertRefused(kind + " table", () -> Scanned.of(AB, part));
+    }
+  }
+
+  @Test
+  void aLinkToItsOwnFolderIsRefused() throws IOException {
+    Files.createSymbolicLink(dir.resolve("loop"), dir);
+    assertRefused("link", () -> Scanned.of(AB, dir));
+  }
+
+  @Test
+  void columnsMayLieInFolderNames() throws IOException {
+    write("at=2026-12-01 09%3A30%3A00+01/b=1.234/x.csv", "id;a\n1;0,5\n");
+    write("at=__HIVE_DEFAULT_PARTITION__/b=9/x.csv", "id,a,b\n2,1,2\n");
+    Scanned scanned = Scanned.of(AB, dir, options("timeColumn", "at"));
+    assertEquals(List.of("1:[0.5, 1.234]", "2:[1.0, 2.0]"), scanned.rows);
+    assertEquals(
+        List.of(Instant.parse("2026-12-01T08:30:00Z").toEpochMilli(), Batch.NO_TIME),
+        scanned.times);
+  }
+}
