@@ -14,23 +14,9 @@ import java.util.function.Supplier;
 
 /** What needs no login: the page's files, which hold no data, and the API's description. */
 final class Pages {
-  private static final String UPLOT = "/META-INF/resources/webjars/uplot/1.6.30/dist/";
-  private static final List<String> FILES =
-      List.of(
-          "style.css",
-          "icon.svg",
-          "app.js",
-          "api.js",
-          "dom.js",
-          "format.js",
-          "chart.js",
-          "list.js",
-          "banner.js",
-          "record.js",
-          "runs.js",
-          "loads.js",
-          "privacy.js",
-          "access.js");
+  /** What src/main/page/build.xml makes, beside index.html. */
+  private static final List<String> FILES = List.of("main.js", "main.css", "icon.svg");
+
   private static final Map<String, String> TYPES =
       Map.of(
           "html", "text/html; charset=utf-8",
@@ -44,8 +30,6 @@ final class Pages {
     serve(routing, "/openapi.json", () -> Reply.json(openApi.get()));
     serve(routing, "/", () -> file("page/index.html"));
     FILES.forEach(name -> serve(routing, "/" + name, () -> file("page/" + name)));
-    serve(routing, "/uplot.js", () -> file(UPLOT + "uPlot.esm.js"));
-    serve(routing, "/uplot.css", () -> file(UPLOT + "uPlot.min.css"));
     routing.any(
         (request, response) ->
             Reply.error(Status.NOT_FOUND_404, "There is no such page.").send(request, response));
@@ -62,7 +46,7 @@ final class Pages {
     return Reply.of(TYPES.getOrDefault(Files.getFileExtension(name), "text/plain"), resource(name));
   }
 
-  static byte[] resource(String name) {
+  private static byte[] resource(String name) {
     try {
       return Resources.toByteArray(Resources.getResource(Pages.class, name));
     } catch (IOException e) {

@@ -8,6 +8,7 @@ import static aloof.web.StaffRole.ANALYST;
 import aloof.gateway.Gateway;
 import aloof.ledger.RunJson.Run;
 import aloof.model.Entry;
+import aloof.model.PastedId;
 import aloof.model.RecordId;
 import aloof.proto.Explanation;
 import aloof.web.Comparison.Line;
@@ -159,7 +160,18 @@ record ReviewApi(Gateway gateway, Runs runs, Reviews reviews, AccessRecorder rec
 
   private OwnRecord ownRecord(Call call) {
     Compared list = compared(call);
-    RecordId id = gateway.schema().parseId(call.id());
+    for (RecordId id : PastedId.readings(call.id(), gateway.schema())) {
+      Optional<OwnRecord> found = ownRecord(list, id);
+      if (found.isPresent()) {
+        return found.get();
+      }
+    }
+    throw Problem.notFound(
+        "%s had no record with this id in snapshot %d."
+            .formatted(gateway.bank(), list.run().getQuestion().getSnapshot()));
+  }
+
+  private Optional<OwnRecord> ownRecord(Compared list, RecordId id) {
     // Only listed records have a pooled score: computing another's would disclose it.
     Line line =
         list.lines().stream()
@@ -173,15 +185,14 @@ record ReviewApi(Gateway gateway, Runs runs, Reviews reviews, AccessRecorder rec
     }
     Explanation explanation = found.byId().get(id);
     if (found.ready() && explanation == null && line.change() == null) {
-      throw Problem.notFound(
-          "%s had no record with this id in snapshot %d."
-              .formatted(gateway.bank(), list.run().getQuestion().getSnapshot()));
+      return Optional.empty();
     }
-    return new OwnRecord(
-        reviews.row(line, found),
-        list.cutoff(),
-        found.state(),
-        found.reason(),
-        explanation == null ? null : Row.features(gateway.schema(), explanation));
+    return Optional.of(
+        new OwnRecord(
+            reviews.row(line, found),
+            list.cutoff(),
+            found.state(),
+            found.reason(),
+            explanation == null ? null : Row.features(gateway.schema(), explanation)));
   }
 }

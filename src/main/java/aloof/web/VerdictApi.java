@@ -4,6 +4,7 @@ import static aloof.web.StaffRole.ANALYST;
 
 import aloof.gateway.Gateway;
 import aloof.ledger.Stored;
+import aloof.model.PastedId;
 import aloof.model.RecordId;
 import aloof.model.Refusal;
 import aloof.proto.StoredVerdict;
@@ -40,6 +41,12 @@ record VerdictApi(Gateway gateway, WebState state, Scheduler scheduler) {
   private static final Parameter NEWEST =
       Parameter.optional("newestFirst", "boolean", "Order by time instead of by id.");
 
+  private static final Parameter PASTED =
+      Parameter.optional(
+          "pasted",
+          "boolean",
+          "The id may have spaces, quotes or an export's apostrophe around it.");
+
   record VerdictRequest(
       Verdict.Kind verdict,
       @JsonPropertyDescription("Up to 1,000 characters.") @Nullable String note) {}
@@ -67,7 +74,7 @@ record VerdictApi(Gateway gateway, WebState state, Scheduler scheduler) {
             .query(KIND, NEWEST, Route.OFFSET, Route.LIMIT)
             .answers(Marks.class, this::list),
         Route.of("GET /v1/verdicts/record", "Gives a record's verdict and its history.", ANALYST)
-            .query(Route.ID, Route.OFFSET, Route.LIMIT)
+            .query(Route.ID, PASTED, Route.OFFSET, Route.LIMIT)
             .answers(VerdictHistory.class, this::history),
         Route.of("PUT /v1/verdicts", "Sets the verdict on a record.", ANALYST)
             .query(Route.ID, BANK, REPLACES)
@@ -90,7 +97,15 @@ record VerdictApi(Gateway gateway, WebState state, Scheduler scheduler) {
   }
 
   private VerdictHistory history(Call call) {
-    RecordId id = gateway.schema().parseId(call.id());
+    List<RecordId> readings =
+        call.flag(PASTED)
+            ? PastedId.readings(call.id(), gateway.schema())
+            : List.of(gateway.schema().parseId(call.id()));
+    RecordId id =
+        readings.stream()
+            .filter(each -> !state.verdicts.history(each).isEmpty())
+            .findFirst()
+            .orElse(readings.getLast());
     List<StoredVerdict> history = state.verdicts.history(id);
     return new VerdictHistory(
         gateway.schema().format(id),

@@ -1,5 +1,7 @@
 package aloof.web;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -17,6 +19,7 @@ import org.openqa.selenium.WebElement;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
 import org.openqa.selenium.chrome.ChromeOptions;
+import org.openqa.selenium.interactions.Actions;
 import org.openqa.selenium.logging.LogEntry;
 import org.openqa.selenium.logging.LogType;
 import org.openqa.selenium.support.ui.Select;
@@ -61,6 +64,69 @@ final class Browser implements AutoCloseable {
         Map.of("width", width, "height", height, "deviceScaleFactor", 1, "mobile", false));
   }
 
+  /** Adds this much to every request. */
+  void delay(Duration latency) {
+    driver.executeCdpCommand("Network.enable", Map.of());
+    driver.executeCdpCommand(
+        "Network.emulateNetworkConditions",
+        Map.of(
+            "offline",
+            false,
+            "latency",
+            latency.toMillis(),
+            "downloadThroughput",
+            -1,
+            "uploadThroughput",
+            -1));
+  }
+
+  /** Fails the requests whose addresses match, in place of those blocked before. */
+  void block(String... patterns) {
+    driver.executeCdpCommand("Network.enable", Map.of());
+    driver.executeCdpCommand("Network.setBlockedURLs", Map.of("urls", List.of(patterns)));
+  }
+
+  /** The next POST is carried out, and the page never hears of it. */
+  void loseNextAnswer() {
+    driver.executeScript(
+        """
+      const open = XMLHttpRequest.prototype.open;
+      XMLHttpRequest.prototype.open = function (method, address) {
+        if (method === 'POST') {
+          XMLHttpRequest.prototype.open = open;
+          this.addEventListener('readystatechange', () => this.readyState === 2 && this.abort());
+        }
+        open.call(this, method, address);
+      };
+      """);
+  }
+
+  /** Sends keys to whatever has the focus. */
+  void press(CharSequence... keys) {
+    new Actions(driver).sendKeys(keys).perform();
+  }
+
+  /** Waits until all of an element is on the screen, and nothing covers it. */
+  void sees(String css) {
+    String script =
+        """
+      const box = arguments[0].getBoundingClientRect();
+      return [box.top + 2, box.bottom - 2].every(
+          y => arguments[0].contains(document.elementFromPoint(box.left + box.width / 2, y)));
+      """;
+    until(
+        css,
+        found -> !found.isEmpty() && driver.executeScript(script, found.getFirst()).equals(true));
+  }
+
+  void holds(String css, String value) {
+    until(css, found -> !found.isEmpty() && value.equals(found.getFirst().getDomProperty("value")));
+  }
+
+  void confirm() {
+    driver.switchTo().alert().accept();
+  }
+
   void prefer(String colors) {
     driver.executeCdpCommand(
         "Emulation.setEmulatedMedia",
@@ -74,7 +140,8 @@ final class Browser implements AutoCloseable {
   }
 
   private void until(String css, Predicate<List<WebElement>> condition) {
-    new WebDriverWait(driver, Duration.ofMinutes(2), Duration.ofMillis(50))
+    new WebDriverWait(
+            driver, Duration.ofSeconds(Integer.getInteger("patience", 120)), Duration.ofMillis(50))
         .ignoring(StaleElementReferenceException.class, ElementNotInteractableException.class)
         .withMessage(() -> css + " on a page that says: " + texts("body"))
         .until(_ -> condition.test(driver.findElements(By.cssSelector(css))));
@@ -137,24 +204,38 @@ final class Browser implements AutoCloseable {
   }
 
   /** Script errors and breaches of the content security policy. A refused request is neither. */
-  List<String> errors() {
+  private List<String> errors() {
     return driver.manage().logs().get(LogType.BROWSER).getAll().stream()
         .map(LogEntry::getMessage)
         .filter(message -> !message.contains("Failed to load resource"))
         .toList();
   }
 
-  /** Controls that a screen reader could not name. */
-  List<String> unnamedControls() {
-    return driver.findElements(By.cssSelector("input, select, textarea, [role=img]")).stream()
-        .filter(control -> control.isDisplayed() && control.getAccessibleName().isBlank())
-        .map(control -> control.getDomProperty("outerHTML"))
-        .toList();
+  /** What axe-core finds against WCAG 2.1 A and AA. */
+  private List<?> barriers() throws IOException {
+    driver.executeScript(
+        Files.readString(NodeTools.folder().resolve("node_modules/axe-core/axe.min.js")));
+    return (List<?>)
+        driver.executeAsyncScript(
+            """
+      axe.run({runOnly: ['wcag2a', 'wcag2aa', 'wcag21a', 'wcag21aa'], preload: false}).then(({violations}) =>
+          arguments[0](violations.map(each => each.id + ' ' + each.nodes[0].html)));
+      """);
+  }
+
+  void checkSound() throws IOException {
+    assertEquals(List.of(), errors());
+    assertEquals(List.of(), texts("main img, main script, main b"), "text became markup");
+    assertEquals(List.of(), barriers());
+    assertEquals(
+        false,
+        driver.executeScript("return document.documentElement.scrollWidth > innerWidth"),
+        "the page scrolls sideways");
   }
 
   void screenshot(String name) {
     try {
-      driver.executeScript("scrollTo(0, 0)");
+
       Files.write(
           Files.createDirectories(SCREENSHOTS).resolve(name + ".png"),
           driver.getScreenshotAs(OutputType.BYTES));

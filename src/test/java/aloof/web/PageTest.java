@@ -4,6 +4,7 @@ import static aloof.web.Cards.FORMULA;
 import static aloof.web.Cards.LONG;
 import static aloof.web.Cards.MARKUP;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import aloof.testing.Eventually;
@@ -11,6 +12,8 @@ import aloof.testing.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -26,6 +29,7 @@ import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
+import org.openqa.selenium.WebElement;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -37,7 +41,7 @@ class PageTest {
   private static final int BANKS = Integer.getInteger("banks", 3);
   private static final int TOP = Integer.getInteger("top", 120);
   private static final int ROWS = 5000;
-  private static final String IDS = "#rows tbody td:nth-child(3)";
+  private static final String IDS = "#rows td.ids .id";
   private static final String NOTE = "<script>alert(1)</script> <b>stolen</b> & \"used\"";
 
   @TempDir static Path folder;
@@ -63,10 +67,8 @@ class PageTest {
   }
 
   @AfterEach
-  void thePageIsSoundAndEveryControlHasAName() {
-    assertEquals(List.of(), browser.errors());
-    assertEquals(List.of(), browser.unnamedControls());
-    assertEquals(List.of(), browser.texts("main img, main script, main b"), "text became markup");
+  void thePageIsSound() throws IOException {
+    browser.checkSound();
   }
 
   private static String bank(int number) {
@@ -96,7 +98,7 @@ class PageTest {
   }
 
   private static List<String> page(List<String> ids, int page) {
-    return ids.stream().skip(50L * page).limit(50).toList();
+    return ids.stream().skip(100L * page).limit(100).toList();
   }
 
   private static boolean own(JsonNode row) {
@@ -108,11 +110,11 @@ class PageTest {
   void signingInTakesAValidTokenAndShowsOnlyThatRolesSections() {
     browser.driver.get(admin.origin());
     browser.type("#token", Tokens.generate(), Keys.ENTER);
-    browser.shows("#login-outcome", "valid token");
+    browser.shows("#sign-in", "valid token");
     browser.screenshot("sign-in");
     browser.type("#token", analyst.token(), Keys.ENTER);
     browser.shows("h1", "No committed list yet");
-    browser.lists("nav a", List.of("List", "Runs"));
+    browser.lists("nav a", List.of("List", "Verdicts", "Outcomes", "Runs"));
     assertTrue(
         admin.as("").get("/").header("Content-Security-Policy").contains("default-src 'none'"));
   }
@@ -122,13 +124,29 @@ class PageTest {
   void theLoaderUploadsAFile() throws IOException {
     own = Cards.ordinary(1, ROWS);
     own.put("T-refunded", Cards.paying(9000));
-    Path file = Files.writeString(folder.resolve("cards.csv"), Cards.csv(own));
+    Path file = Files.writeString(folder.resolve("cards.csv"), "id\n");
     browser.signIn(admin.issue("loader", "loader"), "loader");
-    assertEquals(admin.origin() + "/", browser.driver.getCurrentUrl());
+    assertFalse(browser.driver.getCurrentUrl().contains("aloof_"));
     browser.click("nav a", "Loads");
     browser.type("#file", file.toString());
+    browser.type("#timeFormat", "epoch-seconds");
     browser.click("#load");
-    browser.shows("#upload-outcome", "Stored 5,001 rows");
+    browser.shows("#upload-outcome", "“Time format”", "need “Time column”");
+    browser.type("#timeFormat", "");
+
+    // The file is mended after it was chosen.
+    Files.writeString(file, Cards.csv(own));
+    Files.setLastModifiedTime(file, FileTime.fromMillis(0));
+    browser.click("#load");
+    browser.shows("#upload-outcome", "has changed since you chose it");
+    browser.type("#file", file.toString());
+    browser.delay(Duration.ofSeconds(2));
+    browser.click("#load");
+    browser.lists("#upload :disabled #check", List.of("Check only"));
+    browser.delay(Duration.ZERO);
+    browser.click("nav a", "Runs");
+    browser.click("nav a", "Loads");
+    browser.shows("#upload-outcome", "cards.csv: Stored 5,001 rows");
     browser.shows("#loads tbody", "5,001");
     browser.screenshot("loads");
   }
@@ -138,6 +156,13 @@ class PageTest {
   void theAnalystsMorning() throws IOException {
     loadOtherBanks(100, ROWS);
     JsonNode before = night();
+    browser.signIn(analyst, "analyst");
+    browser.click("#change-new");
+    browser.lists(IDS, page(ids(before, PageTest::own), 0));
+    browser.type("#find-id", " 'T-refunded ", Keys.ENTER);
+    browser.click("#verdict-benign");
+    browser.shows("#saved", "Benign", "T-refunded");
+
     Map<String, double[]> arrivals = Cards.ordinary(2, ROWS / 10);
     arrivals.put(LONG, new double[] {7450, 3, 4100, 11, 0.85, 12});
     Cards.load(cluster, "bank-01", arrivals);
@@ -156,16 +181,20 @@ class PageTest {
         " old",
         BANKS + " of " + BANKS + " banks",
         "Snapshot " + before.path("snapshot"));
+    browser.lists(IDS, page(ids(list, PageTest::own), 0));
+    browser.shows(".plot canvas");
+    browser.screenshot("list");
+    browser.choose("#filter-bank", "*");
     browser.lists(IDS, page(ids(list, _ -> true), 0));
-    browser.shows("#plot canvas");
-    browser.click("#next");
+    browser.screenshot("all-banks");
+    browser.click("#rows .next");
     browser.lists(IDS, page(ids(list, _ -> true), 1));
 
     // Another bank's rows show no more than it agreed to share.
     browser.choose("#filter-bank", "bank-02");
     browser.lists(IDS, page(ids(list, row -> row.path("bank").asString().equals("bank-02")), 0));
-    assertEquals(List.of(), browser.texts("#rows td button"));
-    assertEquals("", String.join("", browser.texts("#rows td:nth-child(n+6)")));
+    assertEquals(List.of(), browser.texts("#rows td a"));
+    browser.lists("#rows th", List.of("Rank", "Id", "Score", "Change"));
 
     // She filters to her bank and hides what she saw yesterday.
     browser.choose("#filter-bank", "bank-01");
@@ -173,22 +202,21 @@ class PageTest {
     List<String> yesterday = ids(before, PageTest::own);
     browser.click("#change-dropped");
     browser.lists(IDS, yesterday.stream().filter(id -> !today.contains(id)).toList());
-    browser.click("#rows button", "T-refunded");
+    browser.click("#rows a", "T-refunded");
     browser.shows("#record", "Dropped", "no longer stored");
     browser.click("#change-new");
     List<String> fresh = today.stream().filter(id -> !yesterday.contains(id)).toList();
     browser.lists(IDS, fresh);
 
     // She opens a record, sees why it stands out, and marks it.
-    browser.click("#rows button", LONG);
+    browser.click("#rows a", LONG);
     String ownScore = String.format(Locale.ROOT, "%,.2f", Cards.score(LONG, own, 50));
     browser.shows("#record", LONG, "Pooled score", ownScore, "amount", "7450", "km_from_home");
     browser.click("#values summary");
     browser.lists("#values tbody td:first-child", Cards.NAMES);
-    browser.click("#verdict-fraud");
     browser.type("#note", "Card reported stolen at 06:40. Case 2291.");
-    browser.click("#save-verdict");
-    browser.shows("#verdict-outcome", "Fraud, saved by analyst");
+    browser.click("#verdict-fraud");
+    browser.shows("#verdict .byline", "Fraud", "by analyst");
     browser.choose("#filter-verdict", "none");
     browser.lists(IDS, fresh.stream().filter(id -> !id.equals(LONG)).toList());
 
@@ -209,100 +237,188 @@ class PageTest {
     browser.shows("#record", "Not on this list", "pooling can only lower");
 
     browser.choose("#filter-verdict", "");
-    browser.choose("#filter-bank", "");
     browser.click("#change-listed");
-    browser.lists(IDS, page(ids(list, _ -> true), 0));
+    for (int judged = 1; judged < Math.min(9, today.size()); judged++) {
+      analyst
+          .send(
+              "PUT",
+              "/v1/verdicts" + Http.id(today.get(judged)),
+              Map.of("verdict", judged % 3 == 0 ? "fraud" : "benign"))
+          .ok();
+    }
+    browser.click("#rows a", LONG);
     browser.driver.navigate().refresh();
-    browser.click("#rows button", LONG);
-    browser.shows("#record", "What drives the score", "Fraud, saved by analyst");
+    browser.shows("#record", "Driven by", "by analyst", "All 6 values", "History");
     browser.shows("#rows", ownScore);
+    browser.resize(1440, 860);
     browser.screenshot("morning");
+    browser.checkSound();
     browser.prefer("dark");
     browser.screenshot("morning-dark");
+    browser.checkSound();
     browser.prefer("light");
-    browser.resize(420, 1000);
-    Eventually.holds(
-        "a phone needs no sideways scrolling",
-        () ->
-            (Long) browser.driver.executeScript("return document.documentElement.scrollWidth")
-                <= 420);
-    browser.screenshot("morning-phone");
+    for (int width : List.of(1100, 900, 700, 400)) {
+      browser.resize(width, 700);
+      browser.sees("#record h2");
+      browser.sees("#verdict-fraud");
+      browser.screenshot("morning-" + width);
+      browser.checkSound();
+    }
+    browser.click("#close");
+    browser.screenshot("list-400");
+    browser.checkSound();
     browser.resize(1440, 1000);
+
+    browser.click("nav a", "Outcomes");
+    browser.shows("#outcomes", "Over the last 2 nights", "30% of those judged");
+    browser.shows("#by-night tbody tr:first-child", "33%");
+    browser.shows("#by-rank tbody tr:first-child", "1–" + TOP / 10, "%");
+    browser.screenshot("outcomes");
   }
 
   @Test
   @Order(4)
   void markupInIdsNamesAndNotesStaysText() {
+    browser.click("nav a", "List");
+    browser.shows("#headline", "Latest list");
     var odd = Map.of(MARKUP, Cards.paying(900_000), FORMULA, Cards.paying(400_000));
     Cards.load(cluster, "bank-01", odd);
     String run = night().path("run").asString();
-    browser.shows("#notices", "Run " + run + " is newer than this list");
+    browser.shows("#notices", "The latest list is that of run " + run);
     browser.signIn(admin.issue("<b>Eve</b>", "analyst"), "<b>Eve</b>");
-    browser.click("#rows button", MARKUP);
+    browser.click("#rows a", MARKUP);
     browser.shows("#record h2", MARKUP);
-    browser.click("#verdict-bad-data");
     browser.type("#note", NOTE);
-    browser.click("#save-verdict");
-    browser.shows("#verdict-outcome", "Bad data, saved by <b>Eve</b>");
+    browser.click("#verdict-bad-data");
+    browser.shows("#verdict .byline", "Bad data", "by <b>Eve</b>");
     browser.driver.navigate().refresh();
-    browser.click("#rows button", MARKUP);
-    browser.shows("#verdict-outcome", "<b>Eve</b>");
-    assertEquals(NOTE, browser.driver.findElement(By.id("note")).getDomProperty("value"));
+    browser.shows("#verdict .byline", "<b>Eve</b>");
+    browser.holds("#note", NOTE);
     browser.screenshot("markup");
   }
 
   @Test
   @Order(5)
+  void aDeletedRecordsVerdictIsFoundRemovedRestoredAndErased() {
+    browser.signIn(analyst, "analyst");
+    browser.type("#find-id", "never-loaded", Keys.ENTER);
+    browser.shows("#find", "had no record with this id");
+    browser.type("#find-id", "T-refunded ", Keys.ENTER);
+    browser.shows("#record", "had no record with this id", "Benign");
+    browser.click("nav a", "Verdicts");
+    browser.click("#verdicts a", "T-refunded");
+    browser.shows("#verdict .byline", "Benign");
+    browser.type("#note", "Refund of a sofa", Keys.ENTER);
+    browser.shows("#verdicts", "Refund of a sofa");
+    browser.click("#remove-verdict");
+    browser.shows("#verdict .byline", "No verdict");
+    browser.click("#undo");
+    browser.shows("#verdicts", "Refund of a sofa");
+    browser.click("#history summary");
+    browser.lists("#history .chip", List.of("Benign", "Removed", "Benign", "Benign"));
+    browser.screenshot("verdicts");
+    browser.click("#erase");
+    browser.confirm();
+    browser.shows("#history", "Note erased");
+    assertFalse(analyst.get("/v1/verdicts/record?id=T-refunded").text().contains("sofa"));
+  }
+
+  @Test
+  @Order(6)
   void thePrivacyOfficerAsksWhatLeftAndSetsTheCap() throws IOException {
     browser.signIn(admin.issue("officer", "auditor"), "officer");
     JsonNode log = admin.get("/v1/disclosures").ok();
     browser.shows(
         "#totals", String.format(Locale.ROOT, "%,d", log.path("distinctRecords").asInt()));
     browser.type("#left-id", "never-loaded", Keys.ENTER);
+    browser.shows("#left-outcome", "Unknown id");
+    String home =
+        own.keySet().stream()
+            .filter(
+                id ->
+                    !admin
+                        .get("/v1/disclosures/record" + Http.id(id))
+                        .ok()
+                        .path("left")
+                        .asBoolean())
+            .findFirst()
+            .orElseThrow();
+    browser.type("#left-id", home, Keys.ENTER);
     browser.shows("#left-outcome", "has never left");
-    browser.type("#left-id", MARKUP, Keys.ENTER);
+    browser.type("#left-id", " '" + MARKUP + " ", Keys.ENTER);
     browser.shows("#left-outcome", MARKUP + " left in 1 run", "bank-02");
-    browser.type("#cap-records", "4000", Keys.ENTER);
+    browser.block("*/v1/policy/changes*");
+    browser.type("#policy-cap", "4000", Keys.ENTER);
+    browser.shows("#policy-outcome", "Saved.");
+    browser.shows("#policy-changes", "could not be refreshed");
+    browser.block();
+    browser.shows("#policy-changes", "officer", "→ 4,000");
     browser.shows("#totals", "4,000");
     String run = log.at("/runs/0/run").asString();
     browser.click("#export-" + run);
     assertTrue(browser.downloaded("aloof-disclosed-" + run + ".csv").contains("'" + FORMULA));
     browser.screenshot("privacy");
+    browser.checkSound();
+
+    browser.click("nav a", "Readers");
+    browser.shows("#readers tbody tr", "<b>Eve</b>", "View");
+    browser.screenshot("readers");
+    browser.type("#reader", "analyst", Keys.ENTER);
+    browser.shows("#readers tbody tr", "analyst", "Export", "verdict=fraud");
+    browser.click("#export-log");
+    assertTrue(browser.downloaded("aloof-access-log.csv").contains(",export,"));
   }
 
   @Test
-  @Order(6)
+  @Order(7)
   void theOperatorIssuesATokenAndItsRevocationSignsItsHolderOut() {
     browser.signIn(admin, "admin");
     browser.click("nav a", "Access");
+    browser.resize(1024, 400);
+    browser.click("#revoke-" + admin.get("/v1/me").ok().at("/account/id").asString());
+    browser.confirm();
+    browser.shows("#tokens [role=alert]", "last operator token");
+    browser.sees("#tokens [role=alert]");
     browser.type("#holder", "temp", Keys.ENTER);
     browser.shows("#tokens", "temp");
-    Http temp = admin.as(browser.texts("#secret").getFirst());
+    browser.sees(".secret");
+    browser.shows("#tokens [role=alert]", "last operator token");
+    browser.resize(1440, 1000);
+    Http temp = admin.as(browser.texts(".secret").getFirst());
     browser.screenshot("access");
     browser.signIn(temp, "temp");
     admin
         .send("DELETE", "/v1/tokens/" + temp.get("/v1/me").ok().at("/account/id").asString(), "")
         .ok();
-    browser.shows("#login-outcome", "revoked");
+    browser.shows("#sign-in", "revoked");
   }
 
   @Test
-  @Order(7)
+  @Order(8)
   void aNightWithoutOneBankIsWatchedLiveAndThenLabelled() {
     JsonNode last = admin.get("/v1/results/latest").ok();
     browser.signIn(admin, "admin");
     browser.click("nav a", "Runs");
-    browser.shows("#run", "Committed", "Still open", bank(BANKS));
+    browser.shows("main", "Committed", "Still open", bank(BANKS));
     browser.shows("#cutoffs canvas");
     browser.screenshot("run");
 
     cluster.kill(bank(BANKS) + "-node-01");
+    int runs = admin.get("/v1/runs").ok().path("runs").size();
+    browser.loseNextAnswer();
     browser.click("#start-run");
-    browser.shows("#run", "Running", "Waiting for");
-    browser.lists("#run .facts div:nth-child(2) dd", List.of(bank(BANKS)));
+    browser.shows("#starter", "does not answer");
+    browser.click("#start-run");
+    browser.lists("#starter [role=alert]", List.of());
+    browser.lists("#awaited", List.of(bank(BANKS)));
+    assertEquals(runs + 1, admin.get("/v1/runs").ok().path("runs").size());
+    browser.lists("#history tr:first-child td:nth-child(6)", List.of("–"));
     browser.screenshot("run-live");
-    browser.click("#cancel");
-    browser.driver.switchTo().alert().accept();
+    WebElement cancel = browser.driver.findElement(By.id("cancel"));
+    List<String> facts = browser.texts("#run .facts");
+    Eventually.holds("a redraw", () -> !browser.texts("#run .facts").equals(facts));
+    cancel.click();
+    browser.confirm();
     browser.shows("#run", "Cancelled");
 
     JsonNode night = cluster.run("run", "--deadline", "3s", "--json").exits(3).json();
@@ -313,13 +429,13 @@ class PageTest {
         (BANKS - 1) + " of " + BANKS + " banks",
         bank(BANKS),
         night.path("reason").asString());
-    browser.shows("#headline", "Last committed list", "run " + last.path("run").asString(), " old");
-    browser.lists(IDS, page(ids(last, _ -> true), 0));
+    browser.shows("#headline", "Last committed list", "Snapshot " + last.path("snapshot"), " old");
+    browser.lists(IDS, page(ids(last, PageTest::own), 0));
     browser.screenshot("incomplete");
   }
 
   @Test
-  @Order(8)
+  @Order(9)
   void listsHistoryVerdictsAndTheCapSurviveARestartWithNoCoordinatorUp() {
     JsonNode runs = admin.get("/v1/runs").ok().path("runs");
     cluster.kill("coordinator-1", "coordinator-2", "coordinator-3", "bank-01-node-01");
@@ -328,6 +444,7 @@ class PageTest {
     browser.shows("#notices", "No link to the consortium");
     browser.driver.navigate().refresh();
     browser.shows("#rows", MARKUP, "Bad data");
+    browser.shows("#headline", "Last known list");
     browser.click("nav a", "Runs");
     browser.lists(
         "#history td:first-child",

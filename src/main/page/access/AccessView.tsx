@@ -1,0 +1,137 @@
+import { call } from '../api/client';
+import { useAction, useApi } from '../api/queries';
+import { me } from '../api/session';
+import type { Schemas } from '../api/types';
+import { useConnection } from '../shell/connection';
+import { useOffset } from '../shell/place';
+import { hoursBetween, time } from '../ui/format';
+import { Failure } from '../ui/forms';
+import { Loaded } from '../ui/Loaded';
+import { Card, Chip, Id, Typed } from '../ui/parts';
+import { type Column, Pager, Table } from '../ui/Table';
+import { Issuer } from './Issuer';
+
+type Account = Schemas['Account'];
+
+const PAGE = 50;
+
+const HOLDER: Column<Account>[] = [
+  ['Holder', ({ name }) => <Typed>{name}</Typed>],
+  ['Roles', ({ roles }) => roles.join(', ')],
+  ['Id', ({ id }) => <Id>{id}</Id>, 'bank'],
+];
+
+export function AccessView() {
+  const provider = useApi('GET /v1/login', {}, { every: false }).data?.provider;
+  return (
+    <div className="view">
+      <h1>Who can sign in at {me().bank}</h1>
+      {me().may('operator') && <Issuer />}
+      <Tokens />
+      {provider && <Sessions provider={provider} />}
+    </div>
+  );
+}
+
+function Tokens() {
+  const { now } = useConnection().status;
+  const query = useApi('GET /v1/tokens', {});
+  const revoke = useAction((token: string) => call('DELETE /v1/tokens/{token}', { path: { token } }), 'GET /v1/tokens');
+
+  function state({ id, name, expiresAt, revokedAt, revokedBy }: Account) {
+    if (revokedAt)
+      return (
+        <>
+          <Chip tone="plain">Revoked</Chip>{' '}
+          <small>
+            {time(revokedAt)} by <Typed>{revokedBy}</Typed>
+          </small>
+        </>
+      );
+    if (expiresAt && hoursBetween(expiresAt, now) >= 0) return <Chip tone="plain">Expired</Chip>;
+    return (
+      <>
+        <Chip tone="good">Valid</Chip>{' '}
+        {me().may('operator') && (
+          <button
+            type="button"
+            id={`revoke-${id}`}
+            className="link"
+            onClick={() => confirm(`Revoke the token of ${name} for good?`) && revoke.mutate(id)}
+          >
+            Revoke
+          </button>
+        )}
+        {revoke.variables === id && <Failure text={revoke.error?.message} />}
+      </>
+    );
+  }
+
+  return (
+    <Card title="Tokens" id="tokens">
+      <Loaded query={query}>
+        {({ tokens }) => (
+          <Table
+            label="All tokens"
+            rows={tokens.toReversed()}
+            keyOf={({ id }) => id}
+            columns={[
+              ...HOLDER,
+              [
+                'Issued',
+                ({ createdAt, createdBy }) =>
+                  createdAt ? (
+                    <>
+                      {time(createdAt)} by <Typed>{createdBy}</Typed>
+                    </>
+                  ) : (
+                    'At set-up'
+                  ),
+              ],
+              ['Expires', ({ expiresAt }) => (expiresAt ? time(expiresAt) : 'Never')],
+              ['State', state],
+            ]}
+          />
+        )}
+      </Loaded>
+    </Card>
+  );
+}
+
+function Sessions({ provider }: { provider: string }) {
+  const [offset, turn] = useOffset();
+  const query = useApi('GET /v1/sessions', { query: { offset, limit: PAGE } }, { paged: true });
+  const end = useAction(
+    (session: string) => call('DELETE /v1/sessions/{session}', { path: { session } }),
+    'GET /v1/sessions',
+  );
+  return (
+    <Card title={`Signed in with ${provider}`} id="sessions">
+      <Failure text={end.error?.message} />
+      <Loaded query={query}>
+        {({ sessions }) => (
+          <Table
+            label="Sessions"
+            rows={sessions}
+            keyOf={({ id }) => id}
+            empty="Nobody."
+            columns={[
+              ...HOLDER,
+              ['Since', ({ createdAt }) => createdAt && time(createdAt)],
+              ['Until', ({ expiresAt }) => expiresAt && time(expiresAt)],
+              me().may('operator') && [
+                'Session',
+                ({ id }) => (
+                  <button type="button" id={`end-${id}`} className="link" onClick={() => end.mutate(id)}>
+                    End
+                  </button>
+                ),
+              ],
+            ]}
+          />
+        )}
+      </Loaded>
+      <Pager offset={offset} size={PAGE} total={query.data?.total ?? 0} busy={query.isPlaceholderData} onTurn={turn} />
+    </Card>
+  );
+}

@@ -1,0 +1,95 @@
+import { download } from '../api/client';
+import { useAction, useApi } from '../api/queries';
+import { me } from '../api/session';
+import { adjust, link, useOffset, usePlace } from '../shell/place';
+import { time } from '../ui/format';
+import { Failure, Field, Form } from '../ui/forms';
+import { Loaded } from '../ui/Loaded';
+import { Chip, Hint, Id, Typed } from '../ui/parts';
+import { Pager, Table } from '../ui/Table';
+
+const PAGE = 50;
+
+/** The start of a day, or of a later one, in the reader's time zone. */
+function midnight(date: string | undefined, daysLater: number) {
+  const start = new Date(`${date}T00:00`);
+  start.setDate(start.getDate() + daysLater);
+  return Number.isNaN(start.getTime()) ? undefined : start.toISOString();
+}
+
+/** The access log. */
+export function ReadersView() {
+  const { who, run, action, from, to } = usePlace().params;
+  const filter = { who, run, action, since: midnight(from, 0), until: midnight(to, 1) };
+  const [offset, turn] = useOffset();
+  const query = useApi(
+    'GET /v1/access-log',
+    { query: { ...filter, offset, limit: PAGE + 1 } },
+    { paged: true, patient: true, every: 10_000 },
+  );
+  const save = useAction(() => download('GET /v1/access-log/export', { query: filter }));
+  return (
+    <section className="card" id="readers">
+      <h1>Who viewed or exported a list at {me().bank}</h1>
+      <Hint>Every export is logged. Reading a list is logged once an hour for each person, list and gateway.</Hint>
+      <Form onSubmit={(data) => adjust({ ...(Object.fromEntries(data) as Record<string, string>), offset: undefined })}>
+        <Field label="Who">
+          <input id="reader" name="who" defaultValue={who} />
+        </Field>
+        <Field label="Run">
+          <input name="run" type="number" min={1} defaultValue={run} />
+        </Field>
+        <Field label="Action">
+          <select name="action" defaultValue={action}>
+            <option value="">Any</option>
+            <option value="view">View</option>
+            <option value="export">Export</option>
+          </select>
+        </Field>
+        <Field label="From">
+          <input name="from" type="date" defaultValue={from} />
+        </Field>
+        <Field label="To">
+          <input name="to" type="date" defaultValue={to} />
+        </Field>
+        <button type="submit" className="primary">
+          Search
+        </button>
+        <button type="button" id="export-log" className="end" aria-busy={save.isPending} onClick={() => save.run()}>
+          Export CSV
+        </button>
+      </Form>
+      <Failure text={save.error?.message} />
+      <Loaded query={query}>
+        {({ entries }) => (
+          <Table
+            label="Access log"
+            rows={entries.slice(0, PAGE)}
+            empty="No entry matches."
+            columns={[
+              ['When', ({ at }) => time(at), 'bank'],
+              ['Who', ({ name }) => <Typed>{name}</Typed>],
+              [
+                'Action',
+                (entry) =>
+                  entry.action === 'export' ? <Chip tone="warn">Export</Chip> : <Chip tone="plain">View</Chip>,
+              ],
+              ['List', (entry) => <a href={link('runs', entry.run)}>Run {entry.run}</a>, 'bank'],
+              ['Token or session', ({ account }) => <Id>{account}</Id>],
+              ['Address', ({ address }) => address],
+              ['Filters', (entry) => <Typed>{entry.query?.replaceAll('&', ', ')}</Typed>],
+            ]}
+          />
+        )}
+      </Loaded>
+      <Pager
+        open
+        offset={offset}
+        size={PAGE}
+        total={offset + (query.data?.entries.length ?? 0)}
+        busy={query.isPlaceholderData}
+        onTurn={turn}
+      />
+    </section>
+  );
+}

@@ -1,0 +1,58 @@
+import { keepPreviousData, QueryClient, useMutation, useQuery } from '@tanstack/react-query';
+import { call } from './client';
+import { session } from './session';
+import type { Answer, Input, Route } from './types';
+
+export const queries = new QueryClient({
+  defaultOptions: {
+    // Nothing is kept once it leaves the screen, so a view never opens on an old answer. Polls are the retries.
+    queries: { gcTime: 0, retry: false, networkMode: 'always' },
+    mutations: { networkMode: 'always' },
+  },
+});
+
+interface Polling<T> {
+  /** Milliseconds between requests, or false for an answer that never changes. */
+  every?: number | false | ((answer: T) => number | false);
+  /** Shows the last page, dimmed, until the next one comes. */
+  paged?: boolean;
+  patient?: boolean;
+  enabled?: boolean;
+  inBackground?: boolean;
+}
+
+const POLL_MS = 5000;
+
+export function useApi<R extends Route>(route: R, input: Input<R>, polling: Polling<Answer<R>> = {}) {
+  const { every = POLL_MS, paged, patient, enabled, inBackground } = polling;
+  return useQuery<Answer<R>>({
+    queryKey: [route, input, session.get().token],
+    queryFn: ({ signal }) => call(route, input, { signal, patient }),
+    refetchInterval: ({ state }) => {
+      if (state.error || state.data === undefined) return POLL_MS;
+      return typeof every === 'function' ? every(state.data) : every;
+    },
+    refetchOnWindowFocus: every !== false,
+    refetchIntervalInBackground: inBackground,
+    placeholderData: paged ? keepPreviousData : undefined,
+    enabled,
+  });
+}
+
+export function refresh(...routes: Route[]) {
+  for (const route of routes) void queries.invalidateQueries({ queryKey: [route] });
+}
+
+/** Shows a change at once. An answer that was on its way is older, so it is dropped and asked for again. */
+export function amend<R extends Route>(route: R, change: (answer: Answer<R>) => Answer<R>) {
+  const filter = { queryKey: [route] };
+  void queries.cancelQueries(filter, { revert: false, silent: true });
+  queries.setQueriesData<Answer<R>>(filter, (answer) => answer && change(answer));
+  refresh(route);
+}
+
+/** Something that the user asks for. Its outcome stays until she asks again, whatever becomes of the refresh. */
+export function useAction<Result, Given = void>(work: (given: Given) => Promise<Result>, ...changed: Route[]) {
+  const action = useMutation({ mutationFn: work, onSettled: () => refresh(...changed) });
+  return { ...action, run: (given: Given) => action.isPending || action.mutate(given) };
+}

@@ -1,0 +1,41 @@
+import { resetStores, store } from './store';
+import type { Role, Schemas } from './types';
+
+interface Session {
+  token?: string;
+  /** Stays when a token ends, so that the same person gets her drafts back. */
+  identity?: Schemas['Identity'];
+  /** Why there is no token. */
+  ended?: string;
+}
+
+export const session = store<Session>({}, 'session');
+
+export function beginSession(token: string, { bank, account }: Schemas['Identity']) {
+  const before = session.get().identity;
+  if (before && before.account.name !== account.name) forgetPerson();
+  session.set({ token, identity: { bank, account } });
+}
+
+export function sessionEnded(token: string) {
+  const now = session.get();
+  if (now.token === token) {
+    session.set({ identity: now.identity, ended: 'Your sign-in has expired or was revoked. Your drafts are kept.' });
+  }
+}
+
+/** Leaves nothing of one person to the next: no filters, no open record, no drafts. */
+export function forgetPerson() {
+  history.replaceState(null, '', '/');
+  resetStores();
+}
+
+/** Who is signed in. Only views behind the sign-in may ask. */
+export function me() {
+  const { bank = '', account } = session.get().identity ?? {};
+  return {
+    bank,
+    name: account?.name ?? '',
+    may: (...roles: Role[]) => roles.some((role) => account?.roles.includes(role)),
+  };
+}

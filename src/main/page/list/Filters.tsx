@@ -1,0 +1,89 @@
+import { download } from '../api/client';
+import { useAction } from '../api/queries';
+import { me } from '../api/session';
+import type { Schemas } from '../api/types';
+import { CHANGES, VERDICT_OPTIONS } from '../record/labels';
+import { adjust, type Params } from '../shell/place';
+import { count } from '../ui/format';
+import { Failure, Select } from '../ui/forms';
+
+const ALL_BANKS = '*';
+const SELECTIONS = { listed: 'Listed', ...CHANGES };
+
+export type Filter = ReturnType<typeof filterOf>;
+
+/** The address's filters, as the API takes them. An analyst starts with her own bank. */
+export function filterOf({ bank = me().bank, change = 'listed', verdict = '' }: Params) {
+  return { bank: bank === ALL_BANKS ? '' : bank, change, verdict };
+}
+
+export const showAllBanks = () => narrow({ bank: ALL_BANKS, change: undefined, verdict: undefined });
+
+const narrow = (params: Params) => adjust({ ...params, offset: undefined });
+
+export function Filters({ filter, review }: { filter: Filter; review: Schemas['Review'] }) {
+  const own = me().bank;
+  const others = review.run.banks.map(({ bank }) => bank).filter((bank) => bank !== own);
+  const banks: [string, string][] = [
+    [own, own],
+    [ALL_BANKS, 'All banks'],
+    ...others.map((bank): [string, string] => [bank, bank]),
+  ];
+  return (
+    <div className="controls filters">
+      <Select
+        id="filter-bank"
+        label="Bank"
+        value={filter.bank || ALL_BANKS}
+        options={banks}
+        onChange={(bank) => narrow({ bank })}
+      />
+      <fieldset className="segments">
+        <legend>Since last night</legend>
+        {(Object.keys(SELECTIONS) as (keyof typeof SELECTIONS)[]).map((change) => (
+          <button
+            key={change}
+            type="button"
+            id={`change-${change}`}
+            aria-pressed={filter.change === change}
+            onClick={() => narrow({ change })}
+          >
+            {SELECTIONS[change]} <small>{count(review.counts[change])}</small>
+          </button>
+        ))}
+      </fieldset>
+      <Select
+        id="filter-verdict"
+        label="Verdict"
+        value={filter.verdict}
+        options={[['', 'Any'], ['none', 'None yet'], ...VERDICT_OPTIONS]}
+        onChange={(verdict) => narrow({ verdict })}
+      />
+    </div>
+  );
+}
+
+export function Exports({ run, filter }: { run: string; filter: Filter }) {
+  const save = useAction((format: string) =>
+    download('GET /v1/results/{run}/export', { path: { run }, query: { ...filter, format } }),
+  );
+  return (
+    <>
+      <span className="exports" aria-busy={save.isPending}>
+        <small className="roomy">Export</small>
+        {['csv', 'json'].map((format) => (
+          <button
+            key={format}
+            type="button"
+            id={`export-${format}`}
+            title={`Export these rows as ${format.toUpperCase()}`}
+            onClick={() => save.run(format)}
+          >
+            {format.toUpperCase()}
+          </button>
+        ))}
+      </span>
+      <Failure text={save.error && `Not exported. ${save.error.message}`} />
+    </>
+  );
+}

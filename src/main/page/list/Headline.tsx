@@ -1,0 +1,100 @@
+import type { Run, Schemas } from '../api/types';
+import { banksOf } from '../runs/tally';
+import { useConnection } from '../shell/connection';
+import { link } from '../shell/place';
+import { age, capital, count, hoursBetween, score, time } from '../ui/format';
+import { Chip, Fact, Facts, Notice } from '../ui/parts';
+import type { Question } from './questions';
+
+/** A nightly list older than this means that a night is missing. */
+const STALE_HOURS = 26;
+
+interface NoticesProps {
+  question: Question;
+  shown?: Run;
+  showLatest: () => void;
+}
+
+/** What the reader must know before she trusts the list. */
+export function Notices({ question: { latest, lastEnded: ended, running }, shown, showLatest }: NoticesProps) {
+  const { status } = useConnection();
+  return (
+    <div id="notices" aria-live="polite">
+      {ended && ended.status !== 'committed' && (
+        <Notice tone="bad" title={`${capital(ended.status)}: run ${ended.run} gave no list.`}>
+          It ended on {time(ended.endedAt ?? ended.deadline)}
+          {!!ended.waitingFor?.length && ` with ${banksOf(ended)}, waiting for ${ended.waitingFor.join(', ')}`}.{' '}
+          {ended.reason}
+          {shown && shown.run === latest?.run && ' Below is the last committed list.'}
+        </Notice>
+      )}
+      {running.map(({ run }) => (
+        <Notice
+          key={run}
+          tone="busy"
+          title={`Run ${run} is ${status.linked ? 'under way' : 'not known to have ended'}.`}
+        >
+          Nothing of its list is shown until it is final. <a href={link('runs', run)}>Watch it</a>
+        </Notice>
+      ))}
+      {!status.linked && (
+        <Notice tone="warn" title="No link to the consortium.">
+          A newer run may exist that this bank has not heard of.
+        </Notice>
+      )}
+      {shown && latest && shown.run !== latest.run && (
+        <Notice tone="warn" title={`The latest list is that of run ${latest.run}, not this one.`}>
+          <button type="button" id="show-latest" className="link" onClick={showLatest}>
+            Show it
+          </button>
+        </Notice>
+      )}
+      {shown?.snapshotAt && hoursBetween(shown.snapshotAt, status.now) > STALE_HOURS && (
+        <Notice tone="warn" title="This is not last night’s data.">
+          Its snapshot is {age(shown.snapshotAt, status.now)} old.
+        </Notice>
+      )}
+    </div>
+  );
+}
+
+function title({ latest, lastEnded }: Question, run: Run, sure: boolean) {
+  if (run.run !== latest?.run) return `List of run ${run.run}`;
+  if (!sure) return 'Last known list';
+  return (lastEnded ?? run).status === 'committed' ? 'Latest list' : 'Last committed list';
+}
+
+export function Headline({ question, review }: { question: Question; review: Schemas['Review'] }) {
+  const { status, current } = useConnection();
+  const { run, previous, cutoff } = review;
+  return (
+    <section className="headline" id="headline">
+      <div>
+        <div className="title">
+          <h1>{title(question, run, current && status.linked)}</h1>
+          <Chip tone="good">Final</Chip>
+        </div>
+        <small>
+          Top {count(Math.min(run.top, run.records))} of {count(run.records)} records
+        </small>
+      </div>
+      <Facts>
+        <Fact name={`Snapshot ${run.snapshot}`}>{run.snapshotAt ? `${age(run.snapshotAt, status.now)} old` : '–'}</Fact>
+        <Fact name="Covers">{banksOf(run)}</Fact>
+        <Fact name="Committed">
+          <a href={link('runs', run.run)} title={`Run ${run.run}`}>
+            {time(run.endedAt ?? run.deadline)}
+          </a>
+        </Fact>
+        <Fact name="Cut-off">{score(cutoff)}</Fact>
+        <Fact name="Compared with">
+          {previous ? (
+            <span title={time(previous.snapshotAt ?? previous.requestedAt)}>Snapshot {previous.snapshot}</span>
+          ) : (
+            'No earlier list'
+          )}
+        </Fact>
+      </Facts>
+    </section>
+  );
+}

@@ -1,0 +1,169 @@
+import { useEffect, useState } from 'react';
+import { useApi } from '../api/queries';
+import { me } from '../api/session';
+import { store } from '../api/store';
+import { Lookup } from '../record/Lookup';
+import { usePresence } from '../record/presence';
+import { RecordPanel } from '../record/RecordPanel';
+import { WorkBar } from '../record/WorkBar';
+import { useConnection } from '../shell/connection';
+import { link, type Params, useOffset, usePlace } from '../shell/place';
+import { count } from '../ui/format';
+import { useKeys } from '../ui/hooks';
+import { Loaded } from '../ui/Loaded';
+import { Bar, Hint, Key } from '../ui/parts';
+import { ScorePlot } from '../ui/plots';
+import { Pager } from '../ui/Table';
+import { Exports, Filters, filterOf, showAllBanks } from './Filters';
+import { Headline, Notices } from './Headline';
+import { Overview } from './Overview';
+import { type Question, questionsOf } from './questions';
+import { Rows } from './Rows';
+import { PAGE, useSteps } from './steps';
+
+/** For the way back from another section. */
+export const lastFilters = store<Params>({}, 'filters');
+
+export function ListView() {
+  const { question: name, bank, change, verdict } = usePlace().params;
+  const questions = questionsOf(useConnection().status);
+  const question = questions.find((each) => each.name === name) ?? questions[0];
+  useEffect(() => lastFilters.set({ question: name, bank, change, verdict }), [name, bank, change, verdict]);
+  return (
+    <div className="desk">
+      {questions.length > 1 && (
+        <nav className="tabs" aria-label="Lists">
+          {questions.map((each) => (
+            <a
+              key={each.name}
+              href={link('list', undefined, { question: each.name, bank, change, verdict })}
+              aria-current={each === question ? 'page' : undefined}
+            >
+              {each.name}
+            </a>
+          ))}
+        </nav>
+      )}
+      <QuestionList key={question.name} question={question} />
+    </div>
+  );
+}
+
+function QuestionList({ question }: { question: Question }) {
+  const place = usePlace();
+  // Once shown, a list stays: a newer one is announced, and never swapped in under the reader.
+  const [pinned, setPinned] = useState(question.latest?.run);
+  if (!pinned && question.latest) setPinned(question.latest.run);
+  const run = place.run ?? pinned;
+
+  function showLatest() {
+    setPinned(question.latest?.run);
+    location.hash = link('list', undefined, { ...place.params, offset: undefined });
+  }
+
+  if (run) return <List key={run} run={run} question={question} showLatest={showLatest} />;
+  return (
+    <>
+      <Notices question={question} showLatest={showLatest} />
+      <section className="card">
+        <h1>No committed list yet</h1>
+        <Hint>A list appears here once a run has covered every bank.</Hint>
+      </section>
+    </>
+  );
+}
+
+function List({ run, question, showLatest }: { run: string; question: Question; showLatest: () => void }) {
+  const { params } = usePlace();
+  const { id } = params;
+  const filter = filterOf(params);
+  const [offset, turn] = useOffset();
+  const query = useApi(
+    'GET /v1/results/{run}/review',
+    { path: { run }, query: { ...filter, offset, limit: PAGE } },
+    { paged: true, every: ({ explanations }) => (explanations === 'pending' ? 1000 : 3000) },
+  );
+  const { data: review, isPlaceholderData: busy } = query;
+  const { row, step, leaving, message } = useSteps({ run, filter, offset, rows: busy ? undefined : review?.rows }, id);
+  const result = useApi('GET /v1/results/{run}', { path: { run } }, { every: false });
+  const plot = (
+    <>
+      <h2>Scores by rank</h2>
+      <Loaded query={result}>
+        {({ outliers }) =>
+          outliers && <ScorePlot outliers={outliers} bank={filter.bank || me().bank} rank={row?.rank} />
+        }
+      </Loaded>
+    </>
+  );
+  const colleaguesOn = usePresence(id);
+  useKeys({ j: () => step(false), k: () => step(true) });
+  const steps = (
+    <>
+      <button type="button" id="step-back" onClick={() => step(true)}>
+        Back <Key>k</Key>
+      </button>
+      <button type="button" id="step" onClick={() => step(false)}>
+        Next <Key>j</Key>
+      </button>
+    </>
+  );
+  return (
+    <>
+      <Notices question={question} shown={review?.run} showLatest={showLatest} />
+      {review && <Headline question={question} review={review} />}
+      <div className="panes">
+        <section className="card table-pane" id="rows">
+          {review && <Filters filter={filter} review={review} />}
+          <Loaded query={query} className="fill">
+            {(shown) => <Rows review={shown} filter={filter} openId={id} colleaguesOn={colleaguesOn} />}
+          </Loaded>
+          {!review && query.error && filter.bank && (
+            <button type="button" className="link" onClick={showAllBanks}>
+              Show the whole list
+            </button>
+          )}
+          {review?.reason && <Hint>Own-bank scores are not available. {review.reason}</Hint>}
+          {review && (
+            <footer>
+              <span id="progress" className="progress" title={`Of ${me().bank}’s records on this list`}>
+                <Bar parts={{ accent: review.progress.judged / review.progress.own }} />
+                <small>
+                  {count(review.progress.judged)} of {count(review.progress.own)} judged
+                </small>
+              </span>
+              <Pager offset={offset} size={PAGE} total={review.total} busy={busy} onTurn={turn} />
+              <Exports run={run} filter={filter} />
+            </footer>
+          )}
+        </section>
+        <div className={id ? 'side open' : 'side'}>
+          <Lookup run={run} />
+          {message && (
+            <p className="notice busy" id="step-message" role="status">
+              {message}
+            </p>
+          )}
+          {id ? (
+            <RecordPanel
+              key={id}
+              id={id}
+              run={run}
+              listed={
+                row &&
+                review && { row, cutoff: review.cutoff, explanations: review.explanations, reason: review.reason }
+              }
+              colleagues={colleaguesOn(id)}
+              leaving={leaving}
+              steps={steps}
+              plot={plot}
+            />
+          ) : (
+            review && <Overview plot={plot} start={() => step(false)} />
+          )}
+          <WorkBar />
+        </div>
+      </div>
+    </>
+  );
+}

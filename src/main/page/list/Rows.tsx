@@ -1,0 +1,82 @@
+import { me } from '../api/session';
+import type { Row, Schemas } from '../api/types';
+import { drafts, saving } from '../record/judging';
+import { ChangeChip, VerdictChip } from '../record/labels';
+import { RecordLink, recordRow } from '../record/RecordLink';
+import { count, score } from '../ui/format';
+import { Chip, Id, Typed } from '../ui/parts';
+import { Table } from '../ui/Table';
+import { type Filter, showAllBanks } from './Filters';
+
+interface Props {
+  review: Schemas['Review'];
+  filter: Filter;
+  openId?: string;
+  colleaguesOn: (id: string) => string[];
+}
+
+export function Rows({ review, filter, openId, colleaguesOn }: Props) {
+  const { bank } = me();
+  const unsaved = drafts.use();
+  const busy = saving.use();
+  const own = (row: Row) => row.bank === bank;
+  const mine = !filter.bank || filter.bank === bank;
+
+  function verdict(row: Row) {
+    const draft = own(row) ? unsaved.find(({ id }) => id === row.id) : undefined;
+    if (draft && busy.includes(row.id)) return <Chip tone="plain">Saving…</Chip>;
+    if (draft?.decision) return <span className="error">Not saved</span>;
+    return (
+      <>
+        {row.verdict && <VerdictChip kind={row.verdict.verdict} />} {draft && <small>Draft</small>}
+      </>
+    );
+  }
+
+  function drivers(row: Row) {
+    const [first, ...others] = row.drivers?.map(({ name }) => name) ?? [];
+    if (first) {
+      return (
+        <Typed>
+          {first}
+          <span className="roomy">{others.map((name) => `, ${name}`).join('')}</span>
+          {others.length > 0 && <span className="tight"> +{others.length}</span>}
+        </Typed>
+      );
+    }
+    return own(row) && row.rank && review.explanations === 'pending' && '…';
+  }
+
+  return (
+    <Table
+      label="Records"
+      rows={review.rows}
+      keyOf={(row) => `${row.bank}/${row.id}`}
+      propsOf={(row) =>
+        own(row) ? { ...recordRow(row.id, openId), className: filter.bank ? 'opens' : 'opens own' } : {}
+      }
+      empty={
+        <>
+          No record matches these filters.{' '}
+          <button type="button" className="link" onClick={showAllBanks}>
+            Show the whole list
+          </button>
+        </>
+      }
+      columns={[
+        ['Rank', (row) => (row.rank ? count(row.rank) : <small>was {count(row.previousRank ?? 0)}</small>), 'number'],
+        !filter.bank && ['Bank', (row) => row.bank, 'bank'],
+        [
+          'Id',
+          (row) => (own(row) ? <RecordLink id={row.id} colleagues={colleaguesOn(row.id)} /> : <Id>{row.id}</Id>),
+          'ids',
+        ],
+        [filter.change === 'dropped' ? 'Last score' : 'Score', (row) => score(row.score ?? 0), 'number'],
+        mine && ['Own-bank', (row) => row.ownBankScore !== undefined && score(row.ownBankScore), 'number roomy'],
+        ['Change', (row) => <ChangeChip change={row.change} />, 'change'],
+        mine && ['Driven by', drivers, 'drivers'],
+        mine && ['Verdict', verdict, 'verdicts'],
+      ]}
+    />
+  );
+}

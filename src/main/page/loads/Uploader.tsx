@@ -1,0 +1,125 @@
+import { useEffect, useRef } from 'react';
+import type { Schemas } from '../api/types';
+import { count, percent, plural } from '../ui/format';
+import { Failure, Field, Form } from '../ui/forms';
+import { reveal } from '../ui/hooks';
+import { Card, Hint, Id, Typed } from '../ui/parts';
+import { type Purpose, type ReadOptions, startUpload, upload } from './upload';
+
+/** Every option that a reader's message can advise, with its label and an example. */
+const TEXTS = {
+  idColumn: ['Id column', 'id'],
+  timeColumn: ['Time column', 'none'],
+  timeFormat: ['Time format', 'ISO 8601'],
+  timeZone: ['Time zone', 'UTC'],
+  listColumn: ['List column', 'none'],
+  decimal: ['Decimal', 'point or comma'],
+  encoding: ['Encoding', 'UTF-8'],
+} satisfies { [Name in keyof ReadOptions]: [string, string] };
+
+const FLAGS = { verbatimIds: 'Verbatim ids', strict: 'Refuse on a warning' } satisfies {
+  [Name in keyof ReadOptions]: string;
+};
+
+const LABELS: Record<string, string> = {
+  ...FLAGS,
+  ...Object.fromEntries(Object.entries(TEXTS).map(([name, [label]]) => [name, label])),
+};
+
+/** The API's messages name its parameters, which this form calls by their labels. */
+const inFormTerms = (message: string) =>
+  message.replace(/\b[a-z]+[A-Z][a-z]+\b/g, (name) => (LABELS[name] ? `“${LABELS[name]}”` : name));
+
+function submit(data: FormData) {
+  const file = data.get('file') as File;
+  const purpose = data.get('purpose') as Purpose;
+  const options: ReadOptions = Object.fromEntries([
+    ...Object.keys(TEXTS).map((name) => [name, String(data.get(name)).trim()]),
+    ...Object.keys(FLAGS).map((name) => [name, data.has(name)]),
+  ]);
+  if (purpose !== 'delete' || confirm(`Delete every record whose id is in ${file.name}?`))
+    void startUpload(file, purpose, options);
+}
+
+function sentence(receipt: Schemas['Receipt']) {
+  const { status, repeated, rows, deleted, replaced = 0, position = 0 } = receipt;
+  if (status === 'checked') return `${plural(rows, 'row')} can be loaded. Nothing was stored.`;
+  if (repeated) return `The earlier attempt had succeeded, at position ${count(position)}. Nothing more was changed.`;
+  if (deleted !== undefined)
+    return `Deleted ${plural(deleted, 'record')} for ${plural(rows, 'id')}, at position ${count(position)}.`;
+  return `Stored ${plural(rows, 'row')} at position ${count(position)}: ${count(receipt.new ?? 0)} new, ${count(replaced)} replaced.`;
+}
+
+export function Uploader() {
+  const last = upload.use();
+  const chooser = useRef<HTMLInputElement>(null);
+  const { sent, receipt, error, changed } = last ?? {};
+  useEffect(() => {
+    if (changed && chooser.current) chooser.current.value = '';
+  }, [changed]);
+  return (
+    <Card title="Load a file" id="upload">
+      <Form onSubmit={submit}>
+        <fieldset className="controls" disabled={sent !== undefined}>
+          <Field label="Parquet or CSV file" wide>
+            <input id="file" name="file" type="file" required ref={chooser} />
+          </Field>
+          <div className="controls options">
+            {Object.entries(TEXTS).map(([name, [label, example]]) => (
+              <Field key={name} label={label}>
+                <input id={name} name={name} placeholder={example} size={12} />
+              </Field>
+            ))}
+            {Object.entries(FLAGS).map(([name, label]) => (
+              <label key={name} className="check">
+                <input id={name} name={name} type="checkbox" /> {label}
+              </label>
+            ))}
+          </div>
+          <button type="submit" id="load" name="purpose" value="load" className="primary">
+            Load
+          </button>
+          <button type="submit" id="check" name="purpose" value="check">
+            Check only
+          </button>
+          <button type="submit" id="delete" name="purpose" value="delete" className="end">
+            Delete its ids
+          </button>
+        </fieldset>
+      </Form>
+      <div id="upload-outcome" role="status">
+        {last && sent !== undefined && (
+          <p className="notice busy">
+            <Id>{last.name}</Id>: {sent < 1 ? `${percent(sent)} sent` : 'sent, and being read'}. The next file can
+            follow when this is done.
+          </p>
+        )}
+        {last && receipt && (
+          <p className="notice good" ref={reveal}>
+            <Id>{last.name}</Id>: {sentence(receipt)}
+          </p>
+        )}
+        {[...new Set([...(receipt?.warnings ?? []), ...(receipt?.repeated ? [] : (receipt?.notes ?? []))])].map(
+          (message) => (
+            <p key={message} className="notice warn">
+              <Typed>{inFormTerms(message)}</Typed>
+            </p>
+          ),
+        )}
+        <Failure
+          text={
+            error && (
+              <>
+                <Id>{last?.name}</Id>: {inFormTerms(error)}
+              </>
+            )
+          }
+        />
+      </div>
+      <Hint>
+        All or nothing, up to 1 GiB. An id that is already stored is replaced. After a lost answer, pressing again loads
+        the file once.
+      </Hint>
+    </Card>
+  );
+}

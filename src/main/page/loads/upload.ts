@@ -1,0 +1,67 @@
+import { call } from '../api/client';
+import { refresh } from '../api/queries';
+import { once } from '../api/requestKey';
+import { session } from '../api/session';
+import { store } from '../api/store';
+import type { Input, Schemas } from '../api/types';
+
+export type ReadOptions = NonNullable<Input<'POST /v1/loads'>['query']>;
+
+export type Purpose = 'load' | 'check' | 'delete';
+
+interface Upload {
+  name: string;
+  purpose: Purpose;
+  /** Until there is a receipt or an error, the part of the file that has been sent. */
+  sent?: number;
+  receipt?: Schemas['Receipt'];
+  error?: string;
+  /** The browser will no longer read the file that was chosen. */
+  changed?: boolean;
+}
+
+/** The last upload. It goes on, and its receipt waits, while the user is in another section. */
+export const upload = store<Upload | null>(null);
+
+function send(file: File, purpose: Purpose, options: ReadOptions, onSent: (fraction: number) => void) {
+  if (purpose === 'check')
+    return call('POST /v1/loads', { query: { ...options, dryRun: true }, body: file }, { onSent });
+  const { idColumn, decimal, encoding, verbatimIds } = options;
+  return once([purpose, file.name, file.size, file.lastModified, options], (key) =>
+    purpose === 'load'
+      ? call('POST /v1/loads', { query: { ...options, key }, body: file }, { onSent })
+      : call(
+          'POST /v1/deletions',
+          { query: { idColumn, decimal, encoding, verbatimIds, key }, body: file },
+          { onSent },
+        ),
+  );
+}
+
+const warnOfLeaving = (event: Event) => event.preventDefault();
+
+export async function startUpload(file: File, purpose: Purpose, options: ReadOptions) {
+  const { token } = session.get();
+  const show = (state: Partial<Upload>) =>
+    session.get().token === token && upload.set({ name: file.name, purpose, ...state });
+  show({ sent: 0 });
+  addEventListener('beforeunload', warnOfLeaving);
+  try {
+    show({ receipt: await send(file, purpose, options, (sent) => show({ sent })) });
+  } catch (error) {
+    // A browser refuses to send a file that was saved again after it was chosen, and calls that a network error.
+    const changed = await file
+      .slice(0, 1)
+      .arrayBuffer()
+      .then(
+        () => false,
+        () => true,
+      );
+    show({
+      changed,
+      error: changed ? 'The file has changed since you chose it. Choose it again.' : (error as Error).message,
+    });
+  }
+  removeEventListener('beforeunload', warnOfLeaving);
+  refresh('GET /v1/loads');
+}

@@ -1,0 +1,20 @@
+import 'uplot/dist/uPlot.min.css';
+import './style/base.css';
+import './style/parts.css';
+import './style/list.css';
+import { QueryClientProvider } from '@tanstack/react-query';
+import { createRoot } from 'react-dom/client';
+import { queries } from './api/queries';
+import { App } from './shell/App';
+import { receiveHandover } from './shell/handover';
+import { takeLoginLink } from './shell/signIn';
+
+await receiveHandover();
+takeLoginLink();
+addEventListener('hashchange', takeLoginLink);
+
+createRoot(document.getElementById('app') as HTMLElement).render(
+  <QueryClientProvider client={queries}>
+    <App />
+  </QueryClientProvider>,
+);

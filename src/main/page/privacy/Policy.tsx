@@ -1,0 +1,121 @@
+import { useState } from 'react';
+import { call } from '../api/client';
+import { amend, useAction, useApi } from '../api/queries';
+import type { Schemas } from '../api/types';
+import { useOffset } from '../shell/place';
+import { count, time } from '../ui/format';
+import { Failure, Field, Form, Select } from '../ui/forms';
+import { Loaded } from '../ui/Loaded';
+import { Card, Hint, Typed } from '../ui/parts';
+import { Pager, Table } from '../ui/Table';
+
+type Policy = Schemas['Policy'];
+type Setting = keyof Policy;
+
+const PAGE = 20;
+
+/** Each setting's label, and what holds while it is not set. */
+const SETTINGS: Record<Setting, [label: string, unset: string]> = {
+  cap: ['Cap: records in 24 hours', 'Default'],
+  budget: ['Budget: records in 30 days', 'No limit'],
+  points: ['Points answered in 24 hours', 'No limit'],
+  scores: ['Single scores for each member', 'Default'],
+  memberRuns: ['Members’ runs to join', 'None'],
+};
+
+const LIMITS = ['cap', 'budget', 'points', 'scores'] as const;
+
+const MEMBER_RUNS: [string, string][] = [
+  ['none', 'None'],
+  ['standing', 'A standing question on a new snapshot'],
+  ['any', 'Any'],
+];
+
+/** Sends only what was edited, so that it can't undo a colleague's change to another setting. */
+export function PolicyForm({ policy }: { policy: Policy }) {
+  const [edits, setEdits] = useState<Partial<Record<Setting, string>>>({});
+  const save = useAction(async () => {
+    const limits = LIMITS.filter((name) => edits[name]).map((name) => [name, Number(edits[name])]);
+    const body = {
+      ...Object.fromEntries(limits),
+      memberRuns: edits.memberRuns,
+      reset: LIMITS.filter((name) => edits[name] === ''),
+    };
+    const saved = await call('PATCH /v1/policy', { body });
+    amend('GET /v1/policy', () => saved);
+    setEdits({});
+  }, 'GET /v1/policy/changes');
+  const edited = Object.keys(edits).length > 0;
+  const edit = (name: Setting, value: string) => setEdits({ ...edits, [name]: value });
+  return (
+    <>
+      <Form onSubmit={() => edited && save.run()}>
+        <fieldset className="controls options" disabled={save.isPending}>
+          {LIMITS.map((name) => (
+            <Field key={name} label={SETTINGS[name][0]}>
+              <input
+                id={`policy-${name}`}
+                type="number"
+                min={0}
+                placeholder={SETTINGS[name][1]}
+                value={edits[name] ?? policy[name] ?? ''}
+                onChange={(event) => edit(name, event.target.value)}
+              />
+            </Field>
+          ))}
+          <Select
+            id="policy-member-runs"
+            label={SETTINGS.memberRuns[0]}
+            value={edits.memberRuns ?? policy.memberRuns}
+            options={MEMBER_RUNS}
+            onChange={(value) => edit('memberRuns', value)}
+          />
+        </fieldset>
+        <button type="submit" id="save-policy" className="primary" aria-disabled={!edited}>
+          Save
+        </button>
+        <span id="policy-outcome" role="status">
+          {edited ? 'Not saved yet.' : save.isSuccess && 'Saved.'}
+        </span>
+      </Form>
+      <Failure text={save.error?.message} />
+      <Hint>
+        Empty a limit to return it to its default. A run that would pass a limit ends incomplete for all banks.
+      </Hint>
+    </>
+  );
+}
+
+function differences({ before, after }: Schemas['Change']) {
+  const text = (name: Setting, value?: string | number) =>
+    typeof value === 'number' ? count(value) : (value ?? SETTINGS[name][1]);
+  const changed = (Object.keys(SETTINGS) as Setting[]).filter((name) => before[name] !== after[name]);
+  return (
+    changed
+      .map((name) => `${SETTINGS[name][0]}: ${text(name, before[name])} → ${text(name, after[name])}`)
+      .join('; ') || 'Nothing'
+  );
+}
+
+export function PolicyChanges() {
+  const [offset, turn] = useOffset('changes');
+  const query = useApi('GET /v1/policy/changes', { query: { offset, limit: PAGE } }, { paged: true });
+  return (
+    <Card title="Changes of policy" id="policy-changes">
+      <Loaded query={query}>
+        {({ changes }) => (
+          <Table
+            label="Changes"
+            rows={changes}
+            columns={[
+              ['When', ({ at }) => (at ? time(at) : 'Not recorded'), 'bank'],
+              ['By', ({ by }) => <Typed>{by ?? 'Not recorded'}</Typed>],
+              ['What', differences],
+            ]}
+          />
+        )}
+      </Loaded>
+      <Pager offset={offset} size={PAGE} total={query.data?.total ?? 0} busy={query.isPlaceholderData} onTurn={turn} />
+    </Card>
+  );
+}

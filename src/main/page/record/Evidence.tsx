@@ -1,0 +1,80 @@
+import type { Row, Schemas } from '../api/types';
+import { count, number, percent, score, stored } from '../ui/format';
+import { Bar, Fact, Facts, Hint, Typed } from '../ui/parts';
+import { Table } from '../ui/Table';
+import { ChangeChip } from './labels';
+
+const Features = ({ label, features }: { label: string; features: Schemas['FeatureValue'][] }) => (
+  <Table
+    label={label}
+    rows={features}
+    empty="Its nearest neighbors are all equal to it."
+    columns={[
+      [label, (feature) => <Typed>{feature.name}</Typed>, 'feature'],
+      ['Value', (feature) => stored(feature.value), 'number'],
+      ['Neighbors', (feature) => number(feature.typical), 'number'],
+      [
+        'Share',
+        ({ share }) => (
+          <>
+            <Bar parts={{ own: share }} />
+            <span className="share">{percent(share)}</span>
+          </>
+        ),
+        'number',
+      ],
+    ]}
+  />
+);
+
+export const Standing = ({ row }: { row: Row }) => (
+  <p className="standing">
+    <ChangeChip change={row.change} /> {row.rank ? `Rank ${count(row.rank)}` : 'Not on this list'}
+    {row.previousRank && `, before ${count(row.previousRank)}`}
+  </p>
+);
+
+/** Why a record stands where it does. */
+export function Evidence({ record }: { record: Schemas['OwnRecord'] }) {
+  const { row, cutoff, explanations, reason, features } = record;
+  const { rank, score: pooled, ownBankScore: own } = row;
+  return (
+    <>
+      <Facts>
+        {rank && pooled !== undefined && <Fact name="Pooled score">{score(pooled)}</Fact>}
+        <Fact name="Own-bank score">{own === undefined ? '–' : score(own)}</Fact>
+        {rank && pooled !== undefined && cutoff > 0 ? (
+          <Fact name="Against cut-off">{score(pooled / cutoff)} ×</Fact>
+        ) : (
+          <Fact name="Cut-off">{score(cutoff)}</Fact>
+        )}
+      </Facts>
+      {!rank && own !== undefined && (
+        <Hint>
+          {own < cutoff
+            ? 'Its own bank alone puts it below the cut-off, and pooling can only lower a score.'
+            : 'Its own bank alone does not put it below the cut-off. It ranks behind the list once all banks count.'}
+        </Hint>
+      )}
+      {row.drivers ? (
+        <Features label="Driven by" features={row.drivers} />
+      ) : (
+        <Hint>
+          {explanations === 'pending'
+            ? 'Measuring it against this bank’s records…'
+            : (reason ?? 'It is no longer stored: it was deleted or has expired.')}
+        </Hint>
+      )}
+      {features && (
+        <details id="values">
+          <summary>All {features.length} values</summary>
+          <Features label="Feature" features={features} />
+          <Hint>
+            Neighbors: the mean of its nearest records in {row.bank}. Share: the feature’s part of the squared distance
+            to them.
+          </Hint>
+        </details>
+      )}
+    </>
+  );
+}

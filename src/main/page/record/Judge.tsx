@@ -1,0 +1,148 @@
+import { type KeyboardEvent, useRef } from 'react';
+import { me } from '../api/session';
+import type { Verdict } from '../api/types';
+import { count } from '../ui/format';
+import { useKeys } from '../ui/hooks';
+import { Key, Typed } from '../ui/parts';
+import { VerdictLine } from './History';
+import {
+  blank,
+  clashes,
+  type Decision,
+  type Draft,
+  decide,
+  discard,
+  drafts,
+  length,
+  NOTE_CHARACTERS,
+  replace,
+  saving,
+  send,
+  writeNote,
+} from './judging';
+import { KINDS, VERDICTS } from './labels';
+
+interface Props {
+  id: string;
+  standing?: Verdict;
+  /** While the next record is being fetched, a key meant for that one must not judge this one. */
+  leaving: boolean;
+}
+
+/** The note and the verdict. They stay at the foot of the panel, however long the evidence is. */
+export function Judge({ id, standing, leaving }: Props) {
+  const kept = drafts.use().find((each) => each.id === id);
+  const draft = kept ?? blank(id, standing);
+  const busy = saving.use().includes(id);
+  const field = useRef<HTMLTextAreaElement>(null);
+  const own = standing?.by === me().name ? standing : undefined;
+  const asking = !busy && draft.decision && clashes(draft, standing) ? standing : undefined;
+  const choose = (decision: Decision) => leaving || decide(id, decision, standing);
+  const characters = length(draft.note);
+
+  useKeys({
+    ...Object.fromEntries(KINDS.map((kind) => [VERDICTS[kind].key, () => choose(kind)])),
+    n: () => field.current?.focus(),
+    r: asking && (() => leaving || replace(draft, asking)),
+  });
+
+  function leaveNote(event: KeyboardEvent<HTMLTextAreaElement>) {
+    const enter = event.key === 'Enter' && !event.shiftKey && !event.nativeEvent.isComposing;
+    if (!enter && event.key !== 'Escape') return;
+    event.preventDefault();
+    event.currentTarget.blur();
+    const decision = draft.decision ?? own?.verdict;
+    if (enter && kept && decision) choose(decision);
+  }
+
+  return (
+    <section className="judge" id="verdict" aria-label="Verdict">
+      <div className="byline" aria-live="polite">
+        {standing ? <VerdictLine event={standing} /> : <small>No verdict yet</small>}
+        {standing && (
+          <button type="button" id="remove-verdict" className="link end" onClick={() => choose('removed')}>
+            Remove
+          </button>
+        )}
+        {standing?.note && (!own || asking) && (
+          <p className="quote">
+            <Typed>{standing.note}</Typed>
+          </p>
+        )}
+      </div>
+      <textarea
+        id="note"
+        ref={field}
+        rows={2}
+        aria-label="Note"
+        placeholder="Note (N). Enter ends it."
+        aria-invalid={characters > NOTE_CHARACTERS}
+        value={draft.note}
+        onChange={(event) => writeNote(id, event.target.value, standing)}
+        onKeyDown={leaveNote}
+      />
+      {characters > 0.9 * NOTE_CHARACTERS && (
+        <small className={characters > NOTE_CHARACTERS ? 'error' : undefined}>
+          {count(characters)} of {count(NOTE_CHARACTERS)} characters
+        </small>
+      )}
+      {asking ? (
+        <Clash draft={draft} standing={asking} />
+      ) : (
+        <>
+          <div className="choices">
+            {KINDS.map((kind) => (
+              <button
+                key={kind}
+                type="button"
+                id={`verdict-${kind}`}
+                className={VERDICTS[kind].tone}
+                aria-pressed={standing?.verdict === kind}
+                onClick={() => choose(kind)}
+              >
+                {VERDICTS[kind].text} <Key>{VERDICTS[kind].key}</Key>
+              </button>
+            ))}
+          </div>
+          <DraftState draft={kept} busy={busy} saveNote={own && (() => choose(own.verdict))} />
+        </>
+      )}
+    </section>
+  );
+}
+
+function Clash({ draft, standing }: { draft: Draft; standing: Verdict }) {
+  const kind = draft.decision === 'removed' ? undefined : draft.decision;
+  return (
+    <div className="notice warn" id="clash" role="alert">
+      <strong>Not saved.</strong> <Typed>{standing.by}</Typed> has judged this record {VERDICTS[standing.verdict].text}.
+      <div className="choices">
+        <button type="button" id="replace" onClick={() => replace(draft, standing)}>
+          {kind ? `Replace with ${VERDICTS[kind].text}` : 'Remove it'} <Key>r</Key>
+        </button>
+        <button type="button" id="keep" onClick={() => discard(draft.id)}>
+          Discard mine
+        </button>
+      </div>
+    </div>
+  );
+}
+
+function DraftState({ draft, busy, saveNote }: { draft?: Draft; busy: boolean; saveNote?: () => void }) {
+  if (!draft || busy) return <p className="draft-state hint">{busy && 'Saving…'}</p>;
+  const save = draft.decision ? () => send(draft.id) : saveNote;
+  const kind = draft.decision === 'removed' ? 'The removal' : draft.decision && VERDICTS[draft.decision].text;
+  return (
+    <p className={`draft-state ${kind ? 'error' : 'hint'}`} role={kind ? 'alert' : undefined}>
+      {kind ? (draft.failure ?? `${kind} is not confirmed.`) : 'A draft, until saved with a verdict.'}{' '}
+      {save && (
+        <button type="button" id="save" className="link" onClick={save}>
+          {kind ? 'Try again' : 'Save'}
+        </button>
+      )}{' '}
+      <button type="button" id="discard" className="link" onClick={() => discard(draft.id)}>
+        Discard
+      </button>
+    </p>
+  );
+}

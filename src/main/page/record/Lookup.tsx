@@ -1,0 +1,44 @@
+import { useRef } from 'react';
+import { call, hasStatus } from '../api/client';
+import { useAction } from '../api/queries';
+import { me } from '../api/session';
+import { adjust } from '../shell/place';
+import { Failure, Form } from '../ui/forms';
+import { useKeys } from '../ui/hooks';
+
+/** The gateway knows which id a pasted text means. A record that is gone may still have a verdict. */
+async function resolve(run: string, id: string) {
+  try {
+    return (await call('GET /v1/results/{run}/record', { path: { run }, query: { id } }, { patient: true })).row.id;
+  } catch (error) {
+    const judged = hasStatus(error, 404)
+      ? await call('GET /v1/verdicts/record', { query: { id, pasted: true } })
+      : undefined;
+    if (judged?.history.length) return judged.id;
+    throw error;
+  }
+}
+
+export function Lookup({ run }: { run: string }) {
+  const field = useRef<HTMLInputElement>(null);
+  const find = useAction(async (text: string) => adjust({ id: await resolve(run, text) }));
+  useKeys({ '/': () => field.current?.select() });
+  return (
+    <search id="find" aria-busy={find.isPending}>
+      <Form onSubmit={(data) => find.run(String(data.get('id')))}>
+        <input
+          id="find-id"
+          name="id"
+          ref={field}
+          required
+          autoComplete="off"
+          aria-label={`Look up any id of ${me().bank}`}
+          placeholder="Look up an id  /"
+          onChange={() => find.error && find.reset()}
+        />
+        <button type="submit">Find</button>
+      </Form>
+      <Failure text={find.error?.message} />
+    </search>
+  );
+}

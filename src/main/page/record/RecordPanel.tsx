@@ -1,0 +1,75 @@
+import type { ReactNode } from 'react';
+import { hasStatus } from '../api/client';
+import { useApi } from '../api/queries';
+import type { Schemas } from '../api/types';
+import { adjust, link } from '../shell/place';
+import { useKeys } from '../ui/hooks';
+import { Loaded } from '../ui/Loaded';
+import { Hint, Id, Typed } from '../ui/parts';
+import { Evidence, Standing } from './Evidence';
+import { History } from './History';
+import { Judge } from './Judge';
+
+interface Props {
+  id: string;
+  run: string;
+  /** What the list already says of it, so that the panel needn't wait for the gateway. */
+  listed?: Schemas['OwnRecord'];
+  colleagues: string[];
+  leaving?: boolean;
+  steps?: ReactNode;
+  /** Fills a tall screen. */
+  plot?: ReactNode;
+}
+
+const focus = (element: HTMLElement | null) => element?.focus({ preventScroll: true });
+
+const close = () => adjust({ id: undefined });
+
+/** One of the bank's own records. Its verdict is fetched apart from its values, which may be gone. */
+export function RecordPanel({ id, run, listed, colleagues, leaving = false, steps, plot }: Props) {
+  const record = useApi(
+    'GET /v1/results/{run}/record',
+    { path: { run }, query: { id } },
+    { patient: true, every: ({ explanations }) => explanations !== 'ready' && 2000 },
+  );
+  const verdict = useApi('GET /v1/verdicts/record', { query: { id } }, { every: 2000 });
+  // For an id that it no longer has, the gateway may answer with one that a pasted text could mean.
+  const shown = record.data?.row.id === id ? record.data : listed;
+  const gone = hasStatus(record.error, 404);
+  useKeys({ escape: close });
+  return (
+    <aside className="card panel record" id="record" aria-label="Record" aria-busy={leaving}>
+      <header>
+        <h2 tabIndex={-1} ref={focus}>
+          <a href={link('list', /^\d+$/.test(run) ? run : undefined, { id })} title="A link to this record">
+            <Id>{id}</Id>
+          </a>
+        </h2>
+        {steps}
+        <button type="button" id="close" aria-label="Close the record" title="Close (Esc)" onClick={close}>
+          ✕
+        </button>
+      </header>
+      <div className="evidence">
+        {colleagues.length > 0 && (
+          <p className="notice busy" id="colleagues">
+            <Typed>{colleagues.join(', ')}</Typed> {colleagues.length > 1 ? 'have' : 'has'} this record open.
+          </p>
+        )}
+        {shown && <Standing row={shown.row} />}
+        {shown && <Evidence record={shown} />}
+        {record.error ? (
+          <p className={`notice ${gone ? 'plain' : 'warn'}`}>{record.error.message}</p>
+        ) : shown || record.data ? null : (
+          <Hint>Looking it up…</Hint>
+        )}
+        {!verdict.isPending && <Loaded query={verdict}>{(known) => <History known={known} />}</Loaded>}
+        <div className="tall">{plot}</div>
+      </div>
+      {(shown || !!verdict.data?.history.length) && (
+        <Judge id={id} standing={verdict.data ? verdict.data.verdict : listed?.row.verdict} leaving={leaving} />
+      )}
+    </aside>
+  );
+}

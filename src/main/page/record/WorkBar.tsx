@@ -1,0 +1,47 @@
+import { adjust } from '../shell/place';
+import { useKeys } from '../ui/hooks';
+import { Id, Key } from '../ui/parts';
+import { done, drafts, saving, undo } from './judging';
+import { VerdictChip } from './labels';
+
+const SHOWN = 3;
+
+/** What has been saved and what hasn't, for an analyst who has already moved on. */
+export function WorkBar() {
+  const busy = saving.use();
+  const unsaved = drafts.use().filter(({ id }) => !busy.includes(id));
+  const last = done.use();
+  const takeBack = () => {
+    const id = undo();
+    if (id) adjust({ id });
+  };
+  useKeys({ u: takeBack });
+  return (
+    <div className="work" id="work" role="status">
+      {unsaved.length > 0 && (
+        <span id="unsaved" className={unsaved.some((draft) => draft.decision) ? 'error' : undefined}>
+          Not saved:{' '}
+          {unsaved.slice(-SHOWN).map(({ id }) => (
+            <button key={id} type="button" className="link" onClick={() => adjust({ id })}>
+              <Id>{id}</Id>
+            </button>
+          ))}
+          {unsaved.length > SHOWN && ` and ${unsaved.length - SHOWN} more`}
+        </span>
+      )}
+      {busy.length > 0 ? (
+        <span>Saving…</span>
+      ) : (
+        last && (
+          <span id="saved">
+            Saved <VerdictChip kind={last.after?.verdict} /> <Id>{last.draft.id}</Id>{' '}
+            <button type="button" id="undo" className="link" onClick={takeBack}>
+              Undo
+            </button>
+            <Key>u</Key>
+          </span>
+        )
+      )}
+    </div>
+  );
+}

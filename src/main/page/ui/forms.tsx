@@ -1,0 +1,53 @@
+import type { ReactNode } from 'react';
+import { reveal } from './hooks';
+
+export const Form = ({ onSubmit, children }: { onSubmit: (data: FormData) => unknown; children: ReactNode }) => (
+  <form
+    className="controls"
+    onSubmit={(event) => {
+      event.preventDefault();
+      onSubmit(new FormData(event.currentTarget, (event.nativeEvent as SubmitEvent).submitter));
+    }}
+  >
+    {children}
+  </form>
+);
+
+export const Field = ({ label, wide, children }: { label: string; wide?: boolean; children: ReactNode }) => (
+  // biome-ignore lint/a11y/noLabelWithoutControl: the control is the child.
+  <label className={wide ? 'field wide' : 'field'}>
+    <span>{label}</span>
+    {children}
+  </label>
+);
+
+interface SelectProps {
+  id: string;
+  label: string;
+  value: string;
+  options: [value: string, text: string][];
+  onChange: (value: string) => void;
+}
+
+export const Select = ({ id, label, value, options, onChange }: SelectProps) => (
+  <Field label={label}>
+    <select id={id} value={value} onChange={(event) => onChange(event.target.value)}>
+      {options.map(([each, text]) => (
+        <option key={each} value={each}>
+          {text}
+        </option>
+      ))}
+    </select>
+  </Field>
+);
+
+/** Why something that the user asked for failed. It comes into view, and stays until she tries again. */
+export const Failure = ({ text }: { text: ReactNode }) =>
+  text ? (
+    <p className="notice bad" role="alert" ref={reveal}>
+      {text}
+    </p>
+  ) : null;
+
+/** A form's number, or undefined if it was left empty. */
+export const numberIn = (data: FormData, name: string) => (data.get(name) ? Number(data.get(name)) : undefined);
