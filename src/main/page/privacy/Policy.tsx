@@ -80,7 +80,8 @@ export function PolicyForm({ policy }: { policy: Policy }) {
       </Form>
       <Failure text={save.error?.message} />
       <Hint>
-        Empty a limit to return it to its default. A run that would pass a limit ends incomplete for all banks.
+        Empty a limit to return it to its default. The cap’s is a tenth of the bank, from 5,000 to 100,000. A run that
+        would pass a limit ends incomplete for all banks.
       </Hint>
     </>
   );

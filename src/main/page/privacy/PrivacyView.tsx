@@ -48,7 +48,7 @@ export function PrivacyView() {
                     {count(recordsIn30Days)}
                   </Fact>
                 )}
-                <Fact name="Points answered in 24 hours" note={outOf(limits.points)}>
+                <Fact name="Points answered in 24 hours" note={outOf(limits.points) || 'counted a little late'}>
                   {count(pointsIn24Hours)}
                 </Fact>
               </Facts>

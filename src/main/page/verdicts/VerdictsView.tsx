@@ -50,7 +50,7 @@ export function VerdictsView() {
                   ['Id', (each) => <RecordLink id={each.id} colleagues={colleaguesOn(each.id)} />, 'ids'],
                   ['Verdict', (each) => <VerdictChip kind={each.verdict?.verdict} />],
                   ['By', (each) => <Typed>{each.verdict?.by}</Typed>],
-                  ['When', (each) => each.verdict && time(each.verdict.at)],
+                  ['When', (each) => each.verdict && time(each.verdict.at), 'bank'],
                   ['Note', (each) => <span className="excerpt">{each.verdict?.note}</span>, 'roomy'],
                 ]}
               />

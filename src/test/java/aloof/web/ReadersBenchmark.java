@@ -41,6 +41,9 @@ class ReadersBenchmark {
   /** The pause between a reader's requests averages this. */
   private static final int PAUSE_MILLIS = Integer.getInteger("pause", 500);
 
+  /** The member with most readers. */
+  private static ProcessHandle busiest;
+
   @Test
   void measure(@TempDir Path folder) throws Exception {
     try (TestCluster cluster = TestCluster.start(folder, BANKS, NODES, "--features", 40)) {
@@ -73,9 +76,12 @@ class ReadersBenchmark {
               .map(r -> new Http(ApiClient.trusting(authorities), r.origin(), r.token(), null))
               .toList();
 
+      busiest = cluster.local().running("bank-01-node-01").orElseThrow();
       phase("first requests", readers, LIST, PAUSE_MILLIS);
       phase("idle", readers, LIST, PAUSE_MILLIS);
       phase("idle, the page's rows", readers, PAGE, PAUSE_MILLIS);
+      phase("idle, the page's rows, no pause", readers, PAGE, 0);
+      phase("idle, the page's status, no pause", readers, "/v1/status", 0);
       AtomicBoolean enough = new AtomicBoolean();
       var runs = CompletableFuture.supplyAsync(() -> runUntil(enough, admins.getLast()));
       phase("during runs", readers, LIST, PAUSE_MILLIS);
@@ -108,6 +114,7 @@ class ReadersBenchmark {
 
   private static void phase(String name, List<Http> readers, String path, int pauseMillis)
       throws Exception {
+    Duration cpu = busiest.info().totalCpuDuration().orElseThrow();
     long end = System.nanoTime() + PHASE.toNanos();
     List<Callable<List<Double>>> work = new ArrayList<>();
     readers.forEach(reader -> work.add(() -> read(reader, path, pauseMillis, end)));
@@ -119,8 +126,13 @@ class ReadersBenchmark {
     }
     Map<Integer, Double> at = Quantiles.percentiles().indexes(50, 99, 100).compute(millis);
     System.out.printf(
-        "%-30s %,7d requests a second, median %.1f ms, p99 %.1f ms, worst %.1f ms%n",
-        name, millis.size() / PHASE.toSeconds(), at.get(50), at.get(99), at.get(100));
+        "%-34s %,7d requests a second, median %.1f ms, p99 %.1f ms, worst %.1f ms, %.1f s of CPU%n",
+        name,
+        millis.size() / PHASE.toSeconds(),
+        at.get(50),
+        at.get(99),
+        at.get(100),
+        busiest.info().totalCpuDuration().orElseThrow().minus(cpu).toMillis() / 1e3);
   }
 
   private static List<Double> read(Http reader, String path, int pauseMillis, long end)
