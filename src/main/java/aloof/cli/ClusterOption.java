@@ -13,6 +13,10 @@ final class ClusterOption {
       description = "A folder with the cluster's addresses and credentials.")
   private Path dir = Path.of("");
 
+  Path dir() {
+    return dir;
+  }
+
   ClusterFolder open() {
     return ClusterFolder.open(dir);
   }

@@ -21,6 +21,9 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** What {@code ingest} and {@code delete} share. */
 abstract class LoadCommand implements Runnable {
+  /** In the cluster folder: what a loader remembers between commands. */
+  private static final String LOADS = "loads";
+
   @Mixin ClusterOption cluster = new ClusterOption();
   @Mixin ReadFlags read = new ReadFlags();
 
@@ -63,7 +66,8 @@ abstract class LoadCommand implements Runnable {
           loader -> List.of(loader.files(input, options)));
     } else if (sql != null && files == null) {
       SqlSource source = sql.source();
-      load(LoadProgress.ofRows(bank, -1), loader -> List.of(loader.query(source, options)));
+      Path marks = cluster.dir().resolve(LOADS).resolve(bank);
+      load(LoadProgress.ofRows(bank, -1), loader -> List.of(loader.query(source, marks, options)));
     } else {
       throw new Refusal("Name either files to read or a database with --jdbc.");
     }
@@ -79,7 +83,7 @@ abstract class LoadCommand implements Runnable {
               ? LoadKeys.given(key)
               : sql != null
                   ? LoadKeys.random()
-                  : LoadKeys.keptIn(folder.dir().resolve("loads"), bank, progress);
+                  : LoadKeys.keptIn(folder.dir().resolve(LOADS), bank, progress);
       receipts = work.apply(new Loader(client, keys, progress));
     }
     for (Receipt receipt : receipts) {

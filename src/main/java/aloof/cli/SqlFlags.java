@@ -1,10 +1,12 @@
 package aloof.cli;
 
+import aloof.ingest.sql.Database;
 import aloof.ingest.sql.SqlSource;
 import aloof.model.Refusal;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -14,7 +16,7 @@ final class SqlFlags {
       names = "--jdbc",
       required = true,
       paramLabel = "URL",
-      description = "Such as jdbc:postgresql://HOST/DATABASE.")
+      description = "Such as jdbc:postgresql://HOST/DATABASE, or the same with mysql or mariadb.")
   String url = "";
 
   @Option(names = "--table", paramLabel = "NAME", description = "The table or view to read.")
@@ -38,8 +40,27 @@ final class SqlFlags {
   @Option(
       names = "--jdbc-driver",
       paramLabel = "JAR",
-      description = "The driver for another database than PostgreSQL.")
+      description = "The driver for another database than PostgreSQL, MySQL or MariaDB.")
   @Nullable Path driver;
+
+  @Option(
+      names = "--jdbc-ca",
+      paramLabel = "FILE",
+      description = "The authorities that verify the database's certificate, as PEM.")
+  @Nullable Path authorities;
+
+  @Option(
+      names = "--jdbc-tls",
+      paramLabel = "verify|encrypt|off",
+      description = "How to protect the connection (default: verify, unless to this machine).")
+  @Nullable String tls;
+
+  @Option(
+      names = "--jdbc-timeout",
+      paramLabel = "TIME",
+      converter = Span.class,
+      description = "How long the database may be silent (default: 30m).")
+  Duration timeout = Database.DEFAULT_TIMEOUT;
 
   @Option(
       names = "--watermark",
@@ -51,7 +72,7 @@ final class SqlFlags {
       names = "--overlap",
       paramLabel = "AMOUNT",
       description =
-          "Start this far behind the watermark, such as 15m or 1000, for rows that commit late.")
+          "Also take rows this far behind the watermark, such as 15m or 1000, if their cells changed.")
   @Nullable String overlap;
 
   @Option(names = "--from-start", description = "Ignore the remembered watermark.")
@@ -62,7 +83,16 @@ final class SqlFlags {
     if (sql == null || (table != null && query != null)) {
       throw new Refusal("--jdbc needs either --table or --query.");
     }
-    return new SqlSource(url, user, password(), driver, sql, watermark, overlap, fromStart);
+    Database.Tls mode =
+        switch (tls) {
+          case null -> null;
+          case "verify" -> Database.Tls.VERIFY;
+          case "encrypt" -> Database.Tls.ENCRYPT;
+          case "off" -> Database.Tls.OFF;
+          default -> throw new Refusal("--jdbc-tls takes verify, encrypt or off.");
+        };
+    var database = new Database(url, user, password(), driver, mode, authorities, timeout);
+    return new SqlSource(database, sql, watermark, overlap, fromStart);
   }
 
   private @Nullable String password() {

@@ -66,10 +66,8 @@ final class FolderColumns implements Table {
       }
 
       @Override
-      public void numbers(int from, int to, double[] out, int at, int step) {
-        for (int row = from; row < to; row++) {
-          out[at + (row - from) * step] = number;
-        }
+      public double number(int row) {
+        return number;
       }
     };
   }

@@ -55,6 +55,7 @@ public final class Loader {
     return load(
         fingerprint + options,
         options,
+        true,
         (scan, sink) -> {
           scan.read(input, sink);
           if (!input.fingerprint().equals(fingerprint)) {
@@ -64,22 +65,32 @@ public final class Loader {
         });
   }
 
-  /** A query's rows come in no fixed order, so one that dies starts again at its watermark. */
-  public Receipt query(SqlSource source, LoadOptions options) {
+  /**
+   * A query's rows come in no fixed order, so one that dies starts again at its watermark.
+   *
+   * @param folder where the bank's watermarks keep what doesn't fit the catalog
+   */
+  public Receipt query(SqlSource source, Path folder, LoadOptions options) {
     return load(
         UUID.randomUUID().toString(),
         options,
+        false,
         (scan, sink) -> {
           String note = source.noteName(options.delete());
-          Watermark watermark =
-              source.watermarkColumn() == null
-                  ? null
-                  : new Watermark(source, source.fromStart() ? null : bank.note(note).orElse(null));
-          try (Table table = new SqlTable(source, watermark)) {
-            scan.read(table, sink);
+          try (Watermark watermark =
+              source.watermarkColumn() == null ? null : watermark(source, note, folder, options)) {
+            try (Table table = new SqlTable(source, options.read().idColumn(), watermark)) {
+              scan.read(table, sink);
+            }
+            return watermark == null ? Map.of() : Map.of(note, watermark.toNote());
           }
-          return watermark == null ? Map.of() : watermark.toNote(note, listener);
         });
+  }
+
+  private Watermark watermark(SqlSource source, String note, Path folder, LoadOptions options) {
+    ByteString last = source.fromStart() ? null : bank.note(note).orElse(null);
+    return new Watermark(
+        source, last, folder.resolve(note.replace('/', '-')), options.dryRun(), listener);
   }
 
   /** Loads generated rows, with their event times. Progress is in rows. */
@@ -115,7 +126,8 @@ public final class Loader {
         });
   }
 
-  private Receipt load(String fingerprint, LoadOptions options, Source source) {
+  /** Under a key that is used up, only a {@code repeatable} source is read, to compare its rows. */
+  private Receipt load(String fingerprint, LoadOptions options, boolean repeatable, Source source) {
     Schema schema = bank.schema();
     if (options.dryRun()) {
       try (var ids = new DuplicateIds()) {
@@ -130,6 +142,10 @@ public final class Loader {
         fingerprint,
         options.delete(),
         load -> {
+          if (!repeatable && load.committed().isPresent()) {
+            LoadReceipt first = load.committed().get();
+            return new Receipt(first.getRows(), 0, List.of(), first, true);
+          }
           Checked checked = check(schema, options, source, load::add, load::note);
           return new Receipt(
               checked.accepted(),

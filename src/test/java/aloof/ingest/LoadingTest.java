@@ -196,6 +196,9 @@ class LoadingTest {
       assertEquals(3, feed(database, "--dry-run").ok().json().get("rows").asInt());
       assertEquals(3, feed(database).ok().json().get("new").asInt());
       assertEquals(0, feed(database).ok().json().get("rows").asInt());
+      database.execute("INSERT INTO t VALUES (7013, 1, 2, 0)");
+      assertEquals(1, feed(database, "--key", "late").ok().json().get("new").asInt());
+      assertTrue(feed(database, "--key", "late").ok().json().get("repeated").asBoolean());
     } finally {
       database.stop();
     }
@@ -211,7 +214,7 @@ class LoadingTest {
     line.addAll(
         List.of(
             "--jdbc",
-            database.url,
+            database.url(),
             "--jdbc-user",
             Postgres.USER,
             "--table",

@@ -1,46 +1,27 @@
 package aloof.ingest;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.junit.jupiter.api.Assertions.assertEquals;
-
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.sql.Connection;
-import java.sql.DriverManager;
-import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** A real PostgreSQL server of the test's own, on a free loopback port. */
-final class Postgres {
-  static final String USER = "feed";
-  static final String PASSWORD = "a test's password";
+final class Postgres extends TestDatabase {
   private static final Path DEBIAN = Path.of("/usr/lib/postgresql");
-  private static final boolean ROOT = System.getProperty("user.name").equals("root");
-
-  final String url;
-  private final Path dir;
 
   /** As root it runs as {@code nobody}, who must be able to reach the empty folder {@code dir}. */
   Postgres(Path dir) throws IOException, InterruptedException {
-    this.dir = dir;
+    super(dir);
     Path password = Files.writeString(dir.resolve("password"), PASSWORD);
     if (ROOT) {
       var nobody =
           dir.getFileSystem().getUserPrincipalLookupService().lookupPrincipalByName("nobody");
       Files.setOwner(dir, nobody);
       Files.setOwner(password, nobody);
+      Files.setOwner(dir.resolve("server.key"), nobody);
     }
-    int port;
-    try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      port = socket.getLocalPort();
-    }
-    url = "jdbc:postgresql://127.0.0.1:" + port + "/postgres";
     run(
         "initdb",
         "-Ddata",
@@ -50,20 +31,16 @@ final class Postgres {
         "-EUTF8",
         "--no-locale",
         "--no-sync");
-    run("pg_ctl", "start", "-Ddata", "-llog", "-w", "-o", "-F -h 127.0.0.1 -k '' -p " + port);
+    String tls = " -l --ssl_cert_file=../server.crt --ssl_key_file=../server.key";
+    run("pg_ctl", "start", "-Ddata", "-llog", "-w", "-o", "-F -h 127.0.0.1 -k '' -p " + port + tls);
   }
 
-  Connection connect() throws SQLException {
-    return DriverManager.getConnection(url, USER, PASSWORD);
+  @Override
+  String url(String hostAndPort) {
+    return "jdbc:postgresql://" + hostAndPort + "/postgres";
   }
 
-  void execute(String sql) throws SQLException {
-    try (var connection = connect();
-        var statement = connection.createStatement()) {
-      statement.execute(sql);
-    }
-  }
-
+  @Override
   void stop() throws IOException, InterruptedException {
     run("pg_ctl", "stop", "-Ddata", "-mimmediate", "-w");
   }
@@ -73,10 +50,7 @@ final class Postgres {
         new ArrayList<>(ROOT ? List.of("runuser", "-u", "nobody", "--") : List.of());
     command.add(locate(program));
     command.addAll(List.of(arguments));
-    Process process =
-        new ProcessBuilder(command).directory(dir.toFile()).redirectErrorStream(true).start();
-    String output = new String(process.getInputStream().readAllBytes(), UTF_8);
-    assertEquals(0, process.waitFor(), output);
+    run(command);
   }
 
   /** Debian keeps the server's programs off the path. */

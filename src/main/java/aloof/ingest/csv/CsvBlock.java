@@ -23,10 +23,8 @@ record CsvBlock(
       }
 
       @Override
-      public void numbers(int from, int to, double[] out, int at, int step) {
-        for (int row = from; row < to; row++) {
-          out[at + (row - from) * step] = chunk.quickNumber(first + row, column, shape.spelling());
-        }
+      public double number(int row) {
+        return chunk.quickNumber(first + row, column, shape.spelling());
       }
 
       @Override

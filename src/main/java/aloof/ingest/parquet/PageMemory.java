@@ -3,6 +3,7 @@ package aloof.ingest.parquet;
 import static com.google.common.base.Preconditions.checkState;
 
 import aloof.ingest.table.FileErrors;
+import aloof.ingest.table.MappedFiles;
 import aloof.model.Unavailable;
 import java.io.IOException;
 import java.lang.foreign.Arena;
@@ -56,13 +57,7 @@ final class PageMemory implements AutoCloseable {
                 StandardOpenOption.WRITE,
                 StandardOpenOption.DELETE_ON_CLOSE);
       }
-      long start = spill.size();
-      // Written out, since a full disk would otherwise show as a fault in the mapping.
-      ByteBuffer zeros = ByteBuffer.allocate(1 << 16);
-      for (long at = start; at < start + bytes; ) {
-        at += spill.write(zeros.clear(), at);
-      }
-      return spill.map(FileChannel.MapMode.READ_WRITE, start, bytes, arena);
+      return MappedFiles.extend(spill, bytes, arena);
     } catch (IOException e) {
       throw new Unavailable(
           "A Parquet file with such large pages needs room in the temporary folder: "

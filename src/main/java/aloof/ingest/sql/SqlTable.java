@@ -4,77 +4,40 @@ import aloof.ingest.table.Cells;
 import aloof.ingest.table.ColumnMap;
 import aloof.ingest.table.RowBlock;
 import aloof.ingest.table.Table;
-import aloof.synthetic.Generator;
-import java.sql.Array;
-import java.sql.Connection;
-import java.sql.PreparedStatement;
 import java.sql.ResultSet;
-import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
-import java.sql.Statement;
 import java.sql.Types;
-import java.time.LocalDate;
-import java.time.LocalDateTime;
-import java.time.OffsetDateTime;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.SortedSet;
 import java.util.TreeSet;
-import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** A query's rows, streamed through a cursor in one read-only transaction. */
+/** A query's rows: all of them, or those that are new by a watermark. */
 public final class SqlTable implements Table {
+  /** Stands in for the length of an array, which is not known before it is read. */
+  private static final int ARRAY_WEIGHT = 200;
+
   private final SqlSource source;
+  private final String idColumn;
   private final @Nullable Watermark watermark;
-  private final Connection connection;
-  private final List<Column> columns = new ArrayList<>();
-  private final List<Integer> types = new ArrayList<>();
-  private int markColumn = ColumnMap.NONE;
+  private final Session session;
+  private Watermark.@Nullable Pass pass;
   private long rowsRead;
   private boolean ended;
 
-  public SqlTable(SqlSource source, @Nullable Watermark watermark) {
+  public SqlTable(SqlSource source, String idColumn, @Nullable Watermark watermark) {
     this.source = source;
+    this.idColumn = idColumn;
     this.watermark = watermark;
     try {
-      connection = source.connect();
+      session = new Session(source);
     } catch (SQLException e) {
-      throw source.failure(e);
+      throw source.database().failure(e);
     }
-    try {
-      // With auto-commit on, PostgreSQL's driver ignores the fetch size and reads everything.
-      connection.setAutoCommit(false);
-      connection.setReadOnly(true);
-      describe();
-    } catch (SQLException e) {
-      close();
-      throw source.failure(e);
-    }
-  }
-
-  private void describe() throws SQLException {
-    try (Statement statement = connection.createStatement();
-        ResultSet none = statement.executeQuery(select("*") + " WHERE 1 = 0")) {
-      ResultSetMetaData meta = none.getMetaData();
-      for (int at = 1; at <= meta.getColumnCount(); at++) {
-        // PostgreSQL's driver gives both kinds of timestamp one type code.
-        boolean zoned = meta.getColumnTypeName(at).equals("timestamptz");
-        types.add(zoned ? Types.TIMESTAMP_WITH_TIMEZONE : meta.getColumnType(at));
-        columns.add(
-            new Column(
-                meta.getColumnLabel(at),
-                types.getLast() == Types.ARRAY ? Column.Kind.LIST : Column.Kind.PLAIN));
-      }
-    }
-  }
-
-  private String select(String what) {
-    // The line break ends any comment at the end of the query.
-    return "SELECT " + what + " FROM (" + source.query() + "\n) aloof_source";
   }
 
   @Override
@@ -84,45 +47,60 @@ public final class SqlTable implements Table {
 
   @Override
   public List<Column> columns() {
-    return columns;
+    return session.columns().stream()
+        .map(column -> new Column(column.name(), kind(column)))
+        .toList();
+  }
+
+  private Column.Kind kind(SqlColumn column) {
+    String mark = source.watermarkColumn();
+    if (mark != null && ColumnMap.key(mark).equals(ColumnMap.key(column.name()))) {
+      return Column.Kind.IMPLIED;
+    }
+    return column.type() == Types.ARRAY ? Column.Kind.LIST : Column.Kind.PLAIN;
   }
 
   @Override
   public Stream<RowBlock> read(SortedSet<Integer> wanted) {
-    SortedSet<Integer> all = new TreeSet<>(wanted);
-    Object start = null;
-    if (watermark != null) {
-      markColumn = ColumnMap.require(this, watermark.column(), "--watermark");
-      all.add(markColumn);
-      start = watermark.start(types.get(markColumn));
-    }
-    List<Integer> selected = List.copyOf(all);
     try {
-      String quote = connection.getMetaData().getIdentifierQuoteString();
-      IntFunction<String> quoted =
-          at -> quote + columns.get(at).name().replace(quote, quote + quote) + quote;
-      String sql = select(selected.stream().map(quoted::apply).collect(Collectors.joining(", ")));
-      if (start != null) {
-        sql += " WHERE %1$s >= ? OR %1$s IS NULL".formatted(quoted.apply(markColumn));
-      }
-      // Closed with the connection.
-      PreparedStatement statement = connection.prepareStatement(sql);
-      statement.setFetchSize(Table.blockRows(selected.size() + Generator.FEATURES));
-      if (start != null) {
-        statement.setObject(1, start);
-      }
-      ResultSet results = statement.executeQuery();
-      int size = statement.getFetchSize();
-      return Stream.generate(() -> nextBlock(results, selected, size))
-          .takeWhile(block -> block.rows() > 0);
+      return query(new TreeSet<>(wanted));
     } catch (SQLException e) {
-      throw source.failure(e);
+      throw source.database().failure(e);
     }
   }
 
-  private RowBlock nextBlock(ResultSet results, List<Integer> selected, int size) {
+  private Stream<RowBlock> query(SortedSet<Integer> all) throws SQLException {
+    List<SqlColumn> columns = session.columns();
+    int mark =
+        watermark == null
+            ? ColumnMap.NONE
+            : ColumnMap.require(
+                this, Objects.requireNonNull(source.watermarkColumn()), "--watermark");
+    if (watermark != null) {
+      all.add(mark);
+      SqlColumn id = columns.get(ColumnMap.require(this, idColumn, "--id-column"));
+      pass = watermark.start(session, new MarkColumn(session, columns.get(mark), id));
+    }
+    List<Integer> selected = List.copyOf(all);
+    String what =
+        Stream.concat(
+                selected.stream().map(at -> columns.get(at).selected()),
+                Stream.ofNullable(pass == null ? null : pass.selectedKey()))
+            .collect(Collectors.joining(", "));
+    int size =
+        Table.blockRows(
+            selected.stream()
+                .mapToInt(at -> columns.get(at).type() == Types.ARRAY ? ARRAY_WEIGHT : 1)
+                .sum());
+    ResultSet results =
+        session.run(
+            "SELECT " + what + " " + session.from(pass == null ? "1 = 1" : pass.condition()), size);
+    return Stream.generate(() -> nextBlock(results, selected, selected.indexOf(mark), size))
+        .takeWhile(block -> block.rows() > 0);
+  }
+
+  private RowBlock nextBlock(ResultSet results, List<Integer> selected, int mark, int size) {
     List<List<@Nullable Object>> rows = new ArrayList<>();
-    int mark = selected.indexOf(markColumn);
     try {
       while (!ended && rows.size() < size) {
         ended = !results.next();
@@ -131,42 +109,30 @@ public final class SqlTable implements Table {
         }
         List<@Nullable Object> row = new ArrayList<>(selected.size());
         for (int column : selected) {
-          row.add(cell(results, row.size() + 1, types.get(column)));
+          row.add(session.columns().get(column).read(results, row.size() + 1));
         }
-        if (watermark == null || watermark.isNew(row.get(mark), row)) {
+        if (pass == null || pass.isNew(row.get(mark), row, results)) {
           rows.add(row);
         }
       }
     } catch (SQLException e) {
-      throw source.failure(e);
+      throw source.database().failure(e);
     }
     rowsRead += rows.size();
     return new SqlBlock(
-        rows, selected, rowsRead - rows.size(), mark, watermark == null ? "" : watermark.column());
-  }
-
-  private static @Nullable Object cell(ResultSet results, int at, int type) throws SQLException {
-    return switch (type) {
-      case Types.TIMESTAMP_WITH_TIMEZONE -> results.getObject(at, OffsetDateTime.class);
-      case Types.TIMESTAMP -> results.getObject(at, LocalDateTime.class);
-      case Types.DATE -> results.getObject(at, LocalDate.class);
-      default ->
-          switch (results.getObject(at)) {
-            case Array array when array.getArray() instanceof Object[] items ->
-                Arrays.asList(items);
-            case String padded when type == Types.CHAR -> padded.stripTrailing();
-            case Object other -> other;
-            case null -> null;
-          };
-    };
+        rows,
+        selected,
+        rowsRead - rows.size(),
+        mark,
+        Objects.toString(source.watermarkColumn(), ""));
   }
 
   @Override
   public void close() {
     try {
-      connection.close();
+      session.close();
     } catch (SQLException e) {
-      throw source.failure(e);
+      throw source.database().failure(e);
     }
   }
 
@@ -185,7 +151,17 @@ public final class SqlTable implements Table {
     @Override
     public Cells cells(int column) {
       int at = selected.indexOf(column);
-      return row -> cells.get(row).get(at);
+      return new Cells() {
+        @Override
+        public @Nullable Object get(int row) {
+          return cells.get(row).get(at);
+        }
+
+        @Override
+        public double number(int row) {
+          return get(row) instanceof Number number ? number.doubleValue() : Double.NaN;
+        }
+      };
     }
 
     @Override

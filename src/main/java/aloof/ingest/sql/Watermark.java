@@ -4,172 +4,184 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import aloof.ingest.table.Listener;
 import aloof.model.Refusal;
+import aloof.model.Unavailable;
 import aloof.proto.WatermarkNote;
+import aloof.proto.WatermarkNote.Range;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.math.BigDecimal;
-import java.sql.Types;
-import java.time.Duration;
-import java.time.Instant;
-import java.time.LocalDate;
-import java.time.LocalDateTime;
-import java.time.OffsetDateTime;
-import java.time.ZoneOffset;
+import java.nio.file.Path;
+import java.sql.ResultSet;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.LongPredicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How far a SQL source has been read. More rows may yet come with the highest value seen, so the
- * next query includes that value, and skips the rows already taken by their hashes. Times are held
- * as seconds since 1970, so that all kinds compare as numbers.
+ * Which of a SQL source's rows have been taken. It trusts neither the column to rise nor any clock.
+ *
+ * <p>The newest value, and all above it, are open: such a row may still be changed under the same
+ * value, so each load fetches them and compares hashes of whole rows. Lower values are closed, and
+ * {@link ClosedRanges} finds the rows that appear among them all the same.
  */
-public final class Watermark {
-  /** What fits a catalog note. Past it, rows at the mark are taken again, which replaces them. */
-  private static final int MAX_REMEMBERED = 8000;
-
-  /** One row dated in the future must not hide all real rows until then. Zones differ by less. */
-  private static final Duration FUTURE = Duration.ofHours(15);
-
-  private enum Kind {
-    NUMBER,
-    DATE,
-    LOCAL_TIME,
-    ZONED_TIME
-  }
+public final class Watermark implements AutoCloseable {
+  private static final BigDecimal MICROSECOND = BigDecimal.valueOf(1, 6);
 
   private final SqlSource source;
   private final WatermarkNote last;
-  private final @Nullable BigDecimal lastMark;
-  private final Set<Long> taken;
-  private final BigDecimal future = seconds(Instant.now().plus(FUTURE));
-  private final List<List<?>> rowsAtMark = new ArrayList<>();
-  private Kind kind = Kind.NUMBER;
-  private @Nullable BigDecimal mark;
+  private final Listener listener;
+  private final HashFiles files;
+  private @Nullable Pass pass;
 
-  public Watermark(SqlSource source, @Nullable ByteString note) {
+  /**
+   * @param note what the last committed load left, or null to take all rows
+   * @param folder this source's own, for what doesn't fit the note
+   */
+  public Watermark(
+      SqlSource source, @Nullable ByteString note, Path folder, boolean dryRun, Listener listener) {
     this.source = source;
+    this.listener = listener;
     try {
       last = WatermarkNote.parseFrom(note == null ? ByteString.EMPTY : note);
     } catch (InvalidProtocolBufferException e) {
       throw new IllegalStateException("The catalog's watermark is unreadable", e);
     }
-    lastMark = note == null ? null : new BigDecimal(last.getValue());
-    mark = lastMark;
-    taken = Set.copyOf(last.getTakenList());
+    files = new HashFiles(folder, !dryRun, listener);
+    if (note != null) {
+      files.keepOnly(
+          Stream.concat(
+              Stream.of(last.getOpen()), last.getRangesList().stream().map(Range::getKeys)));
+    }
   }
 
-  String column() {
-    return Objects.requireNonNull(source.watermarkColumn());
+  Pass start(Session session, MarkColumn mark) throws SQLException {
+    if (!last.getKind().isEmpty() && !last.getKind().equals(mark.kind().name())) {
+      throw new Refusal(
+          "The type of '" + mark.column().name() + "' has changed; load once with --from-start.");
+    }
+    pass = new Pass(session, mark);
+    return pass;
   }
 
-  /** The lowest value to ask for, in the column's JDBC type, or null for all rows. */
-  @Nullable Object start(int sqlType) {
-    kind =
-        switch (sqlType) {
-          case Types.SMALLINT, Types.INTEGER, Types.BIGINT, Types.NUMERIC, Types.DECIMAL ->
-              Kind.NUMBER;
-          case Types.DATE -> Kind.DATE;
-          case Types.TIMESTAMP -> Kind.LOCAL_TIME;
-          case Types.TIMESTAMP_WITH_TIMEZONE -> Kind.ZONED_TIME;
-          default ->
-              throw new Refusal(
-                  "The watermark '"
-                      + column()
-                      + "' must be an integer, decimal, date or timestamp.");
-        };
-    BigDecimal overlap = overlap();
-    if (lastMark == null) {
-      return null;
-    }
-    if (!last.getKind().equals(kind.name())) {
-      throw new Refusal("The type of '" + column() + "' has changed; load once with --from-start.");
-    }
-    BigDecimal start = lastMark.subtract(overlap);
-    return switch (kind) {
-      // Compared with a decimal, an integer column could not use its index.
-      case NUMBER ->
-          start.scale() == 0 && start.precision() < 19 ? (Object) start.longValue() : start;
-      case DATE -> time(start).toLocalDate();
-      case LOCAL_TIME -> time(start).toLocalDateTime();
-      case ZONED_TIME -> time(start);
-    };
+  /** The note to commit with the rows, once all have been read. */
+  public ByteString toNote() {
+    return Objects.requireNonNull(pass).finish().toByteString();
   }
 
-  private BigDecimal overlap() {
-    String text = source.overlap();
-    if (text == null) {
-      return BigDecimal.ZERO;
+  /** One load's reading of the source. */
+  final class Pass {
+    private final MarkColumn mark;
+    private final BigDecimal wasOpenFrom;
+    private final BigDecimal openFrom;
+    private final @Nullable LongPredicate wasOpen;
+    private final HashFiles.Builder open = files.builder();
+    private final ClosedRanges closed;
+    private final List<Range> ranges;
+    private final BigDecimal wasHighest;
+    private BigDecimal highest;
+    private long lateRows;
+
+    private Pass(Session session, MarkColumn mark) throws SQLException {
+      this.mark = mark;
+      BigDecimal overlap = mark.overlap(source.overlap());
+      BigDecimal stored =
+          last.getValue().isEmpty() ? mark.lowest() : new BigDecimal(last.getValue());
+      // A note of 0.1.0 knows only the rows at its value.
+      wasOpenFrom = last.hasOpen() ? stored : stored.subtract(overlap).max(mark.lowest());
+      wasOpen =
+          last.hasOpen()
+              ? files.members(last.getOpen())
+              : Set.copyOf(last.getTakenList())::contains;
+      wasHighest = last.hasOpen() ? new BigDecimal(last.getHighest()) : stored;
+      highest = mark.lowest();
+      BigDecimal newest = mark.newest();
+      boolean bulk = overlap.signum() == 0 && isBulkStamp(session, newest);
+      openFrom = wasOpenFrom.max(bulk ? newest.add(MICROSECOND) : newest.subtract(overlap));
+      closed = new ClosedRanges(session, mark, files, last.getRangesList(), wasOpenFrom);
+      ranges = closed.survey(openFrom);
     }
-    if (kind == Kind.NUMBER && text.matches("\\d{1,18}")) {
-      return new BigDecimal(text);
+
+    /** Left open, all rows that one statement stamped would be fetched again by the next load. */
+    private boolean isBulkStamp(Session session, BigDecimal time) throws SQLException {
+      if (mark.kind() == MarkColumn.Kind.NUMBER || mark.kind() == MarkColumn.Kind.DATE) {
+        return false;
+      }
+      try (ResultSet row =
+          session.run(
+              "SELECT count(*) "
+                  + session.from(mark.atLeast(time) + " AND " + mark.atMost(time)))) {
+        return row.next() && row.getLong(1) > HashFiles.MAX_LISTED;
+      }
     }
-    if (kind != Kind.NUMBER && text.matches("\\d{1,6}[smhd]")) {
-      return BigDecimal.valueOf(
-          Duration.parse((text.endsWith("d") ? "P" : "PT") + text).toSeconds());
+
+    /** Covers every row that may be new, and those without a value. */
+    String condition() {
+      List<String> terms = new ArrayList<>(closed.lateConditions());
+      terms.add(mark.atLeast(wasOpenFrom));
+      terms.add(mark.column().quoted() + " IS NULL");
+      return String.join(" OR ", terms);
     }
-    throw new Refusal(
-        "For this watermark, --overlap takes "
-            + (kind == Kind.NUMBER ? "a whole number." : "a time such as 30s, 15m, 2h or 1d."));
+
+    /** What to select besides a row's cells, or null. */
+    @Nullable String selectedKey() {
+      return closed.noneLate() ? null : mark.selectedKey();
+    }
+
+    /** Every row that meets the condition must pass through here. Its key follows its cells. */
+    boolean isNew(@Nullable Object cell, List<?> cells, ResultSet row) throws SQLException {
+      if (cell == null) {
+        return true;
+      }
+      BigDecimal value = mark.number(cell);
+      if (value.compareTo(wasOpenFrom) < 0) {
+        boolean late =
+            !closed.noneLate() && closed.isLate(value, mark.readKey(row, cells.size() + 1, value));
+        lateRows += late ? 1 : 0;
+        return late;
+      }
+      boolean staysOpen = value.compareTo(openFrom) >= 0;
+      // Spares most of a night's rows their hash.
+      if (!staysOpen && value.compareTo(wasHighest) > 0) {
+        return true;
+      }
+      long hash = Hashing.sha256().hashString(cells.toString(), UTF_8).asLong();
+      if (staysOpen) {
+        open.add(hash);
+        highest = highest.max(value);
+      }
+      return wasOpen == null || !wasOpen.test(hash);
+    }
+
+    private WatermarkNote finish() {
+      // The new ranges count these rows as taken.
+      if (lateRows < closed.lateRows()) {
+        throw new Unavailable(
+            "The query's rows changed while they were being read; repeat the load.");
+      }
+      if (closed.guessedRows() > 0 || wasOpen == null) {
+        listener.note(
+            "Note: the record of the rows taken so far is not all on this machine, so some are taken again.");
+      } else if (lateRows > 0) {
+        listener.note(
+            "Note: %s of the rows had appeared behind the watermark.".formatted(lateRows));
+      }
+      return WatermarkNote.newBuilder()
+          .setKind(mark.kind().name())
+          .setValue(openFrom.toPlainString())
+          .setHighest(highest.toPlainString())
+          .setOpen(open.finish(true))
+          .addAllRanges(ranges)
+          .build();
+    }
   }
 
-  /** Whether the row is still to be taken. Every row of the query must pass through here. */
-  boolean isNew(@Nullable Object cell, List<?> row) {
-    BigDecimal value = cell == null ? null : number(cell);
-    if (value == null || (kind != Kind.NUMBER && value.compareTo(future) > 0)) {
-      return true;
-    }
-    if (mark == null || value.compareTo(mark) > 0) {
-      mark = value;
-      rowsAtMark.clear();
-    }
-    if (value.compareTo(mark) == 0 && rowsAtMark.size() <= MAX_REMEMBERED) {
-      rowsAtMark.add(row);
-    }
-    return lastMark == null || value.compareTo(lastMark) != 0 || !taken.contains(hash(row));
-  }
-
-  /** The note to commit with the rows, unless no row has ever been seen. */
-  public Map<String, ByteString> toNote(String name, Listener listener) {
-    if (mark == null) {
-      return Map.of();
-    }
-    if (rowsAtMark.size() > MAX_REMEMBERED) {
-      listener.note(
-          "Note: over 8,000 rows share the highest '"
-              + column()
-              + "'; the next load takes the rest of them again.");
-    }
-    var note = WatermarkNote.newBuilder().setKind(kind.name()).setValue(mark.toPlainString());
-    rowsAtMark.stream().limit(MAX_REMEMBERED).map(Watermark::hash).forEach(note::addTaken);
-    return Map.of(name, note.build().toByteString());
-  }
-
-  private static long hash(List<?> row) {
-    return Hashing.sha256().hashString(row.toString(), UTF_8).asLong();
-  }
-
-  /** Null for a NaN or an infinity, which PostgreSQL's decimals can hold. */
-  private static @Nullable BigDecimal number(Object cell) {
-    return switch (cell) {
-      case OffsetDateTime time -> seconds(time.toInstant());
-      case LocalDateTime time -> number(time.atOffset(ZoneOffset.UTC));
-      case LocalDate date -> number(date.atStartOfDay());
-      case Double _ -> null;
-      default -> new BigDecimal(cell.toString());
-    };
-  }
-
-  private static BigDecimal seconds(Instant time) {
-    return BigDecimal.valueOf(time.getEpochSecond()).add(BigDecimal.valueOf(time.getNano(), 9));
-  }
-
-  private static OffsetDateTime time(BigDecimal seconds) {
-    long nanos = seconds.remainder(BigDecimal.ONE).movePointRight(9).longValue();
-    return Instant.ofEpochSecond(seconds.longValue(), nanos).atOffset(ZoneOffset.UTC);
+  @Override
+  public void close() {
+    files.close();
   }
 }

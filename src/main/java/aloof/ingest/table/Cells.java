@@ -12,13 +12,15 @@ public interface Cells {
    */
   @Nullable Object get(int row);
 
-  /**
-   * Writes the numbers in rows [from, to) without boxing, {@code step} apart from {@code out[at]}
-   * on. NaN sends the caller to {@link #get}.
-   */
+  /** The cell as a number if that is quick, or NaN to send the caller to {@link #get}. */
+  default double number(int row) {
+    return Double.NaN;
+  }
+
+  /** As {@link #number} for rows [from, to), written {@code step} apart from {@code out[at]} on. */
   default void numbers(int from, int to, double[] out, int at, int step) {
     for (int row = from; row < to; row++) {
-      out[at + (row - from) * step] = Double.NaN;
+      out[at + (row - from) * step] = number(row);
     }
   }
 

@@ -1,0 +1,56 @@
+package aloof.ingest.sql;
+
+import java.sql.DatabaseMetaData;
+import java.sql.SQLException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What must be said in a database's own SQL to get the values as they are stored. */
+enum Dialect {
+  POSTGRESQL,
+  MYSQL,
+  /** Plain JDBC, with the driver's own defaults. */
+  OTHER;
+
+  static Dialect of(DatabaseMetaData database) throws SQLException {
+    return switch (database.getDatabaseProductName()) {
+      // Redshift calls itself PostgreSQL 8.
+      case "PostgreSQL" -> database.getDatabaseMajorVersion() >= 11 ? POSTGRESQL : OTHER;
+      case "MySQL", "MariaDB" -> MYSQL;
+      default -> OTHER;
+    };
+  }
+
+  /**
+   * Starts one read-only snapshot, in which no result depends on the loader's or the role's
+   * settings.
+   */
+  List<String> opening() {
+    return switch (this) {
+      case POSTGRESQL ->
+          List.of(
+              "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ, READ ONLY",
+              "SET LOCAL TimeZone = 'UTC'",
+              "SET LOCAL extra_float_digits = 3",
+              "SET LOCAL cursor_tuple_fraction = 1");
+      case MYSQL ->
+          List.of(
+              // By default the server hangs up if the loader waits a minute for its bank.
+              "SET time_zone = '+00:00', net_write_timeout = 3600, sql_select_limit = 18446744073709551615",
+              "SET SESSION TRANSACTION ISOLATION LEVEL REPEATABLE READ, READ ONLY",
+              "START TRANSACTION WITH CONSISTENT SNAPSHOT");
+      case OTHER -> List.of();
+    };
+  }
+
+  /** A 64-bit hash of two columns that the database can add up, or null if none is known. */
+  @Nullable String hash(String one, String other) {
+    String text = "concat_ws(' ', " + one + ", " + other + ")";
+    return switch (this) {
+      case POSTGRESQL -> "hashtextextended(" + text + ", 0)";
+      // MySQL 9.6 has dropped MD5 and SHA-1.
+      case MYSQL -> "CAST(CONV(LEFT(SHA2(" + text + ", 256), 15), 16, 10) AS SIGNED)";
+      case OTHER -> null;
+    };
+  }
+}

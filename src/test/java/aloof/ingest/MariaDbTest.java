@@ -1,0 +1,106 @@
+package aloof.ingest;
+
+import static aloof.ingest.Scanned.AB;
+import static aloof.ingest.Scanned.options;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import aloof.model.Schema;
+import aloof.server.Launcher;
+import aloof.storage.piece.Batch;
+import aloof.testing.Aloof;
+import aloof.testing.TestCluster;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class MariaDbTest extends ServerCases {
+  @Override
+  TestDatabase start(Path folder) throws Exception {
+    return new MariaDb(folder);
+  }
+
+  @Override
+  String localTime() {
+    return "datetime(6)";
+  }
+
+  @Override
+  String series(int count) {
+    return "(SELECT CAST(seq AS SIGNED) AS g FROM seq_1_to_" + count + ") s";
+  }
+
+  @Test
+  void readsTheStoredValuesWhateverTheLoadersZone() throws SQLException {
+    database.execute(
+        "CREATE TABLE kinds (id char(4), a float, b tinyint(1), c bit(8), d bigint unsigned, e year, f double, g float(7, 2), stamped timestamp(3), skipped datetime, zero datetime)",
+        "SET time_zone = '+02:00', sql_mode = ''",
+        "INSERT INTO kinds VALUES ('k', 1234567, 7, 200, 18446744073709551615, 2026, 0.1e0 + 0.2e0, 0.1, '2026-12-01 10:30:00.5', '2026-03-29 02:30', 0)");
+    Schema schema = Scanned.schema(true, "abcdefg".split(""));
+    String sql = "SELECT * FROM kinds";
+    Scanned scanned =
+        inBerlin(sql, schema, options("timeColumn", "stamped", "timeZone", "Asia/Tokyo"));
+    assertEquals(
+        List.of(
+            "k:" + Arrays.toString(new double[] {1234567, 7, 200, 0x1p64, 2026, 0.1 + 0.2, 0.1f})),
+        scanned.rows);
+    assertEquals(List.of(Instant.parse("2026-12-01T08:30:00.5Z").toEpochMilli()), scanned.times);
+    assertEquals(
+        List.of(Instant.parse("2026-03-29T02:30:00Z").toEpochMilli()),
+        inBerlin(sql, schema, options("timeColumn", "skipped")).times);
+    assertEquals(
+        List.of(Batch.NO_TIME), inBerlin(sql, schema, options("timeColumn", "zero")).times);
+    assertEquals(
+        List.of("1:[8.0, 1.0]"),
+        inBerlin("SELECT 1 AS id, hour(stamped) AS a, 1 AS b FROM kinds", AB, options()).rows);
+  }
+
+  @Test
+  void aTimestampIsAWatermark() throws SQLException {
+    takesExactlyTheNewRows("timestamp", "2024-10-27 02:30:00", "2024-10-27 02:30:01");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"date", "datetime", "timestamp"})
+  void aZeroDateIsTheLowestValue(String type) throws SQLException {
+    table(type);
+    database.execute(
+        "SET sql_mode = ''", "INSERT INTO t (id, mark) SELECT g, 0 FROM " + series(3000));
+    insert("(-1, '2024-01-01'), (-2, '2024-01-02')");
+    assertEquals(3002, night().size());
+    database.execute("SET sql_mode = ''", "INSERT INTO t (id, mark) VALUES (0, 0)");
+    assertEquals(List.of(0), night());
+  }
+
+  @Test
+  @Tag("long")
+  void aTableLargerThanTheHeapIsStreamed(@TempDir Path folder) {
+    try (TestCluster cluster = TestCluster.start(folder, 1, 1, "--features", 1)) {
+      String sql = "SELECT g AS id, concat(1, repeat(' ', 1000)) AS f0 FROM " + series(400_000);
+      ProcessBuilder command =
+          Launcher.command(
+              List.of(
+                  "ingest",
+                  "--cluster",
+                  cluster.dir().toString(),
+                  "--bank",
+                  "bank-01",
+                  "--json",
+                  "--jdbc",
+                  database.url(),
+                  "--jdbc-user",
+                  TestDatabase.USER,
+                  "--query",
+                  sql));
+      command.environment().put("ALOOF_JDBC_PASSWORD", TestDatabase.PASSWORD);
+      command.environment().put("ALOOF_JAVA_OPTS", "-Xmx256m");
+      assertEquals(400_000, Aloof.start(command).join().ok().json().get("new").asInt());
+    }
+  }
+}

@@ -1,0 +1,115 @@
+package aloof.ingest;
+
+import static aloof.ingest.Scanned.assertRefused;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import aloof.ingest.sql.Database;
+import aloof.ingest.sql.SqlSource;
+import aloof.ingest.sql.SqlTable;
+import aloof.ingest.table.ReadOptions;
+import aloof.model.Refusal;
+import aloof.model.Schema;
+import aloof.model.Unavailable;
+import aloof.testing.Relay;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.TimeZone;
+import java.util.TreeSet;
+import org.junit.jupiter.api.Test;
+
+/** What must hold for the database servers whose drivers are included. */
+abstract class ServerCases extends WatermarkCases {
+  private static final String ONE_ROW = "SELECT 1 AS id, 2 AS a, 3 AS b";
+
+  private static Scanned read(Database database) {
+    return TestDatabase.read(database, ONE_ROW, Scanned.AB, ReadOptions.DEFAULT);
+  }
+
+  private Database with(String hostAndPort, Database.Tls tls, Path authority, Duration timeout) {
+    return new Database(
+        database.url(hostAndPort),
+        TestDatabase.USER,
+        TestDatabase.PASSWORD,
+        null,
+        tls,
+        authority,
+        timeout);
+  }
+
+  /** As a loader whose machine is in Berlin. */
+  Scanned inBerlin(String sql, Schema schema, ReadOptions options) {
+    TimeZone usual = TimeZone.getDefault();
+    TimeZone.setDefault(TimeZone.getTimeZone("Europe/Berlin"));
+    try {
+      return TestDatabase.read(
+          TestDatabase.at(database.url().replace("mariadb", "mysql")), sql, schema, options);
+    } finally {
+      TimeZone.setDefault(usual);
+    }
+  }
+
+  @Test
+  void aLateRowIsFoundWithoutFetchingTheTable() throws Exception {
+    table("int");
+    insert("SELECT g, g FROM " + series(10 * MANY));
+    try (var relay = new Relay(database.port)) {
+      night(database.url(relay.address()), null);
+      long whole = relay.fromTarget.bytes.getAndSet(0);
+      insert("(0, 77777)");
+      assertEquals(List.of(0), night(database.url(relay.address()), null));
+      assertTrue(
+          relay.fromTarget.bytes.get() < whole / 25, relay.fromTarget.bytes + " of " + whole);
+    }
+  }
+
+  @Test
+  void aCertificateAndItsNameAreChecked() {
+    String named = "localhost:" + database.port;
+    Duration timeout = Database.DEFAULT_TIMEOUT;
+    assertEquals(1, read(with(named, null, database.authority, timeout)).rows.size());
+    assertEquals(1, read(with(named, Database.Tls.ENCRYPT, null, timeout)).rows.size());
+    assertEquals(1, read(with(named, Database.Tls.OFF, null, timeout)).rows.size());
+    assertRefused("--jdbc-ca", () -> read(with(named, Database.Tls.VERIFY, null, timeout)));
+    assertRefused(
+        "--jdbc-ca",
+        () -> read(with("127.0.0.1:" + database.port, null, database.authority, timeout)));
+  }
+
+  @Test
+  void aSilentDatabaseEndsTheLoad() throws IOException {
+    try (var relay = new Relay(database.port)) {
+      Database slow = with(relay.address(), null, null, Duration.ofSeconds(5));
+      var table = new SqlTable(new SqlSource(slow, ONE_ROW, null, null, false), "id", null);
+      relay.fromTarget.lost = true;
+      String message =
+          assertThrows(Unavailable.class, () -> table.read(new TreeSet<>(Set.of(0)))).getMessage();
+      assertTrue(message.contains("--jdbc-timeout"), message);
+      assertThrows(Unavailable.class, () -> read(slow));
+    }
+  }
+
+  @Test
+  void mistakesAreRefusedWithoutThePassword() {
+    var wrong =
+        new Database(
+            database.url(),
+            TestDatabase.USER,
+            "mistyped",
+            null,
+            null,
+            null,
+            Database.DEFAULT_TIMEOUT);
+    assertFalse(
+        (assertThrows(Refusal.class, () -> read(wrong)).getMessage() + wrong).contains("mistyped"));
+    assertRefused(
+        "absent", () -> inBerlin("SELECT * FROM absent", Scanned.AB, ReadOptions.DEFAULT));
+    assertRefused("plain name", () -> SqlSource.allRowsOf("my table"));
+    assertRefused("process lists", () -> TestDatabase.at(database.url() + "?password=x"));
+  }
+}
