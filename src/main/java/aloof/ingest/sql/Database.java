@@ -199,7 +199,7 @@ public record Database(
       return new Unavailable(
           "The database did not answer in time (see --jdbc-timeout): " + reason + ".");
     }
-    if (state.matches("08.*|28000")
+    if (!state.matches("(22|42).*")
         && reason.matches(".*(SSL|TLS|ssl|certificate|not be verified).*")) {
       return new Refusal(
           "No trusted connection to the database: %s. --jdbc-ca names the authority of its certificate, and --jdbc-tls relaxes the check."

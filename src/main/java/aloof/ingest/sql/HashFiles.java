@@ -39,7 +39,7 @@ final class HashFiles implements AutoCloseable {
   private final Path folder;
   private final Listener listener;
   private final Arena arena = Arena.ofShared();
-  private final List<Builder> unfinished = new ArrayList<>();
+  private final List<Builder> builders = new ArrayList<>();
   private boolean writable;
 
   HashFiles(Path folder, boolean writable, Listener listener) {
@@ -107,8 +107,8 @@ final class HashFiles implements AutoCloseable {
   }
 
   Builder builder() {
-    unfinished.add(new Builder());
-    return unfinished.getLast();
+    builders.add(new Builder());
+    return builders.getLast();
   }
 
   /** Collects one set, first in memory and then in a file, since its size is not known ahead. */
@@ -195,7 +195,6 @@ final class HashFiles implements AutoCloseable {
     }
 
     private void discard() {
-      unfinished.remove(this);
       try {
         if (earlier != null) {
           earlier.close();
@@ -208,7 +207,7 @@ final class HashFiles implements AutoCloseable {
 
   @Override
   public void close() {
-    List.copyOf(unfinished).forEach(Builder::discard);
+    builders.forEach(Builder::discard);
     arena.close();
   }
 }

@@ -62,7 +62,10 @@ final class MarkColumn {
                       + column.name()
                       + "' must be an integer, decimal, date or timestamp.");
         };
-    lowest = kind == Kind.NUMBER ? HUGE.negate() : seconds(Instant.parse("0001-01-01T00:00:00Z"));
+    // MySQL misplaces its zero TIMESTAMP when it is compared with a time that the type can't hold.
+    boolean since1970 = session.dialect() == Dialect.MYSQL && kind == Kind.ZONED_TIME;
+    Instant first = Instant.parse(since1970 ? "1970-01-01T00:00:01Z" : "0001-01-01T00:00:00Z");
+    lowest = kind == Kind.NUMBER ? HUGE.negate() : seconds(first);
     highest = kind == Kind.NUMBER ? HUGE : seconds(Instant.parse("9999-12-31T00:00:00Z"));
   }
 
