@@ -1,5 +1,6 @@
 package aloof.cli;
 
+import aloof.ingest.Receipt;
 import aloof.ledger.RunJson;
 import aloof.model.Refusal;
 import aloof.proto.BankHealth;
@@ -17,11 +18,20 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
+import tools.jackson.databind.json.JsonMapper;
 
 /** Looking after one bank's stored records. */
 final class StoreCommands {
   static final List<Class<?>> ALL =
-      List.of(Loads.class, Expire.class, Compact.class, Scrub.class, MachinesCommand.class);
+      List.of(
+          Loads.class,
+          Undo.class,
+          RecordCommands.Counts.class,
+          RecordCommands.Fetch.class,
+          Expire.class,
+          Compact.class,
+          Scrub.class,
+          MachinesCommand.class);
 
   private StoreCommands() {}
 
@@ -59,6 +69,7 @@ final class StoreCommands {
       System.out.println(
           "position  time                          rows          new     replaced      deleted  key");
       for (LoadReceipt receipt : receipts) {
+
         System.out.println(
             RunPrinter.format(
                 "%8d  %-21s %,12d %,12d %,12d %,12d  %s",
@@ -67,10 +78,14 @@ final class StoreCommands {
                 receipt.getRows(),
                 receipt.getAdded(),
                 receipt.getDeletion() ? 0 : receipt.getReplaced(),
-                receipt.getDeletion() ? receipt.getReplaced() : 0,
+                deleted(receipt),
                 RunPrinter.printable(receipt.getKey())));
       }
       open.forEach(key -> System.out.println("Unfinished: " + RunPrinter.printable(key)));
+    }
+
+    private static long deleted(LoadReceipt receipt) {
+      return receipt.getDeletion() ? receipt.getReplaced() : receipt.getRemoved();
     }
 
     private static Map<String, Object> json(LoadReceipt receipt) {
@@ -81,8 +96,33 @@ final class StoreCommands {
           "rows", receipt.getRows(),
           "new", receipt.getAdded(),
           "replaced", receipt.getDeletion() ? 0 : receipt.getReplaced(),
-          "deleted", receipt.getDeletion() ? receipt.getReplaced() : 0,
+          "deleted", deleted(receipt),
           "digest", receipt.getDigest());
+    }
+  }
+
+  @Command(
+      name = "undo",
+      description = {
+        "Takes a load or a deletion back, restoring the rows that it replaced or deleted.",
+        "Works for a day, unless a later load has touched the same ids. No snapshot changes."
+      })
+  static final class Undo extends BankCommand {
+    @Option(
+        names = "--key",
+        required = true,
+        paramLabel = "KEY",
+        description = "The load's key, as in its receipt and in 'aloof loads'.")
+    String key = "";
+
+    @Option(names = "--json", description = "Print the undo's receipt as JSON.")
+    boolean json;
+
+    @Override
+    void call(BankClient client) {
+      Receipt receipt = Receipt.of(client.undo(key));
+      System.out.println(
+          json ? JsonMapper.shared().writeValueAsString(receipt.json()) : receipt.sentence());
     }
   }
 
@@ -159,11 +199,28 @@ final class StoreCommands {
 
   @Command(
       name = "compact",
-      description = "Merges small pieces and erases rows that no snapshot holds, now.")
+      description =
+          "Merges small pieces and erases rows that no snapshot holds and no undo needs, now.")
   static final class Compact extends BankCommand {
+    @Option(
+        names = "--end-undo",
+        description =
+            "Also erase what an undo would need. No load so far can be undone afterwards.")
+    boolean endUndo;
+
     @Override
     void call(BankClient client) {
+      if (endUndo) {
+        client.endUndo();
+      }
       client.compact();
+      long undoableFrom = client.undoableFrom();
+      if (client.loads(1).stream().anyMatch(load -> load.getPosition() >= undoableFrom)) {
+        System.err.println(
+            "The loads from position "
+                + undoableFrom
+                + " on can still be undone, so their ids and the rows that they replaced or deleted are kept. To erase those now, add --end-undo.");
+      }
       BankHealth health = client.health();
       System.out.println(
           RunPrinter.format(

@@ -1,6 +1,7 @@
 package aloof.ingest;
 
 import aloof.proto.LoadReceipt;
+import aloof.storage.load.BankClient;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonPropertyDescription;
@@ -48,6 +49,8 @@ public record Receipt(
       @JsonProperty("new") @Nullable Long added,
       @Nullable Long replaced,
       @Nullable Long deleted,
+      @JsonPropertyDescription("Of an undo: the position of the load that it took back.")
+          @Nullable Long undoes,
       @JsonPropertyDescription("The load is in every snapshot cut after this answer.")
           @Nullable Long position,
       @Nullable String key,
@@ -55,6 +58,11 @@ public record Receipt(
       @Nullable Instant at,
       @Nullable List<String> warnings,
       @Nullable List<String> notes) {}
+
+  public static Receipt of(BankClient.Undone undone) {
+    return new Receipt(
+        undone.receipt().getRows(), 0, List.of(), undone.receipt(), undone.repeated());
+  }
 
   public Json json() {
     return json(null);
@@ -84,7 +92,8 @@ public record Receipt(
         rejected,
         stored == null || stored.getDeletion() ? null : stored.getAdded(),
         stored == null || stored.getDeletion() ? null : stored.getReplaced(),
-        stored == null || !stored.getDeletion() ? null : stored.getReplaced(),
+        stored == null ? null : deleted(stored),
+        stored == null || stored.getUndoes() == 0 ? null : stored.getUndoes(),
         stored == null ? null : stored.getPosition(),
         stored == null ? null : stored.getKey(),
         stored == null ? null : stored.getDigest(),
@@ -93,11 +102,29 @@ public record Receipt(
         notes);
   }
 
+  private static @Nullable Long deleted(LoadReceipt stored) {
+    if (stored.getUndoes() > 0) {
+      return stored.getRemoved();
+    }
+    return stored.getDeletion() ? stored.getReplaced() : null;
+  }
+
   public String sentence() {
     String aside =
         rejected == 0 ? "" : format(" Rejected %,d of %,d read.", rejected, accepted + rejected);
     if (stored == null) {
       return format("Dry run: %,d rows are fine, and nothing was changed.%s", accepted, aside);
+    }
+    if (stored.getUndoes() > 0) {
+      return repeated
+          ? format(
+              "Nothing changed: the load was already undone at position %d.", stored.getPosition())
+          : format(
+              "Undid the load of position %d: restored %,d rows and removed %,d, at position %d.",
+              stored.getUndoes(),
+              stored.getAdded() + stored.getReplaced(),
+              stored.getRemoved(),
+              stored.getPosition());
     }
     if (repeated) {
       return format(

@@ -1,6 +1,7 @@
 package aloof.model;
 
 import java.util.BitSet;
+import java.util.stream.IntStream;
 
 /**
  * The records of one immutable stored piece, with their values as given (not yet scaled). Safe for
@@ -63,5 +64,10 @@ public interface Rows {
       rows.set(row, time >= sinceMillis && time < untilMillis);
     }
     return rows;
+  }
+
+  /** Each row's event time. */
+  default long[] times() {
+    return IntStream.range(0, count()).mapToLong(this::time).toArray();
   }
 }

@@ -30,10 +30,12 @@ import aloof.storage.replica.IndexFeed;
 import aloof.storage.replica.LoadChecker;
 import aloof.storage.replica.NodeHoldings;
 import aloof.storage.replica.PieceService;
-import aloof.storage.replica.RecordFinder;
+import aloof.storage.replica.RecordService;
 import aloof.storage.replica.Repairer;
+import aloof.storage.replica.SliceCache;
 import aloof.storage.replica.Sweeper;
 import aloof.storage.replica.Throttle;
+import aloof.storage.replica.Undoer;
 import aloof.task.Scheduler;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -92,26 +94,31 @@ public final class BankNode {
     var peers = new BankCaller(config.members(), network, scheduler);
     pace = new Throttle(scheduler);
     follower = new CatalogCache(config.schema(), peers, scheduler);
-    var copies = new Copies(name, store, follower, peers);
-    holdings = new NodeHoldings(follower, copies, scheduler);
+    var slices = new SliceCache(store, follower, peers, scheduler);
+    var copies = new Copies(name, store, slices, follower, peers);
+    holdings = new NodeHoldings(name, follower, copies, pace, scheduler);
     repairer = new Repairer(name, store, follower, copies, pace, scheduler);
     var sweeper = new Sweeper(name, store, follower, holdings, peers, pace, scheduler);
     var compactor = new Compactor(name, config.schema(), follower, copies, peers, pace, scheduler);
-    var checker = new LoadChecker(config.schema(), follower, copies, scheduler);
     var feed =
-        new IndexFeed(name, config.schema(), store, follower, copies, holdings, pace, scheduler);
+        new IndexFeed(
+            name, config.schema(), store, slices, follower, copies, holdings, pace, scheduler);
     var indexer = new Indexer(indexDisk, memory, feed, scheduler);
     var solver = new NodeSolver(config.schema(), holdings, indexer.store(), scheduler);
 
-    new RecordFinder(holdings).serve(endpoint);
+    new RecordService(config.schema(), holdings).serve(endpoint);
+    new Undoer(config.schema(), follower, copies, peers, scheduler).serve(endpoint);
+    slices.serve(endpoint);
     new PieceService(store, follower, sweeper, peers, scheduler).serve(endpoint);
-    endpoint.serve(BankCalls.CHECK, (_, request) -> checker.check(request));
+    new LoadChecker(config.schema(), store, follower, copies, slices, peers, scheduler)
+        .serve(endpoint);
     endpoint.serve(BankCalls.SOLVE, (_, request) -> pace.foreground(() -> solver.handle(request)));
     endpoint.serve(
         BankCalls.COMPACT,
         (_, nothing) -> {
           compactor.finish();
           sweeper.reclaim();
+          slices.sweep();
           indexer.erase();
           return nothing;
         });
@@ -121,6 +128,8 @@ public final class BankNode {
     chores.add(new Chore("repair", SECOND, () -> repairer.restore(pace::spend)));
     chores.add(new Chore("scrub", Duration.ofSeconds(15), repairer::scrubSlowly));
     chores.add(new Chore("sweep", Duration.ofSeconds(3), sweeper::sweep));
+    chores.add(new Chore("sweep of slices", Duration.ofSeconds(3), slices::sweep));
+    chores.add(new Chore("search for dead rows", SECOND, holdings::prepare));
     chores.add(new Chore("hand-over", Duration.ofSeconds(3), sweeper::dropSpares));
     chores.add(new Chore("compaction", Duration.ofSeconds(3), compactor::step));
     chores.add(new Chore("indexing", SECOND, indexer::step));
@@ -132,11 +141,13 @@ public final class BankNode {
       var roster = new Roster(scheduler);
       log.register(catalog);
       bank = new Bank(config, catalog, roster, log, network, scheduler);
-      new CatalogService(name, bank, catalog, roster, log).serve(endpoint);
+      new CatalogService(name, bank, catalog, roster, log, scheduler).serve(endpoint);
 
       chores.add(
           new Chore(
-              "catalog leader", SECOND, new CatalogLeader(bank, roster, log, scheduler)::step));
+              "catalog leader",
+              SECOND,
+              new CatalogLeader(bank, catalog, roster, log, scheduler)::step));
     }
   }
 

@@ -11,6 +11,7 @@ import aloof.raft.RatisLog;
 import aloof.rpc.Dialer;
 import aloof.rpc.Role;
 import aloof.storage.catalog.BankConfig;
+import aloof.storage.load.BankClient;
 import aloof.storage.piece.FileDisk;
 import aloof.web.Gateways;
 import aloof.web.Web;
@@ -103,6 +104,10 @@ public final class NodeProcess {
           state,
           gateway,
           node.bank(),
+          new BankClient(
+              ProcessContext.addresses(config.getMembersList()),
+              context.network,
+              context.scheduler),
           gateways,
           context.scheduler);
       webLacks = Optional.empty();

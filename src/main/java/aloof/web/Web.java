@@ -2,6 +2,7 @@ package aloof.web;
 
 import aloof.gateway.Gateway;
 import aloof.storage.catalog.Bank;
+import aloof.storage.load.BankClient;
 import aloof.task.Scheduler;
 import io.helidon.common.configurable.Resource;
 import io.helidon.common.pki.Keys;
@@ -27,6 +28,7 @@ public final class Web implements AutoCloseable {
       WebState state,
       Gateway gateway,
       Bank bank,
+      BankClient client,
       Gateways gateways,
       Scheduler scheduler) {
     Authenticator authenticator = new Authenticator(state, scheduler);
@@ -49,6 +51,7 @@ public final class Web implements AutoCloseable {
                 new PresenceApi(gateway, gateways).routes(),
                 new VerdictApi(gateway, state, scheduler).routes(),
                 new LoadApi(bank, new Uploads(config)).routes(),
+                new RecordApi(client).routes(),
                 new PrivacyApi(gateway, state.freshness).routes())
             .flatMap(List::stream)
             .toList();

@@ -49,7 +49,7 @@ final class Disks {
   }
 
   static boolean isPiece(Path file) {
-    return file.toString().endsWith(".piece");
+    return file.toString().endsWith(".piece") || file.toString().endsWith(".bundle");
   }
 
   static boolean isIndex(Path file) {

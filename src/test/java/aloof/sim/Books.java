@@ -4,19 +4,26 @@ import aloof.model.RecordId;
 import aloof.proto.CatalogCommand;
 import aloof.proto.CatalogResult;
 import aloof.proto.LoadReceipt;
+import aloof.proto.PieceRef;
 import aloof.sim.Change.Row;
 import aloof.sim.World.Site;
 import aloof.storage.piece.PieceName;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /**
  * What one bank must hold at each position. The rows are those that clients meant to store. Only
@@ -32,6 +39,16 @@ final class Books {
   private final List<Consumer<Map<RecordId, Row>>> steps = new ArrayList<>();
   private final Set<String> listedFiles = new TreeSet<>();
   private final Set<Long> pins = new TreeSet<>();
+
+  /** By position: the ids that each load touched, and the time before which each expiry removed. */
+  private final NavigableMap<Long, Set<RecordId>> touched = new TreeMap<>();
+
+  private final NavigableMap<Long, Long> expiries = new TreeMap<>();
+
+  /** The listed bundles, and the partitions that have yet to take over their slices. */
+  private final Map<PieceRef, BitSet> unspread = new LinkedHashMap<>();
+
+  private long undoableFrom;
   private long keepMillis;
   private long acknowledged;
 
@@ -103,12 +120,16 @@ final class Books {
     }
     CatalogCommand command = CatalogCommand.parseFrom(bytes);
     CatalogResult result = CatalogResult.parseFrom(reply);
-    if (command.hasCommit()) {
+    if (command.hasCommit() && result.getOvertaken()) {
+      sim.mark("undo overtaken");
+    } else if (command.hasCommit()) {
       commit(command.getCommit(), result.getReceipt());
-    } else if (command.hasSwap()) {
+    } else if (command.hasSwaps()) {
       sim.mark("compaction");
-      command.getSwap().getInputsList().forEach(p -> listedFiles.remove(PieceName.of(p).file()));
-      checkDurable(command.getSwap().getWritten());
+      command.getSwaps().getSwapsList().forEach(this::swap);
+      checkDurable(command.getSwaps().getWritten());
+    } else if (command.hasEndUndo()) {
+      undoableFrom = Math.max(undoableFrom, command.getEndUndo());
     } else if (command.hasExpire() && result.getPosition() > position()) {
       expire(result.getPosition(), command.getExpire().getBeforeMillis());
     } else if (command.hasKeepMillis()) {
@@ -118,7 +139,63 @@ final class Books {
     }
   }
 
+  private void swap(CatalogCommand.Swap swap) {
+    swap.getInputsList().forEach(p -> listedFiles.remove(PieceName.of(p).file()));
+    unspread.forEach(
+        (bundle, partitions) -> {
+          if (bundle.getPosition() <= swap.getSpreadThrough()) {
+            partitions.clear(swap.getPartition());
+          }
+          if (partitions.isEmpty() && listedFiles.remove(PieceName.of(bundle).file())) {
+            sim.mark("bundle spread");
+          }
+        });
+  }
+
+  /** The keys of the newest loads, undos among them. */
+  List<String> newestKeys(int count) {
+    return receipts.values().stream()
+        .sorted(Comparator.comparingLong(LoadReceipt::getPosition).reversed())
+        .limit(count)
+        .map(LoadReceipt::getKey)
+        .toList();
+  }
+
+  /** Once it is false, it stays so. */
+  boolean canUndo(String key) {
+    return canUndo(receipts.get(key).getPosition());
+  }
+
+  private boolean canUndo(long load) {
+    return load >= undoableFrom
+        && touched.tailMap(load, false).values().stream()
+            .allMatch(later -> Collections.disjoint(later, touched.get(load)));
+  }
+
+  private void undo(LoadReceipt receipt) {
+    long load = receipt.getUndoes();
+    sim.mark("undo");
+    sim.check(canUndo(load), "%s undid position %d, which it had to refuse", site.name, load);
+    Map<RecordId, Row> now = rowsAt(position());
+    Map<RecordId, Row> before = rowsAt(load - 1);
+    expiries
+        .tailMap(load)
+        .values()
+        .forEach(time -> before.values().removeIf(row -> row.time() < time));
+    List<RecordId> ids =
+        touched.get(load).stream()
+            .filter(id -> now.containsKey(id) || before.containsKey(id))
+            .sorted()
+            .toList();
+    sim.check(receipt.getRows() == ids.size(), "An undo of %d rows gave %s", ids.size(), receipt);
+    touched.put(receipt.getPosition(), Set.copyOf(ids));
+    append(
+        receipt.getPosition(),
+        rows -> ids.forEach(id -> rows.compute(id, (_, _) -> before.get(id))));
+  }
+
   private void expire(long position, long before) {
+    expiries.put(position, before);
     sim.mark("expiry");
     append(position, rows -> rows.values().removeIf(row -> row.time() < before));
   }
@@ -131,10 +208,24 @@ final class Books {
       sim.check(first.equals(receipt), "%s was applied twice", key);
       return;
     }
-    Change change = intended.get(key);
-    sim.check(change != null, "%s committed, though it was bad or aborted", key);
     sim.note(key + " commits at position " + receipt.getPosition());
     checkDurable(commit.getWritten());
+    if (receipt.getUndoes() > 0) {
+      undo(receipt);
+      return;
+    }
+    Change change = intended.get(key);
+    sim.check(change != null, "%s committed, though it was bad or aborted", key);
+    touched.put(
+        receipt.getPosition(), change.rows().stream().map(Row::id).collect(Collectors.toSet()));
+    for (PieceRef piece : commit.getWritten().getPiecesList()) {
+      sim.mark(piece.getBundle() ? "bundle loaded" : "piece loaded");
+      if (piece.getBundle()) {
+        unspread.put(
+            piece.toBuilder().setPosition(receipt.getPosition()).build(),
+            BitSet.valueOf(piece.getSpans().toByteArray()));
+      }
+    }
     // A receipt's counts are exact unless another change overtook the load.
     if (positionAtIntent.get(key) == position()) {
       var stored = rowsAt(position());

@@ -23,6 +23,18 @@ class CrashPointTest {
   }
 
   @Test
+  void aBundledLoadAndItsUndoSurviveAPowerLossAfterEachStep() {
+    Consumer<Line> loadAndUndo =
+        line -> {
+          String key = line.moveTheFirstRecords();
+          while (!line.loader().tryToUndo(key, Duration.ofMinutes(1))) {
+            line.sim.mark("undo repeated");
+          }
+        };
+    crashAtEachStep(_ -> {}, loadAndUndo, Line.LEADERS);
+  }
+
+  @Test
   void aCompactionSurvivesAPowerLossAfterEachStep() {
     Consumer<Line> compact =
         line -> {

@@ -70,6 +70,15 @@ final class Line {
     loader().store(loader().change(false, List.of(row(101, 1000))));
   }
 
+  /** Replaces eight records in one bundle, and returns the load's key. */
+  String moveTheFirstRecords() {
+    Change load =
+        loader().change(false, IntStream.range(0, 8).mapToObj(i -> row(3L * i, 500)).toList());
+    loader().bundleChance = 1;
+    loader().store(load);
+    return load.key();
+  }
+
   void deleteFirst() {
     loader()
         .store(

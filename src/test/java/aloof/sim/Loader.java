@@ -18,7 +18,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 
-/** A bank's data engineer, whose program loads, replaces, deletes and expires, and may die. */
+/**
+ * A bank's data engineer, whose program loads, replaces, deletes, expires and undoes, and may die.
+ */
 final class Loader {
   /** Event times lie within this much of the simulation's start. */
   private static final long SPAN_MILLIS = 200_000;
@@ -32,6 +34,9 @@ final class Loader {
   private final SimProcess driver;
   private final List<Change> sent = new ArrayList<>();
   private int keys;
+
+  /** How often a small load is bundled. Otherwise it takes the path of a large one. */
+  double bundleChance = 0.6;
 
   /** Runs just after each acknowledgement. */
   Runnable onAcknowledgement = () -> {};
@@ -48,7 +53,7 @@ final class Loader {
   void act() {
     int size =
         sim.random().nextInt(1 + sim.pick(List.of(3, 20, plan.records().get(site.number) / 4)));
-    switch (sim.random().nextInt(14)) {
+    switch (sim.random().nextInt(17)) {
       case 0, 1, 2, 3, 4 -> storeUnreliably(load(size));
       case 5, 6 -> storeUnreliably(deletion(size));
       case 7 -> {
@@ -62,6 +67,16 @@ final class Loader {
           keepFor(sim.chance(0.5) ? Duration.ZERO : sim.millis(SPAN_MILLIS / 2.0, SPAN_MILLIS));
       case 12 -> retireOrReadmit(sim.pick(site.hosts).name);
       case 10 -> attempt(sim.millis(0, 20_000), Loader::compact);
+      case 14, 15 -> undo();
+      case 16 ->
+          attempt(
+              sim.millis(0, 20_000),
+              client -> {
+                if (sim.chance(0.4)) {
+                  client.endUndo();
+                }
+                return compact(client);
+              });
       default -> {
         // The same key must not.
         Change earlier = sent.isEmpty() ? load(size) : sim.pick(sent);
@@ -153,7 +168,8 @@ final class Loader {
     return receipt.isPresent();
   }
 
-  private LoadReceipt send(BankClient client, Change change) {
+  private LoadReceipt send(BankClient bundling, Change change) {
+    BankClient client = sim.chance(bundleChance) ? bundling : bundling.withoutBundles();
     try (Load load = change.deletion() ? client.delete(change.key()) : client.load(change.key())) {
       int size = change.rows().size();
       int cut = sim.random().nextInt(size + 1);
@@ -166,6 +182,47 @@ final class Loader {
         throw new Unavailable(e.getMessage());
       }
       throw e;
+    }
+  }
+
+  /** Undoes one of the newest loads, sometimes while another load is under way. */
+  private void undo() {
+    List<String> keys = books.newestKeys(3);
+    if (keys.isEmpty()) {
+      return;
+    }
+    String key = sim.pick(keys);
+    var undo =
+        driver.fork("undo", () -> tryToUndo(key, sim.chance(0.8) ? PATIENCE : sim.millis(0, 200)));
+    if (sim.chance(0.4)) {
+      driver.sleep(sim.millis(0, 30));
+      store(
+          sim.chance(0.5) && !sent.isEmpty()
+              ? change(sent.getLast().deletion(), sent.getLast().rows())
+              : load(2));
+    }
+    driver.join(undo);
+  }
+
+  /** Says whether the undo was acknowledged. */
+  boolean tryToUndo(String key, Duration life) {
+    try {
+      Optional<BankClient.Undone> undone = attempt(life, client -> client.undo(key));
+      undone.ifPresent(
+          done -> {
+            books.acknowledge(done.receipt().getPosition());
+            onAcknowledgement.run();
+          });
+      return undone.isPresent();
+    } catch (Refusal e) {
+      // An earlier attempt's abort may arrive late.
+      sim.check(
+          !books.canUndo(key) || e.getMessage().contains("aborted"),
+          "The undo of %s was refused: %s",
+          key,
+          e.getMessage());
+      sim.mark("undo refused");
+      return false;
     }
   }
 

@@ -74,12 +74,43 @@ public final class PlantedBugs {
           new Variant(
               "an old disk that answers",
               new Edit(
-                  "storage/replica/NodeHoldings.java",
-                  "List<PieceRef> refs = view.pieces(partition, position);",
-                  """
-                  List<PieceRef> refs = new ArrayList<>(view.pieces(partition, position));
-                  refs.removeAll(copies.missing(refs));
-                  """)),
+                  "storage/replica/Copies.java",
+                  "List<Piece> pieces = open(view, refs);",
+"""
+refs = refs.stream().filter(ref -> store.holds(PieceName.of(ref))).toList();
+List<Piece> pieces = open(view, refs);
+""")),
+          new Variant(
+              "a slice that is not at hand is left out",
+              new Edit(
+                  "storage/replica/Copies.java", "slices.ensure(view, partitions, position);", ""),
+              new Edit(
+                  "storage/replica/SliceCache.java",
+                  "if (entry == null) {",
+                  "if (entry == null) { continue; } if (entry == null) {")),
+          new Variant(
+              "a bundle dropped before all partitions have their slices",
+              new Edit(
+                  "storage/catalog/PieceTable.java",
+                  ".anyMatch(partition -> awaits(partition, bundle))",
+                  ".noneMatch(p -> Bundle.spans(bundle, p.getPartition()) && !awaits(p, bundle))")),
+          new Variant(
+              "a relay that counts before it is answered",
+              new Edit(
+                  "storage/replica/PieceService.java",
+                  "reply.addRelayed(scheduler.join(outcome))",
+                  "reply.addRelayed(PutOutcome.PUT_STORED)"),
+              new Edit("storage/load/LoadReview.java", "leastCopies() > 1", "leastCopies() > 2")),
+          new Variant(
+              "an undo that a load has overtaken",
+              new Edit("storage/catalog/Catalog.java", "commit.hasIfPosition() &&", "false &&")),
+          new Variant(
+              "a compaction that erases what an undo needs",
+              new Edit("storage/replica/CompactionPlan.java", "rows.or(previous);", "")),
+          new Variant(
+              "dead rows taken over from a later position",
+              new Edit(
+                  "storage/replica/NodeHoldings.java", ".floorEntry(position)", ".lastEntry()")),
           new Variant(
               "a bound without its margin: for encoding",
               new Edit("index/build/Margins.java", "0.501 * Math.sqrt(features)", "0")),

@@ -1,6 +1,8 @@
 package aloof.sim;
 
 import aloof.storage.piece.Disk;
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
@@ -32,6 +34,8 @@ public final class SimDisk {
     }
   }
 
+  private static final long UNLIMITED = 1L << 40;
+
   private final Simulation sim;
   private final Map<String, File> folder = new TreeMap<>();
   private final Map<String, File> durableFolder = new TreeMap<>();
@@ -39,7 +43,7 @@ public final class SimDisk {
   private long changesSynced;
   private boolean full;
   private boolean admitsFull;
-  private long capacityBytes = 1L << 40;
+  private long capacityBytes = UNLIMITED;
 
   public SimDisk(Simulation sim) {
     this.sim = sim;
@@ -133,8 +137,8 @@ public final class SimDisk {
   /** The disk as one process uses it. */
   public Disk mount(SimProcess process) {
     return new Disk() {
-      // A file that is mapped keeps its space, also once it is deleted.
-      private final List<File> mapped = new ArrayList<>();
+      // A mapped file keeps its space, also once it is deleted. A cleaner's thread may unmap one.
+      private final Multiset<File> mapped = ConcurrentHashMultiset.create();
 
       @Override
       public List<String> list() {
@@ -199,12 +203,15 @@ public final class SimDisk {
 
       @Override
       public long freeBytes() {
+        if (admitsFull || capacityBytes == UNLIMITED) {
+          return admitsFull ? 0 : UNLIMITED;
+        }
         long used =
             Stream.concat(folder.values().stream(), mapped.stream())
                 .distinct()
                 .mapToLong(file -> file.bytes.length)
                 .sum();
-        return admitsFull ? 0 : capacityBytes - used;
+        return capacityBytes - used;
       }
 
       private void takeTime() {

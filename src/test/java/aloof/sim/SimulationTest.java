@@ -28,6 +28,8 @@ class SimulationTest {
         sweep(40, 600),
         List.of(
             "bad load refused",
+            "bundle loaded",
+            "bundle spread",
             "cap held over several runs",
             "compaction",
             "expiry",
@@ -35,6 +37,7 @@ class SimulationTest {
             "fault in mid-run",
             "load committed twice",
             "loader died",
+            "piece loaded",
             "power lost right after an acknowledgement",
             "reply replayed",
             "run CANCELLED",
@@ -45,6 +48,9 @@ class SimulationTest {
             "schedule fired",
             "snapshot covers what was acknowledged",
             "state restored",
+            "undo",
+            "undo overtaken",
+            "undo refused",
             "unsynced file torn",
             "write to a full disk"));
   }

@@ -84,6 +84,9 @@ class ApiTest {
           Map.entry("DELETE /v1/verdicts", "analyst"),
           Map.entry("GET /v1/loads", "loader operator"),
           Map.entry("POST /v1/loads", "loader"),
+          Map.entry("POST /v1/undo", "loader"),
+          Map.entry("GET /v1/counts", "loader operator"),
+          Map.entry("GET /v1/record", "loader"),
           Map.entry("POST /v1/deletions", "loader"),
           Map.entry("GET /v1/disclosures", "auditor"),
           Map.entry("GET /v1/disclosures/record", "auditor"),
@@ -524,6 +527,26 @@ class ApiTest {
     assertEquals(2004, repeated.path("new").asInt());
     assertEquals(loads, admin.get("/v1/loads").ok());
     assertEquals(List.of("1", "1", "2004"), values(loads.path("loads"), "rows"));
+  }
+
+  @Test
+  @Order(2)
+  void aLoadIsFetchedCountedAndUndone() {
+    long records = admin.get("/v1/counts").ok().path("records").asLong();
+    String cents = Cards.csv(Map.of(MARKUP, Cards.paying(7), "extra", Cards.paying(8)));
+    admin.send("POST", "/v1/loads?key=cents", cents).ok();
+    assertEquals(7, admin.get("/v1/record" + Http.id(MARKUP)).ok().at("/features/amount").asInt());
+    JsonNode counts = admin.get("/v1/counts?timeZone=Europe/Berlin").ok();
+    assertEquals(records + 1, counts.path("withoutTime").asLong());
+
+    JsonNode undo = admin.send("POST", "/v1/undo?key=cents", "").ok();
+    assertEquals(
+        List.of(1, 1), List.of(undo.path("replaced").asInt(), undo.path("deleted").asInt()));
+    assertEquals(
+        900_000, admin.get("/v1/record" + Http.id(MARKUP)).ok().at("/features/amount").asInt());
+    admin.get("/v1/record?id=extra").error(404);
+    assertTrue(admin.send("POST", "/v1/undo?key=first", "").error(400).contains("later loads"));
+    admin.get("/v1/counts?timeZone=Mars").error(400);
   }
 
   private static String firstNight() {

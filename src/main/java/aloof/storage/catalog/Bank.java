@@ -1,7 +1,6 @@
 package aloof.storage.catalog;
 
 import aloof.model.RecordId;
-import aloof.model.Refusal;
 import aloof.model.Unavailable;
 import aloof.proto.BankHealth;
 import aloof.proto.BankLayout;
@@ -11,6 +10,7 @@ import aloof.proto.CatalogHead;
 import aloof.proto.CatalogResult;
 import aloof.proto.LoadReceipt;
 import aloof.proto.RecordQuery;
+import aloof.proto.RecordReply;
 import aloof.proto.ShardReply;
 import aloof.proto.ShardRequest;
 import aloof.proto.SnapshotPin;
@@ -89,11 +89,14 @@ public final class Bank implements Machines {
               .setPartition(partition)
               .setId(id.bytes());
       try {
-        return scheduler
-            .join(network.call(holder.getAddress(), BankCalls.FIND, query.build(), RAFT_TIMEOUT))
-            .getValue();
-      } catch (Unavailable | Refusal _) {
-        // The machine is away, or a load has just outdated the position.
+        RecordReply reply =
+            scheduler.join(
+                network.call(holder.getAddress(), BankCalls.FIND, query.build(), RAFT_TIMEOUT));
+        if (!reply.getOutdated()) {
+          return reply.getFound();
+        }
+      } catch (Unavailable _) {
+        // The next holder may answer.
       }
     }
     throw new Unavailable("No machine that would hold the record answers.");
@@ -109,8 +112,7 @@ public final class Bank implements Machines {
     if (Catalog.pinned(catalog.head(), snapshot).isEmpty()) {
       log.catchUp(RAFT_TIMEOUT);
     }
-    return Catalog.pinned(catalog.head(), snapshot)
-        .orElseThrow(() -> new Refusal("Snapshot " + snapshot + " is unknown or retired."));
+    return Catalog.position(catalog.head(), snapshot);
   }
 
   @Override
@@ -180,7 +182,7 @@ public final class Bank implements Machines {
 
   private static int level(CatalogCommand.Builder command) {
     return switch (command.getKindCase()) {
-      case COMMIT, SWAP -> FeatureLevel.SECOND;
+      case COMMIT, BEGIN_COMPACTIONS, SWAPS, END_UNDO -> FeatureLevel.SECOND;
       default -> FeatureLevel.FIRST;
     };
   }

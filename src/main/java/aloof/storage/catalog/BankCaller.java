@@ -161,6 +161,14 @@ public final class BankCaller {
     }
   }
 
+  /** Sends the request to every member, and waits a moment for their answers. */
+  public <Q extends Message> void tellMembers(Method<Q, ?> method, Q request) {
+    var replies =
+        members.stream().map(member -> network.call(member, method, request, MEMBER_TIMEOUT));
+    scheduler.await(
+        CompletableFuture.allOf(replies.toArray(CompletableFuture<?>[]::new)), PING_AFTER);
+  }
+
   private boolean mostMembersRun() {
     var pings =
         members.stream()

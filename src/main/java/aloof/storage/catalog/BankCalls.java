@@ -2,11 +2,15 @@ package aloof.storage.catalog;
 
 import aloof.proto.BankHealth;
 import aloof.proto.BankVoid;
+import aloof.proto.BundleSlices;
 import aloof.proto.CatalogCommand;
 import aloof.proto.CatalogQuery;
 import aloof.proto.CatalogReply;
 import aloof.proto.CatalogUpdate;
+import aloof.proto.DayCounts;
+import aloof.proto.DaysQuery;
 import aloof.proto.HeldPieces;
+import aloof.proto.HoldRequest;
 import aloof.proto.LoadCheckReply;
 import aloof.proto.LoadCheckRequest;
 import aloof.proto.LoadNote;
@@ -20,13 +24,17 @@ import aloof.proto.PieceRefs;
 import aloof.proto.PutReply;
 import aloof.proto.PutRequest;
 import aloof.proto.RecordQuery;
+import aloof.proto.RecordReply;
 import aloof.proto.RoomReply;
 import aloof.proto.RoomRequest;
 import aloof.proto.ShardReply;
 import aloof.proto.ShardRequest;
+import aloof.proto.SliceCheckRequest;
+import aloof.proto.SliceQuery;
+import aloof.proto.UndoReply;
+import aloof.proto.UndoRequest;
 import aloof.rpc.Method;
 import aloof.rpc.Role;
-import com.google.protobuf.BoolValue;
 import com.google.protobuf.Message;
 import java.time.Duration;
 import java.util.Set;
@@ -39,6 +47,7 @@ public final class BankCalls {
   public static final BankVoid VOID = BankVoid.getDefaultInstance();
 
   private static final Set<Role> ALL = Set.of(Role.NODE, Role.GATEWAY, Role.CLIENT);
+  private static final Set<Role> STAFF = Set.of(Role.GATEWAY, Role.CLIENT);
   private static final Set<Role> NODES = Set.of(Role.NODE, Role.GATEWAY);
 
   // Served by the catalog's members. CatalogService says who may send which command.
@@ -60,6 +69,9 @@ public final class BankCalls {
   public static final Method<LoadNote, LoadNote> NOTE =
       method("Note", LoadNote.getDefaultInstance(), LoadNote.getDefaultInstance(), ALL);
 
+  public static final Method<HoldRequest, BankVoid> HOLD =
+      method("Hold", HoldRequest.getDefaultInstance(), VOID, STAFF);
+
   // Served by every node.
   public static final Method<BankVoid, BankVoid> PING = method("Ping", VOID, VOID, ALL);
   public static final Method<RoomRequest, RoomReply> ROOM =
@@ -73,12 +85,20 @@ public final class BankCalls {
   public static final Method<LoadCheckRequest, LoadCheckReply> CHECK =
       method(
           "Check", LoadCheckRequest.getDefaultInstance(), LoadCheckReply.getDefaultInstance(), ALL);
-  public static final Method<RecordQuery, BoolValue> FIND =
+  public static final Method<SliceQuery, BundleSlices> SLICES =
+      method("Slices", SliceQuery.getDefaultInstance(), BundleSlices.getDefaultInstance(), NODES);
+  public static final Method<SliceCheckRequest, LoadCheckReply> CHECK_SLICES =
       method(
-          "Find",
-          RecordQuery.getDefaultInstance(),
-          BoolValue.getDefaultInstance(),
-          Set.of(Role.GATEWAY));
+          "CheckSlices",
+          SliceCheckRequest.getDefaultInstance(),
+          LoadCheckReply.getDefaultInstance(),
+          NODES);
+  public static final Method<UndoRequest, UndoReply> UNDO =
+      method("Undo", UndoRequest.getDefaultInstance(), UndoReply.getDefaultInstance(), STAFF);
+  public static final Method<DaysQuery, DayCounts> DAYS =
+      method("Days", DaysQuery.getDefaultInstance(), DayCounts.getDefaultInstance(), STAFF);
+  public static final Method<RecordQuery, RecordReply> FIND =
+      method("Find", RecordQuery.getDefaultInstance(), RecordReply.getDefaultInstance(), STAFF);
   public static final Method<BankVoid, BankVoid> COMPACT = method("Compact", VOID, VOID, ALL);
   public static final Method<BankVoid, NodeReport> SCRUB =
       method("Scrub", VOID, NodeReport.getDefaultInstance(), ALL);

@@ -4,33 +4,27 @@ import aloof.model.Refusal;
 import aloof.proto.BankLayout;
 import aloof.proto.CatalogCommand;
 import aloof.proto.CatalogHead;
+import aloof.proto.CatalogHeadOrBuilder;
 import aloof.proto.CatalogQuery;
 import aloof.proto.CatalogResult;
 import aloof.proto.CatalogUpdate;
-import aloof.proto.Detour;
 import aloof.proto.LoadNote;
 import aloof.proto.LoadReceipt;
 import aloof.proto.PartitionPieces;
-import aloof.proto.PieceRef;
 import aloof.proto.RowExpiry;
 import aloof.proto.SavedCatalog;
 import aloof.proto.SnapshotPin;
 import aloof.proto.WriteTicket;
 import aloof.raft.StateMachine;
-import aloof.storage.piece.PieceName;
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.SequencedMap;
-import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 
 /**
  * A bank's replicated catalog: which pieces make up each partition, where they belong, and which
@@ -41,19 +35,13 @@ import java.util.stream.Collectors;
  */
 public final class Catalog implements StateMachine {
   private static final int FORMAT = 1;
-  private static final int KEPT_RECEIPTS = 50_000;
-
-  /** A detour matters only until the nodes' next reports. */
-  private static final int KEPT_DETOURS = 8;
-
   private static final int KEPT_EXPIRY_KEYS = 64;
   private static final Duration LOAD_LIFE = Duration.ofHours(24);
   private static final Duration COMPACTION_LIFE = Duration.ofMinutes(10);
 
   private CatalogHead head = CatalogHead.getDefaultInstance();
-  private final List<PartitionPieces> partitions = new ArrayList<>();
-  private final SequencedMap<String, LoadReceipt> receipts = new LinkedHashMap<>();
-  private final Map<String, LoadNote> notes = new TreeMap<>();
+  private final PieceTable partitions = new PieceTable();
+  private final LoadBook loads = new LoadBook();
 
   @Override
   public String name() {
@@ -80,10 +68,30 @@ public final class Catalog implements StateMachine {
       case FOUND -> found(command.getFound(), next);
       case BEGIN -> begin(command.getBegin(), now, next, result);
       case BEGIN_COMPACTION ->
-          result.setTicket(beginCompaction(command.getBeginCompaction(), now, next));
-      case COMMIT -> result.setReceipt(commit(command.getCommit(), now, next));
+          result.setTicket(
+              beginCompaction(
+                  WriteTicket.newBuilder().setPartition(command.getBeginCompaction()), now, next));
+      case BEGIN_COMPACTIONS ->
+          result.setTicket(
+              beginCompaction(
+                  WriteTicket.newBuilder()
+                      .addAllPartitions(command.getBeginCompactions().getPartitionsList()),
+                  now,
+                  next));
+      case COMMIT -> commit(command.getCommit(), now, next, result);
       case ABORT_TICKET -> close(command.getAbortTicket(), next);
-      case SWAP -> swap(command.getSwap(), next);
+      case SWAP ->
+          swap(
+              CatalogCommand.Swaps.newBuilder()
+                  .setWritten(command.getSwap().getWritten())
+                  .addSwaps(command.getSwap())
+                  .build(),
+              next);
+      case SWAPS -> swap(command.getSwaps(), next);
+      case END_UNDO ->
+          next.setUndoableFrom(
+              Math.max(
+                  head.getUndoableFrom(), Math.min(command.getEndUndo(), head.getPosition() + 1)));
       case PIN_SNAPSHOT -> result.setPosition(pin(command.getPinSnapshot(), now, next));
       case RETIRE_SNAPSHOT -> retire(command.getRetireSnapshot(), next);
       case EXPIRE -> result.setPosition(expire(command.getExpire(), next));
@@ -103,9 +111,7 @@ public final class Catalog implements StateMachine {
   private void found(CatalogCommand.Found found, CatalogHead.Builder next) {
     if (head.getRevision() == 0) {
       next.setSchema(found.getSchema()).setLayout(PartitionLayouts.found(found.getMachinesList()));
-      for (int p = 0; p < next.getLayout().getPartitions(); p++) {
-        partitions.add(PartitionPieces.newBuilder().setPartition(p).setRevision(1).build());
-      }
+      partitions.found(next.getLayout().getPartitions());
     }
   }
 
@@ -113,9 +119,9 @@ public final class Catalog implements StateMachine {
     if (key.isEmpty() || key.length() > 200) {
       throw new Refusal("A load's key has 1 to 200 characters.");
     }
-    LoadReceipt receipt = receipts.get(key);
-    if (receipt != null) {
-      result.setReceipt(receipt);
+    Optional<LoadReceipt> receipt = loads.receipt(key);
+    if (receipt.isPresent()) {
+      result.setReceipt(receipt.get());
       return;
     }
     Optional<WriteTicket> open = ticket(ticket -> ticket.getKey().equals(key));
@@ -128,36 +134,53 @@ public final class Catalog implements StateMachine {
     result.setTicket(number).setResumed(open.isPresent());
   }
 
-  private long beginCompaction(int partition, long now, CatalogHead.Builder next) {
+  private long beginCompaction(WriteTicket.Builder ticket, long now, CatalogHead.Builder next) {
     next.setLastTicket(head.getLastTicket() + 1)
         .addOpenTickets(
-            WriteTicket.newBuilder()
+            ticket
                 .setNumber(next.getLastTicket())
-                .setPartition(partition)
                 .setExpiresMillis(now + COMPACTION_LIFE.toMillis()));
     return next.getLastTicket();
   }
 
-  private LoadReceipt commit(CatalogCommand.Commit commit, long now, CatalogHead.Builder next) {
-    String key = commit.getReceipt().getKey();
-    LoadReceipt earlier = receipts.get(key);
-    if (earlier != null) {
-      return repeat(earlier, commit.getReceipt().getDigest());
+  private void commit(
+      CatalogCommand.Commit commit,
+      long now,
+      CatalogHead.Builder next,
+      CatalogResult.Builder result) {
+    LoadReceipt claim = commit.getReceipt();
+    Optional<LoadReceipt> earlier = loads.receipt(claim.getKey());
+    if (earlier.isPresent()) {
+      result.setReceipt(repeat(earlier.get(), claim.getDigest()));
+      return;
     }
     CatalogCommand.Written written = commit.getWritten();
-    requireOpen(written, key);
-    long position = head.getPosition() + 1;
-    PieceLists.byPartition(written.getPiecesList())
-        .forEach((p, pieces) -> list(partitions.get(p).toBuilder(), pieces, position, written));
-    close(written.getTicket(), next.setPosition(position));
-    commit.getNotesList().forEach(note -> notes.put(note.getName(), note));
-    LoadReceipt receipt =
-        commit.getReceipt().toBuilder().setPosition(position).setTimeMillis(now).build();
-    receipts.put(key, receipt);
-    if (receipts.size() > KEPT_RECEIPTS) {
-      receipts.pollFirstEntry();
+    requireOpen(written, claim.getKey());
+    // Compaction may have erased what an undo was to restore, even while it was being made.
+    if (claim.getUndoes() > 0 && claim.getUndoes() < undoableFrom(head)) {
+      throw tooLateToUndo();
     }
-    return receipt;
+    if (commit.hasIfPosition() && commit.getIfPosition() != head.getPosition()) {
+      result.setOvertaken(true);
+      return;
+    }
+    close(written.getTicket(), next.setPosition(head.getPosition() + 1));
+    partitions.add(written, next);
+    if (claim.hasIds() && head.getUndoableFrom() == 0) {
+      next.setUndoableFrom(next.getPosition());
+    }
+    result.setReceipt(claim.toBuilder().setPosition(next.getPosition()).setTimeMillis(now));
+    loads.add(result.getReceipt(), commit.getNotesList(), undoableFrom(next));
+  }
+
+  /** The first position whose load can be undone. */
+  public static long undoableFrom(CatalogHeadOrBuilder head) {
+    return head.getUndoableFrom() == 0 ? Long.MAX_VALUE : head.getUndoableFrom();
+  }
+
+  public static Refusal tooLateToUndo() {
+    return new Refusal(
+        "The load can no longer be undone. That ends after a day, or with aloof compact --end-undo.");
   }
 
   /** The answer to a load whose key is already committed. */
@@ -168,63 +191,29 @@ public final class Catalog implements StateMachine {
     return earlier;
   }
 
-  private void swap(CatalogCommand.Swap swap, CatalogHead.Builder next) {
-    requireOpen(swap.getWritten(), "");
-    PartitionPieces partition = partitions.get(swap.getPartition());
-    long first = swap.getInputsList().stream().mapToLong(PieceRef::getPosition).min().orElse(0);
-    // A pin from the first input on, but before the output, would lose rows that it sees.
-    if (partition.getCompactions() != swap.getCompactions()
-        || head.getPinsList().stream()
-            .anyMatch(
-                pin -> pin.getPosition() >= first && pin.getPosition() < swap.getPosition())) {
-      throw new Refusal("The partition changed during its compaction.");
-    }
-    Set<PieceName> inputs =
-        swap.getInputsList().stream().map(PieceName::of).collect(Collectors.toSet());
-    var kept =
-        partition.toBuilder()
-            .setCompactions(partition.getCompactions() + 1)
-            .clearPieces()
-            .addAllPieces(keep(partition.getPiecesList(), p -> !inputs.contains(PieceName.of(p))));
-    list(kept, swap.getWritten().getPiecesList(), swap.getPosition(), swap.getWritten());
-    // The partition's other compactions, such as a dead machine's, can no longer succeed.
+  private void swap(CatalogCommand.Swaps swaps, CatalogHead.Builder next) {
+    requireOpen(swaps.getWritten(), "");
+    partitions.swap(swaps, next);
+    // The partitions' other compactions, such as a dead machine's, can no longer succeed.
+    List<Integer> swapped =
+        Lists.transform(swaps.getSwapsList(), CatalogCommand.Swap::getPartition);
     next.clearOpenTickets()
         .addAllOpenTickets(
             keep(
-                head.getOpenTicketsList(),
-                open -> !open.getKey().isEmpty() || open.getPartition() != swap.getPartition()));
+                head.getOpenTicketsList(), open -> Collections.disjoint(compacted(open), swapped)));
   }
 
-  private void list(
-      PartitionPieces.Builder partition,
-      List<PieceRef> pieces,
-      long position,
-      CatalogCommand.Written written) {
-    pieces.forEach(piece -> partition.addPieces(piece.toBuilder().setPosition(position).build()));
-    partition.setRevision(head.getRevision() + 1);
-    for (Detour detour : written.getDetoursList()) {
-      if (detour.getPartition() == partition.getPartition()) {
-        partition.addDetours(detour.toBuilder().setRevision(partition.getRevision()));
-      }
-      if (partition.getDetoursCount() > KEPT_DETOURS) {
-        partition.removeDetours(0);
-      }
-    }
-    partitions.set(partition.getPartition(), partition.build());
+  private static List<Integer> compacted(WriteTicket ticket) {
+    return ticket.getKey().isEmpty() && ticket.getPartitionsCount() == 0
+        ? List.of(ticket.getPartition())
+        : ticket.getPartitionsList();
   }
 
   private void requireOpen(CatalogCommand.Written written, String key) {
     if (ticket(t -> t.getNumber() == written.getTicket() && t.getKey().equals(key)).isEmpty()) {
       throw new Refusal("The load was aborted and stored nothing. Start it again.");
     }
-    for (PieceRef piece : written.getPiecesList()) {
-      if (piece.getTicket() != written.getTicket()
-          || piece.getDigest().size() != PieceName.DIGEST_BYTES
-          || piece.getPartition() < 0
-          || piece.getPartition() >= partitions.size()) {
-        throw new Refusal("The piece " + PieceName.of(piece) + " is not part of this load.");
-      }
-    }
+    partitions.check(written);
   }
 
   private Optional<WriteTicket> ticket(Predicate<WriteTicket> wanted) {
@@ -251,6 +240,12 @@ public final class Catalog implements StateMachine {
     next.setLastSnapshot(snapshot)
         .addPins(SnapshotPin.newBuilder().setSnapshot(snapshot).setPosition(next.getPosition()));
     return next.getPosition();
+  }
+
+  /** The position that a snapshot has pinned. */
+  public static long position(CatalogHead head, long snapshot) {
+    return pinned(head, snapshot)
+        .orElseThrow(() -> new Refusal("Snapshot " + snapshot + " is unknown or retired."));
   }
 
   static Optional<Long> pinned(CatalogHead head, long snapshot) {
@@ -300,16 +295,17 @@ public final class Catalog implements StateMachine {
   }
 
   synchronized List<PartitionPieces> partitions() {
-    return List.copyOf(partitions);
+    return List.copyOf(partitions.all());
   }
 
   /** The head, and those of the asked partitions that differ from the caller's, at one revision. */
   synchronized CatalogUpdate.Builder update(CatalogQuery query) {
     var update = CatalogUpdate.newBuilder().setHead(head);
+    List<PartitionPieces> all = partitions.all();
     for (PartitionPieces known : query.getKnownList()) {
-      if (known.getPartition() < partitions.size()
-          && partitions.get(known.getPartition()).getRevision() != known.getRevision()) {
-        update.addPartitions(partitions.get(known.getPartition()));
+      if (known.getPartition() < all.size()
+          && all.get(known.getPartition()).getRevision() != known.getRevision()) {
+        update.addPartitions(all.get(known.getPartition()));
       }
     }
     return update;
@@ -317,23 +313,33 @@ public final class Catalog implements StateMachine {
 
   /** Newest first. */
   synchronized List<LoadReceipt> receipts(int limit) {
-    return receipts.sequencedValues().reversed().stream().limit(Math.max(0, limit)).toList();
+    return loads.newest(limit);
+  }
+
+  synchronized Optional<LoadReceipt> receipt(String key) {
+    return loads.receipt(key);
+  }
+
+  /** The first loads that can be undone, as far as they were committed before this time. */
+  synchronized List<LoadReceipt> undoableBefore(long millis) {
+    return loads.from(undoableFrom(head)).stream()
+        .takeWhile(load -> load.getTimeMillis() < millis)
+        .toList();
   }
 
   synchronized LoadNote note(String name) {
-    return notes.getOrDefault(name, LoadNote.getDefaultInstance());
+    return loads.note(name);
   }
 
   @Override
   public synchronized ByteString save() {
-    return SavedCatalog.newBuilder()
-        .setFormat(FORMAT)
-        .setHead(head)
-        .addAllPartitions(partitions)
-        .addAllReceipts(receipts.values())
-        .addAllNotes(notes.values())
-        .build()
-        .toByteString();
+    var saved =
+        SavedCatalog.newBuilder()
+            .setFormat(FORMAT)
+            .setHead(head)
+            .addAllPartitions(partitions.all());
+    loads.save(saved);
+    return saved.build().toByteString();
   }
 
   @Override
@@ -349,11 +355,7 @@ public final class Catalog implements StateMachine {
           "The saved catalog has format " + saved.getFormat() + ", not " + FORMAT + ".");
     }
     head = saved.getHead();
-    partitions.clear();
-    partitions.addAll(saved.getPartitionsList());
-    receipts.clear();
-    saved.getReceiptsList().forEach(receipt -> receipts.put(receipt.getKey(), receipt));
-    notes.clear();
-    saved.getNotesList().forEach(note -> notes.put(note.getName(), note));
+    partitions.restore(saved.getPartitionsList());
+    loads.restore(saved);
   }
 }

@@ -10,9 +10,13 @@ import aloof.proto.WriteTicket;
 import aloof.raft.ReplicatedLog;
 import aloof.task.Scheduler;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 
-/** The catalog leader's duties: it admits machines, replaces silent ones and ends stale tickets. */
+/**
+ * The catalog leader's duties: it admits machines, replaces silent ones, and ends stale tickets and
+ * the time for undoing loads.
+ */
 public final class CatalogLeader {
   private static final Duration LEAST_GRACE = Duration.ofSeconds(30);
   private static final Duration MOST_GRACE = Duration.ofMinutes(15);
@@ -20,14 +24,22 @@ public final class CatalogLeader {
   /** The more there is to copy, the longer it pays to wait for a machine: 100 s a gigabyte. */
   private static final long GRACE_BYTES_PER_SECOND = 10_000_000;
 
+  private static final Duration UNDO_TIME = Duration.ofHours(24);
+
+  /** So that one entry, and one look at each partition, ends the time of many loads. */
+  private static final Duration UNDO_SLACK = Duration.ofHours(1);
+
   private static final System.Logger LOG = System.getLogger("aloof.storage");
 
   private final Bank bank;
+  private final Catalog catalog;
   private final Roster roster;
   private final ReplicatedLog log;
   private final Scheduler scheduler;
 
-  public CatalogLeader(Bank bank, Roster roster, ReplicatedLog log, Scheduler scheduler) {
+  public CatalogLeader(
+      Bank bank, Catalog catalog, Roster roster, ReplicatedLog log, Scheduler scheduler) {
+    this.catalog = catalog;
     this.bank = bank;
     this.roster = roster;
     this.log = log;
@@ -55,6 +67,17 @@ public final class CatalogLeader {
       }
     }
     replaceSilent(placement);
+    endUndo();
+  }
+
+  private void endUndo() {
+    Instant due = scheduler.now().minus(UNDO_TIME);
+    if (!catalog.undoableBefore(due.minus(UNDO_SLACK).toEpochMilli()).isEmpty()) {
+      catalog.undoableBefore(due.toEpochMilli()).reversed().stream()
+          .findFirst()
+          .ifPresent(
+              last -> bank.submit(CatalogCommand.newBuilder().setEndUndo(last.getPosition() + 1)));
+    }
   }
 
   private void replaceSilent(Placement placement) {

@@ -7,6 +7,7 @@ import aloof.proto.CatalogQuery;
 import aloof.proto.CatalogReply;
 import aloof.proto.CatalogResult;
 import aloof.proto.CatalogUpdate;
+import aloof.proto.LoadReceipt;
 import aloof.proto.LoadReceipts;
 import aloof.proto.NodeHeartbeat;
 import aloof.proto.NodeHeartbeatReply;
@@ -14,16 +15,34 @@ import aloof.raft.ReplicatedLog;
 import aloof.rpc.Caller;
 import aloof.rpc.Endpoint;
 import aloof.rpc.Role;
+import aloof.task.Scheduler;
+import java.time.Duration;
+import java.util.List;
 
 /** A member's answers to the bank's nodes and loaders. */
 public final class CatalogService {
+  private static final Duration HOLD_TIME = Duration.ofSeconds(4);
+  private static final Duration HOLD_POLL = Duration.ofMillis(20);
+
+  private record Hold(long ticket, long untilNanos) {}
+
   private final String self;
   private final Bank bank;
   private final Catalog catalog;
   private final Roster roster;
   private final ReplicatedLog log;
+  private final Scheduler scheduler;
+  private volatile Hold hold;
 
-  public CatalogService(String self, Bank bank, Catalog catalog, Roster roster, ReplicatedLog log) {
+  public CatalogService(
+      String self,
+      Bank bank,
+      Catalog catalog,
+      Roster roster,
+      ReplicatedLog log,
+      Scheduler scheduler) {
+    this.scheduler = scheduler;
+    this.hold = new Hold(0, scheduler.nanos());
     this.self = self;
     this.bank = bank;
     this.catalog = catalog;
@@ -34,6 +53,12 @@ public final class CatalogService {
   public void serve(Endpoint endpoint) {
     endpoint.serve(BankCalls.COMMAND, this::command);
     endpoint.serve(BankCalls.QUERY, (_, query) -> query(query));
+    endpoint.serve(
+        BankCalls.HOLD,
+        (_, request) -> {
+          hold = new Hold(request.getTicket(), scheduler.nanos() + HOLD_TIME.toNanos());
+          return BankCalls.VOID;
+        });
     endpoint.serve(BankCalls.HEARTBEAT, this::heartbeat);
     endpoint.serve(
         BankCalls.HEALTH,
@@ -45,7 +70,11 @@ public final class CatalogService {
         BankCalls.LOADS,
         (_, query) -> {
           log.catchUp(Bank.RAFT_TIMEOUT);
-          return LoadReceipts.newBuilder().addAllReceipts(bank.loads(query.getLimit())).build();
+          List<LoadReceipt> receipts =
+              query.hasKey()
+                  ? catalog.receipt(query.getKey()).stream().toList()
+                  : bank.loads(query.getLimit());
+          return LoadReceipts.newBuilder().addAllReceipts(receipts).build();
         });
     endpoint.serve(
         BankCalls.NOTE,
@@ -59,21 +88,43 @@ public final class CatalogService {
     boolean allowed =
         switch (command.getKindCase()) {
           case ABORT_TICKET -> true;
-          case BEGIN_COMPACTION, SWAP -> caller.role() != Role.CLIENT;
-          case BEGIN, COMMIT, EXPIRE, KEEP_MILLIS, RETIRE_MACHINE, READMIT_MACHINE ->
+          case BEGIN_COMPACTIONS, SWAPS -> caller.role() != Role.CLIENT;
+          case BEGIN, COMMIT, END_UNDO, EXPIRE, KEEP_MILLIS, RETIRE_MACHINE, READMIT_MACHINE ->
               caller.role() != Role.NODE;
-          case FOUND, PIN_SNAPSHOT, RETIRE_SNAPSHOT, PRESENT, AWAY, KIND_NOT_SET -> false;
+          case FOUND,
+              BEGIN_COMPACTION,
+              SWAP,
+              PIN_SNAPSHOT,
+              RETIRE_SNAPSHOT,
+              PRESENT,
+              AWAY,
+              KIND_NOT_SET ->
+              false;
         };
     if (!allowed) {
       throw new Refusal("A " + caller.role() + " may not send " + command.getKindCase() + ".");
     }
+    if (command.hasCommit() || command.hasExpire()) {
+      awaitHold(command.getCommit().getWritten().getTicket());
+    }
     CatalogResult result = bank.submit(command.toBuilder());
     var reply = CatalogReply.newBuilder().setResult(result);
-    if (command.hasBegin() || command.hasBeginCompaction()) {
+    if (command.hasBegin()) {
       reply.setUpdate(
           query(CatalogQuery.newBuilder().setMinPosition(result.getPosition()).build()));
     }
     return reply.build();
+  }
+
+  /** Gives an undo, which no load may overtake, a gap in a stream of them. Nothing rests on it. */
+  private void awaitHold(long ticket) {
+    Hold now = hold;
+    while (now.ticket() != ticket
+        && scheduler.nanos() - now.untilNanos() < 0
+        && catalog.head().getOpenTicketsList().stream()
+            .anyMatch(open -> open.getNumber() == now.ticket())) {
+      scheduler.sleep(HOLD_POLL);
+    }
   }
 
   /** Any member's state was committed once, so it serves wherever it is new enough. */

@@ -14,6 +14,11 @@ import java.util.TreeMap;
 /** The catalog at one revision, with some of its partitions. Never changed. */
 public record CatalogView(
     CatalogHead head, Placement placement, SortedMap<Integer, PartitionPieces> partitions) {
+  /** An id's first row in this order is its newest. */
+  public static final Comparator<PieceRef> READING_ORDER =
+      Comparator.comparing(PieceRef::getHistory)
+          .thenComparing(Comparator.comparingLong(PieceRef::getPosition).reversed());
+
   public static CatalogView empty() {
     return new CatalogView(
         CatalogHead.getDefaultInstance(),
@@ -25,12 +30,30 @@ public record CatalogView(
     return Objects.requireNonNull(partitions.get(partition));
   }
 
-  /** The pieces that a position sees, newest first. */
+  /** The partition's own pieces up to a position, newest first, and then those of its history. */
   public List<PieceRef> pieces(int partition, long position) {
     return partition(partition).getPiecesList().stream()
-        .filter(piece -> piece.getPosition() <= position)
-        .sorted(Comparator.comparingLong(PieceRef::getPosition).reversed())
+        .filter(piece -> !piece.getBundle() && piece.getPosition() <= position)
+        .sorted(READING_ORDER)
         .toList();
+  }
+
+  /** The bundles up to a position that hold more rows of the partition, oldest first. */
+  public List<PieceRef> bundles(int partition, long position) {
+    PartitionPieces list = partition(partition);
+    return head.getBundlesList().stream()
+        .filter(bundle -> bundle.getPosition() <= position && PieceTable.awaits(list, bundle))
+        .toList();
+  }
+
+  /** See {@link Catalog#undoableFrom}. */
+  public long undoableFrom() {
+    return Catalog.undoableFrom(head);
+  }
+
+  /** The position of the newest expiry, or 0. */
+  public static long lastExpiry(CatalogHead head) {
+    return head.getExpiriesCount() == 0 ? 0 : head.getExpiriesList().getLast().getPosition();
   }
 
   /** The first position at or after this one that can be read: a pinned one, or the newest. */

@@ -20,6 +20,7 @@ import aloof.rpc.Method;
 import aloof.rpc.Network;
 import aloof.storage.catalog.BankCaller;
 import aloof.storage.catalog.BankCalls;
+import aloof.storage.catalog.Catalog;
 import aloof.task.Scheduler;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
@@ -27,6 +28,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 
 /**
  * A bank's storage, for its own staff's programs. Calls block through failovers, and throw {@link
@@ -35,6 +37,19 @@ import java.util.Optional;
 public final class BankClient {
   private static final Duration UPKEEP_TIMEOUT = Duration.ofHours(6);
 
+  /**
+   * Under this size, a piece's three files and its entry in the catalog cost more than its bytes.
+   */
+  private static final long BUNDLE_UNDER_BYTES = 128 << 10;
+
+  /**
+   * An undo's receipt.
+   *
+   * @param repeated whether the load had been undone before, so that nothing changed now
+   */
+  public record Undone(LoadReceipt receipt, boolean repeated) {}
+
+  private final long bundleUnderBytes;
   private final BankCaller peers;
   private final Scheduler scheduler;
 
@@ -42,8 +57,20 @@ public final class BankClient {
    * @param members the addresses of the nodes that hold the bank's catalog
    */
   public BankClient(List<String> members, Network network, Scheduler scheduler) {
-    this.peers = new BankCaller(members, network, scheduler);
+    this(BUNDLE_UNDER_BYTES, new BankCaller(members, network, scheduler), scheduler);
+  }
+
+  private BankClient(long bundleUnderBytes, BankCaller peers, Scheduler scheduler) {
+    this.bundleUnderBytes = bundleUnderBytes;
+    this.peers = peers;
     this.scheduler = scheduler;
+  }
+
+  /**
+   * A client whose small loads take the path of large ones, so that tests reach it with few rows.
+   */
+  public BankClient withoutBundles() {
+    return new BankClient(0, peers, scheduler);
   }
 
   public Schema schema() {
@@ -56,12 +83,42 @@ public final class BankClient {
 
   /** Begins or resumes a load that adds rows, replacing any stored ones with the same ids. */
   public Load load(String key) {
-    return new Load(key, false, peers, scheduler);
+    return new Load(key, false, bundleUnderBytes, peers, scheduler);
   }
 
   /** Begins or resumes a load of ids to remove. Repeated and unknown ids are no error. */
   public Load delete(String key) {
-    return new Load(key, true, peers, scheduler);
+    return new Load(key, true, bundleUnderBytes, peers, scheduler);
+  }
+
+  /**
+   * Takes back the load with this key: its ids get the rows that they had before, unless those have
+   * expired since. Refused if a later load has touched one of the ids. Safe to repeat.
+   */
+  public Undone undo(String key) {
+    LoadReceipt load =
+        peers
+            .askCatalog(BankCalls.LOADS, LoadsQuery.newBuilder().setKey(key).build())
+            .getReceiptsList()
+            .stream()
+            .findFirst()
+            .orElseThrow(() -> new Refusal("No acknowledged load has the key '" + key + "'."));
+    return new Undo(load, peers, scheduler).run();
+  }
+
+  /** The first position whose load can still be undone. */
+  public long undoableFrom() {
+    return Catalog.undoableFrom(state().getHead());
+  }
+
+  /** No load so far can be undone any more, and what was kept for that may be erased. */
+  public void endUndo() {
+    command(CatalogCommand.newBuilder().setEndUndo(state().getHead().getPosition() + 1));
+  }
+
+  /** The records of a snapshot, or else the newest. */
+  public StoredRecords records(OptionalLong snapshot) {
+    return new StoredRecords(snapshot, peers, scheduler);
   }
 
   /** The keys of the loads that are under way or can still be resumed. */

@@ -6,6 +6,7 @@ import aloof.model.Unavailable;
 import aloof.proto.CatalogCommand;
 import aloof.proto.CatalogReply;
 import aloof.proto.CatalogResult;
+import aloof.proto.LoadCheckReply;
 import aloof.proto.LoadNote;
 import aloof.proto.LoadReceipt;
 import aloof.proto.PieceFile;
@@ -13,7 +14,9 @@ import aloof.proto.PieceRef;
 import aloof.storage.catalog.BankCaller;
 import aloof.storage.catalog.BankCalls;
 import aloof.storage.catalog.Catalog;
+import aloof.storage.catalog.Placement;
 import aloof.storage.piece.Batch;
+import aloof.storage.piece.Bundle;
 import aloof.storage.piece.PieceBuilder;
 import aloof.storage.piece.PieceName;
 import aloof.task.Scheduler;
@@ -40,11 +43,21 @@ public final class Load implements AutoCloseable {
 
   private static final Duration RENEW_AFTER = Duration.ofHours(1);
 
+  /** A load of fewer pieces than this gains little from a bundle. */
+  private static final int LEAST_BUNDLED = 4;
+
+  private static final int MAX_BUNDLE_BYTES = 16 << 20;
+
+  /** With more in the catalog, the partitions have fallen behind with taking them over. */
+  private static final int MOST_WAITING_BUNDLES = 1024;
+
   private final String key;
   private final boolean deletion;
   private final BankCaller peers;
   private final Scheduler scheduler;
   private final CatalogResult begun;
+  private final long bundleUnderBytes;
+  private final Supplier<Target> target;
   private final Uploader uploader;
   private final RowRouter router;
   private final int maxSending;
@@ -54,7 +67,12 @@ public final class Load implements AutoCloseable {
   private long renewedNanos;
   private boolean ended;
 
-  Load(String key, boolean deletion, BankCaller peers, Scheduler scheduler) {
+  /**
+   * Begins the load.
+   *
+   * @param bundleUnderBytes a load whose pieces are smaller, on average, is stored as bundles
+   */
+  Load(String key, boolean deletion, long bundleUnderBytes, BankCaller peers, Scheduler scheduler) {
 
     this.key = key;
     this.deletion = deletion;
@@ -64,8 +82,9 @@ public final class Load implements AutoCloseable {
     var head = reply.getUpdate().getHead();
     this.begun = reply.getResult();
     this.renewedNanos = scheduler.nanos();
-    this.uploader =
-        new Uploader(begun.getTicket(), begun.getResumed(), reply.getUpdate(), peers, scheduler);
+    this.bundleUnderBytes = head.getBundlesCount() < MOST_WAITING_BUNDLES ? bundleUnderBytes : 0;
+    this.target = Target.following(reply.getUpdate(), peers, scheduler);
+    this.uploader = new Uploader(begun.getTicket(), begun.getResumed(), target, peers, scheduler);
     this.router =
         new RowRouter(
             Schema.from(head.getSchema()),
@@ -146,7 +165,13 @@ public final class Load implements AutoCloseable {
   }
 
   private LoadReceipt finish() {
-    sendRest();
+    List<RowRouter.Draft> rest = router.drain();
+    List<PieceRef> bundles = List.of();
+    if (isSmall(rest)) {
+      bundles = sendBundled(rest);
+    } else {
+      sendByMachine(rest);
+    }
     awaitSending(0);
     pieces.sort(Comparator.comparing(PieceName::of));
     Hasher hasher = Hashing.sha256().newHasher();
@@ -157,10 +182,13 @@ public final class Load implements AutoCloseable {
     }
     // A deletion may name the same ids twice, and so make the same piece twice.
     List<PieceRef> distinct = deletion ? pieces.stream().distinct().toList() : pieces;
-    long replaced = new LoadReview(distinct, uploader, peers, scheduler).run();
+    var written = uploader.written(bundles.isEmpty() ? distinct : bundles);
+    LoadCheckReply checked =
+        new LoadReview(written, new Fanout(target, peers, scheduler)).run(true);
+    long replaced = checked.getReplaced();
     var commit =
         CatalogCommand.Commit.newBuilder()
-            .setWritten(uploader.written(distinct))
+            .setWritten(written)
             .addAllNotes(notes.values())
             .setReceipt(
                 LoadReceipt.newBuilder()
@@ -168,23 +196,77 @@ public final class Load implements AutoCloseable {
                     .setRows(router.rows())
                     .setAdded(deletion ? 0 : router.rows() - replaced)
                     .setReplaced(replaced)
+                    .setIds(
+                        distinct.stream().mapToLong(PieceRef::getRows).sum() - checked.getRepeats())
                     .setDigest(digest)
                     .setDeletion(deletion));
     return command(CatalogCommand.newBuilder().setCommit(commit)).getResult().getReceipt();
   }
 
-  private void sendRest() {
-    List<RowRouter.Draft> rest = router.drain();
+  /**
+   * Whether these are all of the load's pieces, and so at most one for each partition, and small.
+   */
+  private boolean isSmall(List<RowRouter.Draft> rest) {
+    long bytes = rest.stream().mapToLong(draft -> draft.rows().bytes()).sum();
+    return pieces.isEmpty()
+        && sending.isEmpty()
+        && rest.size() >= LEAST_BUNDLED
+        && bytes < bundleUnderBytes * rest.size();
+  }
+
+  private List<PieceRef> sendBundled(List<RowRouter.Draft> drafts) {
+    List<PieceRef> bundles = new ArrayList<>();
+    for (List<RowRouter.Draft> group : groups(drafts, MAX_BUNDLE_BYTES)) {
+      List<PieceFile> slices = encode(group);
+      slices.forEach(slice -> pieces.add(slice.getRef()));
+      // Tickets count up, so loads take turns at the machines.
+      int home =
+          Math.floorMod(uploader.ticket() + bundles.size(), target.get().placement().partitions());
+      PieceFile bundle = Bundle.pack(slices, home);
+      store(List.of(bundle));
+      bundles.add(bundle.getRef());
+    }
+    return bundles;
+  }
+
+  /** Sends the pieces that go to the same machine first together. */
+  private void sendByMachine(List<RowRouter.Draft> drafts) {
+    Placement placement = target.get().placement();
+    drafts.sort(
+        Comparator.comparing(draft -> placement.holders(draft.partition()).getFirst().getName()));
+    List<List<RowRouter.Draft>> groups = groups(drafts, PieceBuilder.MAX_BYTES / 4);
     // Loaders that finish together would otherwise all turn to the same machines.
-    Collections.rotate(rest, Math.floorMod(scheduler.randomLong(), rest.size() + 1));
-    while (!rest.isEmpty()) {
-      List<RowRouter.Draft> group = new ArrayList<>();
-      long bytes = 0;
-      while (!rest.isEmpty() && bytes < PieceBuilder.MAX_BYTES / 4) {
-        group.add(rest.removeLast());
-        bytes += group.getLast().rows().bytes();
+    Collections.rotate(groups, Math.floorMod(scheduler.randomLong(), groups.size() + 1));
+    drafts.clear();
+    while (!groups.isEmpty()) {
+      send(groups.removeLast());
+    }
+  }
+
+  /** Each group ends with the piece that brings it to this size. */
+  private static List<List<RowRouter.Draft>> groups(List<RowRouter.Draft> drafts, long size) {
+    List<List<RowRouter.Draft>> groups = new ArrayList<>();
+    long bytes = size;
+    for (RowRouter.Draft draft : drafts) {
+      if (bytes >= size) {
+        groups.add(new ArrayList<>());
+        bytes = 0;
       }
-      send(group);
+      groups.getLast().add(draft);
+      bytes += draft.rows().bytes();
+    }
+    return groups;
+  }
+
+  private List<PieceFile> encode(List<RowRouter.Draft> drafts) {
+    return drafts.stream()
+        .map(draft -> draft.rows().encode(draft.partition(), uploader.ticket()))
+        .toList();
+  }
+
+  private void store(List<PieceFile> files) {
+    if (!begun.hasReceipt()) {
+      uploader.store(files);
     }
   }
 
@@ -198,13 +280,8 @@ public final class Load implements AutoCloseable {
         scheduler.fork(
             "load",
             () -> {
-              List<PieceFile> files =
-                  drafts.stream()
-                      .map(draft -> draft.rows().encode(draft.partition(), uploader.ticket()))
-                      .toList();
-              if (!begun.hasReceipt()) {
-                uploader.store(files);
-              }
+              List<PieceFile> files = encode(drafts);
+              store(files);
               return files.stream().map(PieceFile::getRef).toList();
             }));
   }

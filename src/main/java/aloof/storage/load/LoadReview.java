@@ -1,130 +1,77 @@
 package aloof.storage.load;
 
 import aloof.model.Unavailable;
-import aloof.proto.BankMachine;
+import aloof.proto.CatalogCommand;
+import aloof.proto.LoadCheckReply;
 import aloof.proto.LoadCheckRequest;
 import aloof.proto.PieceRef;
-import aloof.storage.catalog.BankCaller;
 import aloof.storage.catalog.BankCalls;
-import aloof.task.Scheduler;
-import java.time.Duration;
-import java.util.ArrayList;
-import java.util.HashSet;
+import aloof.storage.catalog.PieceLists;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
-import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /**
- * A loader's last step before the commit. For each partition, one machine looks for repeated ids
- * and counts the replaced rows. It and one more also confirm that they hold the load's pieces,
- * fetching any they lack: nothing repairs uncommitted pieces, and disks may have been lost since
- * the upload.
+ * A loader's last step before the commit. For each partition, two machines confirm that they hold
+ * the load's pieces, fetching any they lack: nothing repairs uncommitted pieces, and disks may have
+ * been lost since the upload.
  */
-final class LoadReview {
-  private static final Duration TIMEOUT = Duration.ofMinutes(30);
-  private static final Duration RETRY_PAUSE = Duration.ofMillis(500);
+public final class LoadReview {
+  private final long ticket;
+  private final Map<Integer, List<PieceRef>> pieces;
+  private final Fanout fanout;
 
-  private static final class Part {
-    final List<PieceRef> pieces = new ArrayList<>();
-    final Set<String> confirmedBy = new HashSet<>();
-    boolean compared;
+  LoadReview(CatalogCommand.Written written, Fanout fanout) {
+    this.ticket = written.getTicket();
+    this.pieces = PieceLists.byPartition(written.getPiecesList());
+    this.fanout = fanout;
   }
 
-  /** What one machine is asked in a round. */
-  private record Share(List<Part> compare, List<Part> keep) {}
-
-  private final Uploader uploader;
-  private final BankCaller peers;
-  private final Scheduler scheduler;
-  private final Map<Integer, Part> parts = new TreeMap<>();
-  private final Set<String> failed = new HashSet<>();
-  private String problem = "Too few machines answer.";
-  private boolean patient;
-  private long replaced;
-
-  LoadReview(List<PieceRef> pieces, Uploader uploader, BankCaller peers, Scheduler scheduler) {
-    this.uploader = uploader;
-    this.peers = peers;
-    this.scheduler = scheduler;
-    pieces.forEach(p -> parts.computeIfAbsent(p.getPartition(), _ -> new Part()).pieces.add(p));
+  /** The counts of several checks together. */
+  public static LoadCheckReply sum(Stream<LoadCheckReply> replies) {
+    return replies.reduce(
+        LoadCheckReply.getDefaultInstance(),
+        (a, b) ->
+            LoadCheckReply.newBuilder()
+                .setReplaced(a.getReplaced() + b.getReplaced())
+                .setRepeats(a.getRepeats() + b.getRepeats())
+                .build());
   }
 
-  /** Returns how many stored rows the load replaces or deletes. */
-  long run() {
-    long start = scheduler.nanos();
-    while (!parts.isEmpty()) {
-      Uploader.Target target = uploader.target();
-      Map<String, Share> plan = plan(target);
-      if (!plan.isEmpty()) {
-        ask(plan, target);
-        parts.values().removeIf(p -> p.compared && p.confirmedBy.size() >= target.leastCopies());
-      } else if (patient && scheduler.nanos() - start > BankCaller.PATIENCE.toNanos()) {
-        throw new Unavailable("The load is not stored. " + problem);
-      } else {
-        // Every machine has had its turn. Now they get time to catch up.
-        failed.clear();
-        patient = true;
-        scheduler.sleep(RETRY_PAUSE);
+  /**
+   * With {@code compare}, the first machine also looks for repeated ids and counts replaced rows.
+   */
+  LoadCheckReply run(boolean compare) {
+    try {
+      List<Fanout.Answer<LoadCheckReply>> first = confirm(compare, Map.of());
+      if (fanout.target().get().leastCopies() > 1) {
+        Map<Integer, String> asked = new HashMap<>();
+        first.forEach(answer -> answer.partitions().forEach(p -> asked.put(p, answer.machine())));
+        confirm(false, asked);
       }
+      return sum(first.stream().map(Fanout.Answer::reply));
+    } catch (Unavailable e) {
+      throw new Unavailable("The load is not stored. " + e.getMessage(), e);
     }
-    return replaced;
   }
 
-  private Map<String, Share> plan(Uploader.Target target) {
-    Map<String, Share> plan = new TreeMap<>();
-    parts.forEach(
-        (partition, part) -> {
-          boolean compare = !part.compared;
-          int wanted = target.leastCopies() - part.confirmedBy.size();
-          for (BankMachine machine :
-              peers.bestFirst(target.placement().candidates(partition), target.down())) {
-            boolean counts = !part.confirmedBy.contains(machine.getName());
-            if (!failed.contains(machine.getName()) && (compare || (counts && wanted > 0))) {
-              Share share =
-                  plan.computeIfAbsent(
-                      machine.getName(), _ -> new Share(new ArrayList<>(), new ArrayList<>()));
-              (compare ? share.compare() : share.keep()).add(part);
-              compare = false;
-              wanted -= counts ? 1 : 0;
-            }
-          }
-        });
-    return plan;
-  }
-
-  private void ask(Map<String, Share> plan, Uploader.Target target) {
-    Map<String, CompletableFuture<Long>> answers = new TreeMap<>();
-    plan.forEach(
-        (name, share) -> {
-          String address = target.placement().machine(name).orElseThrow().getAddress();
-          var builder =
+  private List<Fanout.Answer<LoadCheckReply>> confirm(
+      boolean compare, Map<Integer, String> except) {
+    long position = fanout.target().get().position();
+    return fanout.insist(
+        pieces.keySet(),
+        except,
+        BankCalls.CHECK,
+        (partitions, patient) -> {
+          var request =
               LoadCheckRequest.newBuilder()
-                  .setTicket(uploader.ticket())
-                  .setMinPosition(target.position())
-                  .setPatient(patient);
-          share.compare().forEach(part -> builder.addAllCompare(part.pieces));
-          share.keep().forEach(part -> builder.addAllKeep(part.pieces));
-          LoadCheckRequest request = builder.build();
-          answers.put(
-              name,
-              scheduler.fork(
-                  "check",
-                  () -> peers.call(address, BankCalls.CHECK, request, TIMEOUT).getReplaced()));
-        });
-    plan.forEach(
-        (name, share) -> {
-          try {
-            replaced += scheduler.join(Objects.requireNonNull(answers.get(name)));
-            share.compare().forEach(part -> part.compared = true);
-            share.compare().forEach(part -> part.confirmedBy.add(name));
-            share.keep().forEach(part -> part.confirmedBy.add(name));
-          } catch (Unavailable e) {
-            failed.add(name);
-            problem = String.valueOf(e.getMessage());
-          }
+                  .setTicket(ticket)
+                  .setMinPosition(position)
+                  .setPatient(patient)
+                  .setCompare(compare);
+          partitions.forEach(p -> request.addAllPieces(pieces.getOrDefault(p, List.of())));
+          return request.build();
         });
   }
 }

@@ -3,8 +3,6 @@ package aloof.storage.load;
 import aloof.model.Unavailable;
 import aloof.proto.BankMachine;
 import aloof.proto.CatalogCommand;
-import aloof.proto.CatalogQuery;
-import aloof.proto.CatalogUpdate;
 import aloof.proto.Detour;
 import aloof.proto.PieceFile;
 import aloof.proto.PieceRef;
@@ -30,6 +28,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 
 /**
  * Makes the pieces of one ticket durable: on three machines where it can, and never on fewer than
@@ -38,8 +37,6 @@ import java.util.concurrent.ConcurrentHashMap;
 public final class Uploader {
   private static final Duration RETRY_PAUSE = Duration.ofMillis(500);
 
-  private static final Duration LAYOUT_LIFE = Duration.ofSeconds(2);
-
   /** No room for enough copies. Waiting won't help, and the load's pieces should go. */
   static final class DisksFull extends Unavailable {
     DisksFull(SortedSet<String> machines) {
@@ -47,18 +44,6 @@ public final class Uploader {
           "Nothing was stored: the disk is full or failing on "
               + String.join(", ", machines)
               + ".");
-    }
-  }
-
-  /** What the catalog last said. */
-  record Target(Placement placement, List<String> down, long position, long askedNanos) {
-    String address(String machine) {
-      return placement.machine(machine).orElseThrow().getAddress();
-    }
-
-    /** Two, except in a bank of one machine. */
-    int leastCopies() {
-      return Math.min(2, placement.copies());
     }
   }
 
@@ -78,40 +63,26 @@ public final class Uploader {
   private final Scheduler scheduler;
   private final Set<String> full = ConcurrentHashMap.newKeySet();
   private final List<Detour> detours = new ArrayList<>();
-  private volatile Target target;
+  private final Supplier<Target> target;
 
   /**
    * @param resumed whether machines may have the pieces already, and so are asked first
    */
   public Uploader(
-      long ticket, boolean resumed, CatalogUpdate state, BankCaller peers, Scheduler scheduler) {
+      long ticket,
+      boolean resumed,
+      Supplier<Target> target,
+      BankCaller peers,
+      Scheduler scheduler) {
     this.ticket = ticket;
     this.resumed = resumed;
     this.peers = peers;
     this.scheduler = scheduler;
-    this.target = targetOf(state, new Placement(state.getHead().getLayout()), scheduler.nanos());
-  }
-
-  private static Target targetOf(CatalogUpdate state, Placement known, long nanos) {
-    return new Target(
-        known.update(state.getHead().getLayout()),
-        state.getDownList(),
-        state.getHead().getPosition(),
-        nanos);
+    this.target = target;
   }
 
   public long ticket() {
     return ticket;
-  }
-
-  Target target() {
-    if (scheduler.nanos() - target.askedNanos() > LAYOUT_LIFE.toNanos()) {
-      var query = CatalogQuery.newBuilder().setMinPosition(target.position()).build();
-      target =
-          targetOf(
-              peers.awaitCatalog(BankCalls.QUERY, query), target.placement(), scheduler.nanos());
-    }
-    return target;
   }
 
   /** For the catalog, once {@link #store} has returned for each of the pieces. */
@@ -131,7 +102,7 @@ public final class Uploader {
     }
     Long failingSince = null;
     while (true) {
-      Target now = target();
+      Target now = target.get();
       int least = now.leastCopies();
       Set<String> failed = new HashSet<>();
       while (sendRound(uploads, now, failed)) {
@@ -239,7 +210,7 @@ public final class Uploader {
 
   /** Asks the machines that would get the pieces whether they have them from an earlier attempt. */
   private void findStored(List<Upload> uploads) {
-    Target now = target();
+    Target now = target.get();
     Map<String, List<Upload>> plan = new TreeMap<>();
     for (Upload upload : uploads) {
       targets(upload, now, Set.of())

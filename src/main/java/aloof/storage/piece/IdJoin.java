@@ -9,7 +9,8 @@ import java.util.stream.IntStream;
 /**
  * Finds the rows of several pieces that share an id. Nearly all ids occur once, so it first leaves
  * out pieces whose key ranges meet no other, then passes the keys through a filter small enough for
- * the processor's cache, and joins exactly only those that the filter may have seen twice.
+ * the processor's cache, and joins exactly only those that the filter may have seen twice. A few
+ * keys are instead looked up in each large piece, behind that piece's own filter.
  */
 public final class IdJoin {
   /** Told of a row and the nearest one in an earlier piece of the list with the same id. */
@@ -17,20 +18,14 @@ public final class IdJoin {
     void found(int earlierPiece, int earlierRow, int piece, int row);
   }
 
-  private static final long SPREAD = 0x9e3779b97f4a7c15L;
+  /** Testing one key against a piece costs about as much as streaming this many of its keys. */
+  private static final int ROWS_PER_PROBE = 8;
 
   /** A filter this small stays in the cache, so it may be roomier than it has to be. */
   private static final int CACHED_WORDS = 16 << 10;
 
   /** The rows of a piece that a filter let through. */
-  private record Passed(int piece, long[] keys, int[] rows) {
-    void markIn(long[] filter, int shift) {
-      for (long key : keys) {
-        long hash = key * SPREAD;
-        filter[(int) (hash >>> shift)] |= bits(hash);
-      }
-    }
-  }
+  private record Passed(int piece, long[] keys, int[] rows) {}
 
   private final List<Piece> pieces;
   private long[] tableKeys = new long[64];
@@ -58,29 +53,33 @@ public final class IdJoin {
       return;
     }
     long[] keys = new long[involved.stream().mapToInt(this::count).max().orElseThrow()];
-    long leadingRows = involved.stream().filter(p -> p < leading).mapToLong(this::count).sum();
-    long words = Math.max(leadingRows / 5, Math.clamp(leadingRows, 1024, CACHED_WORDS));
-    int shift = Long.numberOfLeadingZeros(words);
-    long[] seen = new long[1 << (64 - shift)];
-    long[] twice = new long[seen.length];
     int[] rows = new int[keys.length];
-    List<Passed> later = new ArrayList<>();
-    for (int p : involved) {
+    List<Integer> first = involved.stream().filter(p -> p < leading).toList();
+    long leadingRows = first.stream().mapToLong(this::count).sum();
+    long words = Math.max(leadingRows / 4, Math.clamp(leadingRows, 1024, CACHED_WORDS));
+    KeyFilter seen = new KeyFilter(words);
+    KeyFilter twice = new KeyFilter(words);
+    long[] few = new long[leadingRows * ROWS_PER_PROBE < keys.length ? (int) leadingRows : 0];
+    int gathered = 0;
+    for (int p : first) {
       pieces.get(p).readKeys(keys);
-      if (p < leading) {
-        remember(keys, count(p), shift, seen, twice);
-      } else {
-        Passed passed = pass(p, keys, shift, seen, rows);
-        passed.markIn(twice, shift);
-        later.add(passed);
+      remember(keys, count(p), seen, twice);
+      if (few.length > 0) {
+        System.arraycopy(keys, 0, few, gathered, count(p));
+        gathered += count(p);
       }
     }
-    for (int p : involved) {
-      if (p < leading) {
-        pieces.get(p).readKeys(keys);
-        enter(pass(p, keys, shift, twice, rows), matches);
-      }
+    Arrays.sort(few);
+    List<Passed> later = new ArrayList<>();
+    for (int p : involved.subList(first.size(), involved.size())) {
+      Passed passed =
+          few.length > 0 && few.length * ROWS_PER_PROBE < count(p)
+              ? probe(p, few, keys, rows)
+              : pass(p, keys, seen, rows);
+      twice.addAll(passed.keys, passed.keys.length);
+      later.add(passed);
     }
+    first.forEach(p -> enter(pass(p, keys, twice, rows), matches));
     later.forEach(passed -> enter(passed, matches));
   }
 
@@ -88,40 +87,50 @@ public final class IdJoin {
     return pieces.get(piece).count();
   }
 
-  private static void remember(long[] keys, int rows, int shift, long[] seen, long[] twice) {
+  private static void remember(long[] keys, int rows, KeyFilter seen, KeyFilter twice) {
     for (int row = 0; row < rows; row++) {
-      long hash = keys[row] * SPREAD;
-      int word = (int) (hash >>> shift);
-      long bits = bits(hash);
-      if ((seen[word] & bits) == bits) {
-        twice[word] |= bits;
+      if (seen.add(keys[row])) {
+        var _ = twice.add(keys[row]);
       }
-      seen[word] |= bits;
     }
   }
 
-  /** Uses {@code keys} and {@code rows} as scratch space. */
-  private Passed pass(int piece, long[] keys, int shift, long[] filter, int[] rows) {
-    int passed = sift(keys, count(piece), shift, filter, rows);
+  /**
+   * The piece's rows with one of these sorted keys. Uses {@code keys} and {@code rows} as scratch.
+   */
+  private Passed probe(int p, long[] wanted, long[] keys, int[] rows) {
+    Piece piece = pieces.get(p);
+    int found = 0;
+    for (int i = 0; i < wanted.length && wanted[i] <= piece.maxKey(); i++) {
+      long key = wanted[i];
+      if (key >= piece.minKey()
+          && (i == 0 || wanted[i - 1] != key)
+          && piece.filter().mayHave(key)) {
+        for (int row = piece.firstWith(key); piece.hasKey(row, key); row++) {
+          keys[found] = key;
+          rows[found++] = row;
+        }
+      }
+    }
+    return new Passed(p, Arrays.copyOf(keys, found), Arrays.copyOf(rows, found));
+  }
+
+  /** The piece's rows that pass the filter. Uses {@code keys} and {@code rows} as scratch. */
+  private Passed pass(int piece, long[] keys, KeyFilter filter, int[] rows) {
+    pieces.get(piece).readKeys(keys);
+    int passed = sift(keys, count(piece), filter, rows);
     return new Passed(piece, Arrays.copyOf(keys, passed), Arrays.copyOf(rows, passed));
   }
 
-  private static int sift(long[] keys, int count, int shift, long[] filter, int[] rows) {
+  private static int sift(long[] keys, int count, KeyFilter filter, int[] rows) {
     int passed = 0;
     for (int row = 0; row < count; row++) {
-      long hash = keys[row] * SPREAD;
-      long bits = bits(hash);
-      if ((filter[(int) (hash >>> shift)] & bits) == bits) {
+      if (filter.mayHave(keys[row])) {
         keys[passed] = keys[row];
         rows[passed++] = row;
       }
     }
     return passed;
-  }
-
-  private static long bits(long hash) {
-    long mixed = (hash ^ (hash >>> 32)) * SPREAD;
-    return 1L << (mixed >>> 58) | 1L << ((mixed >>> 52) & 63) | 1L << ((mixed >>> 46) & 63);
   }
 
   /** The pieces, in list order, whose key range meets another's and that of the leading ones. */

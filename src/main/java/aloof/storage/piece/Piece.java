@@ -7,10 +7,13 @@ import static aloof.storage.piece.PieceShape.LONG;
 
 import aloof.model.RecordId;
 import aloof.model.Rows;
+import aloof.proto.PieceFile;
 import com.google.protobuf.UnsafeByteOperations;
 import java.lang.foreign.MemorySegment;
 import java.util.BitSet;
 import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A stored piece, laid out as {@link PieceShape} says. Every read first copies the bytes out of the
@@ -31,6 +34,7 @@ public final class Piece implements Rows {
   private final long valuesAt;
   private final long rowChecksAt;
 
+  private volatile @Nullable KeyFilter filter;
   private volatile boolean resident = true;
 
   /** Checks only the header. */
@@ -47,6 +51,14 @@ public final class Piece implements Rows {
     this.keysAt = shape.keys();
     this.valuesAt = shape.values();
     this.rowChecksAt = shape.rowChecks();
+  }
+
+  /** A piece that is kept on the heap. */
+  public static Piece of(PieceFile file) {
+    PieceName name = PieceName.of(file.getRef());
+    PieceShape.verify(name, file.getBytes());
+    return new Piece(
+        new PieceBytes(name, MemorySegment.ofArray(file.getBytes().toByteArray()), _ -> {}));
   }
 
   @Override
@@ -188,26 +200,48 @@ public final class Piece implements Rows {
     return new RecordId(UnsafeByteOperations.unsafeWrap(text));
   }
 
-  /**
-   * The search itself runs on unverified keys. The true keys are sorted, so two verified neighbors
-   * on either side of the key prove its result, also that an id is absent.
-   */
   @Override
   public int find(RecordId id) {
     long key = IdKeys.of(id, textIds());
-    if (key < minKey || key > maxKey) {
-      return -1;
-    }
-    int row = firstAtLeast(key);
-    if ((row > 0 && key(row - 1) >= key) || key(row) < key) {
-      throw bytes.damage("its keys are out of order");
-    }
-    for (; row < count() && key(row) == key; row++) {
+    for (int row = firstWith(key); hasKey(row, key); row++) {
       if (!textIds() || id(row).equals(id)) {
         return row;
       }
     }
     return -1;
+  }
+
+  /**
+   * The first row with this key, if {@link #hasKey} agrees. The search itself runs on unverified
+   * keys. The true keys are sorted, so two verified neighbors on either side of the key prove its
+   * result, also that the key is absent.
+   */
+  int firstWith(long key) {
+    if (key < minKey || key > maxKey) {
+      return count();
+    }
+    int row = firstAtLeast(key);
+    if ((row > 0 && key(row - 1) >= key) || key(row) < key) {
+      throw bytes.damage("its keys are out of order");
+    }
+    return row;
+  }
+
+  boolean hasKey(int row, long key) {
+    return row < count() && key(row) == key;
+  }
+
+  /** Made on first use, and kept: it spares each small load a pass over all keys. */
+  KeyFilter filter() {
+    KeyFilter known = filter;
+    if (known == null) {
+      long[] keys = new long[count()];
+      readKeys(keys);
+      known = new KeyFilter(count() / 6);
+      known.addAll(keys, keys.length);
+      filter = known;
+    }
+    return known;
   }
 
   /**
@@ -256,7 +290,20 @@ public final class Piece implements Rows {
     bytes.readLongs(keysAt, count(), header.get(INT, PieceShape.KEYS_CHECKSUM), into);
   }
 
-  /** Each row's event time. */
+  /**
+   * For each row, the position of the load that wrote it, or some later one before its id's next
+   * version. Only a compaction that may merge loads that can be undone stores these.
+   */
+  public Optional<long[]> origins() {
+    if (!shape.has(PieceShape.ORIGINS)) {
+      return Optional.empty();
+    }
+    long[] origins = new long[count()];
+    bytes.readLongs(shape.origins(), count(), bytes.intAt(shape.origins() + 8L * count()), origins);
+    return Optional.of(origins);
+  }
+
+  @Override
   public long[] times() {
     return times.all();
   }

@@ -38,6 +38,7 @@ public final class PieceBuilder {
   private final List<byte[]> texts = new ArrayList<>();
   private long[] keys = new long[16];
   private long[] times = new long[16];
+  private long[] origins = new long[0];
   private boolean wide;
   private boolean timed;
   private int rows;
@@ -79,6 +80,16 @@ public final class PieceBuilder {
       texts.add(text.clone());
       textBytes += text.length;
     }
+  }
+
+  /**
+   * For every row or for none: the position of the load that wrote it. See {@link Piece#origins}.
+   */
+  public void addOrigin(long position) {
+    if (origins.length < rows) {
+      origins = Arrays.copyOf(origins, keys.length);
+    }
+    origins[rows - 1] = position;
   }
 
   public void addValues(float[] values, int from) {
@@ -139,7 +150,8 @@ public final class PieceBuilder {
     int flags =
         (wide ? PieceShape.WIDE : 0)
             | (schema.textIds() ? PieceShape.TEXT : 0)
-            | (timed ? PieceShape.TIMED : 0);
+            | (timed ? PieceShape.TIMED : 0)
+            | (origins.length > 0 ? PieceShape.ORIGINS : 0);
     int[] order = orderByKey();
     int keptTextBytes = texts.isEmpty() ? 0 : Arrays.stream(order).map(this::textLength).sum();
     var shape = new PieceShape(flags, order.length, features, keptTextBytes);
@@ -147,6 +159,9 @@ public final class PieceBuilder {
     writeIds(shape, order, MemorySegment.ofArray(file));
     if (features > 0) {
       writeValues(shape, order, file);
+    }
+    if (origins.length > 0) {
+      writeOrigins(shape, order, file);
     }
     var ref =
         PieceRef.newBuilder()
@@ -259,6 +274,14 @@ public final class PieceBuilder {
       int checksum = crc(bytes, valuesAt + first * rowBytes, (end - first) * rowBytes);
       file.set(INT, PieceShape.CHUNK_CHECKSUMS + 4L * chunk, checksum);
     }
+  }
+
+  private void writeOrigins(PieceShape shape, int[] order, byte[] bytes) {
+    MemorySegment column = MemorySegment.ofArray(bytes).asSlice(shape.origins());
+    for (int row = 0; row < order.length; row++) {
+      column.setAtIndex(LONG, row, origins[order[row]]);
+    }
+    column.set(INT, 8L * order.length, crc(bytes, shape.origins(), 8 * order.length));
   }
 
   /** Completes the header and returns the digest. */

@@ -9,24 +9,25 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * Names a piece and its file.
+ * Names a piece or a {@link Bundle}, and its file.
  *
  * @param ticket the catalog's number for the load or compaction that wrote it, which tells a node
  *     whether an unlisted file may still be committed
  */
-public record PieceName(int partition, long ticket, ByteString digest)
+public record PieceName(int partition, long ticket, ByteString digest, boolean bundle)
     implements Comparable<PieceName> {
   public static final int DIGEST_BYTES = PieceShape.DIGEST_BYTES;
 
   private static final Pattern FILE =
-      Pattern.compile("(\\d{1,9})-(\\d{1,18})-([0-9a-f]{32})\\.piece");
+      Pattern.compile("(\\d{1,9})-(\\d{1,18})-([0-9a-f]{32})\\.(piece|bundle)");
   private static final Comparator<PieceName> ORDER =
       Comparator.comparingInt(PieceName::partition)
           .thenComparingLong(PieceName::ticket)
-          .thenComparing(PieceName::digest, ByteString.unsignedLexicographicalComparator());
+          .thenComparing(PieceName::digest, ByteString.unsignedLexicographicalComparator())
+          .thenComparing(PieceName::bundle);
 
   public static PieceName of(PieceRef ref) {
-    return new PieceName(ref.getPartition(), ref.getTicket(), ref.getDigest());
+    return new PieceName(ref.getPartition(), ref.getTicket(), ref.getDigest(), ref.getBundle());
   }
 
   static Optional<PieceName> ofFile(String file) {
@@ -38,7 +39,8 @@ public record PieceName(int partition, long ticket, ByteString digest)
         new PieceName(
             Integer.parseInt(parts.group(1)),
             Long.parseLong(parts.group(2)),
-            ByteString.fromHex(parts.group(3))));
+            ByteString.fromHex(parts.group(3)),
+            parts.group(4).equals("bundle")));
   }
 
   /** Enough to ask another machine for the piece. */
@@ -47,11 +49,12 @@ public record PieceName(int partition, long ticket, ByteString digest)
         .setPartition(partition)
         .setTicket(ticket)
         .setDigest(digest)
+        .setBundle(bundle)
         .build();
   }
 
   public String file() {
-    return this + ".piece";
+    return this + (bundle ? ".bundle" : ".piece");
   }
 
   @Override

@@ -11,7 +11,7 @@ import java.util.zip.CRC32C;
  * Where everything lies in a piece's file. All numbers are little-endian, and checksums are CRC32C.
  *
  * <pre>
- *  0  "ALOF", version, flags (1 float64, 2 text ids, 4 times), rows, features, text bytes: int32
+ *  0  "ALOF", version, flags (1 float64, 2 text ids, 4 times, 8 origins), rows, features, text bytes: int32
  * 24  checksums of the keys, of the times and of the whole body: int32
  * 36  more seconds than lie between the earliest and the latest time, or 0: uint32
  * 40  smallest key, largest key, earliest time: int64
@@ -24,6 +24,7 @@ import java.util.zip.CRC32C;
  *     key checks  int32, of a key and its row number
  *     row checks  int32, a row's checksum xor its number
  *     text ends   int32, then the text ids' bytes, if flagged
+ *     origins     int64, then their checksum, if flagged
  * </pre>
  *
  * A piece without features holds tombstones.
@@ -42,6 +43,7 @@ record PieceShape(int flags, int rows, int features, int textBytes) {
   static final int WIDE = 1;
   static final int TEXT = 2;
   static final int TIMED = 4;
+  static final int ORIGINS = 8;
 
   static final int KEYS_CHECKSUM = 24;
   static final int TIMES_CHECKSUM = 28;
@@ -102,8 +104,12 @@ record PieceShape(int flags, int rows, int features, int textBytes) {
     return textEnds() + (has(TEXT) ? 4 * rows : 0);
   }
 
-  int size() {
+  int origins() {
     return text() + textBytes;
+  }
+
+  int size() {
+    return origins() + (has(ORIGINS) ? 8 * rows + 4 : 0);
   }
 
   void writeTo(MemorySegment file) {

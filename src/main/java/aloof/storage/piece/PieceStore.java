@@ -1,7 +1,9 @@
 package aloof.storage.piece;
 
 import aloof.proto.PieceFile;
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -16,6 +18,7 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -125,7 +128,7 @@ public final class PieceStore {
     List<String> drafts = names.stream().map(_ -> writes.incrementAndGet() + UNFINISHED).toList();
     try {
       for (int i = 0; i < pieces.size(); i++) {
-        PieceShape.verify(names.get(i), pieces.get(i).getBytes());
+        verify(names.get(i), pieces.get(i).getBytes());
         disk.write(drafts.get(i), pieces.get(i).getBytes());
       }
       // Syncing after all the writes lets the file system cover them with one journal commit.
@@ -148,6 +151,14 @@ public final class PieceStore {
     }
     for (PieceName name : names) {
       remap(name);
+    }
+  }
+
+  private static void verify(PieceName name, ByteString file) {
+    if (name.bundle()) {
+      Bundle.verify(name, file);
+    } else {
+      PieceShape.verify(name, file);
     }
   }
 
@@ -177,12 +188,7 @@ public final class PieceStore {
     if (known != null) {
       return known.piece();
     }
-    Disk.Mapping mapping;
-    try {
-      mapping = disk.map(name.file());
-    } catch (IOException e) {
-      throw report(name, new Damage(name, e.toString()));
-    }
+    Disk.Mapping mapping = map(name);
     boolean kept = false;
     try {
       var bytes = new PieceBytes(name, mapping.bytes(), damage -> report(name, damage));
@@ -205,6 +211,35 @@ public final class PieceStore {
     }
   }
 
+  /** The wanted partitions' pieces in a bundle, verified. */
+  public List<PieceFile> slices(PieceName bundle, IntPredicate wanted) {
+    var _ = held(bundle);
+    Disk.Mapping mapping = map(bundle);
+    var bytes = new PieceBytes(bundle, mapping.bytes(), _ -> {});
+    try {
+      return Bundle.slices(
+          bundle,
+          bytes.size(),
+          (at, length) -> {
+            bytes.expect(at, length);
+            return UnsafeByteOperations.unsafeWrap(bytes.ownCopy(at, length));
+          },
+          wanted);
+    } catch (Damage e) {
+      throw report(bundle, e);
+    } finally {
+      var _ = mapping.unmap().getAsBoolean();
+    }
+  }
+
+  private Disk.Mapping map(PieceName name) {
+    try {
+      return disk.map(name.file());
+    } catch (IOException e) {
+      throw report(name, new Damage(name, e.toString()));
+    }
+  }
+
   /** Null if the file is held but not yet mapped. */
   private synchronized @Nullable Opened held(PieceName name) {
     if (!holds(name)) {
@@ -217,7 +252,7 @@ public final class PieceStore {
   public List<Piece> sample(long records) {
     List<Piece> sample = new ArrayList<>();
     long missing = records;
-    for (PieceName name : names()) {
+    for (PieceName name : Iterables.filter(names(), name -> !name.bundle())) {
       try {
         Piece piece = open(name);
         if (!piece.tombstones()) {
@@ -246,7 +281,7 @@ public final class PieceStore {
     }
     try {
       ByteString bytes = disk.read(name.file());
-      PieceShape.verify(name, bytes);
+      verify(name, bytes);
       if (!holds(name)) {
         remap(name);
       }

@@ -61,7 +61,7 @@ final class PieceTimes {
   }
 
   BitSet between(long since, long until) {
-    if (earliest >= until || latest < since) {
+    if (since >= until || earliest >= until || latest < since) {
       return new BitSet();
     }
     MemorySegment times = MemorySegment.ofArray(column());

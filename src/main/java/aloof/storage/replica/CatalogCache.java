@@ -10,6 +10,8 @@ import aloof.proto.PartitionPieces;
 import aloof.storage.catalog.BankCaller;
 import aloof.storage.catalog.BankCalls;
 import aloof.storage.catalog.CatalogView;
+import aloof.storage.catalog.Placement;
+import aloof.storage.load.Target;
 import aloof.task.Scheduler;
 import java.util.Collection;
 import java.util.List;
@@ -19,6 +21,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +29,8 @@ import org.jspecify.annotations.Nullable;
  * so a node with an old disk can't act on an old catalog.
  */
 public final class CatalogCache {
+  private static final int ATTEMPTS = 3;
+
   private final Schema schema;
   private final BankCaller peers;
   private final Scheduler scheduler;
@@ -48,6 +53,40 @@ public final class CatalogCache {
 
   synchronized List<String> down() {
     return down;
+  }
+
+  /** As new as the last heartbeat's answer. */
+  Target target() {
+    CatalogView known = current(List.of());
+    return new Target(known.placement(), down(), known.head().getPosition());
+  }
+
+  /** The partitions for which a machine is the first holder that is up. */
+  List<Integer> ledBy(String machine) {
+    Placement placement = current(List.of()).placement();
+    List<String> silent = down();
+    return placement.partitionsOf(machine).stream()
+        .filter(
+            p -> placement.firstUp(p, silent).filter(m -> m.getName().equals(machine)).isPresent())
+        .toList();
+  }
+
+  /**
+   * Works on a view that has reached the position, and again on the latest if that fails: a copy
+   * may have just turned out damaged, or a compaction may have replaced a piece.
+   */
+  <T> T withView(long position, Collection<Integer> partitions, Function<CatalogView, T> work) {
+    CatalogView known = reaching(position, partitions);
+    for (int attempt = 1; ; attempt++) {
+      try {
+        return work.apply(known);
+      } catch (Unavailable e) {
+        if (attempt == ATTEMPTS) {
+          throw e;
+        }
+        known = latest(partitions);
+      }
+    }
   }
 
   public synchronized void hear(NodeHeartbeatReply reply) {

@@ -2,9 +2,9 @@ package aloof.storage.replica;
 
 import aloof.proto.PieceRef;
 import aloof.storage.catalog.CatalogView;
-import aloof.storage.piece.IdJoin;
 import aloof.storage.piece.Piece;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +17,10 @@ import java.util.stream.Collectors;
  * snapshot sees all of a stripe or none of it. So a row that is replaced, deleted or expired within
  * its own stripe is waste, which no snapshot can see, and pieces of one stripe can be merged
  * without changing any snapshot. Retiring a snapshot joins two stripes.
+ *
+ * <p>While a load can be undone, two things are no waste: its own ids, which show that no later
+ * load has touched them, and their previous versions. A rewrite moves those versions to history
+ * pieces.
  */
 final class CompactionPlan {
   /**
@@ -37,78 +41,125 @@ final class CompactionPlan {
 
   private static final long MAX_JOB_BYTES = 64 << 20;
 
+  /** What a rewrite makes, each kind in pieces of its own. */
+  enum Kind {
+    ROWS(false, false),
+    TOMBSTONES(true, false),
+    HISTORY_ROWS(false, true),
+    HISTORY_TOMBSTONES(true, true);
+
+    final boolean tombstones;
+    final boolean history;
+
+    Kind(boolean tombstones, boolean history) {
+      this.tombstones = tombstones;
+      this.history = history;
+    }
+  }
+
   /**
    * A piece and the fate of its rows.
    *
    * @param stripe the position at which its stripe ends
    * @param superseded rows whose id comes again later in the stripe
-   * @param expired rows that have expired by the stripe's end
-   * @param hiding rows whose id an older piece has too
+   * @param lifeless tombstones, and rows that have expired by the stripe's end
+   * @param needed rows whose id an older piece has too, or whose load can be undone
+   * @param previous rows that an undo would go back to
    */
   record Input(
-      PieceRef ref, Piece piece, long stripe, BitSet superseded, BitSet expired, BitSet hiding) {
-    BitSet liveRows() {
+      ListedPiece listed,
+      long stripe,
+      BitSet superseded,
+      BitSet lifeless,
+      BitSet needed,
+      BitSet previous) {
+    /** The rows that a rewrite keeps as this kind. */
+    BitSet kept(Kind kind) {
       BitSet rows = new BitSet();
-      rows.set(0, piece.tombstones() ? 0 : piece.count());
-      rows.andNot(superseded);
-      rows.andNot(expired);
-      return rows;
-    }
-
-    /** The ids that have no live row here, but must go on hiding an older one. */
-    BitSet tombstones() {
-      BitSet rows = (BitSet) hiding.clone();
-      rows.andNot(superseded);
-      rows.andNot(liveRows());
+      if (kind.history) {
+        rows.or(previous);
+        rows.and(superseded);
+      } else if (kind.tombstones) {
+        rows.or(needed);
+        rows.andNot(superseded);
+      } else {
+        rows.set(0, listed.piece().count());
+        rows.andNot(superseded);
+      }
+      if (kind.tombstones) {
+        rows.and(lifeless);
+      } else {
+        rows.andNot(lifeless);
+      }
       return rows;
     }
 
     int waste() {
-      return piece.count() - (piece.tombstones() ? tombstones() : liveRows()).cardinality();
+      Piece piece = listed.piece();
+      return piece.count()
+          - Arrays.stream(Kind.values())
+              .filter(kind -> kind.tombstones == piece.tombstones())
+              .mapToInt(kind -> kept(kind).cardinality())
+              .sum();
+    }
+
+    PieceRef ref() {
+      return listed.ref();
     }
 
     boolean large() {
-      return ref.getBytes() >= LARGE_BYTES;
+      return ref().getBytes() >= LARGE_BYTES;
     }
 
     /** Pieces up to 2 KiB are in tier 0, up to 16 KiB in tier 1, and so on. */
     int tier() {
-      return (32 - Integer.numberOfLeadingZeros(ref.getBytes() >> 8) - 1) / 3;
+      return (32 - Integer.numberOfLeadingZeros(ref().getBytes() >> 8) - 1) / 3;
     }
   }
 
   private final List<Input> inputs = new ArrayList<>();
 
-  /** The pieces come newest first. */
-  CompactionPlan(CatalogView view, List<PieceRef> refs, List<Piece> pieces) {
-    for (int i = 0; i < refs.size(); i++) {
-      long stripe = view.nextReadable(refs.get(i).getPosition());
-      BitSet expired = pieces.get(i).olderThan(view.expiredBefore(refs.get(i), stripe));
-      inputs.add(
-          new Input(refs.get(i), pieces.get(i), stripe, new BitSet(), expired, new BitSet()));
+  /** The pieces are all of the partition's, in {@link CatalogView#READING_ORDER}. */
+  CompactionPlan(CatalogView view, List<ListedPiece> pieces) {
+    for (ListedPiece listed : pieces) {
+      Piece piece = listed.piece();
+      long stripe = view.nextReadable(listed.ref().getPosition());
+      BitSet lifeless = piece.olderThan(view.expiredBefore(listed.ref(), stripe));
+      lifeless.set(0, piece.tombstones() ? piece.count() : 0);
+      BitSet superseded = new BitSet();
+      superseded.set(0, listed.ref().getHistory() ? piece.count() : 0);
+      inputs.add(new Input(listed, stripe, superseded, lifeless, new BitSet(), new BitSet()));
     }
-    IdJoin.run(
-        pieces,
-        pieces.size(),
-        (newer, newerRow, older, row) -> {
-          inputs.get(newer).hiding().set(newerRow);
-          if (inputs.get(newer).stripe() == inputs.get(older).stripe()) {
-            inputs.get(older).superseded().set(row);
-          }
-        });
+    Versions versions =
+        new Versions(
+            pieces,
+            view.undoableFrom(),
+            (newer, newerRow, older, row) -> {
+              inputs.get(newer).needed().set(newerRow);
+              if (inputs.get(newer).stripe() == inputs.get(older).stripe()) {
+                inputs.get(older).superseded().set(row);
+              }
+            });
+    for (int i = 0; i < inputs.size(); i++) {
+      inputs.get(i).needed().or(versions.recent(i));
+      inputs.get(i).previous().or(versions.previousRows(i));
+    }
   }
 
+  /** A slice's waste goes with its bundle. */
   boolean hasWaste() {
-    return inputs.stream().anyMatch(input -> input.waste() > 0);
+    return inputs.stream().anyMatch(input -> !input.listed().slice() && input.waste() > 0);
   }
 
   /**
-   * Pieces of one stripe that are worth rewriting together.
+   * Pieces of one stripe that are worth rewriting together, oldest first.
    *
    * @param thorough whether to erase even a little waste in a large piece
+   * @param spread whether to take over the slices. Those of a job are then the partition's oldest
    */
-  Optional<List<Input>> nextJob(boolean thorough) {
+  Optional<List<Input>> nextJob(boolean thorough, boolean spread) {
     return inputs.stream()
+        .filter(input -> spread || !input.listed().slice())
         .collect(Collectors.groupingBy(Input::stripe, TreeMap::new, Collectors.toList()))
         .values()
         .stream()
@@ -120,7 +171,7 @@ final class CompactionPlan {
   private static List<Input> choose(List<Input> stripe, boolean thorough) {
     Map<Integer, Long> tiers =
         stripe.stream()
-            .filter(input -> !input.large())
+            .filter(input -> !input.large() && !input.listed().slice())
             .collect(Collectors.groupingBy(Input::tier, Collectors.counting()));
     int mergeUpTo =
         tiers.entrySet().stream()
@@ -132,11 +183,11 @@ final class CompactionPlan {
     List<Input> job = new ArrayList<>();
     long bytes = 0;
     for (Input input : stripe.reversed()) {
-      int waste = input.waste();
       boolean wanted =
-          input.large()
-              ? waste > (thorough ? 0 : input.piece().count() / 4)
-              : waste > 0 || input.tier() <= mergeUpTo;
+          input.listed().slice()
+              || (input.large()
+                  ? input.waste() > (thorough ? 0 : input.listed().piece().count() / 4)
+                  : input.waste() > 0 || input.tier() <= mergeUpTo);
       if (wanted && bytes < MAX_JOB_BYTES) {
         job.add(input);
         bytes += input.ref().getBytes();

@@ -1,26 +1,25 @@
 package aloof.storage.replica;
 
-import aloof.model.RecordId;
 import aloof.model.Refusal;
 import aloof.model.Schema;
 import aloof.model.Unavailable;
 import aloof.proto.CatalogCommand;
+import aloof.proto.CatalogHead;
 import aloof.proto.CatalogReply;
-import aloof.proto.PieceFile;
 import aloof.proto.PieceRef;
 import aloof.proto.SnapshotPin;
 import aloof.storage.catalog.BankCaller;
 import aloof.storage.catalog.BankCalls;
 import aloof.storage.catalog.CatalogView;
 import aloof.storage.catalog.PieceLists;
-import aloof.storage.catalog.Placement;
 import aloof.storage.load.Uploader;
-import aloof.storage.piece.Batch;
-import aloof.storage.piece.IdKeys;
-import aloof.storage.piece.PieceBuilder;
+import aloof.storage.piece.Piece;
 import aloof.storage.replica.CompactionPlan.Input;
+import aloof.storage.replica.CompactionPlan.Kind;
+import aloof.storage.replica.SpreadTimer.Need;
 import aloof.task.Scheduler;
 import aloof.task.SerialQueue;
+import com.google.common.collect.Lists;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -49,7 +48,18 @@ public final class Compactor {
   private static final int CROWDED = 1000;
 
   /** All that a partition's plan depends on. */
-  private record Basis(long revision, List<SnapshotPin> pins, long lastExpiry) {}
+  private record Basis(long revision, List<SnapshotPin> pins, long lastExpiry, long undoableFrom) {}
+
+  /** Pieces to rewrite, and the view that they were chosen in. */
+  private record Job(CatalogView view, int partition, List<Input> inputs) {
+    long compactions() {
+      return view.partition(partition).getCompactions();
+    }
+
+    long stripe() {
+      return inputs.getFirst().stripe();
+    }
+  }
 
   private final String self;
   private final Schema schema;
@@ -60,6 +70,7 @@ public final class Compactor {
   private final Scheduler scheduler;
   private final Map<Integer, Basis> settled = new HashMap<>();
   private final Map<Integer, Long> wasteSince = new HashMap<>();
+  private final SpreadTimer spreadTimer = new SpreadTimer();
   private long idleAt;
 
   /**
@@ -91,105 +102,117 @@ public final class Compactor {
     if (!pace.inRun()) {
       idleAt = scheduler.nanos();
     }
-    for (int partition : partitions()) {
-      CatalogView view = follower.current(List.of(partition));
-      var expiries = view.head().getExpiriesList();
-      Basis basis =
-          new Basis(
-              view.partition(partition).getRevision(),
-              view.head().getPinsList(),
-              expiries.isEmpty() ? 0 : expiries.getLast().getPosition());
-      long now = scheduler.nanos();
-      boolean thorough = now - wasteSince.getOrDefault(partition, now) > ERASURE_DELAY.toNanos();
-      List<PieceRef> refs = view.partition(partition).getPiecesList();
-      boolean yields =
-          pace.inRun() && now - idleAt < WAIT_FOR_RUNS.toNanos() && refs.size() < CROWDED;
-      if (yields
-          || (basis.equals(settled.get(partition)) && !thorough)
-          || !copies.missing(refs).isEmpty()) {
-        continue;
-      }
-      pace.spend(PLAN_BYTES_PER_ROW * refs.stream().mapToLong(PieceRef::getRows).sum());
-      CompactionPlan plan = plan(view, partition);
-      Optional<List<Input>> job = plan.nextJob(thorough);
-      if (plan.hasWaste()) {
-        wasteSince.putIfAbsent(partition, now);
-      } else {
-        wasteSince.remove(partition);
-      }
-      if (job.isPresent()) {
-        pace.spend(PieceLists.bytes(job.get().stream().map(Input::ref).toList()));
-        rewrites.take(() -> rewriteUnlessOvertaken(view, partition, job.get()));
-      } else {
-        settled.put(partition, basis);
-      }
+    List<Integer> partitions = follower.ledBy(self);
+    Need need = spreadTimer.need(follower.current(partitions).head(), scheduler.nanos());
+    List<Job> jobs = new ArrayList<>();
+    partitions.forEach(partition -> dueJob(partition, need).ifPresent(jobs::add));
+    if (!jobs.isEmpty()) {
+      pace.spend(
+          need == Need.URGENT
+              ? 0
+              : jobs.stream()
+                  .mapToLong(job -> PieceLists.bytes(Lists.transform(job.inputs(), Input::ref)))
+                  .sum());
+      rewrites.take(() -> rewriteUnlessOvertaken(jobs));
     }
+  }
+
+  private Optional<Job> dueJob(int partition, Need need) {
+    CatalogView view = follower.current(List.of(partition));
+    CatalogHead head = view.head();
+    Basis basis =
+        new Basis(
+            view.partition(partition).getRevision(),
+            head.getPinsList(),
+            CatalogView.lastExpiry(head),
+            view.undoableFrom());
+    long now = scheduler.nanos();
+    boolean thorough = now - wasteSince.getOrDefault(partition, now) > ERASURE_DELAY.toNanos();
+    boolean spread = need != Need.NONE && !view.bundles(partition, Long.MAX_VALUE).isEmpty();
+    List<PieceRef> refs = view.pieces(partition, Long.MAX_VALUE);
+    boolean urgent = refs.size() >= CROWDED || (spread && need == Need.URGENT);
+    if ((pace.inRun() && now - idleAt < WAIT_FOR_RUNS.toNanos() && !urgent)
+        || (basis.equals(settled.get(partition)) && !thorough && !spread)
+        || !copies.missing(refs).isEmpty()) {
+      return Optional.empty();
+    }
+    pace.spend(urgent ? 0 : PLAN_BYTES_PER_ROW * refs.stream().mapToLong(PieceRef::getRows).sum());
+    CompactionPlan plan = new CompactionPlan(view, copies.all(view, partition));
+    if (plan.hasWaste()) {
+      wasteSince.putIfAbsent(partition, now);
+    } else {
+      wasteSince.remove(partition);
+    }
+    Optional<List<Input>> inputs = plan.nextJob(thorough, spread);
+    if (inputs.isEmpty()) {
+      settled.put(partition, basis);
+    }
+    return inputs.map(chosen -> new Job(view, partition, chosen));
   }
 
   /** Works at full speed until nothing that was stored before the call is left to do. */
   public void finish() {
     long position = follower.latest(List.of()).head().getPosition();
-    for (int partition : partitions()) {
-      // Loads may keep adding work. Two passes after the first of them still clear the old.
-      for (int spare = 2; spare > 0; ) {
-        Optional<List<Input>> job = rewrites.take(() -> rewriteNext(partition));
-        if (job.isEmpty()) {
-          break;
-        }
-        spare -=
-            job.get().stream().anyMatch(input -> input.ref().getPosition() <= position) ? 0 : 1;
+    // Loads may keep adding work. Two passes after the first of them still clear the old.
+    for (int spare = 2; spare > 0; ) {
+      List<Job> jobs = rewrites.take(this::rewriteNext);
+      if (jobs.isEmpty()) {
+        return;
       }
+      spare -=
+          jobs.stream()
+                  .flatMap(job -> job.inputs().stream())
+                  .anyMatch(input -> input.ref().getPosition() <= position)
+              ? 0
+              : 1;
     }
   }
 
-  /** Returns the job that it did, if there was one. */
-  private Optional<List<Input>> rewriteNext(int partition) {
-    CatalogView view = follower.latest(List.of(partition));
-    Optional<List<Input>> job = plan(view, partition).nextJob(true);
-    job.ifPresent(inputs -> rewrite(view, partition, inputs));
-    return job;
-  }
-
-  /**
-   * Returns false, and writes nothing, if another compaction has come since the job was planned.
-   */
-  private boolean rewriteUnlessOvertaken(CatalogView view, int partition, List<Input> job) {
-    CatalogView now = follower.latest(List.of(partition));
-    if (now.partition(partition).getCompactions() != view.partition(partition).getCompactions()) {
-      return false;
+  /** Returns the jobs that it did. */
+  private List<Job> rewriteNext() {
+    List<Integer> partitions = follower.ledBy(self);
+    CatalogView view = follower.latest(partitions);
+    List<Job> jobs = new ArrayList<>();
+    for (int partition : partitions) {
+      new CompactionPlan(view, copies.all(view, partition))
+          .nextJob(true, true)
+          .ifPresent(inputs -> jobs.add(new Job(view, partition, inputs)));
     }
-    rewrite(view, partition, job);
-    return true;
+    return rewrite(jobs);
   }
 
-  private List<Integer> partitions() {
-    Placement placement = follower.current(List.of()).placement();
-    List<String> down = follower.down();
-    return placement.partitionsOf(self).stream()
-        .filter(p -> placement.firstUp(p, down).filter(m -> m.getName().equals(self)).isPresent())
-        .toList();
+  /** Leaves out a job if another compaction has come since it was planned. */
+  private List<Job> rewriteUnlessOvertaken(List<Job> jobs) {
+    CatalogView now = follower.latest(Lists.transform(jobs, Job::partition));
+    return rewrite(
+        jobs.stream()
+            .filter(job -> now.partition(job.partition()).getCompactions() == job.compactions())
+            .toList());
   }
 
-  private CompactionPlan plan(CatalogView view, int partition) {
-    List<PieceRef> refs = view.pieces(partition, view.head().getPosition());
-    return new CompactionPlan(view, refs, copies.open(view, refs));
-  }
-
-  private void rewrite(CatalogView view, int partition, List<Input> job) {
-    CatalogReply begun = command(CatalogCommand.newBuilder().setBeginCompaction(partition));
-    long ticket = begun.getResult().getTicket();
-    var uploader = new Uploader(ticket, false, begun.getUpdate(), peers, scheduler);
+  /** Under one ticket and one swap, since all nodes spread bundles at the same time. */
+  private List<Job> rewrite(List<Job> jobs) {
+    if (jobs.isEmpty()) {
+      return jobs;
+    }
+    var partitions =
+        CatalogCommand.Partitions.newBuilder()
+            .addAllPartitions(Lists.transform(jobs, Job::partition));
+    long ticket =
+        command(CatalogCommand.newBuilder().setBeginCompactions(partitions))
+            .getResult()
+            .getTicket();
+    var uploader = new Uploader(ticket, false, follower::target, peers, scheduler);
     try {
-      List<PieceRef> outputs = new ArrayList<>(write(job, false, partition, uploader));
-      outputs.addAll(write(job, true, partition, uploader));
-      var swap =
-          CatalogCommand.Swap.newBuilder()
-              .setWritten(uploader.written(outputs))
-              .setPartition(partition)
-              .setCompactions(view.partition(partition).getCompactions())
-              .setPosition(job.getFirst().stripe())
-              .addAllInputs(job.stream().map(Input::ref).toList());
-      command(CatalogCommand.newBuilder().setSwap(swap));
+      var swaps = CatalogCommand.Swaps.newBuilder();
+      List<PieceRef> outputs = new ArrayList<>();
+      for (Job job : jobs) {
+        for (Kind kind : Kind.values()) {
+          outputs.addAll(write(job, kind, uploader));
+        }
+        swaps.addSwaps(swap(job));
+      }
+      command(CatalogCommand.newBuilder().setSwaps(swaps.setWritten(uploader.written(outputs))));
     } catch (Refusal e) {
       // A cut or another compaction came first, or the swap arrived twice. The next plan will tell.
       command(CatalogCommand.newBuilder().setAbortTicket(ticket));
@@ -197,43 +220,47 @@ public final class Compactor {
       command(CatalogCommand.newBuilder().setAbortTicket(ticket));
       throw e;
     }
+    return jobs;
   }
 
-  /** Stores the job's live rows, or its tombstones. */
-  private List<PieceRef> write(
-      List<Input> job, boolean tombstones, int partition, Uploader uploader) {
-    List<PieceRef> outputs = new ArrayList<>();
-    PieceBuilder output = new PieceBuilder(schema, tombstones);
-    double[] values = new double[schema.size()];
-    for (Input input : job) {
-      BitSet rows = tombstones ? input.tombstones() : input.liveRows();
-      long[] times = input.piece().times();
-      for (int row = rows.nextSetBit(0); row >= 0; row = rows.nextSetBit(row + 1)) {
-        RecordId id = input.piece().id(row);
-        output.addId(
-            IdKeys.of(id, schema.textIds()),
-            schema.textIds() ? id.bytes().toByteArray() : null,
-            tombstones ? Batch.NO_TIME : times[row]);
-        if (!tombstones) {
-          input.piece().read(row, 1, values);
-          output.addValues(values, 0);
-        }
-        if (output.full()) {
-          outputs.add(store(output, partition, uploader));
-          output = new PieceBuilder(schema, tombstones);
-        }
+  private static CatalogCommand.Swap swap(Job job) {
+    var swap =
+        CatalogCommand.Swap.newBuilder()
+            .setPartition(job.partition())
+            .setCompactions(job.compactions())
+            .setPosition(job.stripe());
+    for (Input input : job.inputs()) {
+      if (input.listed().slice()) {
+        swap.setSpreadThrough(input.ref().getPosition());
+      } else {
+        swap.addInputs(input.ref());
       }
     }
-    if (output.rows() > 0) {
-      outputs.add(store(output, partition, uploader));
-    }
-    return outputs;
+    return swap.build();
   }
 
-  private static PieceRef store(PieceBuilder output, int partition, Uploader uploader) {
-    PieceFile file = output.encode(partition, uploader.ticket());
-    uploader.store(List.of(file));
-    return file.getRef();
+  private List<PieceRef> write(Job job, Kind kind, Uploader uploader) {
+    var writer = new PieceWriter(schema, kind.tombstones, job.partition(), uploader);
+    boolean withOrigins = job.stripe() >= job.view().undoableFrom();
+    for (Input input : job.inputs()) {
+      BitSet rows = input.kept(kind);
+      if (!rows.isEmpty()) {
+        Piece piece = input.listed().piece();
+        long[] times = piece.times();
+        long[] origins = input.listed().origins();
+        rows.stream()
+            .forEach(
+                row ->
+                    writer.add(
+                        piece,
+                        row,
+                        times[row],
+                        withOrigins ? origins[row] : PieceWriter.NO_ORIGIN));
+      }
+    }
+    return writer.finish().stream()
+        .map(ref -> ref.toBuilder().setHistory(kind.history).build())
+        .toList();
   }
 
   private CatalogReply command(CatalogCommand.Builder command) {

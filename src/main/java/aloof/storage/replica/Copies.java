@@ -12,6 +12,8 @@ import aloof.storage.piece.Piece;
 import aloof.storage.piece.PieceName;
 import aloof.storage.piece.PieceStore;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 
 /** Gets a node the pieces it needs, from its own disk or else from the bank's other machines. */
@@ -19,10 +21,13 @@ public final class Copies {
 
   private final String self;
   private final PieceStore store;
+  private final SliceCache slices;
   private final CatalogCache follower;
   private final BankCaller peers;
 
-  public Copies(String self, PieceStore store, CatalogCache follower, BankCaller peers) {
+  public Copies(
+      String self, PieceStore store, SliceCache slices, CatalogCache follower, BankCaller peers) {
+    this.slices = slices;
     this.self = self;
     this.store = store;
     this.follower = follower;
@@ -41,6 +46,32 @@ public final class Copies {
   List<Piece> open(CatalogView view, List<PieceRef> pieces) {
     ensure(view, pieces);
     return pieces.stream().map(piece -> store.open(PieceName.of(piece))).toList();
+  }
+
+  /** For each partition, the pieces that a position sees, newest first. */
+  List<List<ListedPiece>> visible(CatalogView view, List<Integer> partitions, long position) {
+    slices.ensure(view, partitions, position);
+    return partitions.stream().map(p -> open(view, p, position, false)).toList();
+  }
+
+  /** All of a partition's pieces, newest first, and then those of its history. */
+  List<ListedPiece> all(CatalogView view, int partition) {
+    slices.ensure(view, List.of(partition), Long.MAX_VALUE);
+    return open(view, partition, Long.MAX_VALUE, true);
+  }
+
+  private List<ListedPiece> open(CatalogView view, int partition, long position, boolean history) {
+    List<PieceRef> refs =
+        view.pieces(partition, position).stream()
+            .filter(ref -> history || !ref.getHistory())
+            .toList();
+    List<ListedPiece> listed = new ArrayList<>(slices.open(view, partition, position));
+    List<Piece> pieces = open(view, refs);
+    for (int i = 0; i < refs.size(); i++) {
+      listed.add(new ListedPiece(refs.get(i), pieces.get(i), false));
+    }
+    listed.sort(Comparator.comparing(ListedPiece::ref, CatalogView.READING_ORDER));
+    return listed;
   }
 
   /** Fetches one of {@link PieceLists#batches}, all of one partition. */

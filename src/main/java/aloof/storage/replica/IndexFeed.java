@@ -25,6 +25,7 @@ public final class IndexFeed implements IndexedNode {
   private final String self;
   private final Schema schema;
   private final PieceStore store;
+  private final SliceCache slices;
   private final CatalogCache follower;
   private final Copies copies;
   private final NodeHoldings holdings;
@@ -38,6 +39,7 @@ public final class IndexFeed implements IndexedNode {
       String self,
       Schema schema,
       PieceStore store,
+      SliceCache slices,
       CatalogCache follower,
       Copies copies,
       NodeHoldings holdings,
@@ -46,6 +48,7 @@ public final class IndexFeed implements IndexedNode {
     this.self = self;
     this.schema = schema;
     this.store = store;
+    this.slices = slices;
     this.follower = follower;
     this.copies = copies;
     this.holdings = holdings;
@@ -86,6 +89,10 @@ public final class IndexFeed implements IndexedNode {
     if (partitions.stream().anyMatch(p -> !copies.missing(view.pieces(p, position)).isEmpty())) {
       return Optional.empty();
     }
+    // So many are about to be spread, which brings their rows here anyway.
+    if (slices.missing(view, partitions, position).size() >= SpreadTimer.ENOUGH_BUNDLES) {
+      return Optional.empty();
+    }
     return Optional.of(
         new Shard(
             partitions, position, holdings.read(view, position, partitions), schema.scales()));
@@ -93,7 +100,8 @@ public final class IndexFeed implements IndexedNode {
 
   @Override
   public Set<String> pieces() {
-    return store.names().stream().map(PieceName::toString).collect(Collectors.toSet());
+    return Stream.concat(store.names().stream().map(PieceName::toString), slices.names())
+        .collect(Collectors.toSet());
   }
 
   @Override
@@ -103,7 +111,7 @@ public final class IndexFeed implements IndexedNode {
 
   @Override
   public synchronized boolean isLoading() {
-    long stored = store.storedBytes();
+    long stored = store.storedBytes() + slices.receivedBytes();
     boolean much = stored - countedBytes >= LOAD_BYTES;
     if (much || scheduler.nanos() - countedAt > LOAD_TIME.toNanos()) {
       loading = much;

@@ -1,132 +1,189 @@
 package aloof.storage.replica;
 
-import aloof.model.RecordId;
 import aloof.model.Schema;
 import aloof.model.Unavailable;
+import aloof.proto.BundleSlice;
 import aloof.proto.LoadCheckReply;
 import aloof.proto.LoadCheckRequest;
 import aloof.proto.PieceRef;
+import aloof.proto.SliceCheckRequest;
+import aloof.rpc.Endpoint;
+import aloof.storage.catalog.BankCaller;
+import aloof.storage.catalog.BankCalls;
 import aloof.storage.catalog.CatalogView;
 import aloof.storage.catalog.PieceLists;
+import aloof.storage.load.Fanout;
+import aloof.storage.load.LoadReview;
 import aloof.storage.piece.IdJoin;
 import aloof.storage.piece.Piece;
 import aloof.storage.piece.PieceBuilder;
+import aloof.storage.piece.PieceName;
+import aloof.storage.piece.PieceStore;
 import aloof.task.Scheduler;
+import com.google.common.collect.Maps;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * Compares a load's pieces with each other and with what is stored, before its commit. The loader
- * can't, since it keeps no ids: this is where an id that it sent twice, far apart, is refused.
+ * can't, since it keeps no ids: this is where an id that it sent twice, far apart, is refused. The
+ * keeper of a bundle has each slice compared by a holder of its partition.
  */
 public final class LoadChecker {
   /** With more than this to fetch first, another holder answers sooner. */
   private static final long MAX_QUICK_FETCH_BYTES = 32 << 20;
 
-  /** One lookup costs about as much as joining this many rows. */
-  private static final int ROWS_PER_LOOKUP = 64;
-
-  /** A partition's pieces: first the load's own, then the stored ones from newest to oldest. */
-  private record Pieces(CatalogView view, List<PieceRef> refs, List<Piece> all, int fresh) {}
-
   private final Schema schema;
+  private final PieceStore store;
   private final CatalogCache follower;
   private final Copies copies;
+  private final SliceCache slices;
+  private final Fanout fanout;
   private final Scheduler scheduler;
 
-  public LoadChecker(Schema schema, CatalogCache follower, Copies copies, Scheduler scheduler) {
+  public LoadChecker(
+      Schema schema,
+      PieceStore store,
+      CatalogCache follower,
+      Copies copies,
+      SliceCache slices,
+      BankCaller peers,
+      Scheduler scheduler) {
     this.schema = schema;
+    this.store = store;
     this.follower = follower;
     this.copies = copies;
+    this.slices = slices;
+    this.fanout =
+        new Fanout(follower::target, name -> follower.down().contains(name), peers, scheduler);
     this.scheduler = scheduler;
   }
 
-  public LoadCheckReply check(LoadCheckRequest request) {
-    Set<Integer> compared = PieceLists.byPartition(request.getCompareList()).keySet();
-    try {
-      return check(follower.reaching(request.getMinPosition(), compared), request);
-    } catch (Unavailable e) {
-      // A copy has just turned out damaged, or a compaction has replaced a piece.
-      return check(follower.latest(compared), request);
-    }
+  public void serve(Endpoint endpoint) {
+    endpoint.serve(BankCalls.CHECK, (_, request) -> check(request));
+    endpoint.serve(BankCalls.CHECK_SLICES, (_, request) -> checkSlices(request));
   }
 
-  private LoadCheckReply check(CatalogView view, LoadCheckRequest request) {
-    if (view.ended(request.getTicket())) {
-      // The pieces may be gone. The commit will tell whether the load was aborted or is done.
-      return LoadCheckReply.getDefaultInstance();
-    }
-    long toFetch = PieceLists.bytes(copies.missing(request.getKeepList()));
-    Map<Integer, List<PieceRef>> fresh = PieceLists.byPartition(request.getCompareList());
-    for (var partition : fresh.entrySet()) {
-      toFetch += PieceLists.bytes(copies.missing(withStored(view, partition.getValue())));
-    }
-    if (toFetch > MAX_QUICK_FETCH_BYTES && !request.getPatient()) {
+  private LoadCheckReply check(LoadCheckRequest request) {
+    List<PieceRef> compared = request.getCompare() ? request.getPiecesList() : List.of();
+    Map<Integer, List<PieceRef>> plain =
+        PieceLists.byPartition(compared.stream().filter(ref -> !ref.getBundle()).toList());
+    List<BundleSlice> bundled = new ArrayList<>();
+    LoadCheckReply own =
+        follower.withView(
+            request.getMinPosition(),
+            plain.keySet(),
+            view -> {
+              bundled.clear();
+              if (view.ended(request.getTicket())) {
+                // The pieces may be gone. The commit will tell whether the load was aborted or is
+                // done.
+                return LoadCheckReply.getDefaultInstance();
+              }
+              requireQuick(view, request.getPiecesList(), plain.keySet(), request.getPatient());
+              PieceLists.byPartition(request.getPiecesList())
+                  .values()
+                  .forEach(refs -> copies.ensure(view, refs));
+              compared.stream()
+                  .filter(PieceRef::getBundle)
+                  .forEach(bundle -> bundled.addAll(cut(bundle)));
+              return compare(
+                  view,
+                  new TreeMap<>(Maps.transformValues(plain, refs -> copies.open(view, refs))));
+            });
+    return LoadReview.sum(Stream.concat(Stream.of(own), haveCompared(bundled, request)));
+  }
+
+  private List<BundleSlice> cut(PieceRef bundle) {
+    return store.slices(PieceName.of(bundle), _ -> true).stream()
+        .map(file -> BundleSlice.newBuilder().setBundle(bundle).setFile(file).build())
+        .toList();
+  }
+
+  private Stream<LoadCheckReply> haveCompared(List<BundleSlice> bundled, LoadCheckRequest request) {
+    Map<Integer, BundleSlice> byPartition = Maps.uniqueIndex(bundled, LoadChecker::partition);
+    return fanout
+        .briefly(
+            byPartition.keySet(),
+            BankCalls.CHECK_SLICES,
+            (partitions, _) ->
+                SliceCheckRequest.newBuilder()
+                    .addAllSlices(Maps.filterKeys(byPartition, partitions::contains).values())
+                    .setMinPosition(request.getMinPosition())
+                    .setPatient(request.getPatient())
+                    .build())
+        .stream()
+        .map(Fanout.Answer::reply);
+  }
+
+  private static int partition(BundleSlice slice) {
+    return slice.getFile().getRef().getPartition();
+  }
+
+  private LoadCheckReply checkSlices(SliceCheckRequest request) {
+    SortedMap<Integer, List<Piece>> fresh = new TreeMap<>();
+    request
+        .getSlicesList()
+        .forEach(slice -> fresh.put(partition(slice), List.of(slices.add(slice))));
+    return follower.withView(
+        request.getMinPosition(),
+        fresh.keySet(),
+        view -> {
+          requireQuick(view, List.of(), fresh.keySet(), request.getPatient());
+          return compare(view, fresh);
+        });
+  }
+
+  private void requireQuick(
+      CatalogView view, List<PieceRef> fresh, Set<Integer> compared, boolean patient) {
+    List<PieceRef> needed = new ArrayList<>(fresh);
+    compared.forEach(partition -> needed.addAll(view.pieces(partition, Long.MAX_VALUE)));
+    if (!patient && PieceLists.bytes(copies.missing(needed)) > MAX_QUICK_FETCH_BYTES) {
       throw new Unavailable("The machines are still catching up.");
     }
-    PieceLists.byPartition(request.getKeepList())
-        .values()
-        .forEach(refs -> copies.ensure(view, refs));
-    List<Pieces> partitions = new ArrayList<>();
-    for (List<PieceRef> own : fresh.values()) {
-      List<PieceRef> refs = withStored(view, own);
-      partitions.add(new Pieces(view, refs, copies.open(view, refs), own.size()));
-    }
-    AtomicLong replaced = new AtomicLong();
-    scheduler.parallel(partitions.size(), i -> replaced.addAndGet(replaced(partitions.get(i))));
-    return LoadCheckReply.newBuilder().setReplaced(replaced.get()).build();
   }
 
-  private static List<PieceRef> withStored(CatalogView view, List<PieceRef> fresh) {
-    List<PieceRef> refs = new ArrayList<>(fresh);
-    refs.addAll(view.pieces(fresh.getFirst().getPartition(), view.head().getPosition()));
-    return refs;
+  private LoadCheckReply compare(CatalogView view, SortedMap<Integer, List<Piece>> fresh) {
+    List<List<Piece>> own = List.copyOf(fresh.values());
+    List<List<ListedPiece>> stored =
+        copies.visible(view, List.copyOf(fresh.keySet()), view.head().getPosition());
+    LoadCheckReply[] counts = new LoadCheckReply[own.size()];
+    scheduler.parallel(counts.length, i -> counts[i] = compare(view, own.get(i), stored.get(i)));
+    return LoadReview.sum(Arrays.stream(counts));
   }
 
-  private long replaced(Pieces pieces) {
-    List<Piece> all = pieces.all();
+  private LoadCheckReply compare(CatalogView view, List<Piece> fresh, List<ListedPiece> stored) {
+    List<Piece> all = new ArrayList<>(fresh);
+    all.addAll(ListedPiece.pieces(stored));
+    var counts = LoadCheckReply.newBuilder();
     Map<Integer, BitSet> hit = new HashMap<>();
-    IdJoin.Matches matches =
+    IdJoin.run(
+        all,
+        fresh.size(),
         (newer, _, older, row) -> {
-          if (older < pieces.fresh() && !all.get(older).tombstones()) {
-            throw PieceBuilder.repeated(schema, all.get(older).id(row));
+          if (older < fresh.size()) {
+            if (!all.get(older).tombstones()) {
+              throw PieceBuilder.repeated(schema, all.get(older).id(row));
+            }
+            counts.setRepeats(counts.getRepeats() + 1);
+          } else if (newer < fresh.size() && !all.get(older).tombstones()) {
+            hit.computeIfAbsent(older - fresh.size(), _ -> new BitSet()).set(row);
           }
-          if (newer < pieces.fresh() && !all.get(older).tombstones()) {
-            hit.computeIfAbsent(older, _ -> new BitSet()).set(row);
-          }
-        };
-    long lookups = (long) all.getFirst().count() * all.size();
-    if (pieces.fresh() == 1
-        && lookups * ROWS_PER_LOOKUP < all.stream().mapToLong(Piece::count).sum()) {
-      lookUp(all, matches);
-    } else {
-      IdJoin.run(all, pieces.fresh(), matches);
-    }
-    CatalogView view = pieces.view();
-    hit.forEach(
-        (piece, rows) -> {
-          long before = view.expiredBefore(pieces.refs().get(piece), view.head().getPosition());
-          rows.andNot(all.get(piece).olderThan(before));
         });
-    return hit.values().stream().mapToLong(BitSet::cardinality).sum();
-  }
-
-  /** Matches each row of the first piece with its newest stored version. */
-  private static void lookUp(List<Piece> all, IdJoin.Matches matches) {
-    for (int row = 0; row < all.getFirst().count(); row++) {
-      RecordId id = all.getFirst().id(row);
-      for (int older = 1; older < all.size(); older++) {
-        int found = all.get(older).find(id);
-        if (found >= 0) {
-          matches.found(0, row, older, found);
-          break;
-        }
-      }
-    }
+    hit.forEach(
+        (index, rows) -> {
+          ListedPiece old = stored.get(index);
+          rows.andNot(
+              old.piece().olderThan(view.expiredBefore(old.ref(), view.head().getPosition())));
+        });
+    return counts.setReplaced(hit.values().stream().mapToLong(BitSet::cardinality).sum()).build();
   }
 }

@@ -2,116 +2,191 @@ package aloof.storage.replica;
 
 import aloof.model.LiveRows;
 import aloof.model.Refusal;
-import aloof.model.Unavailable;
-import aloof.proto.PieceRef;
+import aloof.proto.SnapshotPin;
 import aloof.solve.node.Holdings;
 import aloof.storage.catalog.CatalogView;
 import aloof.storage.piece.IdJoin;
 import aloof.storage.piece.Piece;
 import aloof.task.Scheduler;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A node's records at a position. The catalog alone says which pieces those are, and the node
  * answers only with all of them in hand. That one rule covers empty, old and damaged disks.
+ *
+ * <p>A row that is dead at one position is dead at all later ones, whatever is compacted around it.
+ * So an answer starts from an earlier one, and joins only the ids of the pieces that are new.
  */
 public final class NodeHoldings implements Holdings {
-  private static final int ATTEMPTS = 3;
+  /** Under a stream of loads, the newest position is prepared this often. */
+  private static final Duration PREPARE_AT_LEAST_EVERY = Duration.ofSeconds(10);
 
-  /** All that the live rows of one partition depend on. Pieces are compared by identity. */
-  private record Inputs(List<Piece> newestFirst, List<Long> expiredBefore) {
-    /** Whether these are the older ones with some newer pieces in front. */
-    boolean extend(Inputs older) {
-      int size = newestFirst.size();
-      int added = size - older.newestFirst.size();
-      return added >= 0
-          && older.equals(
-              new Inputs(newestFirst.subList(added, size), expiredBefore.subList(added, size)));
-    }
-  }
+  /** A piece's dead rows, which include those with an event time before {@code expiredBefore}. */
+  private record Known(LiveRows live, long expiredBefore) {}
 
-  private record Answer(Inputs inputs, List<BitSet> dead, List<LiveRows> rows) {}
-
+  private final String self;
   private final CatalogCache follower;
   private final Copies copies;
+  private final Throttle pace;
   private final Scheduler scheduler;
-  private final Map<Integer, Answer> lastAnswers = new ConcurrentHashMap<>();
-  private final Map<Integer, Long> lastReads = new ConcurrentHashMap<>();
 
-  public NodeHoldings(CatalogCache follower, Copies copies, Scheduler scheduler) {
+  /** By partition, position and the name of the piece. */
+  private final Map<Integer, NavigableMap<Long, Map<String, Known>>> answers = new HashMap<>();
+
+  private final Map<Integer, Long> lastReads = new ConcurrentHashMap<>();
+  private long revisionSeen;
+  private long revisionPrepared;
+  private long preparedAt;
+
+  public NodeHoldings(
+      String self, CatalogCache follower, Copies copies, Throttle pace, Scheduler scheduler) {
+    this.self = self;
     this.follower = follower;
     this.copies = copies;
+    this.pace = pace;
     this.scheduler = scheduler;
+    this.preparedAt = scheduler.nanos() - PREPARE_AT_LEAST_EVERY.toNanos();
   }
 
   @Override
   public List<LiveRows> read(long position, List<Integer> partitions) {
     partitions.forEach(partition -> lastReads.put(partition, scheduler.nanos()));
-    CatalogView view = follower.reaching(position, partitions);
-    for (int attempt = 1; ; attempt++) {
-      try {
-        return read(view, position, partitions);
-      } catch (Unavailable e) {
-        if (attempt == ATTEMPTS) {
-          throw e;
-        }
-        // A copy has just turned out damaged, or a compaction has replaced a piece.
-        view = follower.latest(partitions);
-      }
+    return follower.withView(
+        position,
+        partitions,
+        view -> {
+          if (view.nextReadable(position) != position) {
+            throw new Refusal("The snapshot at position " + position + " is retired.");
+          }
+          return read(view, position, partitions);
+        });
+  }
+
+  /**
+   * Also for a position that was the newest a moment ago, unless a compaction has merged past it.
+   */
+  Optional<List<LiveRows>> readRecent(long position, List<Integer> partitions) {
+    return follower.withView(
+        position,
+        partitions,
+        view ->
+            view.nextReadable(position) == position
+                    || partitions.stream()
+                        .allMatch(p -> view.partition(p).getCompactedThrough() <= position)
+                ? Optional.of(read(view, position, partitions))
+                : Optional.empty());
+  }
+
+  /**
+   * Works out the newest dead rows before a run asks for them, in the partitions that a run would
+   * ask this node about. For one thread.
+   */
+  public void prepare() {
+    List<Integer> partitions = follower.ledBy(self);
+    CatalogView view = follower.current(partitions);
+    long revision = view.head().getRevision();
+    boolean calm =
+        revision == revisionSeen
+            || scheduler.nanos() - preparedAt >= PREPARE_AT_LEAST_EVERY.toNanos();
+    revisionSeen = revision;
+    if (revision != revisionPrepared && calm && !pace.inRun()) {
+      // Fetching pieces is left to the repair, which keeps to its pace.
+      List<Integer> whole =
+          partitions.stream()
+              .filter(p -> copies.missing(view.pieces(p, Long.MAX_VALUE)).isEmpty())
+              .toList();
+      read(view, view.head().getPosition(), whole);
+      preparedAt = scheduler.nanos();
+      revisionPrepared = whole.size() == partitions.size() ? revision : 0;
     }
   }
 
   List<LiveRows> read(CatalogView view, long position, List<Integer> partitions) {
-    if (view.nextReadable(position) != position) {
-      throw new Refusal("The snapshot at position " + position + " is retired.");
-    }
-    List<Inputs> inputs = new ArrayList<>();
-    for (int partition : partitions) {
-      List<PieceRef> refs = view.pieces(partition, position);
-      List<Long> expiries = refs.stream().map(ref -> view.expiredBefore(ref, position)).toList();
-      inputs.add(new Inputs(copies.open(view, refs), expiries));
-    }
-    var answers = new AtomicReferenceArray<Answer>(partitions.size());
+    List<List<ListedPiece>> listed = copies.visible(view, partitions, position);
+    var rows = new AtomicReferenceArray<List<LiveRows>>(partitions.size());
     scheduler.parallel(
-        partitions.size(), i -> answers.set(i, answer(partitions.get(i), inputs.get(i))));
-    List<LiveRows> rows = new ArrayList<>();
-    for (int i = 0; i < answers.length(); i++) {
-      rows.addAll(answers.get(i).rows());
-    }
-    return rows;
+        partitions.size(),
+        i -> rows.set(i, answer(view, position, partitions.get(i), listed.get(i))));
+    return IntStream.range(0, rows.length()).mapToObj(rows::get).flatMap(List::stream).toList();
   }
 
-  private Answer answer(int partition, Inputs inputs) {
-    inputs.newestFirst().forEach(Piece::checkResidence);
-    Answer last = lastAnswers.get(partition);
-    if (last != null && last.inputs().equals(inputs)) {
-      return last;
+  /** The pieces come newest first, and the answer oldest first. */
+  private List<LiveRows> answer(
+      CatalogView view, long position, int partition, List<ListedPiece> listed) {
+    Map<String, Known> earlier = earlier(partition, position);
+    List<Piece> pieces = ListedPiece.pieces(listed);
+    BitSet[] died = new BitSet[pieces.size()];
+    long[] expiredBefore = new long[pieces.size()];
+    int leading = 0;
+    for (int i = 0; i < died.length; i++) {
+      Known known = earlier.get(pieces.get(i).name());
+      expiredBefore[i] = view.expiredBefore(listed.get(i).ref(), position);
+      died[i] =
+          pieces
+              .get(i)
+              .between(known == null ? Long.MIN_VALUE : known.expiredBefore(), expiredBefore[i]);
+      leading = known == null ? i + 1 : leading;
     }
-    List<Piece> pieces = inputs.newestFirst();
-    // After a load, only its ids can have hidden more rows.
-    List<BitSet> known = last != null && inputs.extend(last.inputs()) ? last.dead() : List.of();
-    int added = pieces.size() - known.size();
-    List<BitSet> dead = new ArrayList<>();
-    for (int i = 0; i < added; i++) {
-      dead.add(pieces.get(i).olderThan(inputs.expiredBefore().get(i)));
-    }
-    known.forEach(rows -> dead.add((BitSet) rows.clone()));
-    IdJoin.run(pieces, added, (_, _, older, row) -> dead.get(older).set(row));
+    IdJoin.run(pieces, leading, (_, _, older, row) -> died[older].set(row));
+    Map<String, Known> answer = new HashMap<>();
     List<LiveRows> rows = new ArrayList<>();
-    for (int i = pieces.size() - 1; i >= 0; i--) {
-      LiveRows live = new LiveRows(pieces.get(i), dead.get(i));
-      if (!pieces.get(i).tombstones() && live.count() > 0) {
+    for (int i = died.length - 1; i >= 0; i--) {
+      Piece piece = pieces.get(i);
+      LiveRows live = merge(earlier.get(piece.name()), piece, died[i]);
+      answer.put(piece.name(), new Known(live, expiredBefore[i]));
+      if (!piece.tombstones() && live.count() > 0) {
+        piece.checkResidence();
         rows.add(live);
       }
     }
-    Answer answer = new Answer(inputs, dead, rows);
-    lastAnswers.put(partition, answer);
-    return answer;
+    remember(view, partition, position, answer);
+    return rows;
+  }
+
+  /** The same object as before, if nothing has changed. */
+  private static LiveRows merge(@Nullable Known known, Piece piece, BitSet died) {
+    if (known == null) {
+      return new LiveRows(piece, died);
+    }
+    if (died.isEmpty() && known.live().rows().equals(piece)) {
+      return known.live();
+    }
+    died.or(known.live().dead());
+    return new LiveRows(piece, died);
+  }
+
+  private synchronized Map<String, Known> earlier(int partition, long position) {
+    var answer = answers.getOrDefault(partition, new TreeMap<>()).floorEntry(position);
+    return answer == null ? Map.of() : answer.getValue();
+  }
+
+  /**
+   * Keeps this answer, the two newest, and the best for the newest snapshot. A load may have been
+   * prepared before this node hears of the snapshot that was cut just before it.
+   */
+  private synchronized void remember(
+      CatalogView view, int partition, long position, Map<String, Known> answer) {
+    var kept = answers.computeIfAbsent(partition, _ -> new TreeMap<>());
+    kept.put(position, answer);
+    List<SnapshotPin> pins = view.head().getPinsList();
+    Long forPin = pins.isEmpty() ? null : kept.floorKey(pins.getLast().getPosition());
+    kept.descendingKeySet().stream()
+        .skip(2)
+        .filter(old -> old != position && !old.equals(forPin))
+        .toList()
+        .forEach(kept::remove);
   }
 
   /** Whether a run has asked for the partition within this many nanoseconds. */
@@ -120,8 +195,8 @@ public final class NodeHoldings implements Holdings {
     return last != null && scheduler.nanos() - last < nanos;
   }
 
-  /** Lets go of a partition's pieces, so that the space of deleted ones can be freed. */
-  void forget(int partition) {
-    lastAnswers.remove(partition);
+  /** Lets go of what is known about a partition that has moved away. */
+  synchronized void forget(int partition) {
+    answers.remove(partition);
   }
 }

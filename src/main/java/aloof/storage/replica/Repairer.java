@@ -50,8 +50,8 @@ public final class Repairer {
     Unavailable failure = null;
     for (int partition : own) {
       CatalogView view = follower.current(own);
-      // Backwards, because a run that needs the same partition fetches from the other end.
-      List<PieceRef> missing = copies.missing(view.pieces(partition, Long.MAX_VALUE).reversed());
+      // Oldest first, because a run that needs the same partition fetches from the other end.
+      List<PieceRef> missing = copies.missing(view.partition(partition).getPiecesList());
       for (List<PieceRef> batch : PieceLists.batches(missing)) {
         pacing.accept(PieceLists.bytes(batch));
         try {

@@ -118,6 +118,7 @@ public final class Sweeper {
           || placement.holders(p).stream().anyMatch(m -> follower.down().contains(m.getName()))) {
         continue;
       }
+      holdings.forget(p);
       Set<PieceName> here = new HashSet<>(partition.getValue());
       List<PieceRef> spares =
           view.partition(p).getPiecesList().stream()
@@ -162,12 +163,11 @@ public final class Sweeper {
         .collect(Collectors.groupingBy(PieceName::partition, TreeMap::new, Collectors.toList()));
   }
 
-  /** The pieces are of one partition. */
   private void delete(List<PieceName> names, BooleanSupplier condition) {
     if (names.isEmpty()) {
       return;
     }
-    holdings.forget(names.getFirst().partition());
+
     try {
       for (PieceName name : names) {
         store.deleteIf(name, condition);

@@ -20,9 +20,20 @@ import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
+@ParameterizedClass
+@ValueSource(booleans = {false, true})
 class CompactionTest {
+  @Parameter boolean bundling;
+
   private static final double SECRET = 1234.56789;
+
+  private SimBank bank(long seed, int size, Schema schema) {
+    return new SimBank(seed, size, schema).bundling(bundling);
+  }
 
   private static boolean onDisk(SimBank bank, byte[] bytes) {
     String wanted = new String(bytes, StandardCharsets.ISO_8859_1);
@@ -40,7 +51,7 @@ class CompactionTest {
   @Test
   void noSnapshotEverChanges() {
     for (int seed = 0; seed < 30; seed++) {
-      SimBank bank = new SimBank(seed, seed % 3 == 0 ? 4 : 1, Schema.numbered(2, seed % 2 == 0));
+      SimBank bank = bank(seed, seed % 3 == 0 ? 4 : 1, Schema.numbered(2, seed % 2 == 0));
       RandomGenerator random = bank.sim.random();
       NavigableMap<RecordId, Row> live = new TreeMap<>();
       Map<Long, Map<RecordId, Row>> snapshots = new TreeMap<>();
@@ -87,7 +98,7 @@ class CompactionTest {
       }
       snapshots.keySet().forEach(bank.bank()::retire);
       bank.delete(live.keySet());
-      bank.client.compact();
+      bank.endUndoAndCompact();
       assertEquals(0, bank.client.health().getPieces(), "seed " + seed);
       assertEquals(Map.of(), bank.copies(), "seed " + seed);
     }
@@ -95,14 +106,16 @@ class CompactionTest {
 
   @Test
   void aDeletedRecordIsErasedOnceItsSnapshotsAreRetired() {
-    SimBank bank = new SimBank(1, 3, Schema.numbered(2, true));
+    SimBank bank = bank(1, 3, Schema.numbered(2, true));
     var rows = bank.rows(0, 300, 1);
     rows.put(RecordId.of("the customer"), Row.of(SECRET, 1));
     bank.load(rows);
     long first = bank.pin();
     bank.delete(List.of(RecordId.of("the customer")));
     long second = bank.pin();
-    bank.sim.runFor(Duration.ofMinutes(20));
+    // Past the time for an undo, which would keep the record too.
+    bank.skip(Duration.ofHours(26));
+    bank.sim.runFor(Duration.ofMinutes(bundling ? 70 : 20));
     assertTrue(secretOnDisk(bank));
     bank.assertReads(rows, bank.name(0), first);
 
@@ -119,7 +132,7 @@ class CompactionTest {
 
   @Test
   void largePiecesAreLeftAloneExceptToErase() {
-    SimBank bank = new SimBank(2, 1, Schema.numbered(100, false));
+    SimBank bank = bank(2, 1, Schema.numbered(100, false));
     var rows = bank.rows(0, 8000, 0.1);
     rows.putAll(bank.rows(7, 8, SECRET));
     bank.load(rows);
@@ -128,6 +141,7 @@ class CompactionTest {
     for (int load = 0; load < 30; load++) {
       bank.load(bank.rows(5 * load, 5 * load + 5, 2));
     }
+    bank.client.endUndo();
     bank.sim.runFor(Duration.ofMinutes(30));
     assertTrue(bank.copies().keySet().containsAll(large));
 
@@ -144,7 +158,7 @@ class CompactionTest {
   @Test
   @Tag("long")
   void diskUseAndPieceCountLevelOffOverTenThousandSmallLoads() {
-    SimBank bank = new SimBank(3, 3, Schema.numbered(4, false));
+    SimBank bank = bank(3, 3, Schema.numbered(4, false));
     List<Long> bytes = new ArrayList<>();
     List<Long> pieces = new ArrayList<>();
     Map<RecordId, Row> live = new TreeMap<>();
@@ -156,6 +170,7 @@ class CompactionTest {
       if (load % 250 == 0) {
         bank.pin();
         bank.bank().retire(load / 250 - 4);
+        bank.client.endUndo();
       }
       if (load % 2500 == 0) {
         bank.sim.runFor(Duration.ofSeconds(30));

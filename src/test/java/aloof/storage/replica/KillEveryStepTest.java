@@ -3,20 +3,31 @@ package aloof.storage.replica;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import aloof.model.RecordId;
 import aloof.model.Schema;
 import aloof.sim.SimProcess;
+import aloof.storage.piece.IdKeys;
+import aloof.storage.replica.SimBank.Row;
+import com.google.common.collect.Maps;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Cuts the power after the first step of a load or a compaction, then after the second, and so on
- * to the last: either of the process that took the step, or of every process at once.
+ * Cuts the power after the first step of a load, an undo or a compaction, then after the second,
+ * and so on to the last: either of the process that took the step, or of every process at once.
  */
+@ParameterizedClass
+@ValueSource(booleans = {false, true})
 class KillEveryStepTest {
+  @Parameter boolean bundling;
+
   private static final Schema SCHEMA = Schema.numbered(2, false);
   private static final List<String> STEPS =
       List.of(
@@ -27,6 +38,10 @@ class KillEveryStepTest {
           "rename",
           "syncFolder",
           "handle");
+
+  private SimBank bank(long seed, int size, Schema schema) {
+    return new SimBank(seed, size, schema).bundling(bundling);
+  }
 
   private static void strike(SimBank bank, int step, boolean everyone, SimProcess loader) {
     bank.steps.strikeAfter(
@@ -48,7 +63,7 @@ class KillEveryStepTest {
     Set<String> struck = new HashSet<>();
     Set<Boolean> outcomes = new HashSet<>();
     for (int step = 1; ; step++) {
-      SimBank bank = new SimBank(1, 3, SCHEMA);
+      SimBank bank = bank(1, 3, SCHEMA);
       var before = bank.rows(0, 4, 1);
       var rows = bank.rows(2, 6, 2);
       var after = bank.rows(0, 2, 1);
@@ -86,11 +101,13 @@ class KillEveryStepTest {
   void aCompactionChangesNoSnapshot(boolean everyone) {
     Set<String> struck = new HashSet<>();
     for (int step = 1; ; step++) {
-      SimBank bank = new SimBank(2, 3, SCHEMA);
+      SimBank bank = bank(2, 3, SCHEMA);
       bank.load(bank.rows(0, 40, 1));
       bank.pin();
       bank.delete(bank.rows(0, 2, 1).keySet());
       long position = bank.pin();
+      bank.client.compact();
+      bank.client.endUndo();
       long pieces = bank.client.health().getPieces();
       strike(bank, step, everyone, bank.sim.process("nobody"));
       bank.bank().retire(1);
@@ -108,5 +125,75 @@ class KillEveryStepTest {
       bank.assertHolds(bank.rows(2, 40, 1));
     }
     assertTrue(struck.containsAll(STEPS) && struck.contains("delete"), struck::toString);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void mergingManyLoadsLosesNoRowAndNoUndo(boolean everyone) {
+    Set<String> struck = new HashSet<>();
+    for (int step = 1; ; step++) {
+      SimBank bank = bank(3, 3, SCHEMA);
+      // One id in each of four partitions, which two machines lead.
+      var rows = bank.rows(0, 100, 0);
+      Set<Integer> free = new HashSet<>(List.of(0, 1, 3, 4));
+      rows.keySet().removeIf(id -> !free.remove(IdKeys.partition(id.asLong(), 12)));
+      for (int load = 1; load <= SpreadTimer.ENOUGH_BUNDLES; load++) {
+        bank.load(bank.client, "version " + load, version(rows, load));
+      }
+      strike(bank, step, everyone, bank.sim.process("nobody"));
+      bank.sim.runFor(Duration.ofSeconds(20));
+      if (!bank.steps.struck()) {
+        break;
+      }
+      struck.add(bank.steps.taken.get(step - 1));
+      bank.startAll();
+      bank.awaitHealthy();
+      bank.assertHolds(version(rows, SpreadTimer.ENOUGH_BUNDLES));
+      bank.client.undo("version " + SpreadTimer.ENOUGH_BUNDLES);
+      bank.assertHolds(version(rows, SpreadTimer.ENOUGH_BUNDLES - 1));
+      bank.client.compact();
+      bank.assertTidy();
+      assertTrue(bank.copies().keySet().stream().noneMatch(file -> file.endsWith(".bundle")));
+    }
+    assertTrue(struck.containsAll(STEPS) && struck.contains("delete"), struck::toString);
+  }
+
+  private static Map<RecordId, Row> version(Map<RecordId, Row> rows, double value) {
+    return Maps.transformValues(rows, _ -> Row.of(value, value));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anUndoIsAppliedWhollyOnceOrNotAtAll(boolean everyone) {
+    Set<Boolean> outcomes = new HashSet<>();
+    for (int step = 1; ; step++) {
+      SimBank bank = bank(4, 3, SCHEMA);
+      var before = bank.rows(0, 4, 1);
+      var after = bank.rows(0, 2, 1);
+      after.putAll(bank.rows(2, 7, 2));
+      bank.load(before);
+      bank.load(bank.client, "key", bank.rows(2, 7, 2));
+      SimProcess loader = bank.sim.process("loader");
+      strike(bank, step, everyone, loader);
+      var undo = loader.fork("undo", () -> bank.client(loader).undo("key"));
+      bank.sim.runUntil(() -> undo.isDone() || loader.crashed(), Duration.ofMinutes(2));
+      if (!bank.steps.struck()) {
+        break;
+      }
+      assertTrue(loader.crashed() || undo.join().receipt().getPosition() == 3, "step " + step);
+      bank.startAll();
+      bank.awaitHealthy();
+      boolean applied = bank.client.loads(9).size() == 3;
+      assertTrue(applied || !undo.isDone(), "step " + step);
+      outcomes.add(applied);
+      bank.assertHolds(applied ? before : after);
+      assertEquals(applied, bank.client.undo("key").repeated());
+      bank.awaitHealthy();
+      bank.assertHolds(before);
+      bank.client.compact();
+      bank.awaitHealthy();
+      bank.assertTidy();
+    }
+    assertEquals(Set.of(false, true), outcomes);
   }
 }

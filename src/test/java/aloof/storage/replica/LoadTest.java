@@ -22,13 +22,23 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a loader sees when no machine fails. */
+@ParameterizedClass
+@ValueSource(booleans = {false, true})
 class LoadTest {
+  @Parameter boolean bundling;
+
   private static final Schema SCHEMA = Schema.numbered(2, false);
+
+  private SimBank bank(long seed, int size, Schema schema) {
+    return new SimBank(seed, size, schema).bundling(bundling);
+  }
 
   private static List<Long> counts(LoadReceipt receipt) {
     return List.of(receipt.getRows(), receipt.getAdded(), receipt.getReplaced());
@@ -42,7 +52,7 @@ class LoadTest {
   @ParameterizedTest
   @CsvSource({"1, false", "2, true", "3, false", "5, true"})
   void replacesAndDeletesByIdAndKeepsSnapshots(int size, boolean text) {
-    SimBank bank = new SimBank(size, size, Schema.numbered(3, text));
+    SimBank bank = bank(size, size, Schema.numbered(3, text));
     var first = bank.rows(0, 101, 0);
     assertEquals(List.of(101L, 101L, 0L), counts(bank.load(first)));
     long firstPosition = bank.pin();
@@ -60,7 +70,7 @@ class LoadTest {
 
   @Test
   void loadDeleteLoadLeavesTheRows() {
-    SimBank bank = new SimBank(1, 3, SCHEMA);
+    SimBank bank = bank(1, 3, SCHEMA);
     var rows = bank.rows(0, 50, 1);
     bank.load(rows);
     bank.delete(rows.keySet());
@@ -71,7 +81,7 @@ class LoadTest {
 
   @Test
   void aKeyCountsOnceAndOnlyForItsOwnRows() {
-    SimBank bank = new SimBank(2, 3, SCHEMA);
+    SimBank bank = bank(2, 3, SCHEMA);
     LoadReceipt receipt = bank.load(bank.client, "monday", bank.rows(0, 50, 1));
     bank.load(bank.rows(0, 50, 2));
     assertEquals(Optional.of(receipt), bank.client.load("monday").committed());
@@ -83,7 +93,7 @@ class LoadTest {
 
   @Test
   void anEmptyLoadCommitsItsNoteAndAnAbortedOneDoesNot() {
-    SimBank bank = new SimBank(3, 3, SCHEMA);
+    SimBank bank = bank(3, 3, SCHEMA);
     Load aborted = bank.client.load("a");
     aborted.note("mark", ByteString.copyFromUtf8("a"));
     aborted.abort();
@@ -96,7 +106,7 @@ class LoadTest {
 
   @Test
   void anIdTwiceIsRefusedHoweverFarApartAndLeavesNothing() {
-    SimBank bank = new SimBank(4, 1, SCHEMA);
+    SimBank bank = bank(4, 1, SCHEMA);
     Load load = bank.client.load("twice");
     load.add(slice(0, 1_000_000));
     load.add(slice(17, 1));
@@ -112,7 +122,7 @@ class LoadTest {
   @ParameterizedTest
   @ValueSource(doubles = {Double.NaN, Double.NEGATIVE_INFINITY, 1.1e30})
   void aBadValueIsRefusedAndTheRestCannotCommit(double value) {
-    SimBank bank = new SimBank(5, 1, SCHEMA);
+    SimBank bank = bank(5, 1, SCHEMA);
     Load load = bank.client.load("bad");
     Batch batch = Batch.of(new long[] {1, 2}, new double[] {1e30, -1e30, 0, value});
     assertTrue(
@@ -123,7 +133,7 @@ class LoadTest {
 
   @Test
   void aLoadThatDiedAt70PercentResumesWithoutSendingItsPiecesAgain() {
-    SimBank bank = new SimBank(6, 1, SCHEMA);
+    SimBank bank = bank(6, 1, SCHEMA);
     SimProcess loader = bank.sim.process("loader");
     bank.client(loader).load("big").add(slice(0, 700_000));
     bank.sim.runFor(Duration.ofSeconds(5));
@@ -148,7 +158,7 @@ class LoadTest {
 
   @Test
   void anAbandonedLoadIsCollectedAfterADayAndCannotCommit() {
-    SimBank bank = new SimBank(7, 1, SCHEMA);
+    SimBank bank = bank(7, 1, SCHEMA);
     Load load = bank.client.load("forgotten");
     load.add(slice(0, 300_000));
     bank.sim.runFor(Duration.ofSeconds(5));
@@ -164,7 +174,7 @@ class LoadTest {
 
   @Test
   void expiryRemovesOnlyOlderRowsThatWereStoredBeforeIt() {
-    SimBank bank = new SimBank(8, 3, SCHEMA);
+    SimBank bank = bank(8, 3, SCHEMA);
     Row old = new Row(List.of(1.0, 1.0), 999);
     Row young = new Row(List.of(2.0, 2.0), 1000);
     Row timeless = Row.of(3, 3);
@@ -181,7 +191,7 @@ class LoadTest {
 
   @Test
   void pinsAreRepeatableRisingAndNeverComeBack() {
-    SimBank bank = new SimBank(9, 3, SCHEMA);
+    SimBank bank = bank(9, 3, SCHEMA);
     bank.load(bank.rows(0, 50, 1));
     long position = bank.bank().pin(5);
     var before = bank.node(bank.name(0)).holdings().read(position, List.of(0));

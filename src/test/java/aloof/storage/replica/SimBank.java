@@ -51,11 +51,12 @@ final class SimBank {
   final String name;
   final Steps steps = new Steps();
   final NavigableMap<String, SimDisk> disks = new TreeMap<>();
-  final BankClient client;
+  BankClient client;
   private final BankConfig config;
   private final SimRaft group;
   private final Map<String, SimProcess> processes = new TreeMap<>();
   private final Map<String, BankNode> nodes = new TreeMap<>();
+  private boolean bundling = true;
   private int loads;
   private long snapshots;
 
@@ -83,7 +84,21 @@ final class SimBank {
 
   BankClient client(SimProcess process) {
     var port = network.attach(process, process.name(), new Caller(Role.CLIENT, name, "loader"));
-    return new BankClient(config.members(), steps.watch(Network.class, port, process), process);
+    var made = new BankClient(config.members(), steps.watch(Network.class, port, process), process);
+    return bundling ? made : made.withoutBundles();
+  }
+
+  /** Without bundling, a few rows take the path of a large load. */
+  SimBank bundling(boolean on) {
+    bundling = on;
+    client = on ? client : client.withoutBundles();
+    return this;
+  }
+
+  /** Lets a day pass in no time, as far as undoing goes, and erases what can then be erased. */
+  void endUndoAndCompact() {
+    client.endUndo();
+    client.compact();
   }
 
   /** Starts a node, old or new, unless it is running. */
@@ -141,6 +156,14 @@ final class SimBank {
     if (config.members().contains(node)) {
       group.wipe(node);
     }
+  }
+
+  /** Lets much time pass quickly, with all nodes paused. */
+  void skip(Duration time) {
+    processes.values().forEach(SimProcess::pause);
+    sim.runFor(time);
+    processes.values().forEach(SimProcess::resume);
+    awaitHealthy();
   }
 
   String leader() {
@@ -233,7 +256,11 @@ final class SimBank {
   }
 
   LoadReceipt delete(Collection<RecordId> ids) {
-    try (Load load = client.delete("delete " + ++loads)) {
+    return delete(client, ids);
+  }
+
+  LoadReceipt delete(BankClient from, Collection<RecordId> ids) {
+    try (Load load = from.delete("delete " + ++loads)) {
       load.add(batchOfIds(ids));
       return load.commit();
     }

@@ -24,7 +24,12 @@ final class Steps {
   private static final Set<String> DISK_CHANGES =
       Set.of("write", "sync", "rename", "delete", "syncFolder");
   private static final Set<Method<?, ?>> CALLS =
-      Set.of(BankCalls.COMMAND, BankCalls.PUT, BankCalls.CHECK);
+      Set.of(
+          BankCalls.COMMAND,
+          BankCalls.PUT,
+          BankCalls.CHECK,
+          BankCalls.CHECK_SLICES,
+          BankCalls.UNDO);
 
   final List<String> taken = new ArrayList<>();
 

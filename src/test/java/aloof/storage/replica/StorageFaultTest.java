@@ -17,19 +17,29 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Machines die, lose their disks, come and go. All times are simulated. */
+@ParameterizedClass
+@ValueSource(booleans = {false, true})
 class StorageFaultTest {
+  @Parameter boolean bundling;
+
   private static final Schema SCHEMA = Schema.numbered(2, false);
+
+  private SimBank bank(long seed, int size, Schema schema) {
+    return new SimBank(seed, size, schema).bundling(bundling);
+  }
 
   @ParameterizedTest
   @ValueSource(ints = {3, 6})
   void loadsAreAcknowledgedWithinTenSecondsOfAnyOneFailure(int size) {
     for (int victim = 0; victim < size; victim++) {
       for (int kind = 0; kind < 3; kind++) {
-        SimBank bank = new SimBank(10L * victim + kind, size, SCHEMA);
+        SimBank bank = bank(10L * victim + kind, size, SCHEMA);
         List<Consumer<String>> faults =
             List.of(bank::cutPower, node -> bank.process(node).pause(), bank.network::isolate);
         faults.get(kind).accept(bank.name(victim));
@@ -45,7 +55,7 @@ class StorageFaultTest {
 
   @Test
   void aLoadFailsWithOnlyOneMachineToWriteTo() {
-    SimBank bank = new SimBank(1, 3, SCHEMA);
+    SimBank bank = bank(1, 3, SCHEMA);
     var loader = bank.sim.process("loader");
     bank.network.cut("loader", bank.name(1));
     bank.network.cut("loader", bank.name(2));
@@ -58,7 +68,7 @@ class StorageFaultTest {
 
   @Test
   void disksLostOneAfterAnotherDuringALoadDoNotLeaveItWithOneCopy() {
-    SimBank bank = new SimBank(11, 3, SCHEMA);
+    SimBank bank = bank(11, 3, SCHEMA);
     Load load = bank.client.load("slow");
     load.add(Batch.of(LongStream.range(0, 800_000).toArray(), new float[1_600_000]));
     bank.sim.runFor(Duration.ofSeconds(5));
@@ -74,7 +84,7 @@ class StorageFaultTest {
 
   @Test
   void fullDisksFailALoadCleanly() {
-    SimBank bank = new SimBank(2, 3, SCHEMA);
+    SimBank bank = bank(2, 3, SCHEMA);
     bank.load(bank.rows(0, 50, 1));
     bank.disks.get(bank.name(0)).full(true);
     bank.load(bank.rows(50, 100, 1));
@@ -90,7 +100,7 @@ class StorageFaultTest {
 
   @Test
   void theSpaceOfALoadThatDidNotFitIsFreeForTheNext() {
-    SimBank bank = new SimBank(12, 3, SCHEMA);
+    SimBank bank = bank(12, 3, SCHEMA);
     bank.disks.values().forEach(disk -> disk.capacity((64 + 20) << 20));
     Load large = bank.client.load("large");
     large.add(bank.zeros(0, 800_000));
@@ -108,7 +118,7 @@ class StorageFaultTest {
 
   @Test
   void anIdDeletedWhileACopyWasDownStaysDeleted() {
-    SimBank bank = new SimBank(3, 3, SCHEMA);
+    SimBank bank = bank(3, 3, SCHEMA);
     bank.load(bank.rows(0, 101, 0));
     bank.cutPower(bank.name(2));
     bank.delete(List.of(bank.id(0)));
@@ -122,7 +132,7 @@ class StorageFaultTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void anEmptyOrOldDiskWaitsForTheOnlyCopy(boolean empty) {
-    SimBank bank = new SimBank(4, 3, SCHEMA);
+    SimBank bank = bank(4, 3, SCHEMA);
     String a = bank.name(0);
     String b = bank.name(1);
     String c = bank.name(2);
@@ -144,7 +154,7 @@ class StorageFaultTest {
 
   @Test
   void aNodeWithTheCatalogButWithoutAPieceDoesNotAnswer() {
-    SimBank bank = new SimBank(5, 3, SCHEMA);
+    SimBank bank = bank(5, 3, SCHEMA);
     bank.load(bank.rows(0, 101, 0));
     long position = bank.pin();
     for (String node : bank.disks.keySet()) {
@@ -163,7 +173,7 @@ class StorageFaultTest {
   @Test
   void survivesPowerLossRightAfterTheAcknowledgementAndAFlippedBit() {
     for (int seed = 0; seed < 10; seed++) {
-      SimBank bank = new SimBank(seed, 3, SCHEMA);
+      SimBank bank = bank(seed, 3, SCHEMA);
       bank.load(bank.rows(0, 102, 0));
       bank.disks.keySet().forEach(bank::cutPower);
       bank.assertEveryFileHasThreeCopies();
@@ -178,14 +188,14 @@ class StorageFaultTest {
 
   @Test
   void theScrubRepairsDamageThatNobodyReads() {
-    SimBank bank = new SimBank(6, 3, SCHEMA);
+    SimBank bank = bank(6, 3, SCHEMA);
     bank.load(bank.rows(0, 100, 0));
     bank.sim.runFor(Duration.ofSeconds(20));
     SimDisk disk = bank.disks.get(bank.name(1));
     disk.names().forEach(disk::flipBit);
     bank.sim.runFor(Duration.ofSeconds(30));
     assertEquals(bank.disks.get(bank.name(0)).image(), disk.image());
-    assertEquals(12, bank.node(bank.name(1)).report().getRepaired());
+    assertEquals(bundling ? 1 : 12, bank.node(bank.name(1)).report().getRepaired());
     disk.flipBit(disk.names().getLast());
     assertEquals(1, bank.client.scrub());
     assertFalse(disk.names().stream().anyMatch(disk::damaged));
@@ -193,7 +203,7 @@ class StorageFaultTest {
 
   @Test
   void damageInAnUnfinishedLoadIsRepairedWhileItStaysOpen() {
-    SimBank bank = new SimBank(6, 3, SCHEMA);
+    SimBank bank = bank(6, 3, SCHEMA);
     Load load = bank.client.load("unfinished");
     for (int from = 0; bank.copies().isEmpty(); from += 100_000) {
       load.add(bank.batch(bank.rows(from, from + 100_000, 0)));
@@ -210,7 +220,7 @@ class StorageFaultTest {
 
   @Test
   void aShortAbsenceCopiesNothingAndALongOneRestoresThreeCopies() {
-    SimBank bank = new SimBank(7, 6, SCHEMA);
+    SimBank bank = bank(7, 6, SCHEMA);
     bank.load(bank.rows(0, 500, 0));
     String lost = bank.name(4);
     bank.cutPower(lost);
@@ -237,7 +247,7 @@ class StorageFaultTest {
 
   @Test
   void healthSaysWhetherAnotherLossIsSurvivable() {
-    SimBank bank = new SimBank(8, 3, SCHEMA);
+    SimBank bank = bank(8, 3, SCHEMA);
     assertTrue(bank.client.health().getSurvivable());
     bank.cutPower(bank.name(2));
     bank.load(bank.rows(0, 100, 0));
@@ -255,7 +265,7 @@ class StorageFaultTest {
 
   @Test
   void machinesJoinAndRetireWithoutEverLeavingFewerThanThreeCopies() {
-    SimBank bank = new SimBank(9, 3, SCHEMA);
+    SimBank bank = bank(9, 3, SCHEMA);
     bank.load(bank.rows(0, 500, 0));
     bank.sim.always(bank::assertEveryFileHasThreeCopies);
     bank.start(bank.name(3));

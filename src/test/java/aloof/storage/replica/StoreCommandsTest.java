@@ -16,6 +16,8 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -34,7 +36,7 @@ class StoreCommandsTest {
 
   static List<Path> pieces(TestCluster cluster, String node) {
     try (var files = Files.list(cluster.dataDir(node).resolve("pieces"))) {
-      return files.filter(file -> file.toString().endsWith(".piece")).sorted().toList();
+      return files.filter(file -> !file.toString().endsWith(".tmp")).sorted().toList();
     } catch (IOException e) {
       throw new AssertionError(e);
     }
@@ -49,7 +51,7 @@ class StoreCommandsTest {
   void repairsRetiresExpiresAndErases(@TempDir Path dir) throws IOException {
     try (TestCluster started = TestCluster.start(dir, 1, 4, "--features", "2")) {
       cluster = started;
-      BankClient client = client(cluster, "bank-01");
+      BankClient client = client(cluster, "bank-01").withoutBundles();
       long[] times = new long[500];
       Arrays.fill(times, Instant.parse("2020-06-01T00:00:00Z").toEpochMilli());
       Load load = client.load("june");
@@ -81,8 +83,52 @@ class StoreCommandsTest {
       run("expire", "--before", "yesterday").exits(2);
       assertTrue(run("expire", "--keep", "90d").ok().out().contains("older than 90d"));
       run("expire", "--before", "2020-06-02").ok();
-      assertTrue(run("compact").ok().out().contains(" 0 pieces"));
+      assertTrue(run("compact").ok().err().contains("can still be undone"));
+      assertTrue(run("compact", "--end-undo").ok().out().contains(" 0 pieces"));
       assertEquals(List.of(), pieces(cluster, "bank-01-node-02"));
+    }
+  }
+
+  @Test
+  void aLoadIsCountedFetchedAndUndone(@TempDir Path dir) throws IOException {
+    try (TestCluster started = TestCluster.start(dir.resolve("cluster"), 1, 3, "--features", "2")) {
+      cluster = started;
+      for (String unit : List.of("euros", "cents")) {
+        String rows =
+            IntStream.range(0, unit.equals("euros") ? 40 : 50)
+                .mapToObj(
+                    id ->
+                        "%d,%s,0.1,2026-05-0%dT23:30:00Z\n"
+                            .formatted(id, unit.equals("euros") ? "1.5" : "150", 1 + id % 2))
+                .collect(Collectors.joining());
+        Path file = Files.writeString(dir.resolve(unit + ".csv"), "id,f0,f1,at\n" + rows);
+        run("ingest", file, "--key", unit, "--time-column", "at").ok();
+      }
+      assertEquals(
+          150, run("record", "--id", "7", "--json").ok().json().at("/features/f0").asDouble());
+      assertTrue(run("undo", "--key", "euros").exits(2).err().contains("touched 40 of its 40 ids"));
+      assertTrue(
+          run("undo", "--key", "cents").ok().out().contains("restored 40 rows and removed 10"));
+      assertTrue(run("undo", "--key", "cents").ok().out().startsWith("Nothing changed"));
+
+      var undo = run("undo", "--key", "cents", "--json").ok().json();
+      assertEquals(10, run("loads", "--json").ok().json().at("/loads/0/deleted").asInt());
+      assertEquals(
+          List.of(2, 0, 10),
+          Stream.of("undoes", "new", "deleted").map(field -> undo.get(field).asInt()).toList());
+      assertEquals(
+          "{\"position\":3,\"id\":\"7\",\"time\":\"2026-05-02T23:30:00Z\",\"features\":{\"f0\":1.5,\"f1\":0.1}}",
+          run("record", "--id", "7", "--json").ok().json().toString());
+      run("record", "--id", "45").exits(2);
+      assertEquals(
+          "[{\"day\":\"2026-05-02\",\"records\":20},{\"day\":\"2026-05-03\",\"records\":20}]",
+          run("counts", "--time-zone", "Europe/Berlin", "--json")
+              .ok()
+              .json()
+              .get("days")
+              .toString());
+      assertTrue(run("counts").ok().out().contains("40 records at position 3"));
+      run("counts", "--snapshot", "9").exits(2);
     }
   }
 }

@@ -168,6 +168,7 @@ class ThirtyNightsTest {
     for (String bank : BANKS) {
       BankClient client = StoreCommandsTest.client(cluster, bank);
       Eventually.holds("three copies", () -> client.health().getPartitionsShort() == 0);
+      client.endUndo();
       client.compact();
       bytes += client.health().getBytes();
     }

@@ -1,0 +1,157 @@
+package aloof.storage.load;
+
+import aloof.model.RecordId;
+import aloof.model.Rows;
+import aloof.model.Schema;
+import aloof.model.Unavailable;
+import aloof.proto.CatalogQuery;
+import aloof.proto.CatalogUpdate;
+import aloof.proto.DayCounts;
+import aloof.proto.DaysQuery;
+import aloof.proto.RecordQuery;
+import aloof.proto.RecordReply;
+import aloof.rpc.Method;
+import aloof.storage.catalog.BankCaller;
+import aloof.storage.catalog.BankCalls;
+import aloof.storage.catalog.Catalog;
+import aloof.storage.piece.IdKeys;
+import aloof.task.Scheduler;
+import com.google.common.collect.Lists;
+import com.google.protobuf.Message;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneId;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Reads a bank's records as they are at one position: a snapshot's, or else the newest. */
+public final class StoredRecords {
+  private static final int ATTEMPTS = 10;
+
+  /**
+   * The number of records at a position.
+   *
+   * @param days only those that have a record, in rising order
+   */
+  public record Days(
+      long position, String timeZone, long records, long withoutTime, List<Day> days) {}
+
+  /** The records whose event time lies in one day. */
+  public record Day(LocalDate day, long records) {}
+
+  /**
+   * One record.
+   *
+   * @param features in the schema's order, as given and not scaled
+   */
+  public record Found(
+      long position, String id, @Nullable Instant time, Map<String, Double> features) {}
+
+  private final OptionalLong snapshot;
+  private final BankCaller peers;
+  private final Scheduler scheduler;
+
+  StoredRecords(OptionalLong snapshot, BankCaller peers, Scheduler scheduler) {
+    this.snapshot = snapshot;
+    this.peers = peers;
+    this.scheduler = scheduler;
+  }
+
+  public Days countByDay(ZoneId zone) {
+    for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
+      CatalogUpdate state = state();
+      var query = DaysQuery.newBuilder().setPosition(position(state)).setZone(zone.getId()).build();
+      List<Integer> all =
+          IntStream.range(0, state.getHead().getLayout().getPartitions()).boxed().toList();
+      List<DayCounts> parts =
+          ask(
+              state,
+              all,
+              BankCalls.DAYS,
+              (partitions, _) -> query.toBuilder().addAllPartitions(partitions).build());
+      if (parts.stream().noneMatch(DayCounts::getOutdated)) {
+        SortedMap<LocalDate, Long> days = new TreeMap<>();
+        parts.forEach(
+            part ->
+                part.getRecordsMap()
+                    .forEach(
+                        (day, count) -> days.merge(LocalDate.ofEpochDay(day), count, Long::sum)));
+        long timeless = parts.stream().mapToLong(DayCounts::getTimeless).sum();
+        return new Days(
+            query.getPosition(),
+            zone.getId(),
+            timeless + days.values().stream().mapToLong(Long::longValue).sum(),
+            timeless,
+            days.entrySet().stream().map(day -> new Day(day.getKey(), day.getValue())).toList());
+      }
+    }
+    throw changing();
+  }
+
+  /** Empty if no record has the id. Refuses text that can't be an id of this bank. */
+  public Optional<Found> find(String text) {
+    for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
+      CatalogUpdate state = state();
+      Schema schema = Schema.from(state.getHead().getSchema());
+      RecordId id = schema.parseId(text);
+      int partition =
+          IdKeys.partition(
+              IdKeys.of(id, schema.textIds()), state.getHead().getLayout().getPartitions());
+      var query =
+          RecordQuery.newBuilder()
+              .setPosition(position(state))
+              .setPartition(partition)
+              .setId(id.bytes())
+              .build();
+      RecordReply reply =
+          ask(state, List.of(partition), BankCalls.FIND, (_, _) -> query).getFirst();
+      if (!reply.getOutdated()) {
+        return reply.getFound()
+            ? Optional.of(found(query.getPosition(), schema, id, reply))
+            : Optional.empty();
+      }
+    }
+    throw changing();
+  }
+
+  private static Found found(long position, Schema schema, RecordId id, RecordReply reply) {
+    Map<String, Double> values = new LinkedHashMap<>();
+    for (int f = 0; f < schema.size(); f++) {
+      values.put(schema.features().get(f).name(), reply.getValues(f));
+    }
+    Instant time =
+        reply.getTimeMillis() == Rows.NO_TIME ? null : Instant.ofEpochMilli(reply.getTimeMillis());
+    return new Found(position, schema.format(id), time, values);
+  }
+
+  private CatalogUpdate state() {
+    return peers.askCatalog(BankCalls.QUERY, CatalogQuery.newBuilder().setLatest(true).build());
+  }
+
+  private long position(CatalogUpdate state) {
+    return snapshot.isEmpty()
+        ? state.getHead().getPosition()
+        : Catalog.position(state.getHead(), snapshot.getAsLong());
+  }
+
+  private <Q extends Message, R extends Message> List<R> ask(
+      CatalogUpdate state,
+      List<Integer> partitions,
+      Method<Q, R> method,
+      Fanout.Question<Q> question) {
+    var fanout = new Fanout(Target.following(state, peers, scheduler), peers, scheduler);
+    return Lists.transform(
+        fanout.insist(partitions, Map.of(), method, question), Fanout.Answer::reply);
+  }
+
+  private static Unavailable changing() {
+    return new Unavailable("The bank's records change too fast to be read. Name a snapshot.");
+  }
+}

@@ -1,0 +1,53 @@
+package aloof.storage.load;
+
+import aloof.proto.CatalogQuery;
+import aloof.proto.CatalogUpdate;
+import aloof.storage.catalog.BankCaller;
+import aloof.storage.catalog.BankCalls;
+import aloof.storage.catalog.Placement;
+import aloof.task.Scheduler;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+
+/** What the catalog last said about where pieces go. */
+public record Target(Placement placement, List<String> down, long position) {
+  private static final Duration LIFE = Duration.ofSeconds(2);
+
+  /** Starts from what the catalog has just said, and asks it again every few seconds. */
+  static Supplier<Target> following(CatalogUpdate first, BankCaller peers, Scheduler scheduler) {
+    return new Supplier<>() {
+      private final AtomicLong askedAt = new AtomicLong(scheduler.nanos());
+      private volatile Target known = of(first, new Placement(first.getHead().getLayout()));
+
+      @Override
+      public Target get() {
+        long asked = askedAt.get();
+        // One thread asks, and the others go on with what is known.
+        if (scheduler.nanos() - asked > LIFE.toNanos()
+            && askedAt.compareAndSet(asked, scheduler.nanos())) {
+          var query = CatalogQuery.newBuilder().setMinPosition(known.position()).build();
+          known = of(peers.awaitCatalog(BankCalls.QUERY, query), known.placement());
+        }
+        return known;
+      }
+    };
+  }
+
+  private static Target of(CatalogUpdate state, Placement known) {
+    return new Target(
+        known.update(state.getHead().getLayout()),
+        state.getDownList(),
+        state.getHead().getPosition());
+  }
+
+  String address(String machine) {
+    return placement.machine(machine).orElseThrow().getAddress();
+  }
+
+  /** Two, except in a bank of one machine. */
+  int leastCopies() {
+    return Math.min(2, placement.copies());
+  }
+}

@@ -1,0 +1,172 @@
+package aloof.storage.load;
+
+import aloof.model.Refusal;
+import aloof.model.Unavailable;
+import aloof.proto.CatalogCommand;
+import aloof.proto.CatalogHead;
+import aloof.proto.CatalogQuery;
+import aloof.proto.CatalogReply;
+import aloof.proto.CatalogResult;
+import aloof.proto.HoldRequest;
+import aloof.proto.LoadReceipt;
+import aloof.proto.LoadsQuery;
+import aloof.proto.UndoReply;
+import aloof.proto.UndoRequest;
+import aloof.storage.catalog.BankCaller;
+import aloof.storage.catalog.BankCalls;
+import aloof.storage.catalog.Catalog;
+import aloof.storage.catalog.CatalogView;
+import aloof.task.Scheduler;
+import com.google.common.hash.Hashing;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/**
+ * Takes a load back with a new one. The nodes find each of its ids' previous versions, and store
+ * them again. The commit holds only if no other change came after they looked, since that change
+ * could have touched one of the ids.
+ */
+final class Undo {
+  private static final int ATTEMPTS = 20;
+
+  private final LoadReceipt load;
+  private final String key;
+  private final BankCaller peers;
+  private final Scheduler scheduler;
+
+  Undo(LoadReceipt load, BankCaller peers, Scheduler scheduler) {
+    this.load = load;
+    this.key = "undo of position " + load.getPosition();
+    this.peers = peers;
+    this.scheduler = scheduler;
+  }
+
+  BankClient.Undone run() {
+    CatalogReply begun = command(CatalogCommand.newBuilder().setBegin(key));
+    if (begun.getResult().hasReceipt()) {
+      return new BankClient.Undone(earlier(begun.getResult().getReceipt()), true);
+    }
+    long ticket = begun.getResult().getTicket();
+    try {
+      var fanout =
+          new Fanout(Target.following(begun.getUpdate(), peers, scheduler), peers, scheduler);
+      return new BankClient.Undone(commit(ticket, fanout), false);
+    } catch (Refusal e) {
+      command(CatalogCommand.newBuilder().setAbortTicket(ticket));
+      // The load that touched the ids may be this same undo, sent twice.
+      var twin = peers.askCatalog(BankCalls.LOADS, LoadsQuery.newBuilder().setKey(key).build());
+      return new BankClient.Undone(
+          earlier(twin.getReceiptsList().stream().findFirst().orElseThrow(() -> e)), true);
+    }
+  }
+
+  private LoadReceipt earlier(LoadReceipt receipt) {
+    if (receipt.getUndoes() != load.getPosition()) {
+      throw new Refusal("A load has taken the key '" + key + "', which its undo needs.");
+    }
+    return receipt;
+  }
+
+  private LoadReceipt commit(long ticket, Fanout fanout) {
+    CatalogHead writtenAt = head();
+    // Counting first spares a refused undo the writing.
+    ask(fanout, writtenAt, 0);
+    UndoReply changes = write(fanout, writtenAt, ticket);
+    CatalogHead checkedAt = writtenAt;
+    for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
+      var commit =
+          CatalogCommand.Commit.newBuilder()
+              .setWritten(changes.getWritten())
+              .setReceipt(receipt(changes))
+              .setIfPosition(checkedAt.getPosition());
+      CatalogResult result = command(CatalogCommand.newBuilder().setCommit(commit)).getResult();
+      if (!result.getOvertaken()) {
+        return result.getReceipt();
+      }
+      peers.tellMembers(BankCalls.HOLD, HoldRequest.newBuilder().setTicket(ticket).build());
+      checkedAt = head();
+      if (CatalogView.lastExpiry(checkedAt) > writtenAt.getPosition()) {
+        writtenAt = checkedAt;
+        changes = write(fanout, writtenAt, ticket);
+      } else {
+        ask(fanout, checkedAt, 0);
+      }
+    }
+    throw new Unavailable(
+        "Other loads kept overtaking the undo, which changed nothing. Try again.");
+  }
+
+  private CatalogHead head() {
+    return peers
+        .awaitCatalog(BankCalls.QUERY, CatalogQuery.newBuilder().setLatest(true).build())
+        .getHead();
+  }
+
+  private UndoReply write(Fanout fanout, CatalogHead head, long ticket) {
+    UndoReply changes = ask(fanout, head, ticket);
+    new LoadReview(changes.getWritten(), fanout).run(false);
+    return changes;
+  }
+
+  /**
+   * The sum of all partitions' answers. Refuses unless they find each of the load's ids as it left
+   * it.
+   */
+  private UndoReply ask(Fanout fanout, CatalogHead head, long ticket) {
+    if (load.getPosition() < Catalog.undoableFrom(head)) {
+      throw Catalog.tooLateToUndo();
+    }
+    var request =
+        UndoRequest.newBuilder()
+            .setLoad(load.getPosition())
+            .setMinPosition(head.getPosition())
+            .setTicket(ticket)
+            .build();
+    var sum = UndoReply.newBuilder();
+    List<Integer> all = IntStream.range(0, head.getLayout().getPartitions()).boxed().toList();
+    for (var answer :
+        fanout.insist(
+            all,
+            Map.of(),
+            BankCalls.UNDO,
+            (partitions, _) -> request.toBuilder().addAllPartitions(partitions).build())) {
+      UndoReply part = answer.reply();
+      sum.setUntouched(sum.getUntouched() + part.getUntouched())
+          .setAdded(sum.getAdded() + part.getAdded())
+          .setReplaced(sum.getReplaced() + part.getReplaced())
+          .setRemoved(sum.getRemoved() + part.getRemoved())
+          .mergeWritten(part.getWritten());
+    }
+    if (sum.getUntouched() != load.getIds()) {
+      throw new Refusal(
+          String.format(
+              Locale.ROOT,
+              "The load '%s' can't be undone: later loads have touched %,d of its %,d ids.",
+              load.getKey(),
+              load.getIds() - sum.getUntouched(),
+              load.getIds()));
+    }
+    return sum.build();
+  }
+
+  private LoadReceipt receipt(UndoReply changes) {
+    long rows = changes.getAdded() + changes.getReplaced() + changes.getRemoved();
+    return LoadReceipt.newBuilder()
+        .setKey(key)
+        .setUndoes(load.getPosition())
+        .setDigest(Hashing.sha256().hashString(key, StandardCharsets.UTF_8).toString())
+        .setRows(rows)
+        .setIds(rows)
+        .setAdded(changes.getAdded())
+        .setReplaced(changes.getReplaced())
+        .setRemoved(changes.getRemoved())
+        .build();
+  }
+
+  private CatalogReply command(CatalogCommand.Builder command) {
+    return peers.awaitCatalog(BankCalls.COMMAND, command.build());
+  }
+}

@@ -1,0 +1,78 @@
+package aloof.storage.replica;
+
+import aloof.model.LiveRows;
+import aloof.model.RecordId;
+import aloof.model.Rows;
+import aloof.model.Schema;
+import aloof.proto.DayCounts;
+import aloof.proto.RecordReply;
+import aloof.rpc.Endpoint;
+import aloof.storage.catalog.BankCalls;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import com.google.common.primitives.Doubles;
+import java.time.Instant;
+import java.time.ZoneId;
+import java.time.zone.ZoneRules;
+import java.util.List;
+
+/** A node's answers to its bank's own questions about stored records. */
+public record RecordService(Schema schema, NodeHoldings holdings) {
+  private static final long DAY_SECONDS = 86_400;
+
+  public void serve(Endpoint endpoint) {
+    endpoint.serve(
+        BankCalls.FIND,
+        (_, query) ->
+            holdings
+                .readRecent(query.getPosition(), List.of(query.getPartition()))
+                .map(pieces -> find(pieces, new RecordId(query.getId())))
+                .orElseGet(() -> RecordReply.newBuilder().setOutdated(true).build()));
+    endpoint.serve(
+        BankCalls.DAYS,
+        (_, query) ->
+            holdings
+                .readRecent(query.getPosition(), query.getPartitionsList())
+                .map(pieces -> countByDay(pieces, ZoneId.of(query.getZone()).getRules()))
+                .orElseGet(() -> DayCounts.newBuilder().setOutdated(true).build()));
+  }
+
+  private RecordReply find(List<LiveRows> pieces, RecordId id) {
+    for (LiveRows live : pieces) {
+      int row = live.rows().find(id);
+      if (row >= 0 && !live.dead().get(row)) {
+        double[] values = new double[schema.size()];
+        live.rows().read(row, 1, values);
+        return RecordReply.newBuilder()
+            .setFound(true)
+            .addAllValues(Doubles.asList(values))
+            .setTimeMillis(live.rows().time(row))
+            .build();
+      }
+    }
+    return RecordReply.getDefaultInstance();
+  }
+
+  private static DayCounts countByDay(List<LiveRows> pieces, ZoneRules zone) {
+    Multiset<Long> days = HashMultiset.create();
+    long timeless = 0;
+    for (LiveRows live : pieces) {
+      long[] times = live.rows().times();
+      for (int row = live.dead().nextClearBit(0);
+          row < times.length;
+          row = live.dead().nextClearBit(row + 1)) {
+        if (times[row] == Rows.NO_TIME) {
+          timeless++;
+        } else {
+          Instant time = Instant.ofEpochMilli(times[row]);
+          days.add(
+              Math.floorDiv(
+                  time.getEpochSecond() + zone.getOffset(time).getTotalSeconds(), DAY_SECONDS));
+        }
+      }
+    }
+    var counts = DayCounts.newBuilder().setTimeless(timeless);
+    days.forEachEntry(counts::putRecords);
+    return counts.build();
+  }
+}

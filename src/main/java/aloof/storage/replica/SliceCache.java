@@ -1,0 +1,196 @@
+package aloof.storage.replica;
+
+import aloof.model.Unavailable;
+import aloof.proto.BankMachine;
+import aloof.proto.BundleSlice;
+import aloof.proto.BundleSlices;
+import aloof.proto.PieceRef;
+import aloof.proto.SliceQuery;
+import aloof.rpc.Endpoint;
+import aloof.storage.catalog.BankCaller;
+import aloof.storage.catalog.BankCalls;
+import aloof.storage.catalog.CatalogView;
+import aloof.storage.catalog.PieceLists;
+import aloof.storage.piece.Damage;
+import aloof.storage.piece.Piece;
+import aloof.storage.piece.PieceName;
+import aloof.storage.piece.PieceStore;
+import aloof.task.Scheduler;
+import aloof.task.SerialQueue;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * The slices of bundles that a node has needed, on its heap. Most come with their load's check. The
+ * bundles are the truth, so any other slice is fetched from a machine that keeps its bundle.
+ */
+public final class SliceCache {
+  /** How long a slice waits for its load's commit. */
+  private static final Duration UNLISTED_LIFE = Duration.ofMinutes(2);
+
+  private record Key(PieceName bundle, int partition) {}
+
+  private record Entry(PieceRef ref, Piece piece, long arrivedAt) {}
+
+  private final PieceStore store;
+  private final CatalogCache follower;
+  private final BankCaller peers;
+  private final Scheduler scheduler;
+  private final SerialQueue fetches;
+  private final AtomicLong receivedBytes = new AtomicLong();
+  private final Map<Key, Entry> entries = new ConcurrentHashMap<>();
+
+  public SliceCache(
+      PieceStore store, CatalogCache follower, BankCaller peers, Scheduler scheduler) {
+    this.store = store;
+    this.follower = follower;
+    this.peers = peers;
+    this.scheduler = scheduler;
+    this.fetches = new SerialQueue(scheduler);
+  }
+
+  public void serve(Endpoint endpoint) {
+    endpoint.serve(BankCalls.SLICES, (_, query) -> cut(query));
+  }
+
+  /** From those of the bundles that this node has sound. */
+  private BundleSlices cut(SliceQuery query) {
+    Set<Integer> partitions = Set.copyOf(query.getPartitionsList());
+    var reply = BundleSlices.newBuilder();
+    for (PieceRef bundle : query.getBundlesList()) {
+      try {
+        store
+            .slices(PieceName.of(bundle), partitions::contains)
+            .forEach(file -> reply.addSlicesBuilder().setBundle(bundle).setFile(file));
+      } catch (Damage _) {
+        // The caller asks the next machine.
+      }
+    }
+    return reply.build();
+  }
+
+  /** Verifies and keeps a slice. */
+  Piece add(BundleSlice slice) {
+    PieceRef ref = slice.getFile().getRef();
+    receivedBytes.addAndGet(ref.getBytes());
+    var fresh = new Entry(ref, Piece.of(slice.getFile()), scheduler.nanos());
+    return entries
+        .computeIfAbsent(new Key(PieceName.of(slice.getBundle()), ref.getPartition()), _ -> fresh)
+        .piece();
+  }
+
+  /** The slices of a partition that a position sees. {@link #ensure} comes first. */
+  List<ListedPiece> open(CatalogView view, int partition, long position) {
+    List<ListedPiece> slices = new ArrayList<>();
+    for (PieceRef bundle : view.bundles(partition, position)) {
+      Entry entry = entries.get(new Key(PieceName.of(bundle), partition));
+      if (entry == null) {
+        throw new Unavailable(
+            "No running machine has a sound copy of " + PieceName.of(bundle) + ".");
+      }
+      slices.add(
+          new ListedPiece(
+              entry.ref().toBuilder().setPosition(bundle.getPosition()).build(),
+              entry.piece(),
+              true));
+    }
+    return slices;
+  }
+
+  /** The bundles of which a slice that these partitions need is not here. */
+  List<PieceRef> missing(CatalogView view, Collection<Integer> partitions, long position) {
+    return partitions.stream()
+        .flatMap(
+            p ->
+                view.bundles(p, position).stream()
+                    .filter(b -> !entries.containsKey(new Key(PieceName.of(b), p))))
+        .distinct()
+        .toList();
+  }
+
+  /** Fetches what is {@link #missing}, as far as any machine has it. */
+  void ensure(CatalogView view, List<Integer> partitions, long position) {
+    if (!missing(view, partitions, position).isEmpty()) {
+      // In turn, since the checks of many loads want the same slices.
+      fetches.take(() -> fetch(view, partitions, position));
+    }
+  }
+
+  /** Asks each bundle's best machine, all at once, then the next best for the rest, and so on. */
+  private boolean fetch(CatalogView view, List<Integer> partitions, long position) {
+    Map<Integer, List<BankMachine>> sources = new HashMap<>();
+    for (int rank = 0; rank < view.head().getLayout().getMachinesCount(); rank++) {
+      Map<String, SliceQuery.Builder> plan = new TreeMap<>();
+      for (PieceRef bundle : missing(view, partitions, position)) {
+        BankMachine source =
+            sources
+                .computeIfAbsent(
+                    bundle.getPartition(),
+                    home -> peers.bestFirst(view.placement().ranked(home), follower.down()))
+                .get(rank);
+        plan.computeIfAbsent(
+                source.getAddress(), _ -> SliceQuery.newBuilder().addAllPartitions(partitions))
+            .addBundles(bundle);
+      }
+      if (plan.isEmpty()) {
+        return true;
+      }
+      List<CompletableFuture<Boolean>> calls = new ArrayList<>();
+      plan.forEach(
+          (address, query) -> calls.add(scheduler.fork("slices", () -> fetchFrom(address, query))));
+      calls.forEach(scheduler::join);
+    }
+    return false;
+  }
+
+  private boolean fetchFrom(String address, SliceQuery.Builder query) {
+    try {
+      for (List<PieceRef> batch : PieceLists.batches(List.copyOf(query.getBundlesList()))) {
+        var request = query.clearBundles().addAllBundles(batch).build();
+        peers
+            .call(address, BankCalls.SLICES, request, BankCalls.TRANSFER_TIMEOUT)
+            .getSlicesList()
+            .forEach(this::add);
+      }
+      return true;
+    } catch (Unavailable _) {
+      return false;
+    }
+  }
+
+  /** Since the process started. */
+  long receivedBytes() {
+    return receivedBytes.get();
+  }
+
+  /** The slices that are here, by the names that their rows have. */
+  Stream<String> names() {
+    return entries.values().stream().map(entry -> entry.piece().name());
+  }
+
+  /** Drops the slices of bundles that the catalog is done with, or has not listed for a while. */
+  public void sweep() {
+    CatalogView view = follower.view();
+    Set<PieceName> listed =
+        view.head().getBundlesList().stream().map(PieceName::of).collect(Collectors.toSet());
+    entries
+        .entrySet()
+        .removeIf(
+            slice ->
+                !listed.contains(slice.getKey().bundle())
+                    && (view.ended(slice.getKey().bundle().ticket())
+                        || scheduler.nanos() - slice.getValue().arrivedAt()
+                            > UNLISTED_LIFE.toNanos()));
+  }
+}

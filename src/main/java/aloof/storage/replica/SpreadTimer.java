@@ -1,0 +1,60 @@
+package aloof.storage.replica;
+
+import aloof.proto.CatalogHead;
+import aloof.proto.PieceRef;
+import aloof.storage.catalog.PieceLists;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * Says when partitions should take over their slices of the bank's bundles. Each time costs every
+ * partition a few files, so it waits until that is shared by many loads or many rows.
+ */
+final class SpreadTimer {
+  /**
+   * From here on it is due once the loads pause. A node that restarts must fetch from each bundle.
+   */
+  static final int ENOUGH_BUNDLES = 16;
+
+  private static final long ENOUGH_BYTES_PER_PARTITION = 64 << 10;
+
+  /** From here on it waits neither for loads nor for runs, since the slices fill the heap. */
+  private static final int MOST_BUNDLES = 256;
+
+  private static final long MOST_BYTES_PER_PARTITION = 8 << 20;
+
+  /** No row in a bundle is erased before it is spread. */
+  private static final Duration LONGEST_WAIT = Duration.ofHours(1);
+
+  enum Need {
+    NONE,
+    DUE,
+    URGENT
+  }
+
+  private long newest;
+  private long oldest;
+  private long oldestSince;
+
+  /** Called every few seconds. */
+  Need need(CatalogHead head, long nanos) {
+    List<PieceRef> bundles = head.getBundlesList();
+    if (bundles.isEmpty()) {
+      return Need.NONE;
+    }
+    boolean paused = newest == bundles.getLast().getPosition();
+    newest = bundles.getLast().getPosition();
+    if (oldest != bundles.getFirst().getPosition()) {
+      oldest = bundles.getFirst().getPosition();
+      oldestSince = nanos;
+    }
+    long share = PieceLists.bytes(bundles) / head.getLayout().getPartitions();
+    if (bundles.size() >= MOST_BUNDLES || share >= MOST_BYTES_PER_PARTITION) {
+      return Need.URGENT;
+    }
+    boolean enough = bundles.size() >= ENOUGH_BUNDLES || share >= ENOUGH_BYTES_PER_PARTITION;
+    return (paused && enough) || nanos - oldestSince > LONGEST_WAIT.toNanos()
+        ? Need.DUE
+        : Need.NONE;
+  }
+}

@@ -1,0 +1,116 @@
+package aloof.storage.replica;
+
+import aloof.model.Schema;
+import aloof.proto.PieceRef;
+import aloof.proto.UndoReply;
+import aloof.proto.UndoRequest;
+import aloof.rpc.Endpoint;
+import aloof.storage.catalog.BankCaller;
+import aloof.storage.catalog.BankCalls;
+import aloof.storage.catalog.Catalog;
+import aloof.storage.catalog.CatalogView;
+import aloof.storage.load.Uploader;
+import aloof.storage.piece.Piece;
+import aloof.task.Scheduler;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A node's part of an undo: it puts back the previous version of each id that the load wrote. */
+public final class Undoer {
+  private final Schema schema;
+  private final CatalogCache follower;
+  private final Copies copies;
+  private final BankCaller peers;
+  private final Scheduler scheduler;
+
+  public Undoer(
+      Schema schema, CatalogCache follower, Copies copies, BankCaller peers, Scheduler scheduler) {
+    this.schema = schema;
+    this.follower = follower;
+    this.copies = copies;
+    this.peers = peers;
+    this.scheduler = scheduler;
+  }
+
+  public void serve(Endpoint endpoint) {
+    endpoint.serve(
+        BankCalls.UNDO,
+        (_, request) ->
+            follower.withView(
+                request.getMinPosition(),
+                request.getPartitionsList(),
+                view -> undo(view, request)));
+  }
+
+  private UndoReply undo(CatalogView view, UndoRequest request) {
+    if (request.getLoad() < view.undoableFrom()) {
+      throw Catalog.tooLateToUndo();
+    }
+    var reply = UndoReply.newBuilder();
+    var uploader = new Uploader(request.getTicket(), false, follower::target, peers, scheduler);
+    List<PieceRef> written = new ArrayList<>();
+    for (int partition : request.getPartitionsList()) {
+      List<ListedPiece> pieces = copies.all(view, partition);
+      Versions versions = new Versions(pieces, request.getLoad(), (_, _, _, _) -> {});
+      var rows = new PieceWriter(schema, false, partition, uploader);
+      var tombstones = new PieceWriter(schema, true, partition, uploader);
+      for (int piece = 0; piece < pieces.size(); piece++) {
+        for (int row : versions.recent(piece).stream().toArray()) {
+          Versions.Place place = new Versions.Place(piece, row);
+          if (versions.origin(place) == request.getLoad() && versions.isNewest(place)) {
+            reply.setUntouched(reply.getUntouched() + 1);
+            if (request.getTicket() != 0) {
+              takeBack(
+                  live(view, pieces, place),
+                  live(view, pieces, versions.previous(place)),
+                  rows,
+                  tombstones,
+                  reply);
+            }
+          }
+        }
+      }
+      written.addAll(rows.finish());
+      written.addAll(tombstones.finish());
+    }
+    return reply.setWritten(uploader.written(written)).build();
+  }
+
+  private record LiveRow(Piece piece, int row, long time) {
+    void addTo(PieceWriter writer) {
+      writer.add(piece, row, time, PieceWriter.NO_ORIGIN);
+    }
+  }
+
+  /** Null for no version, a tombstone, and a row that has expired by now. */
+  private static @Nullable LiveRow live(
+      CatalogView view, List<ListedPiece> pieces, Versions.@Nullable Place place) {
+    if (place == null || pieces.get(place.piece()).piece().tombstones()) {
+      return null;
+    }
+    ListedPiece listed = pieces.get(place.piece());
+    long time = listed.piece().time(place.row());
+    return time < view.expiredBefore(listed.ref(), view.head().getPosition())
+        ? null
+        : new LiveRow(listed.piece(), place.row(), time);
+  }
+
+  private static void takeBack(
+      @Nullable LiveRow now,
+      @Nullable LiveRow before,
+      PieceWriter rows,
+      PieceWriter tombstones,
+      UndoReply.Builder counts) {
+    if (before != null && now != null) {
+      before.addTo(rows);
+      counts.setReplaced(counts.getReplaced() + 1);
+    } else if (before != null) {
+      before.addTo(rows);
+      counts.setAdded(counts.getAdded() + 1);
+    } else if (now != null) {
+      now.addTo(tombstones);
+      counts.setRemoved(counts.getRemoved() + 1);
+    }
+  }
+}

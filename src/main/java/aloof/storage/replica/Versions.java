@@ -1,0 +1,124 @@
+package aloof.storage.replica;
+
+import aloof.storage.piece.IdJoin;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sorts out a partition's rows that share an id. An undo works only on ids that no later load has
+ * touched, so all it can need of an id is the newest version and the one before.
+ */
+final class Versions {
+  /** A row, in the piece at this index. */
+  record Place(int piece, int row) {}
+
+  private final List<ListedPiece> pieces;
+  private final long from;
+  private final Map<Integer, long[]> origins = new HashMap<>();
+  private final BitSet[] older;
+
+  /** Only for the ids whose newest version is from a position of interest. */
+  private final PlaceMap newestOf;
+
+  private final PlaceMap previousOf;
+
+  /**
+   * Joins the pieces.
+   *
+   * @param pieces in {@link CatalogView#READING_ORDER}
+   * @param from the first position whose loads' previous versions are wanted
+   * @param each is told of every match too
+   */
+  Versions(List<ListedPiece> pieces, long from, IdJoin.Matches each) {
+    this.pieces = pieces;
+    this.from = from;
+    this.older = new BitSet[pieces.size()];
+    Arrays.setAll(older, _ -> new BitSet());
+    this.newestOf = new PlaceMap();
+    this.previousOf = new PlaceMap();
+    IdJoin.run(
+        ListedPiece.pieces(pieces),
+        pieces.size(),
+        (newer, newerRow, piece, row) -> {
+          link(new Place(newer, newerRow), new Place(piece, row));
+          each.found(newer, newerRow, piece, row);
+        });
+  }
+
+  private void link(Place newer, Place place) {
+    older[place.piece].set(place.row);
+    Place newest = isNewest(newer) ? newer : newestOf.get(newer);
+    if (newest == null
+        || pieces.get(newest.piece).ref().getPosition() < from
+        || origin(newest) < from) {
+      return;
+    }
+    newestOf.put(place, newest);
+    // The history comes last whatever its age, and a deletion may have an id twice.
+    Place best = previousOf.get(newest);
+    if (origin(place) < origin(newest) && (best == null || origin(place) > origin(best))) {
+      previousOf.put(newest, place);
+    }
+  }
+
+  boolean isNewest(Place place) {
+    return !older[place.piece].get(place.row);
+  }
+
+  /** See {@link ListedPiece#origins}. */
+  long origin(Place place) {
+    return origins.computeIfAbsent(place.piece, piece -> pieces.get(piece).origins())[place.row];
+  }
+
+  /** A piece's rows that were written at a position of interest. */
+  BitSet recent(int piece) {
+    BitSet rows = new BitSet();
+    ListedPiece listed = pieces.get(piece);
+    if (listed.ref().getPosition() >= from) {
+      for (int row = 0; row < listed.piece().count(); row++) {
+        rows.set(row, origin(new Place(piece, row)) >= from);
+      }
+    }
+    return rows;
+  }
+
+  /** The version before a newest one that is {@link #recent}, if there is one. */
+  @Nullable Place previous(Place newest) {
+    return previousOf.get(newest);
+  }
+
+  /** A piece's rows that are some row's {@link #previous} version. */
+  BitSet previousRows(int piece) {
+    BitSet rows = new BitSet();
+    older[piece].stream()
+        .forEach(
+            row -> {
+              Place place = new Place(piece, row);
+              Place newest = newestOf.get(place);
+              rows.set(row, newest != null && place.equals(previousOf.get(newest)));
+            });
+    return rows;
+  }
+
+  /** Eight bytes a row, in the pieces that have any entry: a load may replace millions. */
+  private final class PlaceMap {
+    private final Map<Integer, long[]> packed = new HashMap<>();
+
+    void put(Place key, Place value) {
+      packed
+              .computeIfAbsent(key.piece, piece -> new long[pieces.get(piece).piece().count()])[
+              key.row] =
+          (value.piece + 1L) << 32 | value.row;
+    }
+
+    @Nullable Place get(Place key) {
+      long[] rows = packed.get(key.piece);
+      long value = rows == null ? 0 : rows[key.row];
+      return value == 0 ? null : new Place((int) (value >>> 32) - 1, (int) value);
+    }
+  }
+}

@@ -1,0 +1,290 @@
+package aloof.storage.replica;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import aloof.model.RecordId;
+import aloof.model.Refusal;
+import aloof.model.Rows;
+import aloof.model.Schema;
+import aloof.proto.LoadReceipt;
+import aloof.sim.SimProcess;
+import aloof.storage.load.BankClient;
+import aloof.storage.load.Load;
+import aloof.storage.load.StoredRecords;
+import aloof.storage.load.StoredRecords.Day;
+import aloof.storage.load.StoredRecords.Days;
+import aloof.storage.load.StoredRecords.Found;
+import aloof.storage.piece.Batch;
+import aloof.storage.replica.SimBank.Row;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.Sets;
+import com.google.protobuf.ByteString;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** Taking loads back, and reading the stored records. All times are simulated. */
+class UndoTest {
+  private static final Schema SCHEMA = Schema.numbered(2, false);
+
+  private static String refusal(SimBank bank, String key) {
+    return assertThrows(Refusal.class, () -> bank.client.undo(key)).getMessage();
+  }
+
+  /** What is known of a load that may be undone. */
+  private record Done(String key, Set<RecordId> ids, Map<RecordId, Row> before) {}
+
+  /** Random changes to a few ids, against a map, with all of compaction at work in between. */
+  @Test
+  void anUndoGivesEachIdItsRowBackOrIsRefused() {
+    Multiset<Boolean> outcomes = HashMultiset.create();
+    for (int seed = 0; seed < 40; seed++) {
+      SimBank bank =
+          new SimBank(seed, seed % 4 == 0 ? 4 : 1, Schema.numbered(2, seed % 2 == 0))
+              .bundling(seed % 3 > 0);
+      RandomGenerator random = bank.sim.random();
+      Map<RecordId, Row> live = new TreeMap<>();
+      List<Done> loads = new ArrayList<>();
+      Set<String> undone = new HashSet<>();
+      Map<Long, Map<RecordId, Row>> snapshots = new TreeMap<>();
+      int undoableFrom = 0;
+      for (long step = 1; step <= 150; step++) {
+        Map<RecordId, Row> rows = new TreeMap<>();
+        for (int left = random.nextInt(10); left > 0; left--) {
+          rows.put(
+              bank.id(random.nextInt(80)),
+              new Row(List.of(step + 0.1 * (seed % 2), 0.0), random.nextInt(100)));
+        }
+        switch (random.nextInt(14)) {
+          case 0, 1, 2, 3 -> {
+            loads.add(new Done(bank.load(rows).getKey(), rows.keySet(), new TreeMap<>(live)));
+            live.putAll(rows);
+          }
+          case 4 -> {
+            loads.add(
+                new Done(bank.delete(rows.keySet()).getKey(), rows.keySet(), new TreeMap<>(live)));
+            live.keySet().removeAll(rows.keySet());
+          }
+          case 5 -> {
+            long before = random.nextInt(30);
+            bank.client.expire(Instant.ofEpochMilli(before));
+            live.values().removeIf(row -> row.time() < before);
+            loads.forEach(load -> load.before().values().removeIf(row -> row.time() < before));
+          }
+          case 6 -> {
+            bank.bank().pin(step);
+            snapshots.put(step, new TreeMap<>(live));
+            if (snapshots.size() > seed % 3) {
+              long retired = bank.sim.pick(List.copyOf(snapshots.keySet()));
+              bank.bank().retire(retired);
+              snapshots.remove(retired);
+            }
+          }
+          case 7, 8, 9 -> bank.client.compact();
+          case 10 -> {
+            if (random.nextInt(3) == 0) {
+              bank.client.endUndo();
+              undoableFrom = loads.size();
+            }
+          }
+          default -> {
+            int index = loads.size() - 1 - random.nextInt(5);
+            if (index >= 0 && !undone.contains(loads.get(index).key())) {
+              Done load = loads.get(index);
+              boolean allowed =
+                  index >= undoableFrom
+                      && loads.subList(index + 1, loads.size()).stream()
+                          .allMatch(later -> Collections.disjoint(later.ids(), load.ids()));
+              outcomes.add(allowed);
+              if (allowed) {
+                loads.add(undo(bank, load, live));
+                undone.add(load.key());
+              } else {
+                refusal(bank, load.key());
+              }
+            }
+          }
+        }
+        bank.sim.runFor(bank.sim.millis(0, 1500));
+        bank.assertReads(live, bank.name(0), bank.client.health().getPosition());
+      }
+      snapshots.forEach(
+          (snapshot, held) -> bank.assertReads(held, bank.name(0), bank.bank().position(snapshot)));
+    }
+    assertTrue(outcomes.count(true) > 200 && outcomes.count(false) > 200, outcomes::toString);
+  }
+
+  private static Done undo(SimBank bank, Done load, Map<RecordId, Row> live) {
+    LoadReceipt receipt = bank.client.undo(load.key()).receipt();
+    Set<RecordId> changed =
+        Set.copyOf(
+            Sets.filter(load.ids(), id -> live.containsKey(id) || load.before().containsKey(id)));
+    Done undo = new Done(receipt.getKey(), changed, new TreeMap<>(live));
+    changed.forEach(id -> live.compute(id, (_, _) -> load.before().get(id)));
+    assertEquals(changed.size(), receipt.getRows());
+    assertEquals(live.size() - undo.before().size(), receipt.getAdded() - receipt.getRemoved());
+    return undo;
+  }
+
+  @Test
+  void itWorksForADayAndThenTheOldRowsAreErased() {
+    SimBank bank = new SimBank(1, 3, SCHEMA);
+    bank.load(bank.rows(0, 100, 1));
+    bank.load(bank.client, "cents", bank.rows(0, 50, 100));
+    bank.load(bank.client, "final", bank.rows(50, 100, 2));
+    bank.client.compact();
+    bank.skip(Duration.ofHours(24));
+    bank.client.compact();
+    assertEquals(50, bank.client.undo("cents").receipt().getReplaced());
+    bank.skip(Duration.ofHours(26));
+    assertTrue(refusal(bank, "final").contains("no longer"));
+    assertTrue(bank.client.undo("cents").repeated());
+    bank.sim.runFor(Duration.ofSeconds(20));
+    assertEquals(100, bank.node(bank.name(0)).sample(100).stream().mapToInt(Rows::count).sum());
+    assertEquals(List.of(), bank.node(bank.name(0)).sample(101));
+    var rows = bank.rows(0, 50, 1);
+    rows.putAll(bank.rows(50, 100, 2));
+    bank.assertHolds(rows);
+  }
+
+  @Test
+  void aRefusalSaysWhyAndLeavesNothingOpen() {
+    SimBank bank = new SimBank(2, 3, SCHEMA);
+    bank.load(bank.client, "first", bank.rows(0, 100, 1));
+    bank.delete(List.of(bank.id(7), bank.id(8), bank.id(500)));
+    assertEquals(
+        "The load 'first' can't be undone: later loads have touched 2 of its 100 ids.",
+        refusal(bank, "first"));
+    assertEquals("No acknowledged load has the key 'other'.", refusal(bank, "other"));
+    assertEquals(List.of(), bank.client.openLoads());
+  }
+
+  @Test
+  void aDeletionThatNamesAnIdTwiceFarApartCanBeUndone() {
+    SimBank bank = new SimBank(3, 1, SCHEMA);
+    bank.load(bank.rows(0, 10, 1));
+    Load deletion = bank.client.delete("twice");
+    deletion.add(
+        Batch.ofIds(
+            LongStream.concat(LongStream.range(0, 300_000), LongStream.range(0, 5)).toArray()));
+    assertEquals(10, deletion.commit().getReplaced());
+    assertEquals(10, bank.client.undo("twice").receipt().getAdded());
+    bank.assertHolds(bank.rows(0, 10, 1));
+  }
+
+  @Test
+  void aLoadsNoteGoesBackWithIt() {
+    SimBank bank = new SimBank(4, 1, SCHEMA);
+    for (String key : List.of("monday", "tuesday")) {
+      Load load = bank.client.load(key);
+      load.note("watermark", ByteString.copyFromUtf8(key));
+      load.note(key, ByteString.EMPTY);
+      load.commit();
+    }
+    bank.client.undo("tuesday");
+    assertEquals(Optional.of(ByteString.copyFromUtf8("monday")), bank.client.note("watermark"));
+    assertEquals(Optional.empty(), bank.client.note("tuesday"));
+    assertTrue(bank.client.note("monday").isPresent());
+  }
+
+  /** Whenever the other load comes, its row must stay. */
+  @Test
+  void aLoadThatRacesAnUndoComesAfterItOrStopsIt() {
+    Set<Boolean> refused = new HashSet<>();
+    for (int delay = 0; delay < 200; delay += 2) {
+      SimBank bank = new SimBank(delay, 3, SCHEMA);
+      bank.load(bank.client, "key", bank.rows(0, 20, 1));
+      SimProcess other = bank.sim.process("other");
+      var undo = other.fork("undo", () -> bank.client(other).undo("key"));
+      bank.sim.runFor(Duration.ofMillis(delay));
+      bank.load(bank.rows(5, 6, 2));
+      bank.sim.runUntil(undo::isDone, Duration.ofMinutes(1));
+      var rows = bank.rows(0, undo.isCompletedExceptionally() ? 20 : 0, 1);
+      rows.putAll(bank.rows(5, 6, 2));
+      bank.assertHolds(rows);
+      refused.add(undo.isCompletedExceptionally());
+    }
+    assertEquals(Set.of(false, true), refused);
+  }
+
+  @Test
+  void undoAndCountsGetThroughAStreamOfOtherLoads() {
+    SimBank bank = new SimBank(5, 4, SCHEMA);
+    bank.load(bank.client, "key", bank.rows(-100, 0, 1));
+    AtomicInteger next = new AtomicInteger();
+    for (int i = 0; i < 8; i++) {
+      SimProcess loader = bank.sim.process("loader-" + i);
+      BankClient client = bank.client(loader);
+      loader.start(
+          "stream",
+          () -> {
+            while (next.get() < 1_000_000) {
+              bank.load(client, bank.zeros(next.getAndAdd(25), 25));
+            }
+          });
+    }
+    bank.sim.runFor(Duration.ofSeconds(1));
+    assertEquals(100, bank.client.undo("key").receipt().getRemoved());
+    for (int count = 0; count < 10; count++) {
+      var days = bank.client.records(OptionalLong.empty()).countByDay(ZoneOffset.UTC);
+      assertEquals(25 * (days.position() - 2), days.records());
+      bank.sim.runFor(Duration.ofMillis(500));
+    }
+  }
+
+  @Test
+  void recordsAreCountedByDayAndFoundById() {
+    SimBank bank = new SimBank(6, 4, SCHEMA);
+    long late = Instant.parse("2027-03-27T23:30:00Z").toEpochMilli();
+    bank.load(
+        Map.of(
+            bank.id(1),
+            new Row(List.of(0.1, 2.0), late),
+            bank.id(2),
+            new Row(List.of(0.0, 0.0), -1),
+            bank.id(3),
+            Row.of(3, 3),
+            bank.id(4),
+            new Row(List.of(4.0, 4.0), late)));
+    bank.pin();
+    bank.delete(List.of(bank.id(4)));
+    bank.cutPower(bank.name(3));
+
+    StoredRecords newest = bank.client.records(OptionalLong.empty());
+    StoredRecords first = bank.client.records(OptionalLong.of(1));
+    assertEquals(
+        new Days(2, "Z", 3, 1, List.of(day("1969-12-31", 1), day("2027-03-27", 1))),
+        newest.countByDay(ZoneOffset.UTC));
+    assertEquals(
+        List.of(day("1970-01-01", 1), day("2027-03-28", 2)),
+        first.countByDay(ZoneId.of("Europe/Berlin")).days());
+    assertEquals(
+        Optional.of(new Found(2, "1", Instant.ofEpochMilli(late), Map.of("f0", 0.1, "f1", 2.0))),
+        newest.find("1"));
+    assertEquals(Optional.empty(), newest.find("4"));
+    assertTrue(first.find("4").isPresent());
+    assertThrows(Refusal.class, () -> bank.client.records(OptionalLong.of(2)).find("1"));
+  }
+
+  private static Day day(String date, long records) {
+    return new Day(LocalDate.parse(date), records);
+  }
+}
