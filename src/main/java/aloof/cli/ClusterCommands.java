@@ -11,6 +11,8 @@ final class ClusterCommands {
           CheckoutCommand.Release.class,
           LocalCommand.class,
           SetupCommand.class,
+          RevokeCommand.class,
+          DoctorCommand.class,
           ServeCommand.Node.class,
           ServeCommand.Coordinator.class,
           StatusCommand.class,

@@ -38,7 +38,7 @@ final class PrivacyCommands {
         if (edit != null) {
           request.setEdit(edit.toMessage(folder.scheduler().randomLong()));
         }
-        return folder.askGateways(
+        return folder.askMembers(
             bank, folder.auditor(bank), DisclosureService.POLICY, request.build());
       }
     }
@@ -78,7 +78,7 @@ final class PrivacyCommands {
       }
       try (ClusterFolder folder = cluster.open()) {
         DisclosureReport report =
-            folder.askGateways(bank, folder.auditor(bank), DisclosureService.QUERY, query.build());
+            folder.askMembers(bank, folder.auditor(bank), DisclosureService.QUERY, query.build());
         System.out.println(run == null && id == null ? totals(report) : departures(report));
       }
     }

@@ -1,17 +1,25 @@
 package aloof.cli;
 
 import aloof.model.Refusal;
+import aloof.model.Schema;
 import aloof.proto.ProcessEntry;
+import aloof.rpc.Authority;
 import aloof.rpc.Caller;
 import aloof.rpc.Role;
 import aloof.rpc.Subject;
+import aloof.server.ClusterFolder;
+import aloof.server.Configs;
 import aloof.server.ConsortiumPlan;
 import aloof.server.FolderPaths;
 import aloof.server.HostsFile;
 import aloof.server.KeyIssuer;
 import aloof.server.Setup;
+import com.google.common.net.HostAndPort;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -42,20 +50,36 @@ final class SetupCommand {
 
   @Command(
       name = "site",
-      description = "Writes the keys and configs of the site whose authority is in DIR.")
+      description = {
+        "Writes the keys and configs of the site whose authority is in DIR.",
+        "Repeated, it keeps the keys and takes up changed hosts, options and authorities."
+      })
   void site(
       @Parameters(paramLabel = "DIR") Path dir,
       @Option(names = "--hosts", required = true, paramLabel = "FILE", description = HOSTS)
           Path hosts,
       @Option(
               names = "--trust",
-              required = true,
               arity = "1..*",
               paramLabel = "CERTIFICATE",
               description = "At a bank, the consortium's authority. At the consortium, all banks'.")
-          List<Path> trusted,
+          @Nullable List<Path> trusted,
+      @Option(
+              names = "--proxy",
+              paramLabel = "HOST:PORT",
+              description = "An HTTP CONNECT proxy for a bank's link to the coordinators.")
+          @Nullable String proxy,
       @Mixin PlanOptions options) {
-    print(new Setup(dir).write(plan(hosts, options), trusted));
+    Optional<HostAndPort> through = Optional.ofNullable(proxy).map(Configs::address);
+    Schema schema = options.schema();
+    if (!options.namesSchema() && Files.exists(new FolderPaths(dir).cluster())) {
+      try (ClusterFolder folder = ClusterFolder.open(dir)) {
+        schema = folder.schema();
+      }
+    }
+    Setup setup = new Setup(dir);
+    print(setup.write(plan(schema, hosts, options), trusted == null ? List.of() : trusted));
+    through.ifPresent(setup::useProxy);
   }
 
   @Command(
@@ -66,7 +90,7 @@ final class SetupCommand {
       @Option(names = "--hosts", required = true, paramLabel = "FILE", description = HOSTS)
           Path hosts,
       @Mixin PlanOptions options) {
-    print(new Setup(dir).writeAllSites(plan(hosts, options)));
+    print(new Setup(dir).writeAllSites(plan(options.schema(), hosts, options)));
   }
 
   @Command(name = "add", description = "Writes the key and config of one more node of a bank.")
@@ -100,7 +124,8 @@ final class SetupCommand {
               paramLabel = "NAME",
               description = "Whose key it is, as logs will say.")
           String name,
-      @Option(names = "--out", required = true, paramLabel = "FOLDER") Path out) {
+      @Option(names = "--out", required = true, paramLabel = "FOLDER") Path out,
+      @Mixin Life life) {
     Role granted =
         switch (role) {
           case "loader" -> Role.CLIENT;
@@ -111,7 +136,7 @@ final class SetupCommand {
     if ((granted == Role.OPERATOR) != (bank == null)) {
       throw new Refusal("A loader or an auditor needs --bank, and an operator has none.");
     }
-    new Setup(dir)
+    life.issuer(dir)
         .writeKeyFolder(
             new Caller(
                 granted, bank == null ? "" : HostsFile.bankName(bank), Subject.checkName(name)),
@@ -121,18 +146,52 @@ final class SetupCommand {
 
   @Command(
       name = "renew",
-      description = "Replaces the site's keys and certificates. Its authority stays.")
-  void renew(@Parameters(paramLabel = "DIR") Path dir) {
-    print(new Setup(dir).renew());
+      description = {
+        "Replaces the site's keys and certificates. Running processes take up the new files.",
+        "The old ones count until 'aloof revoke --superseded'."
+      })
+  void renew(
+      @Parameters(paramLabel = "DIR") Path dir,
+      @Option(names = "--name", paramLabel = "NAME", description = "Only this machine's or key's.")
+          @Nullable String name,
+      @Option(names = "--authority", description = "Replace the site's authority too.")
+          boolean authority,
+      @Mixin Life life) {
+    if (authority && name != null) {
+      throw new Refusal("A new authority renews every key, so it takes no --name.");
+    }
+    KeyIssuer issuer = life.issuer(dir);
+    if (authority) {
+      issuer.rotateAuthorities();
+    }
+    print(name == null ? issuer.renew() : issuer.renew(name));
+    List<String> others = issuer.keysGivenOut();
+    if (name == null && !others.isEmpty()) {
+      System.err.println("Renew these with 'aloof setup key': " + String.join(", ", others) + ".");
+    }
   }
 
-  private static ConsortiumPlan plan(Path hosts, PlanOptions options) {
+  static final class Life {
+    @Option(
+        names = "--days",
+        paramLabel = "N",
+        description = "How long the certificates last: 1 to 823 days, by default the most.")
+    @Nullable Integer days;
+
+    KeyIssuer issuer(Path dir) {
+      if (days == null) {
+        return new KeyIssuer(new FolderPaths(dir));
+      }
+      if (days < 1 || days >= Authority.HOLDER_LIFE.toDays()) {
+        throw new Refusal("A certificate lasts 1 to 823 days.");
+      }
+      return new KeyIssuer(new FolderPaths(dir), Duration.ofDays(days + 1L));
+    }
+  }
+
+  private static ConsortiumPlan plan(Schema schema, Path hosts, PlanOptions options) {
     return new ConsortiumPlan(
-        options.schema(),
-        HostsFile.read(hosts),
-        false,
-        options.disclosureCap(),
-        options.recordTraffic);
+        schema, HostsFile.read(hosts), false, options.disclosureCap(), options.recordTraffic);
   }
 
   private static void print(List<ProcessEntry> processes) {

@@ -74,6 +74,10 @@ final class StatusCommand implements Runnable {
             .ifPresent(why -> lines.add(row("", width, "", why)));
       }
     }
+    if (!status.certificates().isEmpty()) {
+      lines.add("");
+      lines.addAll(status.certificates());
+    }
     return String.join("\n", lines);
   }
 
@@ -122,6 +126,7 @@ final class StatusCommand implements Runnable {
             });
     status.ledger().ifPresent(ledger -> json.put("coordinators", json(ledger)));
     json.put("banks", banks(status).stream().map(bank -> json(status, bank)).toList());
+    json.put("certificateWarnings", status.certificates());
     return json;
   }
 

@@ -1,6 +1,8 @@
 package aloof.coordinator;
 
 import aloof.gateway.ConsortiumClient;
+import aloof.gateway.TrustExchange;
+import aloof.gateway.TrustLog;
 import aloof.ledger.Ledger;
 import aloof.model.Schema;
 import aloof.model.Unavailable;
@@ -31,15 +33,18 @@ public final class Coordinator {
 
   private final Config config;
   private final ReplicatedLog log;
+  private final TrustLog trust;
   private final Scheduler scheduler;
   private final Signal changed;
   private final Ledger ledger;
   private volatile @Nullable Leader leader;
 
   /** Construct it before the log starts. */
-  public Coordinator(Config config, ReplicatedLog log, Endpoint endpoint, Scheduler scheduler) {
+  public Coordinator(
+      Config config, ReplicatedLog log, TrustLog trust, Endpoint endpoint, Scheduler scheduler) {
     this.config = config;
     this.log = log;
+    this.trust = trust;
     this.scheduler = scheduler;
     changed = new Signal(scheduler);
     ledger = new Ledger(log.files(Ledger.NAME), changed::fire);
@@ -53,7 +58,7 @@ public final class Coordinator {
 
   /** Takes a gateway's new link, and returns its receiver. */
   public Consumer<FromBank> accept(Link<ToBank> link) {
-    return new InboundLink(link, this, scheduler);
+    return new InboundLink(link, this, new TrustExchange(trust, link, scheduler), scheduler);
   }
 
   /** This member's copy, which may lag. */

@@ -1,5 +1,6 @@
 package aloof.coordinator;
 
+import aloof.gateway.TrustExchange;
 import aloof.model.Refusal;
 import aloof.model.Unavailable;
 import aloof.proto.FromBank;
@@ -25,13 +26,16 @@ final class InboundLink implements Consumer<FromBank> {
   private final Link<ToBank> link;
   private final String bank;
   private final Coordinator coordinator;
+  private final TrustExchange revocations;
   private final Scheduler scheduler;
   private volatile @Nullable Admitted admitted;
 
-  InboundLink(Link<ToBank> link, Coordinator coordinator, Scheduler scheduler) {
+  InboundLink(
+      Link<ToBank> link, Coordinator coordinator, TrustExchange revocations, Scheduler scheduler) {
     this.link = link;
     this.bank = link.peer().bank();
     this.coordinator = coordinator;
+    this.revocations = revocations;
     this.scheduler = scheduler;
   }
 
@@ -42,6 +46,8 @@ final class InboundLink implements Consumer<FromBank> {
       if (message.hasHello()) {
         scheduler.start("admit " + bank, () -> admit(message));
       }
+    } else if (message.hasTrust()) {
+      revocations.receive(message.getTrust());
     } else if (message.hasRequest()) {
       scheduler.start("answer " + bank, () -> answer(to.handler(), message));
     } else {
@@ -73,6 +79,8 @@ final class InboundLink implements Consumer<FromBank> {
     // A bank that is ahead of this ledger has met a later leader.
     if (hello.getRevision() > leader.lead.history.revision() || !line.adopt(session)) {
       link.close();
+    } else {
+      revocations.send("", notes -> link.send(ToBank.newBuilder().setTrust(notes).build()));
     }
   }
 

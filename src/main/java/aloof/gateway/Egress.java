@@ -6,6 +6,7 @@ import aloof.proto.FromBank;
 import aloof.proto.LeaderRequest;
 import aloof.proto.LinkHello;
 import aloof.proto.RunAccount;
+import aloof.proto.SignedNotes;
 import aloof.proto.SyncReply;
 import aloof.rpc.Link;
 import java.util.List;
@@ -54,6 +55,11 @@ final class Egress {
   /** The wish of the bank's own staff to cut a snapshot, or to start, watch or cancel a run. */
   void request(long call, LeaderRequest request) {
     send(FromBank.newBuilder().setCall(call).setRequest(request));
+  }
+
+  /** The bank's authority's revocations of its machines' certificates. */
+  void trust(SignedNotes notes) {
+    send(FromBank.newBuilder().setTrust(notes));
   }
 
   private void send(FromBank.Builder builder) {

@@ -80,6 +80,7 @@ public final class Gateway {
       Network network,
       Endpoint endpoint,
       Scheduler scheduler,
+      TrustLog trust,
       Consumer<Crossing> tap) {
     this.config = config;
     this.log = log;
@@ -93,7 +94,7 @@ public final class Gateway {
     solver = new BankSolver(config.bank(), config.schema(), bank, privacy.limits(), scheduler);
     host = new RunHost(log, copy, bank, solver, privacy.admission(), changed, scheduler);
     RunAccounts accounts = new RunAccounts(history, privacy);
-    uplink = new Uplink(config, log, history, host, accounts, dialer, scheduler, tap);
+    uplink = new Uplink(config, log, history, host, accounts, trust, dialer, scheduler, tap);
     consortium =
         new ConsortiumClient(new LeaderFinder(network, RELAY, config.members(), scheduler));
     live = new LiveRuns(history, consortium, scheduler);

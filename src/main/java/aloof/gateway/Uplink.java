@@ -42,6 +42,7 @@ final class Uplink {
   private final History history;
   private final RunHost host;
   private final RunAccounts accounts;
+  private final TrustLog trust;
   private final Dialer dialer;
   private final Scheduler scheduler;
   private final Consumer<Crossing> tap;
@@ -60,6 +61,7 @@ final class Uplink {
       History history,
       RunHost host,
       RunAccounts accounts,
+      TrustLog trust,
       Dialer dialer,
       Scheduler scheduler,
       Consumer<Crossing> tap) {
@@ -68,6 +70,7 @@ final class Uplink {
     this.history = history;
     this.host = host;
     this.accounts = accounts;
+    this.trust = trust;
     this.dialer = dialer;
     this.scheduler = scheduler;
     this.tap = tap;
@@ -124,6 +127,9 @@ final class Uplink {
       }
       LOG.log(Level.INFO, "Linked to the coordinator at " + connection.address);
       current = connection;
+      scheduler.start(
+          "send revocations",
+          () -> connection.revocations().send(config.bank(), connection.egress::trust));
       while (log.leaderTerm() == term && !connection.isClosed()) {
         scheduler.await(connection.link.closed(), TERM_CHECK);
       }
@@ -186,6 +192,10 @@ final class Uplink {
       accounts.count(link);
     }
 
+    TrustExchange revocations() {
+      return new TrustExchange(trust, link, scheduler);
+    }
+
     boolean isClosed() {
       return link.closed().isDone();
     }
@@ -240,6 +250,8 @@ final class Uplink {
       } else if (message.hasSync() || message.hasSolve()) {
         accounts.begin(message.getSync().getPage().getRunsList());
         scheduler.start("answer the coordinator", () -> host.answer(message, egress));
+      } else if (message.hasTrust()) {
+        revocations().receive(message.getTrust());
       } else {
         calls.answer(message.getCall(), message);
       }

@@ -1,19 +1,22 @@
 package aloof.rpc;
 
+import aloof.proto.SignedNote;
+import aloof.proto.TrustNote;
 import com.google.common.net.InetAddresses;
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.math.BigInteger;
-import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
-import java.security.PrivateKey;
 import java.security.PublicKey;
 import java.security.SecureRandom;
+import java.security.Signature;
 import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Date;
 import java.util.List;
 import java.util.stream.Stream;
@@ -37,32 +40,45 @@ public final class Authority {
   private static final Duration AUTHORITY_LIFE = Duration.ofDays(20 * 365);
 
   /** The longest life that all common browsers accept from a private authority. */
-  private static final Duration HOLDER_LIFE = Duration.ofDays(824);
+  public static final Duration HOLDER_LIFE = Duration.ofDays(824);
 
   /** Certificates are backdated by this much, for machines whose clocks are behind. */
   private static final Duration CLOCK_SLACK = Duration.ofDays(1);
 
   private static final SecureRandom RANDOM = new SecureRandom();
 
-  /** A private key and its certificate. */
-  public record Issued(PrivateKey key, X509Certificate certificate) {}
+  private final KeyChain own;
 
-  private final Issued own;
+  /** For each rotation, newest first, the new authority's certificate as the old one signed it. */
+  private final List<X509Certificate> lineage;
 
-  private Authority(Issued own) {
+  public Authority(KeyChain own, List<X509Certificate> lineage) {
     this.own = own;
+    this.lineage = List.copyOf(lineage);
   }
 
   public static Authority create(String bank) {
     KeyPair keys = newKeys();
     Subject subject = new Subject("aloof", Subject.AUTHORITY, bank);
-    return new Authority(
-        new Issued(keys.getPrivate(), sign(subject, keys, subject, keys.getPublic(), List.of())));
+    X509Certificate certificate =
+        sign(subject, keys, subject, keys.getPublic(), List.of(), AUTHORITY_LIFE);
+    return new Authority(new KeyChain(keys.getPrivate(), List.of(certificate)), List.of());
   }
 
-  public static Authority load(Path certificate, Path key) {
-    return new Authority(
-        new Issued(Pem.readKey(key), Pem.readCertificates(certificate).getFirst()));
+  /** A new authority for the same site. Whoever trusts this one accepts what that one issues. */
+  public Authority successor() {
+    Subject subject = Subject.of(own.certificate());
+    KeyChain next = create(subject.bank()).own;
+    List<X509Certificate> longer = new ArrayList<>(lineage);
+    longer.addFirst(
+        sign(
+            subject,
+            keys(),
+            subject,
+            next.certificate().getPublicKey(),
+            List.of(),
+            AUTHORITY_LIFE));
+    return new Authority(next, longer);
   }
 
   /** The bank that an authority's certificate speaks for. */
@@ -70,36 +86,71 @@ public final class Authority {
     return Subject.of(authority).bank();
   }
 
-  public Issued own() {
+  public static String serialOf(X509Certificate certificate) {
+    return certificate.getSerialNumber().toString(16);
+  }
+
+  /** The start of the certificates that are issued at a time. */
+  public static Instant startOf(Instant issued) {
+    return issued.minus(CLOCK_SLACK);
+  }
+
+  /** Its key and its self-signed certificate. */
+  public KeyChain own() {
     return own;
   }
 
-  public Issued issue(Caller holder) {
-    return issue(Subject.of(holder), List.of());
+  public List<X509Certificate> lineage() {
+    return lineage;
+  }
+
+  /** The certificate's life counts from its start, a day ago. */
+  public KeyChain issue(Caller holder, Duration life) {
+    return issue(Subject.of(holder), List.of(), life);
   }
 
   /** Issues a web server's certificate, which is of no use for calls between processes. */
-  public Issued issueHttps(String name, List<String> hosts) {
-    return issue(new Subject(name, Subject.HTTPS, bankOf(own.certificate())), hosts);
+  public KeyChain issueHttps(String name, List<String> hosts, Duration life) {
+    return issue(new Subject(name, Subject.HTTPS, bankOf(own.certificate())), hosts, life);
   }
 
   /** Issues credentials that are held in memory only. */
   public Credentials credentials(Caller holder, Authority... alsoTrusted) {
-    Issued issued = issue(holder);
     return new Credentials(
-        issued.key(),
-        issued.certificate(),
+        issue(holder, HOLDER_LIFE),
         Stream.concat(Stream.of(this), Stream.of(alsoTrusted))
             .map(authority -> authority.own.certificate())
             .toList());
   }
 
-  private Issued issue(Subject subject, List<String> hosts) {
+  public SignedNote sign(TrustNote note) {
+    try {
+      Signature signature = Signature.getInstance(SIGNATURE);
+      signature.initSign(own.key());
+      signature.update(note.toByteArray());
+      var signed =
+          SignedNote.newBuilder()
+              .setNote(note.toByteString())
+              .setSignature(ByteString.copyFrom(signature.sign()));
+      for (X509Certificate certificate : lineage.isEmpty() ? own.chain() : lineage) {
+        signed.addSigner(ByteString.copyFrom(certificate.getEncoded()));
+      }
+      return signed.build();
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  private KeyChain issue(Subject subject, List<String> hosts, Duration life) {
     KeyPair keys = newKeys();
-    KeyPair signer = new KeyPair(own.certificate().getPublicKey(), own.key());
-    return new Issued(
-        keys.getPrivate(),
-        sign(Subject.of(own.certificate()), signer, subject, keys.getPublic(), hosts));
+    List<X509Certificate> chain = new ArrayList<>(lineage);
+    chain.addFirst(
+        sign(Subject.of(own.certificate()), keys(), subject, keys.getPublic(), hosts, life));
+    return new KeyChain(keys.getPrivate(), chain);
+  }
+
+  private KeyPair keys() {
+    return new KeyPair(own.certificate().getPublicKey(), own.key());
   }
 
   private static KeyPair newKeys() {
@@ -113,9 +164,14 @@ public final class Authority {
   }
 
   private static X509Certificate sign(
-      Subject issuer, KeyPair signer, Subject subject, PublicKey key, List<String> hosts) {
+      Subject issuer,
+      KeyPair signer,
+      Subject subject,
+      PublicKey key,
+      List<String> hosts,
+      Duration life) {
     boolean authority = subject.equals(issuer);
-    Instant start = Instant.now().minus(CLOCK_SLACK);
+    Instant start = startOf(Instant.now());
     try {
       var keyIds = new JcaX509ExtensionUtils();
       var builder =
@@ -123,7 +179,7 @@ public final class Authority {
                   issuer.principal(),
                   new BigInteger(127, RANDOM),
                   Date.from(start),
-                  Date.from(start.plus(authority ? AUTHORITY_LIFE : HOLDER_LIFE)),
+                  Date.from(start.plus(life)),
                   subject.principal(),
                   key)
               .addExtension(Extension.basicConstraints, true, new BasicConstraints(authority))

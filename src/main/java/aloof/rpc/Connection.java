@@ -7,10 +7,15 @@ import io.grpc.netty.shaded.io.netty.channel.EventLoopGroup;
 import io.grpc.netty.shaded.io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.grpc.netty.shaded.io.netty.channel.nio.NioIoHandler;
 import io.grpc.netty.shaded.io.netty.handler.ssl.SslHandler;
+import java.security.cert.X509Certificate;
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 
-/** What every socket gets beneath gRPC: its byte count, its peer's name and a watch for silence. */
+/**
+ * What every socket gets beneath gRPC: its byte count, its peer's name, a watch for silence, and an
+ * end as soon as either side's certificate is outdated.
+ */
 final class Connection extends ChannelInboundHandlerAdapter {
   /** All sockets of a process share a few threads, and a one-core machine has just one. */
   static final EventLoopGroup LOOPS =
@@ -28,15 +33,22 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   private final Meter meter = new Meter();
   private final Traffic traffic;
+  private final Credentials credentials;
   private volatile Caller peer = Traffic.STRANGER;
+  private Runnable unwatch = () -> {};
 
-  private Connection(Traffic traffic) {
+  /** Read before the handshake, so it is never newer than the one that the peer gets. */
+  private final KeyChain presented;
+
+  private Connection(Traffic traffic, Credentials credentials) {
     this.traffic = traffic;
+    this.credentials = credentials;
+    presented = credentials.own();
   }
 
   /** Equips a new socket, before gRPC adds its own handlers, and returns the socket's meter. */
-  static Meter equip(Channel socket, Traffic traffic) {
-    Connection connection = new Connection(traffic);
+  static Meter equip(Channel socket, Traffic traffic, Credentials credentials) {
+    Connection connection = new Connection(traffic, credentials);
     socket.pipeline().addFirst(connection.meter, new SilenceWatch(), connection);
     return connection.meter;
   }
@@ -53,14 +65,38 @@ final class Connection extends ChannelInboundHandlerAdapter {
     if (peer.equals(Traffic.STRANGER)) {
       SslHandler tls = context.pipeline().get(SslHandler.class);
       if (tls != null && tls.handshakeFuture().isSuccess()) {
-        peer = Credentials.callerOf(tls.engine().getSession());
+        watch(context, Credentials.chainOf(tls.engine().getSession()));
       }
+    }
+  }
+
+  /**
+   * Commands are checked at each call. A renewed server reconnects, so that peers see it is. The
+   * socket closes from here, beneath gRPC, which would wait for its streams to end.
+   */
+  @SuppressWarnings("FutureReturnValueIgnored") // Closing can't fail in a way that matters.
+  private void watch(ChannelHandlerContext socket, List<X509Certificate> chain) {
+    peer = Subject.of(chain.getFirst()).caller();
+
+    unwatch =
+        credentials.onChange(
+            () -> {
+              if (!presented.equals(credentials.own())
+                  || (peer.role().serves() && credentials.withdrawn(chain).isPresent())) {
+                socket.close();
+              }
+            });
+    // A resumed session skips the trust manager.
+    if (!presented.equals(credentials.own())
+        || (peer.role().serves() && credentials.refusal(chain).isPresent())) {
+      socket.close();
     }
   }
 
   @Override
   public void channelInactive(ChannelHandlerContext context) throws Exception {
     traffic.closed(meter);
+    unwatch.run();
     super.channelInactive(context);
   }
 }

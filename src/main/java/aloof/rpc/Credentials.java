@@ -1,72 +1,90 @@
 package aloof.rpc;
 
 import aloof.model.Refusal;
-import io.grpc.util.AdvancedTlsX509KeyManager;
+import aloof.proto.SignedNote;
 import java.nio.file.Path;
-import java.security.GeneralSecurityException;
-import java.security.PrivateKey;
-import java.security.Signature;
-import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSession;
-import javax.net.ssl.X509ExtendedKeyManager;
 import javax.net.ssl.X509ExtendedTrustManager;
 
-/** One holder's private key and certificate, and the authorities that it trusts. */
+/**
+ * One holder's key and certificate, and whom it trusts. Both can change while it runs, and the
+ * connections that a change outdates then close. Thread-safe.
+ */
 public final class Credentials {
-  private final PrivateKey privateKey;
-  private final X509Certificate certificate;
-  private final List<X509Certificate> authorities;
-  private final Caller self;
+  /** The certificates that a peer presented last, and when. */
+  private record Seen(List<X509Certificate> chain, Instant at) {}
 
-  Credentials(
-      PrivateKey privateKey, X509Certificate certificate, List<X509Certificate> authorities) {
-    this.privateKey = privateKey;
-    this.certificate = certificate;
-    this.authorities = List.copyOf(authorities);
-    this.self = Subject.of(certificate).caller();
+  private static final Duration SERVERS_KEPT = Duration.ofMinutes(10);
+  private static final Duration COMMANDS_KEPT = Duration.ofDays(35);
+
+  private final Caller self;
+  private final Set<Runnable> listeners = ConcurrentHashMap.newKeySet();
+  private final Map<Caller, Seen> seen = new ConcurrentHashMap<>();
+  private volatile KeyChain own;
+  private volatile Trust trust;
+
+  public Credentials(KeyChain own, List<X509Certificate> authorities) {
+    this.own = own;
+    this.trust = new Trust(authorities, List.of());
+    this.self = Subject.of(own.certificate()).caller();
   }
 
   /** Reads PEM files, and refuses a certificate that the holder's own peers would refuse. */
   public static Credentials load(Path certificate, Path key, Path authorities) {
+    Credentials loaded = loadWhateverTheDate(certificate, key, authorities);
+    outOfDate(loaded.certificate())
+        .ifPresent(
+            why -> {
+              throw new Refusal(certificate + " can't be used. " + why);
+            });
+    return loaded;
+  }
+
+  /** For a server, which outlives a clock that isn't set yet and a certificate that has expired. */
+  public static Credentials loadWhateverTheDate(Path certificate, Path key, Path authorities) {
     Credentials loaded =
-        new Credentials(
-            Pem.readKey(key),
-            Pem.readCertificates(certificate).getFirst(),
-            Pem.readCertificates(authorities));
-    try {
-      new PeerTrust(loaded.authorities, _ -> true).check(loaded.certificate);
-    } catch (CertificateException e) {
-      throw new Refusal(certificate + " can't be used: " + e.getMessage() + ".");
-    }
-    if (!loaded.keyFitsCertificate()) {
-      throw new Refusal(key + " is not the key of " + certificate + ".");
+        new Credentials(KeyChain.read(certificate, key), Pem.readCertificates(authorities));
+    if (!loaded.trust.vouchesFor(loaded.own.chain())) {
+      throw new Refusal(
+          "%s can't be used: no authority of its site in %s signed it."
+              .formatted(certificate, authorities));
     }
     return loaded;
   }
 
-  /** TLS would only show a mismatch as every peer being unreachable. */
-  private boolean keyFitsCertificate() {
-    try {
-      Signature proof = Signature.getInstance(Authority.SIGNATURE);
-      proof.initSign(privateKey);
-      byte[] signature = proof.sign();
-      proof.initVerify(certificate.getPublicKey());
-      return proof.verify(signature);
-    } catch (GeneralSecurityException e) {
-      return false;
+  /** Takes the key, the certificate and the authorities of newer credentials of the same holder. */
+  public synchronized void replaceWith(Credentials newer) {
+    if (!newer.self.equals(self)) {
+      throw new Refusal(
+          "The new certificate names %s, with the role %s. That needs a restart."
+              .formatted(newer.self.name(), newer.self.role()));
     }
+    if (!newer.own.chain().equals(own.chain())) {
+      own = newer.own;
+    }
+    trust = new Trust(newer.trust.configured(), trust.notes());
+    listeners.forEach(Runnable::run);
   }
 
-  /** Who the peer of a finished handshake is. */
-  public static Caller callerOf(SSLSession session) {
-    try {
-      return Subject.of((X509Certificate) session.getPeerCertificates()[0]).caller();
-    } catch (SSLPeerUnverifiedException e) {
-      throw new IllegalStateException(e);
+  /** Adds the notes that are new. A forged one has no effect. */
+  public synchronized void learn(List<SignedNote> notes) {
+    List<SignedNote> all =
+        Stream.concat(trust.notes().stream(), notes.stream()).distinct().toList();
+    if (all.size() != trust.notes().size()) {
+      trust = new Trust(trust.configured(), all);
+      listeners.forEach(Runnable::run);
     }
   }
 
@@ -74,22 +92,102 @@ public final class Credentials {
     return self;
   }
 
-  public PrivateKey privateKey() {
-    return privateKey;
+  public KeyChain own() {
+    return own;
   }
 
   public X509Certificate certificate() {
-    return certificate;
+    return own.certificate();
   }
 
-  public X509ExtendedKeyManager keyManager() {
-    AdvancedTlsX509KeyManager manager = new AdvancedTlsX509KeyManager();
-    manager.updateIdentityCredentials(new X509Certificate[] {certificate}, privateKey);
-    return manager;
+  public Trust trust() {
+    return trust;
+  }
+
+  /**
+   * The certificates of the peers that have called lately, or tried to with one that is out of
+   * date. Servers call all the time, and a command may be a monthly job.
+   */
+  public List<X509Certificate> seenLately() {
+    Instant now = Instant.now();
+    return seen.entrySet().stream()
+        .filter(
+            peer ->
+                peer.getValue()
+                    .at()
+                    .plus(peer.getKey().role().serves() ? SERVERS_KEPT : COMMANDS_KEPT)
+                    .isAfter(now))
+        .map(peer -> peer.getValue().chain())
+        .filter(chain -> withdrawn(chain).isEmpty())
+        .map(List::getFirst)
+        .toList();
+  }
+
+  /** Why peers refuse this holder, if they do. */
+  public Optional<String> defect() {
+    return refusal(own.chain());
+  }
+
+  /** Why a certificate isn't valid now, as a sentence. */
+  private static Optional<String> outOfDate(X509Certificate certificate) {
+    Instant now = Instant.now();
+    Instant starts = certificate.getNotBefore().toInstant();
+    Instant ends = certificate.getNotAfter().toInstant();
+    if (!now.isBefore(starts) && !now.isAfter(ends)) {
+      return Optional.empty();
+    }
+    String name = Subject.of(certificate).name();
+    return Optional.of(
+        now.isAfter(ends)
+            ? "The certificate of %s expired at %s.".formatted(name, ends)
+            : "The certificate of %s is valid only from %s. Check this machine's clock."
+                .formatted(name, starts));
+  }
+
+  /** Why a peer may not connect now. */
+  Optional<String> refusal(List<X509Certificate> chain) {
+    return withdrawn(chain).or(() -> outOfDate(chain.getFirst()));
+  }
+
+  /** Why a peer may not even stay connected. Expiry alone breaks no connection between servers. */
+  Optional<String> withdrawn(List<X509Certificate> chain) {
+    Trust now = trust;
+    if (!now.vouchesFor(chain)) {
+      return Optional.of(
+          "The authority of " + Subject.of(chain.getFirst()).name() + " is not trusted.");
+    }
+    return now.revokes(chain.getFirst())
+        ? Optional.of("The certificate of " + Subject.of(chain.getFirst()).name() + " is revoked.")
+        : Optional.empty();
+  }
+
+  void see(List<X509Certificate> chain) {
+    if (withdrawn(chain).isEmpty()) {
+      seen.put(Subject.of(chain.getFirst()).caller(), new Seen(chain, Instant.now()));
+    }
+  }
+
+  /** Calls the listener, which must not block, after each change until the result is run. */
+  Runnable onChange(Runnable listener) {
+    listeners.add(listener);
+    return () -> listeners.remove(listener);
   }
 
   /** Ends the handshake, in either direction, with every peer but the admitted. */
-  public X509ExtendedTrustManager trustManager(Predicate<Caller> admitted) {
-    return new PeerTrust(authorities, admitted);
+  X509ExtendedTrustManager trustManager(Predicate<Caller> admitted) {
+    return new PeerTrust(this, admitted);
+  }
+
+  /** The certificates of the peer of a finished handshake. */
+  static List<X509Certificate> chainOf(SSLSession session) {
+    try {
+      List<X509Certificate> chain = new ArrayList<>();
+      for (var certificate : session.getPeerCertificates()) {
+        chain.add((X509Certificate) certificate);
+      }
+      return chain;
+    } catch (SSLPeerUnverifiedException e) {
+      throw new IllegalStateException(e);
+    }
   }
 }

@@ -12,31 +12,28 @@ import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
 import io.grpc.ServerMethodDefinition;
 import io.grpc.Status;
-import io.grpc.netty.shaded.io.grpc.netty.GrpcSslContexts;
 import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
 import io.grpc.netty.shaded.io.netty.channel.Channel;
 import io.grpc.netty.shaded.io.netty.channel.ChannelHandlerContext;
 import io.grpc.netty.shaded.io.netty.channel.ChannelInboundHandlerAdapter;
 import io.grpc.netty.shaded.io.netty.channel.ChannelOption;
 import io.grpc.netty.shaded.io.netty.channel.socket.nio.NioServerSocketChannel;
-import io.grpc.netty.shaded.io.netty.handler.ssl.ClientAuth;
-import io.grpc.netty.shaded.io.netty.handler.ssl.SslContext;
-import io.grpc.netty.shaded.io.netty.handler.ssl.SslContextBuilder;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.ServerCalls;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
+import java.security.cert.X509Certificate;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +41,7 @@ import org.jspecify.annotations.Nullable;
  * bank. A coordinator also admits the banks' gateways, but only to streams.
  */
 public final class GrpcEndpoint implements Endpoint, AutoCloseable {
+  private final Credentials credentials;
   private final Caller self;
   private final String address;
   private final Server server;
@@ -51,11 +49,12 @@ public final class GrpcEndpoint implements Endpoint, AutoCloseable {
   private final Map<SocketAddress, Meter> meters = new ConcurrentHashMap<>();
 
   public GrpcEndpoint(Credentials credentials, String host, int port, Traffic traffic) {
+    this.credentials = credentials;
     self = credentials.self();
     address = host + ":" + port;
     server =
         NettyServerBuilder.forAddress(new InetSocketAddress(host, port))
-            .sslContext(tls(credentials))
+            .sslContext(new TlsContext(credentials, false, this::admits))
             .bossEventLoopGroup(Connection.LOOPS)
             .workerEventLoopGroup(Connection.LOOPS)
             .executor(Connection.CALLS)
@@ -74,22 +73,9 @@ public final class GrpcEndpoint implements Endpoint, AutoCloseable {
             .build();
   }
 
-  private static SslContext tls(Credentials credentials) {
-    Caller self = credentials.self();
-    try {
-      return GrpcSslContexts.configure(
-              SslContextBuilder.forServer(credentials.privateKey(), credentials.certificate()))
-          .protocols("TLSv1.3")
-          .clientAuth(ClientAuth.REQUIRE)
-          .trustManager(
-              credentials.trustManager(
-                  peer ->
-                      peer.bank().equals(self.bank())
-                          || (self.role() == Role.COORDINATOR && peer.role() == Role.GATEWAY)))
-          .build();
-    } catch (SSLException e) {
-      throw new UncheckedIOException(e);
-    }
+  private boolean admits(Caller peer) {
+    return peer.bank().equals(self.bank())
+        || (self.role() == Role.COORDINATOR && peer.role() == Role.GATEWAY);
   }
 
   private NioServerSocketChannel listener(Traffic traffic) {
@@ -103,7 +89,7 @@ public final class GrpcEndpoint implements Endpoint, AutoCloseable {
                   throws Exception {
                 Channel socket = (Channel) accepted;
                 SocketAddress remote = socket.remoteAddress();
-                Meter meter = Connection.equip(socket, traffic);
+                Meter meter = Connection.equip(socket, traffic, credentials);
                 meters.put(remote, meter);
                 var _ = socket.closeFuture().addListener(_ -> meters.remove(remote, meter));
                 super.channelRead(context, accepted);
@@ -173,10 +159,15 @@ public final class GrpcEndpoint implements Endpoint, AutoCloseable {
     ServerCallHandler<Q, R> guarded =
         (call, headers) -> {
           var transport = call.getAttributes();
-          Caller caller =
-              Credentials.callerOf(
+          List<X509Certificate> chain =
+              Credentials.chainOf(
                   Objects.requireNonNull(transport.get(Grpc.TRANSPORT_ATTR_SSL_SESSION)));
-          Status verdict = admit(method, type, caller, headers.get(Protocol.VERSION_HEADER));
+          Caller caller = Subject.of(chain.getFirst()).caller();
+          credentials.see(chain);
+          Status verdict =
+              distrust(caller, chain)
+                  .orElseGet(
+                      () -> admit(method, type, caller, headers.get(Protocol.VERSION_HEADER)));
           if (!verdict.isOk()) {
             call.close(verdict, new Metadata());
             return new ServerCall.Listener<>() {};
@@ -189,6 +180,13 @@ public final class GrpcEndpoint implements Endpoint, AutoCloseable {
     if (methods.putIfAbsent(Protocol.path(method), definition) != null) {
       throw new IllegalStateException("Two methods are named " + method.name());
     }
+  }
+
+  /** A command gives up at once. A server tries again, as it may be getting a new certificate. */
+  private Optional<Status> distrust(Caller caller, List<X509Certificate> chain) {
+    return caller.role().serves()
+        ? credentials.withdrawn(chain).map(Status.ABORTED::withDescription)
+        : credentials.refusal(chain).map(Status.PERMISSION_DENIED::withDescription);
   }
 
   private Status admit(

@@ -3,6 +3,7 @@ package aloof.rpc;
 import aloof.model.Unavailable;
 import com.google.common.base.Suppliers;
 import com.google.common.net.HostAndPort;
+import com.google.common.net.InetAddresses;
 import com.google.protobuf.Message;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
@@ -13,16 +14,13 @@ import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.MethodDescriptor.MethodType;
 import io.grpc.Status;
-import io.grpc.netty.shaded.io.grpc.netty.GrpcSslContexts;
 import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
 import io.grpc.netty.shaded.io.netty.channel.ChannelOption;
 import io.grpc.netty.shaded.io.netty.channel.socket.nio.NioSocketChannel;
 import io.grpc.netty.shaded.io.netty.handler.ssl.SslContext;
-import io.grpc.netty.shaded.io.netty.handler.ssl.SslContextBuilder;
 import io.grpc.stub.ClientCalls;
 import io.grpc.stub.MetadataUtils;
 import io.grpc.stub.StreamObserver;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
@@ -31,18 +29,21 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
-import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Calls over gRPC and mutual TLS. The handshake confines {@link #call} to the holder's own side and
  * {@link #open} to coordinators, so a wrong or forged address can't lead data anywhere else.
  */
 public final class GrpcNetwork implements Network, AutoCloseable {
+  private static final String DNS_NAME =
+      "(?i)(%1$s\\.)*(?=[a-z])%1$s".formatted("[a-z0-9]([a-z0-9-]{0,61}[a-z0-9])?");
   private static final long REDIAL_MILLIS = 250;
   private static final int CONNECT_TIMEOUT_MILLIS = 2500;
 
+  private final Credentials credentials;
+  private final @Nullable HttpProxy proxy;
   private final SslContext ownSide;
   private final Supplier<SslContext> coordinators;
   private final Map<String, String> routes;
@@ -52,40 +53,33 @@ public final class GrpcNetwork implements Network, AutoCloseable {
   private final Future<?> redialer;
 
   public GrpcNetwork(Credentials credentials) {
-    this(credentials, Map.of(), new Traffic());
+    this(credentials, Map.of(), null, new Traffic());
   }
 
   /**
    * Makes a network that connects only when it is used.
    *
    * @param routes for some addresses, the relay that this process dials instead
+   * @param proxy for streams to the coordinators only
    */
-  public GrpcNetwork(Credentials credentials, Map<String, String> routes, Traffic traffic) {
+  public GrpcNetwork(
+      Credentials credentials,
+      Map<String, String> routes,
+      @Nullable HttpProxy proxy,
+      Traffic traffic) {
+    this.credentials = credentials;
+    this.proxy = proxy;
     String bank = credentials.self().bank();
-    this.ownSide = tls(credentials, peer -> peer.bank().equals(bank) && serves(peer.role()));
+    this.ownSide =
+        new TlsContext(credentials, true, peer -> peer.bank().equals(bank) && peer.role().serves());
     this.coordinators =
-        Suppliers.memoize(() -> tls(credentials, peer -> peer.role() == Role.COORDINATOR));
+        Suppliers.memoize(
+            () -> new TlsContext(credentials, true, peer -> peer.role() == Role.COORDINATOR));
     this.routes = Map.copyOf(routes);
     this.traffic = traffic;
     this.redialer =
         Connection.LOOPS.scheduleWithFixedDelay(
             this::redial, REDIAL_MILLIS, REDIAL_MILLIS, TimeUnit.MILLISECONDS);
-  }
-
-  private static boolean serves(Role role) {
-    return role == Role.NODE || role == Role.GATEWAY || role == Role.COORDINATOR;
-  }
-
-  private static SslContext tls(Credentials credentials, Predicate<Caller> admitted) {
-    try {
-      return GrpcSslContexts.configure(SslContextBuilder.forClient())
-          .protocols("TLSv1.3")
-          .keyManager(credentials.privateKey(), credentials.certificate())
-          .trustManager(credentials.trustManager(admitted))
-          .build();
-    } catch (SSLException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 
   @Override
@@ -96,7 +90,8 @@ public final class GrpcNetwork implements Network, AutoCloseable {
     }
     var call =
         newCall(
-            channels.computeIfAbsent(address, _ -> dial(address, ownSide, new Meter())),
+            channels.computeIfAbsent(
+                address, _ -> dial(address, ownSide, new Meter()).proxyDetector(_ -> null).build()),
             Protocol.descriptor(method, MethodType.UNARY),
             CallOptions.DEFAULT.withDeadlineAfter(timeout));
     CompletableFuture<R> reply = new CompletableFuture<>();
@@ -126,7 +121,10 @@ public final class GrpcNetwork implements Network, AutoCloseable {
   public <Q extends Message, R extends Message> Link<Q> open(
       String address, Method<Q, R> method, Consumer<R> receiver) {
     Meter meter = new Meter();
-    ManagedChannel channel = dial(address, coordinators.get(), meter);
+    ManagedChannel channel =
+        dial(address, coordinators.get(), meter)
+            .proxyDetector(target -> proxy == null ? null : proxy.to(target))
+            .build();
     StreamLink<Q> link = new StreamLink<>(null, meter);
     links.add(link);
     // Holding the link's lock keeps an early message's answer waiting until there is a way out.
@@ -162,13 +160,12 @@ public final class GrpcNetwork implements Network, AutoCloseable {
     }
   }
 
-  private ManagedChannel dial(String address, SslContext tls, Meter meter) {
+  private NettyChannelBuilder dial(String address, SslContext tls, Meter meter) {
     HostAndPort target = HostAndPort.fromString(routes.getOrDefault(address, address));
     Metadata version = new Metadata();
     version.put(Protocol.VERSION_HEADER, Protocol.VERSION);
     return NettyChannelBuilder.forAddress(target.getHost(), target.getPort())
-        // Peers are known by their certificates, so any name will do, also for odd host names.
-        .overrideAuthority("aloof")
+        .overrideAuthority(serverName(address))
         .sslContext(tls)
         // Left to gRPC, one thread can end up with most of the connections.
         .eventLoopGroup(Connection.LOOPS.next())
@@ -177,19 +174,25 @@ public final class GrpcNetwork implements Network, AutoCloseable {
         .channelFactory(
             () -> {
               NioSocketChannel socket = new NioSocketChannel();
-              Connection.equip(socket, traffic);
+              Connection.equip(socket, traffic, credentials);
               socket.pipeline().addFirst(meter);
               return socket;
             })
         .withOption(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
-        .proxyDetector(_ -> null)
         .disableRetry()
         .disableServiceConfigLookUp()
         .idleTimeout(10, TimeUnit.MINUTES)
         .flowControlWindow(Connection.WINDOW_BYTES)
         .maxInboundMessageSize(MAX_MESSAGE_BYTES)
-        .intercept(MetadataUtils.newAttachHeadersInterceptor(version))
-        .build();
+        .intercept(MetadataUtils.newAttachHeadersInterceptor(version));
+  }
+
+  /** Peers are known by their certificates, so any name will do for a host that TLS can't name. */
+  private static String serverName(String address) {
+    String host = HostAndPort.fromString(address).getHost();
+    return InetAddresses.isInetAddress(host)
+        ? InetAddresses.toUriString(InetAddresses.forString(host))
+        : host.matches(DNS_NAME) ? host : "aloof";
   }
 
   /**

@@ -11,7 +11,9 @@ import java.security.PrivateKey;
 import java.security.cert.CertificateEncodingException;
 import java.security.cert.X509Certificate;
 import java.util.Base64;
+import java.util.Collection;
 import java.util.List;
+import java.util.stream.Collectors;
 
 /** Certificates and PKCS#8 keys as PEM text. */
 public final class Pem {
@@ -43,6 +45,10 @@ public final class Pem {
     } catch (CertificateEncodingException e) {
       throw new IllegalStateException(e);
     }
+  }
+
+  public static String of(Collection<X509Certificate> certificates) {
+    return certificates.stream().map(Pem::of).collect(Collectors.joining());
   }
 
   public static String of(PrivateKey key) {

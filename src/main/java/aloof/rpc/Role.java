@@ -12,5 +12,10 @@ public enum Role {
   AUDITOR,
   COORDINATOR,
   /** A command run for the consortium, such as starting a run. It belongs to no bank. */
-  OPERATOR
+  OPERATOR;
+
+  /** Whether the holder is a server, and not a command. */
+  public boolean serves() {
+    return this == NODE || this == GATEWAY || this == COORDINATOR;
+  }
 }

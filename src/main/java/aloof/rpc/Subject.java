@@ -32,7 +32,11 @@ public record Subject(String name, String role, String bank) {
     return new Subject(caller.name(), caller.role().name(), caller.bank());
   }
 
-  static Subject of(X509Certificate certificate) {
+  public static boolean isOurs(X509Certificate certificate) {
+    return FORM.matcher(certificate.getSubjectX500Principal().getName()).matches();
+  }
+
+  public static Subject of(X509Certificate certificate) {
     String text = certificate.getSubjectX500Principal().getName();
     Matcher parts = FORM.matcher(text);
     if (!parts.matches()) {
@@ -48,7 +52,7 @@ public record Subject(String name, String role, String bank) {
   }
 
   /** Whom this names. A bank can't name a coordinator, nor the consortium a bank's node. */
-  Caller caller() {
+  public Caller caller() {
     for (Role known : Role.values()) {
       boolean ofConsortium = known == Role.COORDINATOR || known == Role.OPERATOR;
       if (known.name().equals(role) && ofConsortium == bank.isEmpty()) {

@@ -3,6 +3,8 @@ package aloof.server;
 import aloof.model.Refusal;
 import aloof.model.Schema;
 import aloof.model.Unavailable;
+import aloof.proto.CertificateReport;
+import aloof.proto.CertificateReport.Certificate.Use;
 import aloof.proto.ClusterConfig;
 import aloof.proto.ProcessEntry;
 import aloof.rpc.Credentials;
@@ -13,25 +15,35 @@ import aloof.rpc.Traffic;
 import aloof.server.FolderPaths.KeyFiles;
 import aloof.task.Scheduler;
 import aloof.task.ThreadScheduler;
+import com.google.common.collect.Maps;
 import com.google.protobuf.Message;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Function;
 
 /** A {@code --cluster} folder: the addresses and credentials with which commands act. */
 public final class ClusterFolder implements AutoCloseable {
-  private static final Duration GATEWAY_TIMEOUT = Duration.ofSeconds(45);
+  private static final Duration MEMBER_TIMEOUT = Duration.ofSeconds(45);
+
+  /** Enough for a busy machine's first handshakes. Only a paused process takes so long. */
+  static final Duration CALL_TIMEOUT = Duration.ofSeconds(8);
 
   private final FolderPaths layout;
   private final ClusterConfig config;
   private final ThreadScheduler scheduler = new ThreadScheduler();
   private final Map<KeyFiles, GrpcNetwork> networks = new ConcurrentHashMap<>();
+
+  private final List<Credentials> loaded = new CopyOnWriteArrayList<>();
 
   private ClusterFolder(FolderPaths layout) {
     this.layout = layout;
@@ -126,38 +138,91 @@ public final class ClusterFolder implements AutoCloseable {
 
   /** Calls a bank as its auditor or, without that key, as its client, who may only read. */
   public Network auditor(String bank) {
-    return layout.auditor(bank).exist() ? network(layout.auditor(bank)) : bank(bank);
+    return layout.auditor(bank).exist() ? network(layout.auditor(bank), bank) : bank(bank);
   }
 
-  /** Asks a bank's gateways in turn. The request must be safe to repeat. */
-  public <Q extends Message, R extends Message> R askGateways(
-      String bank, Network network, Method<Q, R> method, Q request) {
+  /** Asks the members of a site's Raft group in turn. The request must be safe to repeat. */
+  public <Q extends Message, R extends Message> R askMembers(
+      String site, Network network, Method<Q, R> method, Q request) {
     Unavailable last = null;
-    for (String member : gateways(bank)) {
+    for (String member : members(site)) {
       try {
-        return scheduler.join(network.call(member, method, request, GATEWAY_TIMEOUT));
+        return scheduler.join(network.call(member, method, request, MEMBER_TIMEOUT));
       } catch (Unavailable e) {
         last = e;
       }
     }
     throw new Unavailable(
-        "No gateway of %s can answer: %s"
-            .formatted(bank, Objects.requireNonNull(last).getMessage()),
+        "No %s can answer: %s"
+            .formatted(
+                site.isEmpty() ? "coordinator" : "gateway of " + site,
+                Objects.requireNonNull(last).getMessage()),
         last);
   }
 
-  Network network(String site) {
-    return network(layout.client(site).exist() ? layout.client(site) : layout.auditor(site));
+  /** Asks processes side by side, and returns the answers of those that gave one. */
+  <Q extends Message, R extends Message> Map<ProcessEntry, R> askAll(
+      List<ProcessEntry> entries, Method<Q, R> method, Q request) {
+    return askAll(entries, this::network, method, request);
   }
 
-  private Network network(KeyFiles files) {
+  <Q extends Message, R extends Message> Map<ProcessEntry, R> askAll(
+      List<ProcessEntry> entries,
+      Function<String, Network> bySite,
+      Method<Q, R> method,
+      Q request) {
+    // Load every site's keys before any call's time starts to run.
+    Map<ProcessEntry, Network> through =
+        Maps.toMap(entries, entry -> bySite.apply(entry.getBank()));
+    Map<ProcessEntry, CompletableFuture<R>> asked = new LinkedHashMap<>();
+    through.forEach(
+        (entry, network) ->
+            asked.put(entry, network.call(entry.getAddress(), method, request, CALL_TIMEOUT)));
+    Map<ProcessEntry, R> answers = new LinkedHashMap<>();
+    asked.forEach(
+        (entry, reply) -> {
+          try {
+            answers.put(entry, scheduler.join(reply));
+          } catch (Unavailable _) {
+            // It is left out.
+          }
+        });
+    return answers;
+  }
+
+  /** The certificates of this folder's keys in use, and of the servers that they have met. */
+  List<CertificateReport.Certificate> certificates() {
+    return loaded.stream().flatMap(credentials -> Expiries.known(credentials).stream()).toList();
+  }
+
+  Network network(String site) {
+    return network(layout.client(site).exist() ? layout.client(site) : layout.auditor(site), site);
+  }
+
+  private Network network(KeyFiles files, String site) {
     return networks.computeIfAbsent(
         files,
-        _ ->
-            new GrpcNetwork(
-                Credentials.load(files.certificate(), files.key(), layout.authorities()),
-                Configs.routes(config.getRoutesList()),
-                new Traffic()));
+        _ -> {
+          Credentials credentials =
+              Credentials.load(files.certificate(), files.key(), layout.authorities());
+          loaded.add(credentials);
+          Expiries.warning(
+                  Expiries.of(Use.OWN, credentials.self().name(), credentials.certificate()))
+              .ifPresent(System.err::println);
+          return networkFor(credentials, site);
+        });
+  }
+
+  /** It asks the site for its revocations at once, and doesn't wait for members that are away. */
+  GrpcNetwork networkFor(Credentials credentials, String site) {
+    var network =
+        new GrpcNetwork(credentials, Configs.routes(config.getRoutesList()), null, new Traffic());
+    var _ = TrustKeeper.fetch(credentials, network, members(site));
+    return network;
+  }
+
+  private List<String> members(String site) {
+    return site.isEmpty() ? coordinators() : gateways(site);
   }
 
   private List<ProcessEntry> gatewayEntries(String bank) {
@@ -167,7 +232,8 @@ public final class ClusterFolder implements AutoCloseable {
         .toList();
   }
 
-  private String known(String bank) {
+  /** Refuses a bank for which this folder has no key. */
+  public String known(String bank) {
     List<String> banks = banks();
     if (!banks.contains(bank)) {
       throw new Refusal(

@@ -2,12 +2,11 @@ package aloof.server;
 
 import aloof.gateway.ConsortiumClient;
 import aloof.model.Unavailable;
+import aloof.proto.CertificateReport;
 import aloof.proto.ConsortiumOverview;
-import aloof.proto.MemberReport;
 import aloof.proto.ProcessEntry;
 import aloof.task.Scheduler;
 import com.google.common.collect.Maps;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +14,7 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 
 /**
  * How a cluster is, as far as a folder's keys can see. Members are asked one by one, so that a
@@ -23,43 +23,43 @@ import java.util.concurrent.CompletableFuture;
  * @param overview empty if no coordinator leads, or none can be reached
  * @param ledger empty without an operator's key
  * @param banks those that the folder has keys for
+ * @param certificates a warning for each certificate that has expired or soon will
  */
 public record ClusterStatus(
     Optional<ConsortiumOverview> overview,
     Optional<GroupStatus> ledger,
-    SortedMap<String, GroupStatus> banks) {
-  /** Enough for a busy machine's first handshakes. Only a paused member takes so long. */
-  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(8);
-
+    SortedMap<String, GroupStatus> banks,
+    List<String> certificates) {
   public static ClusterStatus ask(ClusterFolder cluster) {
-    Scheduler scheduler = cluster.scheduler();
     List<ProcessEntry> members =
         cluster.processes().stream()
             .filter(entry -> entry.getBank().isEmpty() || !entry.getApi().isEmpty())
             .toList();
-    // Load every site's keys before any call's time starts to run.
-    members.forEach(entry -> cluster.network(entry.getBank()));
-    var asked = members.stream().map(entry -> report(cluster, entry)).toList();
+    var reports = cluster.askAll(members, StatusService.REPORT, StatusService.NOTHING);
+    List<CertificateReport.Certificate> known = new ArrayList<>();
+    cluster
+        .askAll(List.copyOf(reports.keySet()), Expiries.REPORT, StatusService.NOTHING)
+        .values()
+        .forEach(report -> known.addAll(report.getCertificatesList()));
+    known.addAll(cluster.certificates());
+    List<String> warnings = Expiries.warnings(known);
     SortedMap<String, List<GroupStatus.Seat>> seats = new TreeMap<>();
-    for (int i = 0; i < members.size(); i++) {
+    for (ProcessEntry member : members) {
       seats
-          .computeIfAbsent(members.get(i).getBank(), _ -> new ArrayList<>())
-          .add(new GroupStatus.Seat(members.get(i).getName(), answer(scheduler, asked.get(i))));
+          .computeIfAbsent(member.getBank(), _ -> new ArrayList<>())
+          .add(new GroupStatus.Seat(member.getName(), Optional.ofNullable(reports.get(member))));
     }
     SortedMap<String, GroupStatus> banks =
         new TreeMap<>(Maps.transformValues(seats, GroupStatus::new));
     if (banks.values().stream().noneMatch(GroupStatus::answered)) {
-      throw new Unavailable("No process of the cluster in " + cluster.dir() + " can be reached.");
+      throw new Unavailable(
+          "No process of the cluster in "
+              + cluster.dir()
+              + " can be reached."
+              + warnings.stream().map(warning -> "\n" + warning).collect(Collectors.joining()));
     }
     Optional<GroupStatus> ledger = Optional.ofNullable(banks.remove(""));
-    return new ClusterStatus(overview(cluster, banks), ledger, banks);
-  }
-
-  private static CompletableFuture<MemberReport> report(
-      ClusterFolder cluster, ProcessEntry member) {
-    return cluster
-        .network(member.getBank())
-        .call(member.getAddress(), StatusService.REPORT, StatusService.NOTHING, CALL_TIMEOUT);
+    return new ClusterStatus(overview(cluster, banks), ledger, banks, warnings);
   }
 
   private static Optional<ConsortiumOverview> overview(
@@ -85,7 +85,7 @@ public record ClusterStatus(
                             leader.getAddress(),
                             StatusService.OVERVIEW,
                             StatusService.NOTHING,
-                            CALL_TIMEOUT)));
+                            ClusterFolder.CALL_TIMEOUT)));
   }
 
   private static boolean leads(ProcessEntry entry, Map<String, GroupStatus> banks) {

@@ -9,6 +9,7 @@ import com.google.protobuf.Message;
 import com.google.protobuf.TextFormat;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -55,9 +56,13 @@ public final class Configs {
 
   /** Replaces a file in one step. Only its owner may read it, as with any temporary file. */
   static void writeText(Path file, String text) {
+    writeBytes(file, text.getBytes(StandardCharsets.UTF_8));
+  }
+
+  static void writeBytes(Path file, byte[] bytes) {
     try {
       Path folder = Files.createDirectories(file.toAbsolutePath().resolveSibling(""));
-      Path draft = Files.writeString(Files.createTempFile(folder, ".new", ""), text);
+      Path draft = Files.write(Files.createTempFile(folder, ".new", ""), bytes);
       Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
     } catch (IOException e) {
       throw new UncheckedIOException("Can't write " + file, e);
@@ -76,7 +81,7 @@ public final class Configs {
     return relays;
   }
 
-  static HostAndPort address(String text) {
+  public static HostAndPort address(String text) {
     try {
       HostAndPort address = HostAndPort.fromString(text);
       if (address.hasPort() && !address.getHost().isEmpty()) {

@@ -23,6 +23,7 @@ public final class CoordinatorProcess {
             new Coordinator.Config(
                 context.self.name(), context.schema, context.config.getBanksList()),
             log,
+            context.trust.keepIn(log),
             context.endpoint,
             context.scheduler);
     context.endpoint.accept(Dialer.LINK, coordinator::accept);
@@ -34,7 +35,7 @@ public final class CoordinatorProcess {
           metrics.raft(log);
           metrics.coordinator(coordinator, context.config.getBanksList());
         });
-    context.endpoint.start();
+    context.listen();
     log.start();
     coordinator.start();
   }

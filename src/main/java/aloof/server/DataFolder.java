@@ -22,6 +22,22 @@ final class DataFolder {
 
   private DataFolder() {}
 
+  /** Whether a process runs on the folder. */
+  static boolean isClaimed(Path folder) {
+    try (var locks = Files.newDirectoryStream(folder, "*.lock")) {
+      for (Path lock : locks) {
+        try (FileChannel file = FileChannel.open(lock)) {
+          if (file.tryLock(0, Long.MAX_VALUE, true) == null) {
+            return true;
+          }
+        }
+      }
+      return false;
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
   static void claim(Path folder, String owner) {
     Path own = folder.resolve(owner + ".lock");
     try {

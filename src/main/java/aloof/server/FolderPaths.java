@@ -1,5 +1,7 @@
 package aloof.server;
 
+import aloof.rpc.Caller;
+import aloof.rpc.Role;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
@@ -78,11 +80,26 @@ public record FolderPaths(Path dir) {
     return new KeyFiles(dir.resolve("keys").resolve(bank + "-auditor"));
   }
 
+  /** Where a command looks for the key of a holder with this role and site. */
+  KeyFiles keyOf(Caller holder) {
+    return holder.role() == Role.AUDITOR ? auditor(holder.bank()) : client(holder.bank());
+  }
+
   KeyFiles authority(String site) {
     return new KeyFiles(dir.resolve("authority").resolve(site.isEmpty() ? "consortium" : site));
   }
 
-  static String clientName(String site) {
+  /** What leads from a rotated authority back to the earlier ones. */
+  Path lineage(String site) {
+    return Path.of(authority(site).stem() + ".lineage");
+  }
+
+  /** The certificates of the keys that were given out in folders of their own. */
+  Path issued(String site) {
+    return Path.of(authority(site).stem() + ".issued");
+  }
+
+  private static String clientName(String site) {
     return site.isEmpty() ? "operator" : site + "-client";
   }
 }

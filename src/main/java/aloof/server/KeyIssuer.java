@@ -5,13 +5,24 @@ import aloof.proto.ClusterConfig;
 import aloof.proto.ProcessEntry;
 import aloof.rpc.Authority;
 import aloof.rpc.Caller;
+import aloof.rpc.Credentials;
+import aloof.rpc.KeyChain;
 import aloof.rpc.Pem;
 import aloof.rpc.Role;
+import aloof.rpc.Subject;
 import aloof.server.FolderPaths.KeyFiles;
+import com.google.common.io.MoreFiles;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
@@ -19,10 +30,17 @@ import java.util.concurrent.ConcurrentHashMap;
  */
 public final class KeyIssuer {
   private final FolderPaths layout;
+  private final Duration life;
   private final Map<String, Authority> authorities = new ConcurrentHashMap<>();
 
   public KeyIssuer(FolderPaths layout) {
+    this(layout, Authority.HOLDER_LIFE);
+  }
+
+  /** Issues certificates that last this long from their start, which is a day ago. */
+  public KeyIssuer(FolderPaths layout, Duration life) {
     this.layout = layout;
+    this.life = life;
   }
 
   /** Makes a site's authority unless it exists, and returns its public certificate's file. */
@@ -33,74 +51,206 @@ public final class KeyIssuer {
     return certificateOf(site);
   }
 
+  /** Replaces the keys of the processes and clients of every site held. */
+  public List<ProcessEntry> renew() {
+    return issueAll(ClusterFolder.readConfig(layout));
+  }
+
+  /** Replaces the keys of one process, or one of the folder's own. */
+  public List<ProcessEntry> renew(String name) {
+    ClusterConfig cluster = ClusterFolder.readConfig(layout);
+    List<ProcessEntry> named =
+        held(cluster).stream().filter(entry -> entry.getName().equals(name)).toList();
+    List<Caller> clients =
+        sites(cluster).stream()
+            .flatMap(site -> clients(site).stream())
+            .filter(client -> client.name().equals(name))
+            .toList();
+    if (named.isEmpty() && clients.isEmpty()) {
+      throw new Refusal(
+          "%s holds no key of '%s'. A person's is renewed with 'aloof setup key'."
+              .formatted(layout.dir(), name));
+    }
+    named.forEach(entry -> issue(entry, cluster.getLocal()));
+    clients.forEach(client -> write(layout.keyOf(client), issue(client)));
+    return named;
+  }
+
+  /**
+   * Gives each site held a new authority. The old one signs it, so peers accept the new
+   * certificates before they have heard of it.
+   */
+  public void rotateAuthorities() {
+    List<X509Certificate> trusted = new ArrayList<>(Pem.readCertificates(layout.authorities()));
+    for (String site : sites(ClusterFolder.readConfig(layout))) {
+      Authority next = authority(site).successor();
+      Configs.writeText(layout.lineage(site), Pem.of(next.lineage()));
+      write(layout.authority(site), next.own());
+      authorities.put(site, next);
+      trusted.add(next.own().certificate());
+    }
+    Configs.writeText(layout.authorities(), Pem.of(trusted));
+  }
+
+  /** Writes a cluster's folder that holds one new key, and nothing else that is secret. */
+  public void writeKeyFolder(Caller holder, Path out) {
+    ClusterConfig cluster = ClusterFolder.readConfig(layout);
+    FolderPaths folder = new FolderPaths(out);
+    if (folder.authority(holder.bank()).exist()) {
+      throw new Refusal("A key gets a folder of its own, and " + out + " is a site's.");
+    }
+    // Logs and revocations go by names, so two holders must not share one.
+    Path record = layout.issued(holder.bank()).resolve(holder.name() + ".crt");
+    X509Certificate namesake =
+        current(holder.bank(), cluster.getProcessesList()).get(holder.name());
+    if (namesake != null
+        && !(Files.exists(record) && Subject.of(namesake).caller().equals(holder))) {
+      throw new Refusal("The name '" + holder.name() + "' is taken by a key of another kind.");
+    }
+    KeyChain issued = issue(holder);
+    Configs.writeText(record, Pem.of(issued.chain()));
+    write(folder.keyOf(holder), issued);
+    Configs.writeText(folder.authorities(), Pem.of(Pem.readCertificates(layout.authorities())));
+    Configs.write(folder.cluster(), cluster.toBuilder().setLocal(false).build());
+  }
+
+  /** The names of those who have been given a folder. */
+  public List<String> keysGivenOut() {
+    return sites(ClusterFolder.readConfig(layout)).stream()
+        .flatMap(site -> issued(site).stream())
+        .map(MoreFiles::getNameWithoutExtension)
+        .sorted()
+        .toList();
+  }
+
   Path certificateOf(String site) {
     return layout.authority(site).certificate();
   }
 
   boolean holds(String site) {
-    return Files.exists(layout.authority(site).key());
+    return layout.authority(site).exist();
   }
 
   /** Issues new certificates to the processes and the clients of every site held. */
-  public List<ProcessEntry> issueAll(ClusterConfig cluster) {
-    List<ProcessEntry> own =
-        cluster.getProcessesList().stream().filter(entry -> holds(entry.getBank())).toList();
-    if (own.isEmpty()) {
-      throw new Refusal(layout.dir() + " holds the authority of none of these machines' sites.");
-    }
+  List<ProcessEntry> issueAll(ClusterConfig cluster) {
+    List<ProcessEntry> own = held(cluster);
     own.parallelStream().forEach(entry -> issue(entry, cluster.getLocal()));
-    for (String site : own.stream().map(ProcessEntry::getBank).distinct().toList()) {
-      Role role = site.isEmpty() ? Role.OPERATOR : Role.CLIENT;
-      write(
-          layout.client(site),
-          authority(site).issue(new Caller(role, site, FolderPaths.clientName(site))));
-      if (layout.auditor(site).exist()) {
-        issue(new Caller(Role.AUDITOR, site, layout.auditor(site).name()), layout.auditor(site));
-      }
-    }
+    sites(cluster).stream()
+        .flatMap(site -> clients(site).stream())
+        .forEach(client -> write(layout.keyOf(client), issue(client)));
     return own;
   }
 
   /** Makes the folder one that may do everything, by giving it each bank's auditor's key. */
   void addAuditors(ClusterConfig cluster) {
-    cluster.getProcessesList().stream()
-        .map(ProcessEntry::getBank)
-        .distinct()
-        .filter(site -> !site.isEmpty() && holds(site) && !layout.auditor(site).exist())
-        .forEach(
-            bank ->
-                issue(
-                    new Caller(Role.AUDITOR, bank, layout.auditor(bank).name()),
-                    layout.auditor(bank)));
-  }
-
-  void issue(Caller holder, KeyFiles files) {
-    write(files, authority(holder.bank()).issue(holder));
+    for (String site : sites(cluster)) {
+      if (!site.isEmpty() && !layout.auditor(site).exist()) {
+        write(layout.auditor(site), issue(auditor(site)));
+      }
+    }
   }
 
   void issue(ProcessEntry entry, boolean local) {
     String site = entry.getBank();
     boolean gateway = !entry.getApi().isEmpty();
     Role role = site.isEmpty() ? Role.COORDINATOR : gateway ? Role.GATEWAY : Role.NODE;
-    write(
-        layout.process(entry.getName()),
-        authority(site).issue(new Caller(role, site, entry.getName())));
+    write(layout.process(entry.getName()), issue(new Caller(role, site, entry.getName())));
     if (gateway) {
-      // One certificate verifies all the pages of a local cluster.
-      List<String> hosts = List.of(Configs.address(entry.getAddress()).getHost(), "localhost");
-      write(
-          layout.https(entry.getName()),
-          authority(local ? "" : site).issueHttps(entry.getName(), hosts));
+      issueHttps(entry, local);
     }
   }
 
-  private Authority authority(String site) {
-    KeyFiles files = layout.authority(site);
-    return authorities.computeIfAbsent(site, _ -> Authority.load(files.certificate(), files.key()));
+  /** Leaves alone a certificate that the bank got elsewhere. */
+  void issueHttps(ProcessEntry entry, boolean local) {
+    KeyFiles files = layout.https(entry.getName());
+    if (!files.exist() || Subject.isOurs(Pem.readCertificates(files.certificate()).getFirst())) {
+      // One certificate verifies all the pages of a local cluster.
+      List<String> hosts = List.of(Configs.address(entry.getAddress()).getHost(), "localhost");
+      write(
+          files, authority(local ? "" : entry.getBank()).issueHttps(entry.getName(), hosts, life));
+    }
   }
 
-  private static void write(KeyFiles files, Authority.Issued issued) {
-    Configs.writeText(files.certificate(), Pem.of(issued.certificate()));
+  /** A client's credentials that exist only in this process's memory. */
+  Credentials temporaryCredentials(String site) {
+    Caller holder = new Caller(site.isEmpty() ? Role.OPERATOR : Role.CLIENT, site, "aloof-revoke");
+    return new Credentials(issue(holder), Pem.readCertificates(layout.authorities()));
+  }
+
+  /** The newest certificate that the site has given to each holder, by name. */
+  SortedMap<String, X509Certificate> current(String site, List<ProcessEntry> processes) {
+    authority(site);
+    List<Path> files = new ArrayList<>();
+    processes.stream()
+        .filter(entry -> entry.getBank().equals(site))
+        .forEach(entry -> files.add(layout.process(entry.getName()).certificate()));
+    clients(site).forEach(client -> files.add(layout.keyOf(client).certificate()));
+    files.addAll(issued(site));
+    SortedMap<String, X509Certificate> current = new TreeMap<>();
+    for (Path file : files) {
+      X509Certificate certificate = Pem.readCertificates(file).getFirst();
+      current.put(Subject.of(certificate).name(), certificate);
+    }
+    return current;
+  }
+
+  private List<Path> issued(String site) {
+    try {
+      return Files.exists(layout.issued(site))
+          ? MoreFiles.listFiles(layout.issued(site))
+          : List.of();
+    } catch (IOException e) {
+      throw new UncheckedIOException("Can't read " + layout.issued(site), e);
+    }
+  }
+
+  Authority authority(String site) {
+    if (!holds(site)) {
+      throw new Refusal(
+          "%s holds no authority of %s."
+              .formatted(
+                  layout.dir(), site.isEmpty() ? "the consortium" : "a bank '" + site + "'"));
+    }
+    KeyFiles files = layout.authority(site);
+    Path lineage = layout.lineage(site);
+    return authorities.computeIfAbsent(
+        site,
+        _ ->
+            new Authority(
+                KeyChain.read(files.certificate(), files.key()),
+                Files.exists(lineage) ? Pem.readCertificates(lineage) : List.of()));
+  }
+
+  List<ProcessEntry> held(ClusterConfig cluster) {
+    List<ProcessEntry> own =
+        cluster.getProcessesList().stream().filter(entry -> holds(entry.getBank())).toList();
+    if (own.isEmpty()) {
+      throw new Refusal(layout.dir() + " holds the authority of none of these machines' sites.");
+    }
+    return own;
+  }
+
+  private List<String> sites(ClusterConfig cluster) {
+    return held(cluster).stream().map(ProcessEntry::getBank).distinct().toList();
+  }
+
+  /** The holders of the folder's own keys. */
+  private List<Caller> clients(String site) {
+    Caller client =
+        new Caller(site.isEmpty() ? Role.OPERATOR : Role.CLIENT, site, layout.client(site).name());
+    return layout.auditor(site).exist() ? List.of(client, auditor(site)) : List.of(client);
+  }
+
+  private Caller auditor(String bank) {
+    return new Caller(Role.AUDITOR, bank, layout.auditor(bank).name());
+  }
+
+  private KeyChain issue(Caller holder) {
+    return authority(holder.bank()).issue(holder, life);
+  }
+
+  private static void write(KeyFiles files, KeyChain issued) {
+    Configs.writeText(files.certificate(), Pem.of(issued.chain()));
     Configs.writeText(files.key(), Pem.of(issued.key()));
   }
 }

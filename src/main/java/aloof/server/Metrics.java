@@ -3,8 +3,10 @@ package aloof.server;
 import aloof.coordinator.Coordinator;
 import aloof.gateway.Gateway;
 import aloof.ledger.History;
+import aloof.ledger.RunJson;
 import aloof.ledger.RunResult;
 import aloof.proto.BankHealth;
+import aloof.proto.CertificateReport.Certificate;
 import aloof.proto.MachineHealth;
 import aloof.proto.NodeReport;
 import aloof.proto.RunRecord;
@@ -33,13 +35,26 @@ final class Metrics {
     Traffic.Bytes bytes = context.traffic.total();
     counter("sent.bytes", "Bytes sent to peers and commands", bytes.sent());
     counter("received.bytes", "Bytes received from peers and commands", bytes.received());
-    gauge(
-        "certificate.expiry.timestamp.seconds",
-        "When this process's certificate expires",
-        context.certificateExpiry.getEpochSecond());
+    certificates(context.certificates());
     new JvmMemoryMetrics().bindTo(registry);
     new UptimeMetrics().bindTo(registry);
     new ProcessorMetrics().bindTo(registry);
+  }
+
+  private void certificates(List<Certificate> known) {
+    gauge(
+        "certificate.expiry.timestamp.seconds",
+        "When the first of the certificates that this process knows expires",
+        known.stream().mapToLong(Certificate::getExpires).min().orElseThrow() / 1000);
+    for (Certificate certificate : known) {
+      Gauge.builder(
+              "aloof.certificate.valid.until.timestamp.seconds",
+              () -> certificate.getExpires() / 1000)
+          .description("When each of them expires")
+          .tag("holder", certificate.getHolder())
+          .tag("use", RunJson.word(certificate.getUse()))
+          .register(registry);
+    }
   }
 
   void node(NodeReport node) {

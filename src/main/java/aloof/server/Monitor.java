@@ -1,6 +1,6 @@
 package aloof.server;
 
-import aloof.model.Refusal;
+import aloof.model.Unavailable;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
@@ -10,6 +10,8 @@ import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * A process's plain HTTP port for health checks and Prometheus. It asks for no login, so it tells
@@ -30,19 +32,32 @@ final class Monitor {
   /**
    * Answers readiness questions, also on the process's own port.
    *
-   * @param lacking why the process is not ready, if it isn't
+   * @param lackingOfParts why the process is not ready, if it isn't
    * @param parts adds the metrics of this kind of process
    */
   static void start(
-      ProcessContext context, Supplier<Optional<String>> lacking, Consumer<Metrics> parts) {
+      ProcessContext context, Supplier<Optional<String>> lackingOfParts, Consumer<Metrics> parts) {
+    // First, since it is the cause of whatever else is wrong.
+    Supplier<Optional<String>> lacking =
+        () ->
+            context
+                .credentials
+                .defect()
+                .or(
+                    () ->
+                        context
+                            .files
+                            .https(context.self.name())
+                            .filter(Expiries::expired)
+                            .flatMap(Expiries::warning))
+                .or(lackingOfParts);
     Readiness.serve(context.endpoint, lacking);
     int port = context.config.getMetricsPort();
     context.require(port >= 0 && port < 65536, "a metrics_port up to 65535, or 0 for none");
     if (port == 0) {
       return;
     }
-    String configured = context.config.getMetricsHost();
-    String host = configured.isEmpty() ? "127.0.0.1" : configured;
+    String host = context.files.metricsHost();
     System.setProperty("sun.net.httpserver.maxReqTime", "10");
     System.setProperty("jdk.httpserver.maxConnections", "32");
     try {
@@ -55,7 +70,8 @@ final class Monitor {
       server.setExecutor(Executors.newCachedThreadPool());
       server.start();
     } catch (IOException e) {
-      throw new Refusal("Can't serve metrics on %s:%d: %s.".formatted(host, port, e.getMessage()));
+      throw new Unavailable(
+          "Can't serve metrics on %s:%d: %s.".formatted(host, port, e.getMessage()));
     }
   }
 
@@ -65,7 +81,13 @@ final class Monitor {
         case "/healthz" -> send(exchange, 200, "alive\n");
         case "/readyz" -> {
           Optional<String> reason = lacking.get();
-          send(exchange, reason.isEmpty() ? 200 : 503, reason.orElse("ready") + "\n");
+          String lines =
+              Stream.concat(
+                      Stream.of(reason.orElse("ready")),
+                      Expiries.warnings(context.certificates()).stream())
+                  .distinct()
+                  .collect(Collectors.joining("\n", "", "\n"));
+          send(exchange, reason.isEmpty() ? 200 : 503, lines);
         }
         case "/metrics" -> {
           Metrics metrics = new Metrics();

@@ -17,12 +17,14 @@ import aloof.web.Gateways;
 import aloof.web.Web;
 import aloof.web.WebConfig;
 import aloof.web.WebState;
+import com.google.common.base.Suppliers;
 import com.google.common.net.HostAndPort;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,7 +53,7 @@ public final class NodeProcess {
   private void startPlain() {
     BankNode node = newNode(null);
     Monitor.start(context, () -> lacking(node), metrics -> metrics.node(node.report()));
-    context.endpoint.start();
+    context.listen();
     node.start();
   }
 
@@ -76,45 +78,69 @@ public final class NodeProcess {
           metrics.raft(log);
           metrics.gateway(gateway, node.bank().health());
         });
-    context.endpoint.start();
+    context.listen();
     log.start();
     node.start();
     gateway.start();
-    context.scheduler.start("https", () -> startWeb(state, gateway, node, gateways));
+    context.scheduler.start(
+        "https", () -> serveWeb(Suppliers.memoize(() -> newWeb(state, gateway, node, gateways))));
   }
 
-  /** A member that can't serve its pages still stores, votes and searches. */
-  private void startWeb(WebState state, Gateway gateway, BankNode node, Gateways gateways) {
-    try {
-      Web.start(
-          new WebConfig(
-              config.getListenHost(),
-              config.getHttps().getPort(),
-              context.path(config.getHttps().getCertificate()),
-              context.path(config.getHttps().getKey()),
-              new WebConfig.Identity(
-                  context.path(config.getCertificate()),
-                  context.path(config.getKey()),
-                  context.path(config.getAuthorities())),
-              ProcessContext.addresses(config.getMembersList()),
-              context.data.resolve("uploads"),
-              context.data.resolve("views"),
-              Optional.of(config.getHttps()).filter(HttpsConfig::hasOidc).map(HttpsConfig::getOidc),
-              context::path),
-          state,
-          gateway,
-          node.bank(),
-          new BankClient(
-              ProcessContext.addresses(config.getMembersList()),
-              context.network,
-              context.scheduler),
-          gateways,
-          context.scheduler);
-      webLacks = Optional.empty();
-    } catch (RuntimeException e) {
-      webLacks = Optional.of("Its HTTPS server can't start: " + e.getMessage());
-      throw e;
+  /**
+   * A member that can't serve its pages still stores, votes and searches. It keeps trying, as its
+   * port may be busy or its files half copied, and takes up a new certificate.
+   */
+  private void serveWeb(Supplier<Web> web) {
+    var keyFiles =
+        new WatchedFiles(
+            context.path(config.getHttps().getCertificate()),
+            context.path(config.getHttps().getKey()));
+    Optional<String> failure = Optional.empty();
+    while (true) {
+      try {
+        if (webLacks.isPresent()) {
+          web.get().listen();
+          webLacks = Optional.empty();
+        } else if (keyFiles.changed()) {
+          web.get().reloadCertificate();
+        }
+      } catch (RuntimeException e) {
+        String what = webLacks.isPresent() ? "start" : "take the new certificate";
+        Optional<String> reason =
+            Optional.of("Its HTTPS server can't " + what + ": " + e.getMessage());
+        if (!reason.equals(failure)) {
+          System.getLogger("aloof.server").log(System.Logger.Level.WARNING, reason.get(), e);
+        }
+        failure = reason;
+        webLacks = webLacks.flatMap(_ -> reason);
+      }
+      context.scheduler.sleep(ProcessContext.RELOAD);
     }
+  }
+
+  private Web newWeb(WebState state, Gateway gateway, BankNode node, Gateways gateways) {
+    return Web.create(
+        new WebConfig(
+            config.getListenHost(),
+            config.getHttps().getPort(),
+            context.path(config.getHttps().getCertificate()),
+            context.path(config.getHttps().getKey()),
+            new WebConfig.Identity(
+                context.path(config.getCertificate()),
+                context.path(config.getKey()),
+                context.path(config.getAuthorities())),
+            ProcessContext.addresses(config.getMembersList()),
+            context.data.resolve("uploads"),
+            context.data.resolve("views"),
+            Optional.of(config.getHttps()).filter(HttpsConfig::hasOidc).map(HttpsConfig::getOidc),
+            context::path),
+        state,
+        gateway,
+        node.bank(),
+        new BankClient(
+            ProcessContext.addresses(config.getMembersList()), context.network, context.scheduler),
+        gateways,
+        context.scheduler);
   }
 
   private Gateways newGateways() {
@@ -169,6 +195,7 @@ public final class NodeProcess {
         context.network,
         context.endpoint,
         context.scheduler,
+        context.trust.keepIn(log),
         config.getRecordTraffic().isEmpty()
             ? _ -> {}
             : new TrafficRecord(context.path(config.getRecordTraffic())));

@@ -2,6 +2,7 @@ package aloof.server;
 
 import aloof.model.Refusal;
 import aloof.model.Schema;
+import aloof.proto.CertificateReport;
 import aloof.proto.PeerAddress;
 import aloof.proto.ProcessConfig;
 import aloof.raft.Member;
@@ -14,23 +15,33 @@ import aloof.rpc.GrpcNetwork;
 import aloof.rpc.Role;
 import aloof.rpc.Traffic;
 import aloof.task.ThreadScheduler;
+import java.lang.System.Logger.Level;
 import java.nio.file.Path;
-import java.time.Instant;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What nodes and coordinators have in common: a config, an identity, a folder and sockets. */
 final class ProcessContext {
+  private static final System.Logger LOG = System.getLogger("aloof.server");
+
+  /** How often files are looked at, and how long a start waits for the site's revocations. */
+  static final Duration RELOAD = Duration.ofSeconds(2);
+
   final ProcessConfig config;
   final Caller self;
   final Schema schema;
   final Path data;
-  final Instant certificateExpiry;
+  final ProcessFiles files;
+  final Credentials credentials;
+  final TrustKeeper trust;
   final Traffic traffic = new Traffic();
   final ThreadScheduler scheduler = new ThreadScheduler();
   final GrpcNetwork network;
   final GrpcEndpoint endpoint;
-  private final Path configFile;
+  private final CompletableFuture<?> revocationsFetched;
 
   /**
    * Reads a config and claims the data folder. Nothing listens yet.
@@ -39,40 +50,81 @@ final class ProcessContext {
    * @param roles the roles that the certificate may name
    */
   ProcessContext(Path configFile, @Nullable Path dataOverride, List<Role> roles) {
-    this.configFile = configFile.toAbsolutePath();
-    config = Configs.read(configFile, ProcessConfig.getDefaultInstance());
-    Credentials credentials =
-        Credentials.load(
-            path(config.getCertificate()), path(config.getKey()), path(config.getAuthorities()));
+    files = ProcessFiles.read(configFile);
+    config = files.config();
+    WatchedFiles keyFiles = files.watchCredentials();
+    credentials = files.credentials();
     self = credentials.self();
-    certificateExpiry = credentials.certificate().getNotAfter().toInstant();
     if (!roles.contains(self.role())) {
       throw new Refusal(
           "%s is the config of a %s, not a %s.".formatted(configFile, self.role(), roles.get(0)));
     }
     require(!config.getListenHost().isEmpty(), "a listen_host");
-    require(dataOverride != null || !config.getData().isEmpty(), "a data folder");
+
     require(config.getMembersCount() > 0, "members");
     require(
         config.getSchema().getNamesCount() == config.getSchema().getScalesCount(),
         "one scale for each feature");
     schema = Schema.from(config.getSchema());
     int port = Configs.address(config.getAddress()).getPort();
-    data = dataOverride == null ? path(config.getData()) : dataOverride.toAbsolutePath();
+    data = files.data(dataOverride);
     DataFolder.claim(data, self.name());
-    network = new GrpcNetwork(credentials, Configs.routes(config.getRoutesList()), traffic);
+    network = files.network(credentials, traffic);
     endpoint = new GrpcEndpoint(credentials, config.getListenHost(), port, traffic);
     scheduler.start("heap", () -> HeapTrimmer.trimForever(scheduler));
+    trust =
+        new TrustKeeper(
+            credentials,
+            data.resolve("revocations"),
+            addresses(config.getMembersList()),
+            network,
+            endpoint);
+    revocationsFetched = trust.catchUp();
+    endpoint.serve(
+        Expiries.REPORT,
+        (_, _) ->
+            CertificateReport.newBuilder()
+                .addAllCertificates(certificates())
+                .setNow(System.currentTimeMillis())
+                .build());
+    scheduler.start("trust", () -> keepTrustCurrent(keyFiles));
   }
 
-  void require(boolean present, String what) {
-    if (!present) {
-      throw new Refusal(configFile + " needs " + what + ".");
+  /** Opens the process's port, but not to a key that was revoked while it was down. */
+  void listen() {
+    scheduler.await(revocationsFetched, RELOAD);
+    credentials.defect().ifPresent(why -> LOG.log(Level.WARNING, why));
+    endpoint.start();
+  }
+
+  /** Its own, its authorities' and its peers'. */
+  List<CertificateReport.Certificate> certificates() {
+    return Stream.concat(Expiries.known(credentials).stream(), files.https(self.name()).stream())
+        .toList();
+  }
+
+  private void keepTrustCurrent(WatchedFiles keyFiles) {
+    while (true) {
+      scheduler.sleep(RELOAD);
+      try {
+        trust.step();
+        if (keyFiles.changed()) {
+          credentials.replaceWith(files.credentials());
+          LOG.log(Level.INFO, "Reloaded its certificate and its authorities.");
+        }
+      } catch (Refusal e) {
+        // The files may be half copied.
+        LOG.log(Level.WARNING, "Goes on with the certificate that it has: " + e.getMessage());
+      }
     }
   }
 
+  void require(boolean present, String what) {
+    files.require(present, what);
+  }
+
   Path path(String configured) {
-    return configFile.resolveSibling(configured).normalize();
+    return files.path(configured);
   }
 
   static List<String> addresses(List<PeerAddress> peers) {

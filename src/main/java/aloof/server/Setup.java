@@ -7,9 +7,7 @@ import aloof.proto.PeerAddress;
 import aloof.proto.ProcessConfig;
 import aloof.proto.ProcessEntry;
 import aloof.rpc.Authority;
-import aloof.rpc.Caller;
 import aloof.rpc.Pem;
-import aloof.rpc.Role;
 import aloof.server.ConsortiumPlan.Machine;
 import aloof.server.FolderPaths.KeyFiles;
 import aloof.web.Tokens;
@@ -19,11 +17,13 @@ import java.nio.file.Path;
 import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Writes a cluster's folder: a config for each process, and what commands need to reach them. */
 public final class Setup {
@@ -39,6 +39,9 @@ public final class Setup {
 
   /** Sets up every site in one folder, which then holds everyone's keys. That is for trials. */
   public List<ProcessEntry> writeAllSites(ConsortiumPlan plan) {
+    if (Files.exists(layout.cluster())) {
+      throw new Refusal(layout.dir() + " is already set up.");
+    }
     ClusterConfig cluster = describe(plan);
     plan.machines().stream().map(Machine::bank).distinct().forEach(keys::createAuthority);
     keys.addAuditors(cluster);
@@ -46,11 +49,15 @@ public final class Setup {
   }
 
   /**
-   * Sets up the sites whose authorities are in the folder, and returns their processes.
+   * Sets up the sites whose authorities are in the folder, and returns their processes. When it is
+   * repeated, it brings the folder up to date and keeps its keys and its token.
    *
    * @param trusted the certificates of the other sites' authorities
    */
   public List<ProcessEntry> write(ConsortiumPlan plan, List<Path> trusted) {
+    if (Files.exists(layout.cluster())) {
+      return update(plan, trusted);
+    }
     ClusterConfig cluster = describe(plan);
     List<String> banks = writeAuthorities(plan, trusted);
     Map<String, ProcessConfig> shared = new HashMap<>();
@@ -60,9 +67,7 @@ public final class Setup {
           shared
               .computeIfAbsent(entry.getBank(), site -> siteConfig(site, plan, cluster, banks))
               .toBuilder();
-      if (plan.recordTraffic() && !entry.getApi().isEmpty()) {
-        config.setRecordTraffic("../traffic/" + entry.getName() + ".log");
-      }
+      recordTraffic(plan, entry, config);
       writeConfig(entry, config);
     }
     // Last, because it marks the folder as complete.
@@ -78,50 +83,120 @@ public final class Setup {
       throw new Refusal(layout.dir() + " holds no authority of a bank '" + machine.bank() + "'.");
     }
     ProcessEntry entry = append(cluster, machine, false);
-    keys.issue(entry, cluster.getLocal());
-    ProcessConfig first =
-        Configs.read(layout.config(peers.getFirst().getName()), ProcessConfig.getDefaultInstance());
-    writeConfig(entry, first.toBuilder().clearRecordTraffic());
+    writeJoiner(entry, cluster.build());
     Configs.write(layout.cluster(), cluster.build());
     return entry;
   }
 
-  /** Writes a cluster's folder that holds one new key and nothing else that is secret. */
-  public void writeKeyFolder(Caller holder, Path out) {
-    ClusterConfig cluster = ClusterFolder.readConfig(layout);
-    FolderPaths folder = new FolderPaths(out);
-    if (!keys.holds(holder.bank())) {
-      throw new Refusal(
-          layout.dir()
-              + " holds no authority of "
-              + (holder.bank().isEmpty() ? "the consortium." : "a bank '" + holder.bank() + "'."));
-    }
-    if (folder.authority(holder.bank()).exist()) {
-      throw new Refusal("A key gets a folder of its own, and " + out + " is a site's.");
-    }
-    keys.issue(
-        holder,
-        holder.role() == Role.AUDITOR
-            ? folder.auditor(holder.bank())
-            : folder.client(holder.bank()));
-    Configs.writeText(
-        folder.authorities(),
-        Pem.readCertificates(layout.authorities()).stream()
-            .map(Pem::of)
-            .collect(Collectors.joining()));
-    Configs.write(folder.cluster(), cluster.toBuilder().setLocal(false).build());
+  /** Makes the gateways of the folder's banks dial out through an HTTP CONNECT proxy. */
+  public void useProxy(HostAndPort proxy) {
+    keys.held(ClusterFolder.readConfig(layout)).stream()
+        .filter(entry -> !entry.getApi().isEmpty())
+        .forEach(
+            gateway ->
+                Configs.write(
+                    layout.config(gateway.getName()),
+                    config(gateway.getName()).toBuilder().setProxy(proxy.toString()).build()));
   }
 
-  /** Replaces the keys and certificates of all processes and clients. The authorities stay. */
-  public List<ProcessEntry> renew() {
-    return keys.issueAll(ClusterFolder.readConfig(layout));
+  /** Machines keep their names and roles, and take their addresses from the plan in its order. */
+  private List<ProcessEntry> update(ConsortiumPlan plan, List<Path> trusted) {
+    ClusterConfig before = ClusterFolder.readConfig(layout);
+    ClusterConfig cluster = moved(before, plan);
+    List<String> banks = writeAuthorities(plan, trusted);
+    for (ProcessEntry entry : keys.held(cluster)) {
+      if (!Files.exists(layout.config(entry.getName()))) {
+        writeJoiner(entry, cluster);
+        continue;
+      }
+      ProcessConfig old = config(entry.getName());
+      ProcessConfig.Builder config = old.toBuilder().setSchema(cluster.getSchema());
+      Stream.of(
+              config.getMembersBuilderList(),
+              config.getFoundersBuilderList(),
+              config.getCoordinatorsBuilderList())
+          .flatMap(List::stream)
+          .forEach(
+              peer ->
+                  cluster.getProcessesList().stream()
+                      .filter(named -> named.getName().equals(peer.getName()))
+                      .forEach(named -> peer.setAddress(named.getAddress())));
+      if (entry.getBank().isEmpty()) {
+        banks.stream().filter(bank -> !old.getBanksList().contains(bank)).forEach(config::addBanks);
+      }
+      if (!entry.getApi().isEmpty()) {
+        plan.disclosureCap().ifPresent(config::setDisclosureCap);
+        recordTraffic(plan, entry, config);
+        if (!entry.getAddress().equals(old.getAddress())) {
+          keys.issueHttps(entry, cluster.getLocal());
+        }
+      }
+      if (!entry.getAddress().equals(old.getAddress())) {
+        place(entry, config);
+      }
+      // Writing would drop the comments in it.
+      if (!config.build().equals(old)) {
+        Configs.write(layout.config(entry.getName()), config.build());
+      }
+    }
+    Configs.write(layout.cluster(), cluster);
+    return keys.held(cluster);
+  }
+
+  /** The machines that the plan lacks stay, and its further ones are added. */
+  private static ClusterConfig moved(ClusterConfig before, ConsortiumPlan plan) {
+    Map<String, ProcessEntry> planned = new LinkedHashMap<>();
+    describe(plan).getProcessesList().forEach(entry -> planned.put(entry.getName(), entry));
+    var cluster = before.toBuilder().clearProcesses().setSchema(plan.schema().toMessage());
+    for (ProcessEntry entry : before.getProcessesList()) {
+      append(
+          cluster,
+          machine(Objects.requireNonNullElse(planned.remove(entry.getName()), entry)),
+          !entry.getApi().isEmpty());
+    }
+    for (ProcessEntry entry : planned.values()) {
+      if (entry.getBank().isEmpty() || peers(before, entry.getBank()).isEmpty()) {
+        throw new Refusal(
+            entry.getName() + " can't be added: only a bank that is set up here can grow.");
+      }
+      append(cluster, machine(entry), false);
+    }
+    return cluster.build();
+  }
+
+  private void writeJoiner(ProcessEntry entry, ClusterConfig cluster) {
+    keys.issue(entry, cluster.getLocal());
+    writeConfig(
+        entry,
+        config(peers(cluster, entry.getBank()).getFirst().getName()).toBuilder()
+            .clearRecordTraffic());
+  }
+
+  private ProcessConfig config(String name) {
+    return Configs.read(layout.config(name), ProcessConfig.getDefaultInstance());
+  }
+
+  private static void recordTraffic(
+      ConsortiumPlan plan, ProcessEntry entry, ProcessConfig.Builder config) {
+    if (plan.recordTraffic() && !entry.getApi().isEmpty()) {
+      config.setRecordTraffic("../traffic/" + entry.getName() + ".log");
+    }
+  }
+
+  private static Machine machine(ProcessEntry entry) {
+    HostAndPort address = Configs.address(entry.getAddress());
+    return new Machine(entry.getBank(), address.getHost(), address.getPort());
+  }
+
+  private static void place(ProcessEntry entry, ProcessConfig.Builder config) {
+    config.setAddress(entry.getAddress()).setMetricsPort(machine(entry).metricsPort());
+    if (!entry.getApi().isEmpty()) {
+      config.getHttpsBuilder().setPort(machine(entry).httpsPort());
+    }
   }
 
   /** Names the plan's processes, or refuses the plan. */
-  private ClusterConfig describe(ConsortiumPlan plan) {
-    if (Files.exists(layout.cluster())) {
-      throw new Refusal(layout.dir() + " is already set up.");
-    }
+  private static ClusterConfig describe(ConsortiumPlan plan) {
     long coordinators = plan.machines().stream().filter(each -> each.bank().isEmpty()).count();
     if (coordinators != 1 && coordinators != 3) {
       throw new Refusal("List 3 coordinators (or 1 for a trial), not " + coordinators + ".");
@@ -161,7 +236,10 @@ public final class Setup {
     return entry.build();
   }
 
-  /** Writes the list of trusted authorities and returns the banks among them. */
+  /**
+   * Writes the list of trusted authorities and returns the banks among them. One that is given
+   * replaces those listed for its site, and the other sites' stay.
+   */
   private List<String> writeAuthorities(ConsortiumPlan plan, List<Path> trusted) {
     List<Path> files = new ArrayList<>();
     plan.machines().stream()
@@ -172,15 +250,22 @@ public final class Setup {
     files.addAll(trusted);
     Set<X509Certificate> all = new LinkedHashSet<>();
     files.forEach(file -> all.addAll(Pem.readCertificates(file)));
-    List<String> sites = all.stream().map(Authority::bankOf).sorted().toList();
-    if (Set.copyOf(sites).size() < sites.size()) {
+    List<String> given = all.stream().map(Authority::bankOf).toList();
+    if (Set.copyOf(given).size() < given.size()) {
       throw new Refusal("Two different authorities speak for the same site.");
     }
+    if (Files.exists(layout.cluster())) {
+      Pem.readCertificates(layout.authorities()).stream()
+          .filter(
+              listed ->
+                  keys.holds(Authority.bankOf(listed)) || !given.contains(Authority.bankOf(listed)))
+          .forEach(all::add);
+    }
+    List<String> sites = all.stream().map(Authority::bankOf).distinct().sorted().toList();
     if (!sites.contains("") || sites.size() < 2) {
       throw new Refusal("The consortium's authority and at least one bank's must be known.");
     }
-    Configs.writeText(
-        layout.authorities(), all.stream().map(Pem::of).collect(Collectors.joining()));
+    Configs.writeText(layout.authorities(), Pem.of(all));
     return sites.subList(1, sites.size());
   }
 
@@ -209,22 +294,18 @@ public final class Setup {
   }
 
   private void writeConfig(ProcessEntry entry, ProcessConfig.Builder config) {
-    HostAndPort address = Configs.address(entry.getAddress());
-    Machine machine = new Machine(entry.getBank(), address.getHost(), address.getPort());
+    place(entry, config);
     KeyFiles own = layout.process(entry.getName());
     config
         .setCertificate(own.certificate().getFileName().toString())
         .setKey(own.key().getFileName().toString())
-        .setAddress(entry.getAddress())
-        .setData("../data/" + entry.getName())
-        .setMetricsPort(machine.metricsPort());
+        .setData("../data/" + entry.getName());
     if (entry.getApi().isEmpty()) {
-      config.clearHttps().clearDisclosureCap().clearCoordinators();
+      config.clearHttps().clearDisclosureCap().clearCoordinators().clearProxy().clearProxyLogin();
     } else {
       KeyFiles https = layout.https(entry.getName());
       config
           .getHttpsBuilder()
-          .setPort(machine.httpsPort())
           .setCertificate(https.certificate().getFileName().toString())
           .setKey(https.key().getFileName().toString());
     }

@@ -1,6 +1,7 @@
 package aloof.web;
 
 import aloof.gateway.Gateway;
+import aloof.model.Unavailable;
 import aloof.storage.catalog.Bank;
 import aloof.storage.load.BankClient;
 import aloof.task.Scheduler;
@@ -12,18 +13,24 @@ import io.helidon.webserver.http.HttpRouting;
 import io.helidon.webserver.http1.Http1Config;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A member's HTTPS server: the API and the pages, answered from its own bank's state. */
-public final class Web implements AutoCloseable {
-  private final WebServer server;
+public final class Web {
+  private final HttpRouting.Builder routing;
+  private @Nullable WebServer server;
 
-  private Web(WebServer server) {
-    this.server = server;
+  private final WebConfig config;
+
+  private Web(WebConfig config, HttpRouting.Builder routing) {
+    this.config = config;
+    this.routing = routing;
   }
 
   /** Loads the HTTP and JSON classes, which takes about a second: call it once the node is up. */
-  public static Web start(
+  public static Web create(
       WebConfig config,
       WebState state,
       Gateway gateway,
@@ -58,12 +65,17 @@ public final class Web implements AutoCloseable {
     HttpRouting.Builder routing = HttpRouting.builder().addFilter(new UnreadBodies());
     new Dispatcher(authenticator).mount(routes, routing);
     Pages.mount(() -> OpenApi.describe(routes), routing);
-    return new Web(
+    return new Web(config, routing);
+  }
+
+  /** Opens its port. After a failure it may be called again. */
+  public void listen() {
+    WebServer started =
         WebServer.builder()
             .host(config.host())
             .port(config.port())
             .tls(tls(config))
-            .routing(routing)
+            .routing(routing.copy())
             .addProtocol(
                 Http1Config.builder()
                     .maxPrologueLength(HttpLimits.REQUEST_LINE_BYTES)
@@ -75,7 +87,17 @@ public final class Web implements AutoCloseable {
             .connectionOptions(socket -> socket.tcpNoDelay(true))
             .shutdownHook(false)
             .build()
-            .start());
+            .start();
+    if (!started.isRunning()) {
+      // Helidon only logs why.
+      throw new Unavailable("it can't listen on port " + config.port() + ".");
+    }
+    server = started;
+  }
+
+  /** Reads the certificate and the key again, for the connections that follow. */
+  public void reloadCertificate() {
+    Objects.requireNonNull(server).reloadTls(tls(config));
   }
 
   private static Tls tls(WebConfig config) {
@@ -91,10 +113,5 @@ public final class Web implements AutoCloseable {
         .privateKeyCertChain(keys)
         .enabledProtocols(List.of("TLSv1.3", "TLSv1.2"))
         .build();
-  }
-
-  @Override
-  public void close() {
-    server.stop();
   }
 }

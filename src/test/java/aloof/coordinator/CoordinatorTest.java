@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import aloof.gateway.ConsortiumClient;
 import aloof.gateway.HeldLink;
+import aloof.gateway.TrustLog;
 import aloof.ledger.RunResult;
 import aloof.model.Schema;
 import aloof.model.Unavailable;
@@ -88,7 +89,8 @@ class CoordinatorTest {
     SimProcess process = sim.process("coordinator");
     var config = new Coordinator.Config("coordinator", SCHEMA, List.of("a", "b"));
     var port = network.attach(process, "coordinator:1", new Caller(Role.COORDINATOR, "", "c"));
-    coordinator = new Coordinator(config, new MemoryLog(), port, process);
+    var log = new MemoryLog();
+    coordinator = new Coordinator(config, log, new TrustLog(log, _ -> true), port, process);
     coordinator.start();
     operator =
         new ConsortiumClient(

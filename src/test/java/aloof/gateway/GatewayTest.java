@@ -97,6 +97,7 @@ class GatewayTest {
             port,
             port,
             process,
+            new TrustLog(log, _ -> true),
             _ -> {});
     node.start();
     gateway.start();

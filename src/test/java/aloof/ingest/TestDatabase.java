@@ -9,6 +9,7 @@ import aloof.ingest.sql.SqlTable;
 import aloof.ingest.table.ReadOptions;
 import aloof.model.Schema;
 import aloof.rpc.Authority;
+import aloof.rpc.KeyChain;
 import aloof.rpc.Pem;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -39,7 +40,7 @@ abstract class TestDatabase {
       port = socket.getLocalPort();
     }
     Authority issuer = Authority.create("bank-01");
-    Authority.Issued server = issuer.issueHttps("database", List.of("localhost"));
+    KeyChain server = issuer.issueHttps("database", List.of("localhost"), Authority.HOLDER_LIFE);
     authority = Files.writeString(dir.resolve("ca.pem"), Pem.of(issuer.own().certificate()));
     Files.writeString(dir.resolve("server.crt"), Pem.of(server.certificate()));
     Path key = Files.writeString(dir.resolve("server.key"), Pem.of(server.key()));

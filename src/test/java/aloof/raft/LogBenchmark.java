@@ -76,7 +76,7 @@ final class LogBenchmark {
     for (String name : List.of("a", "b", "c")) {
       Credentials credentials = authority.credentials(new Caller(Role.GATEWAY, "bank", name));
       GrpcEndpoint endpoint = new GrpcEndpoint(credentials, "127.0.0.1", 0, traffic);
-      GrpcNetwork network = new GrpcNetwork(credentials, Map.of(), traffic);
+      GrpcNetwork network = new GrpcNetwork(credentials, Map.of(), null, traffic);
       closer.register(endpoint::close);
       closer.register(network::close);
       endpoint.start();

@@ -10,6 +10,7 @@ import aloof.model.Unavailable;
 import aloof.task.ThreadScheduler;
 import aloof.testing.Eventually;
 import aloof.testing.Relay;
+import aloof.testing.TestKeys;
 import com.google.protobuf.StringValue;
 import io.grpc.CallOptions;
 import io.grpc.Grpc;
@@ -176,13 +177,14 @@ class WireTest {
 
   /** A plain gRPC client that believes any member and claims the given version. */
   private static String rawCall(Credentials credentials, String address, String version) {
+
     Metadata headers = new Metadata();
     headers.put(Protocol.VERSION_HEADER, version);
     ManagedChannel channel =
         Grpc.newChannelBuilder(
                 address,
                 TlsChannelCredentials.newBuilder()
-                    .keyManager(credentials.keyManager())
+                    .keyManager(TestKeys.of(credentials))
                     .trustManager(credentials.trustManager(_ -> true))
                     .build())
             .intercept(MetadataUtils.newAttachHeadersInterceptor(headers))
@@ -245,7 +247,7 @@ class WireTest {
     Relay relay = keep(new Relay(coordinatorPort()));
     Traffic dialed = new Traffic();
     Credentials gateway = holder(north, Role.GATEWAY, "north");
-    var network = keep(new GrpcNetwork(gateway, Map.of("hub:1", relay.address()), dialed));
+    var network = keep(new GrpcNetwork(gateway, Map.of("hub:1", relay.address()), null, dialed));
     List<StringValue> echoed = new CopyOnWriteArrayList<>();
     Link<StringValue> link = network.open("hub:1", STREAM, echoed::add);
     var sent = IntStream.range(0, 500).mapToObj(i -> StringValue.of("m" + i)).toList();

@@ -4,10 +4,11 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import aloof.server.ConsortiumPlan.Machine;
 import aloof.testing.Aloof;
+import aloof.testing.Eventually;
+import com.google.common.collect.ObjectArrays;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -56,15 +57,20 @@ class DeploymentTest {
     Aloof.run("setup", "site", dir, "--hosts", file, "--features", 1, "--trust", trusted).ok();
   }
 
-  /** Copies a machine's files afresh, and starts or restarts it. */
-  private void start(String site, String name) throws IOException {
+  private Path copy(String site, String name, String pattern) throws IOException {
     Path etc = Files.createDirectories(temp.resolve("machines").resolve(name));
     Path configs = temp.resolve(site).resolve("config");
-    try (var files = Files.newDirectoryStream(configs, "{" + name + ".*,authorities.pem}")) {
+    try (var files = Files.newDirectoryStream(configs, pattern)) {
       for (Path file : files) {
         Files.write(etc.resolve(file.getFileName()), Files.readAllBytes(file));
       }
     }
+    return etc;
+  }
+
+  /** Copies a machine's files afresh, and starts or restarts it. */
+  private void start(String site, String name) throws IOException {
+    Path etc = copy(site, name, "{" + name + ".*,authorities.pem}");
     if (machines.containsKey(name)) {
       machines.get(name).destroyForcibly().onExit().join();
     }
@@ -76,6 +82,21 @@ class DeploymentTest {
             .redirectErrorStream(true)
             .redirectOutput(ProcessBuilder.Redirect.appendTo(etc.resolve("log").toFile()))
             .start());
+  }
+
+  /**
+   * Replaces a site's authority and all its keys. No process restarts, and no other site is told.
+   */
+  private void renew(String site, List<String> names, Object... options) throws IOException {
+    Aloof.run("setup", "renew", temp.resolve(site), "--authority").ok();
+    for (String name : names) {
+      copy(site, name, name + ".*{crt,key}");
+    }
+    Object[] revoke = {"revoke", "--cluster", temp.resolve(site), "--superseded"};
+    Eventually.holds(
+        "the revocation",
+        () -> Aloof.run(ObjectArrays.concat(revoke, options, Object.class)).exit() == 0);
+    await(site);
   }
 
   private void await(String site) {
@@ -120,22 +141,20 @@ class DeploymentTest {
     Aloof.run("run", "--cluster", north).exits(2);
 
     Aloof.run("setup", "add", north, "--bank", "north", "--host", places.next().address()).ok();
-    Aloof.run("setup", "renew", north).ok();
+
     start("north", "north-node-02");
     await("north");
-    start("north", "north-node-01");
-    await("north");
+    renew("north", List.of("north-node-01", "north-node-02"), "--bank", "north");
 
     Path west = authority("west", "--bank", "west");
     setUp("west", hubHosts + host("west"), consortium);
     start("west", "west-node-01");
-    FolderPaths hub = new FolderPaths(temp.resolve("hub"));
-    Files.writeString(hub.authorities(), Files.readString(west), StandardOpenOption.APPEND);
+    setUp("hub", hubHosts, west);
     for (String name : COORDINATORS) {
-      Files.writeString(hub.config(name), "banks: \"west\"\n", StandardOpenOption.APPEND);
       start("hub", name);
       await("hub");
     }
+    renew("hub", COORDINATORS);
     await("west");
     load("west", 60, 101);
     assertEquals("north/0 west/100", topTwo());

@@ -1,17 +1,12 @@
 package aloof.server;
 
+import static aloof.server.Monitors.get;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import aloof.proto.ProcessConfig;
 import aloof.testing.Eventually;
 import aloof.testing.TestCluster;
-import java.io.IOException;
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -69,17 +64,5 @@ final class OperationsTest {
 
   private static JsonNode bank(TestCluster cluster) {
     return status(cluster).at("/banks/0");
-  }
-
-  private static HttpResponse<String> get(TestCluster cluster, String process, String path)
-      throws IOException, InterruptedException {
-    int port =
-        Configs.read(cluster.local().layout().config(process), ProcessConfig.getDefaultInstance())
-            .getMetricsPort();
-    try (HttpClient client = HttpClient.newHttpClient()) {
-      return client.send(
-          HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + path)).build(),
-          HttpResponse.BodyHandlers.ofString());
-    }
   }
 }

@@ -9,14 +9,18 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import aloof.model.Refusal;
 import aloof.model.Schema;
 import aloof.proto.ProcessConfig;
+import aloof.rpc.Authority;
 import aloof.rpc.Caller;
 import aloof.rpc.Credentials;
+import aloof.rpc.Pem;
 import aloof.rpc.Role;
 import aloof.server.ConsortiumPlan.Machine;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
@@ -129,11 +133,81 @@ class SetupTest {
     FolderPaths layout = trial();
     Credentials old = credentials(layout, "north-node-01");
     String authorities = Files.readString(layout.authorities());
-    new Setup(layout.dir()).renew();
+    new KeyIssuer(layout).renew();
     Credentials renewed = credentials(layout, "north-node-01");
     assertEquals(old.self(), renewed.self());
     assertNotEquals(old.certificate().getPublicKey(), renewed.certificate().getPublicKey());
     assertEquals(authorities, Files.readString(layout.authorities()));
+  }
+
+  @Test
+  void settingUpASiteAgainKeepsItsKeysAndEditsAndTakesUpWhatChanged() throws IOException {
+    Path consortium = new KeyIssuer(new FolderPaths(temp.resolve("hub"))).createAuthority("");
+    FolderPaths north = new FolderPaths(temp.resolve("north"));
+    new KeyIssuer(north).createAuthority("north");
+    Setup setup = new Setup(north.dir());
+    setup.write(plan(HOSTS), List.of(consortium));
+    setup.add(new Machine("north", "n5", 7400));
+    Files.writeString(
+        north.config("north-node-02"),
+        "# Ours.\nmetrics_host: \"::\"\n",
+        StandardOpenOption.APPEND);
+    List<Path> kept =
+        List.of(
+            north.token("north"),
+            north.process("north-node-01").key(),
+            north.authorities(),
+            north.config("north-node-02"),
+            north.cluster());
+    List<String> before = read(kept);
+    assertEquals(5, setup.write(plan(HOSTS), List.of()).size());
+    assertEquals(before, read(kept));
+
+    setup.write(
+        plan(HOSTS.replace("n1 ", "m1:8000 ") + "n5 north\nn6 north\n"), List.of(consortium));
+    assertEquals(before.subList(0, 2), read(kept.subList(0, 2)));
+    ProcessConfig second = config(north, "north-node-02");
+    assertEquals(
+        List.of("::", "m1:8000"),
+        List.of(second.getMetricsHost(), second.getMembers(0).getAddress()));
+    assertEquals(8002, config(north, "north-node-01").getHttps().getPort());
+    assertTrue(
+        Pem.readCertificates(north.https("north-node-01").certificate())
+            .getFirst()
+            .toString()
+            .contains("DNSName: m1"));
+    assertEquals(second.getFoundersList(), config(north, "north-node-06").getFoundersList());
+    assertEquals(4, second.getFoundersCount());
+  }
+
+  @Test
+  void aBankThatJoinedLaterStaysTrustedThroughRenewalsAndRepeats() throws IOException {
+    FolderPaths hub = new FolderPaths(temp.resolve("hub"));
+    new KeyIssuer(hub).createAuthority("");
+    for (String bank : List.of("north", "west")) {
+      new Setup(hub.dir())
+          .write(
+              plan(HOSTS),
+              List.of(new KeyIssuer(new FolderPaths(temp.resolve(bank))).createAuthority(bank)));
+    }
+    new KeyIssuer(hub).rotateAuthorities();
+    new KeyIssuer(hub).renew();
+    new Setup(hub.dir()).write(plan(HOSTS), List.of());
+    assertEquals(
+        List.of("", "", "north", "west"),
+        credentials(hub, "coordinator-1").trust().authorities().stream()
+            .map(Authority::bankOf)
+            .sorted()
+            .toList());
+    assertEquals(List.of("north", "west"), config(hub, "coordinator-3").getBanksList());
+  }
+
+  private static List<String> read(List<Path> files) throws IOException {
+    List<String> texts = new ArrayList<>();
+    for (Path file : files) {
+      texts.add(Files.readString(file));
+    }
+    return texts;
   }
 
   @Test

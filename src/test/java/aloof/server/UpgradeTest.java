@@ -163,6 +163,6 @@ class UpgradeTest {
       authorities.append(Files.readString(new KeyIssuer(layout).createAuthority(site)));
     }
     Files.writeString(layout.authorities(), authorities);
-    new Setup(layout.dir()).renew();
+    new KeyIssuer(layout).renew();
   }
 }

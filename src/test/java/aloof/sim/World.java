@@ -3,6 +3,7 @@ package aloof.sim;
 import aloof.coordinator.Coordinator;
 import aloof.gateway.ConsortiumClient;
 import aloof.gateway.Gateway;
+import aloof.gateway.TrustLog;
 import aloof.ledger.History;
 import aloof.node.BankNode;
 import aloof.proto.FromBank;
@@ -114,6 +115,7 @@ final class World {
                 port,
                 port,
                 process,
+                new TrustLog(log, _ -> true),
                 crossing -> {
                   if (crossing.hasSent()) {
                     taps.forEach(tap -> tap.leaving(this, crossing.getSent()));
@@ -202,6 +204,7 @@ final class World {
             new Coordinator.Config(
                 host.name, plan.schema(), sites.stream().map(s -> s.name).toList()),
             log,
+            new TrustLog(log, _ -> true),
             network.attach(host.process(), host.address(), identity),
             host.process());
     coordinatorAt.put(host.name, coordinator);

@@ -2,6 +2,7 @@ package aloof.web;
 
 import aloof.rpc.Credentials;
 import aloof.testing.TestCluster;
+import aloof.testing.TestKeys;
 import com.google.common.net.HostAndPort;
 import java.io.IOException;
 import java.net.SocketException;
@@ -53,7 +54,7 @@ final class Sockets {
     TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
     trust.init(trusted);
     SSLContext context = SSLContext.getInstance("TLS");
-    context.init(new KeyManager[] {credentials.keyManager()}, trust.getTrustManagers(), null);
+    context.init(new KeyManager[] {TestKeys.of(credentials)}, trust.getTrustManagers(), null);
     return context;
   }
 

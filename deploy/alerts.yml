@@ -1,0 +1,51 @@
+# Prometheus rules for one site. See docs/operations.md.
+# A process that is down reports nothing, so an absent metric raises an alert too.
+groups:
+  # At a bank.
+  - name: aloof-bank
+    rules:
+      - alert: AloofBankDown
+        expr: (max(aloof_bank_ready) or vector(0)) == 0
+        for: 1m
+        annotations:
+          summary: The bank can't load or run, or none of its gateways answers.
+      - alert: AloofBankAtRisk
+        expr: (max(aloof_bank_survivable) or vector(0)) == 0
+        for: 5m
+        annotations:
+          summary: One more lost machine would stop the bank.
+      - alert: AloofBankAway
+        expr: (max(aloof_bank_linked) or vector(0)) == 0
+        for: 1m
+        annotations:
+          summary: The bank has no link to the coordinators, so runs wait for it.
+  # At the consortium.
+  - name: aloof-consortium
+    rules:
+      - alert: AloofNoCoordinatorLeads
+        expr: absent(aloof_bank_reachable)
+        for: 1m
+        annotations:
+          summary: No coordinator leads, so nothing can run.
+      - alert: AloofBankUnreachable
+        expr: max by (bank) (aloof_bank_reachable) == 0
+        for: 5m
+        annotations:
+          summary: "{{ $labels.bank }} has no link."
+  # At every site.
+  - name: aloof
+    rules:
+      - alert: AloofProcessGone
+        expr: max_over_time(aloof_ready[1d]) unless aloof_ready
+        for: 5m
+        annotations:
+          summary: "{{ $labels.instance }} doesn't answer."
+      - alert: AloofNoList
+        expr: time() - (max(aloof_list_timestamp_seconds) or vector(0)) > 26 * 3600
+        for: 5m
+        annotations:
+          summary: Last night gave no list.
+      - alert: AloofCertificateExpires
+        expr: max by (holder, use) (aloof_certificate_valid_until_timestamp_seconds) - time() < 30 * 86400
+        annotations:
+          summary: "Renew the certificate of {{ $labels.holder }}."

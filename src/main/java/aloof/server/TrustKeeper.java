@@ -1,0 +1,148 @@
+package aloof.server;
+
+import aloof.gateway.TrustLog;
+import aloof.model.Refusal;
+import aloof.proto.SignedNote;
+import aloof.proto.SignedNotes;
+import aloof.proto.TrustRequest;
+import aloof.raft.ReplicatedLog;
+import aloof.rpc.Credentials;
+import aloof.rpc.Endpoint;
+import aloof.rpc.Method;
+import aloof.rpc.Network;
+import aloof.rpc.Role;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.System.Logger.Level;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a process's revocations current. The site's Raft group holds them: its members read their
+ * own copy, and other nodes ask the members. Each process also keeps them in a file, so that they
+ * hold from the moment that it starts again.
+ */
+final class TrustKeeper {
+  static final Method<TrustRequest, SignedNotes> EXCHANGE =
+      new Method<>(
+          "server.trust",
+          TrustRequest.getDefaultInstance(),
+          SignedNotes.getDefaultInstance(),
+          Set.of(Role.values()));
+  private static final System.Logger LOG = System.getLogger("aloof.server");
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(10);
+
+  private final Credentials credentials;
+  private final Path file;
+  private final List<String> members;
+  private final Network network;
+  private volatile @Nullable TrustLog log;
+  private int turn;
+  private int saved;
+
+  TrustKeeper(
+      Credentials credentials,
+      Path file,
+      List<String> members,
+      Network network,
+      Endpoint endpoint) {
+    this.credentials = credentials;
+    this.file = file;
+    this.members = members;
+    this.network = network;
+    if (Files.exists(file)) {
+      try {
+        credentials.learn(
+            SignedNotes.parseFrom(Files.readAllBytes(file)).getNotesList().stream()
+                .filter(credentials.trust()::accepts)
+                .toList());
+      } catch (IOException e) {
+        LOG.log(Level.WARNING, file + " is damaged. The site's Raft group has the revocations.");
+      }
+    }
+    endpoint.serve(EXCHANGE, (_, request) -> answer(request));
+  }
+
+  /** Asks these members for the notes that the credentials lack. It never fails. */
+  static CompletableFuture<?> fetch(
+      Credentials credentials, Network network, List<String> members) {
+    var request = TrustRequest.newBuilder().setKnown(digest(credentials.trust().notes())).build();
+    return CompletableFuture.allOf(
+        members.stream()
+            .map(
+                member ->
+                    network
+                        .call(member, EXCHANGE, request, CALL_TIMEOUT)
+                        .thenAccept(reply -> credentials.learn(reply.getNotesList()))
+                        .exceptionally(_ -> null))
+            .toArray(CompletableFuture<?>[]::new));
+  }
+
+  /** Makes this process a member that holds the notes in its log. */
+  TrustLog keepIn(ReplicatedLog raft) {
+    TrustLog joined = new TrustLog(raft, note -> credentials.trust().accepts(note));
+    log = joined;
+    return joined;
+  }
+
+  /** For a process that has just started, and may have missed some. */
+  CompletableFuture<?> catchUp() {
+    return fetch(credentials, network, members);
+  }
+
+  /** Doesn't wait for any peer. */
+  void step() {
+    TrustLog own = log;
+    if (own != null) {
+      credentials.learn(own.notes());
+    } else {
+      turn = (turn + 1) % members.size();
+      var _ = fetch(credentials, network, List.of(members.get(turn)));
+    }
+    save();
+  }
+
+  private SignedNotes answer(TrustRequest request) {
+    List<SignedNote> offered = request.getNotesList();
+    if (!offered.stream().allMatch(credentials.trust()::accepts)) {
+      throw new Refusal(
+          "%s doesn't trust the authority that signed this.".formatted(credentials.self().name()));
+    }
+    TrustLog own = log;
+    if (own != null) {
+      own.add(offered);
+      credentials.learn(own.notes());
+    }
+    credentials.learn(offered);
+    save();
+    List<SignedNote> all = credentials.trust().notes();
+    return SignedNotes.newBuilder()
+        .addAllNotes(digest(all) == request.getKnown() ? List.of() : all)
+        .build();
+  }
+
+  /** The same in every order and every process, and 0 for none. */
+  private static int digest(List<SignedNote> notes) {
+    return notes.stream()
+        .mapToInt(note -> Arrays.hashCode(note.getSignature().toByteArray()))
+        .sum();
+  }
+
+  private synchronized void save() {
+    List<SignedNote> notes = credentials.trust().notes();
+    if (notes.size() != saved) {
+      try {
+        Configs.writeBytes(file, SignedNotes.newBuilder().addAllNotes(notes).build().toByteArray());
+        saved = notes.size();
+      } catch (UncheckedIOException e) {
+        LOG.log(Level.WARNING, e.getMessage());
+      }
+    }
+  }
+}

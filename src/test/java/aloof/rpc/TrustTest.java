@@ -1,0 +1,232 @@
+package aloof.rpc;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import aloof.model.Refusal;
+import aloof.model.Unavailable;
+import aloof.proto.Revocation;
+import aloof.proto.SignedNote;
+import aloof.proto.TrustNote;
+import aloof.task.ThreadScheduler;
+import aloof.testing.ConnectProxy;
+import aloof.testing.Eventually;
+import com.google.common.net.HostAndPort;
+import com.google.protobuf.StringValue;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** Certificates that change while connections are open. */
+class TrustTest {
+  private static final StringValue TEXT = StringValue.getDefaultInstance();
+  private static final Method<StringValue, StringValue> ECHO =
+      new Method<>("echo", TEXT, TEXT, Set.of(Role.values()));
+  private static final Method<StringValue, StringValue> STREAM =
+      new Method<>("stream", TEXT, TEXT, Set.of(Role.GATEWAY));
+  private static final Caller NODE = new Caller(Role.NODE, "north", "node");
+  private static final Caller GATEWAY = new Caller(Role.GATEWAY, "north", "gateway");
+  private static final Caller ANN = new Caller(Role.CLIENT, "north", "ann");
+  private static final Caller HUB = new Caller(Role.COORDINATOR, "", "hub");
+  private static final TrustNote SOLE = TrustNote.newBuilder().setSoleAuthority(true).build();
+
+  private final Authority consortium = Authority.create("");
+  private final Authority north = Authority.create("north");
+  private final ThreadScheduler scheduler = new ThreadScheduler();
+  private final List<AutoCloseable> opened = new ArrayList<>(List.of(scheduler));
+
+  @AfterEach
+  void closeAll() throws Exception {
+    for (AutoCloseable each : opened) {
+      each.close();
+    }
+  }
+
+  private <T extends AutoCloseable> T keep(T resource) {
+    opened.add(resource);
+    return resource;
+  }
+
+  /** It trusts only the first two authorities, whoever issued it. */
+  private Credentials holder(Authority issuer, Caller who, Duration life) {
+    return new Credentials(
+        issuer.issue(who, life),
+        List.of(consortium.own().certificate(), north.own().certificate()));
+  }
+
+  private Credentials holder(Authority issuer, Caller who) {
+    return holder(issuer, who, Authority.HOLDER_LIFE);
+  }
+
+  private int serve(Credentials credentials) {
+    GrpcEndpoint endpoint = keep(new GrpcEndpoint(credentials, "127.0.0.1", 0, new Traffic()));
+    endpoint.serve(ECHO, (_, request) -> request);
+    endpoint.accept(STREAM, link -> link::send);
+    endpoint.start();
+    return endpoint.port();
+  }
+
+  private void call(Network network, int port) {
+    scheduler.join(network.call("127.0.0.1:" + port, ECHO, TEXT, Duration.ofMinutes(1)));
+  }
+
+  private boolean reaches(Network network, int port) {
+    try {
+      call(network, port);
+      return true;
+    } catch (Unavailable e) {
+      return false;
+    }
+  }
+
+  /** A link that has carried a message, or has closed. */
+  private Link<StringValue> open(GrpcNetwork network, String address) {
+    var echoed = new CompletableFuture<StringValue>();
+    Link<StringValue> link = network.open(address, STREAM, echoed::complete);
+    link.send(TEXT);
+    scheduler.join(CompletableFuture.anyOf(echoed, link.closed()));
+    return link;
+  }
+
+  private static SignedNote revoke(Authority signer, Credentials holder) {
+    return signer.sign(
+        TrustNote.newBuilder()
+            .addRevoked(
+                Revocation.newBuilder()
+                    .setName(holder.self().name())
+                    .setSerial(Authority.serialOf(holder.certificate())))
+            .build());
+  }
+
+  @Test
+  void aRevokedKeyIsRefusedOnItsOpenConnectionAndItsNamesakeIsNot() {
+    Credentials node = holder(north, NODE);
+    int port = serve(node);
+    Credentials stolen = holder(north, ANN);
+    Network thief = keep(new GrpcNetwork(stolen));
+    call(thief, port);
+    node.learn(List.of(revoke(north, stolen)));
+    for (Network network : List.of(thief, keep(new GrpcNetwork(stolen)))) {
+      assertEquals(
+          "The certificate of ann is revoked.",
+          assertThrows(Refusal.class, () -> call(network, port)).getMessage());
+    }
+    call(keep(new GrpcNetwork(holder(north, ANN))), port);
+  }
+
+  @Test
+  void eitherEndCutsALinkToARevokedServer() {
+    for (boolean gatewayRevoked : List.of(true, false)) {
+      Credentials hub = holder(consortium, HUB);
+      Credentials gateway = holder(north, GATEWAY);
+      String address = "127.0.0.1:" + serve(hub);
+      GrpcNetwork network = keep(new GrpcNetwork(gateway));
+      Link<StringValue> link = open(network, address);
+      assertFalse(link.closed().isDone());
+      if (gatewayRevoked) {
+        hub.learn(List.of(revoke(north, gateway)));
+      } else {
+        gateway.learn(List.of(revoke(consortium, hub)));
+      }
+      Eventually.holds("the link's end", link.closed()::isDone);
+      assertTrue(open(network, address).closed().isDone());
+    }
+  }
+
+  @Test
+  void onlyTheSitesOwnAuthorityCanRevoke() {
+    Credentials node = holder(north, NODE);
+    Authority loaderAsAuthority = new Authority(north.issue(ANN, Authority.HOLDER_LIFE), List.of());
+    SignedNote altered =
+        north.sign(TrustNote.getDefaultInstance()).toBuilder()
+            .setNote(revoke(north, node).getNote())
+            .build();
+    List<SignedNote> forged =
+        List.of(
+            revoke(Authority.create("north"), node),
+            revoke(loaderAsAuthority, node),
+            altered,
+            SignedNote.getDefaultInstance());
+    assertTrue(forged.stream().noneMatch(node.trust()::accepts));
+    node.learn(forged);
+    node.learn(List.of(revoke(consortium, node)));
+    assertEquals(Optional.empty(), node.defect());
+    node.learn(List.of(revoke(north, node)));
+    assertEquals(Optional.of("The certificate of node is revoked."), node.defect());
+  }
+
+  @Test
+  void aRotatedAuthorityIsAcceptedUnannouncedAndThenRetiresTheOldOnes() {
+    Authority second = north.successor();
+    Authority third = second.successor();
+    Credentials node = holder(third, NODE);
+    int port = serve(node);
+    List<GrpcNetwork> peers =
+        List.of(north, second, third).stream()
+            .map(issuer -> keep(new GrpcNetwork(holder(issuer, GATEWAY))))
+            .toList();
+    peers.forEach(peer -> call(peer, port));
+
+    // Whoever has the first authority's key can't bring it back, nor name another heir.
+    node.learn(List.of(third.sign(SOLE), north.sign(SOLE), north.successor().sign(SOLE)));
+    assertEquals(
+        List.of(false, false, true), peers.stream().map(peer -> reaches(peer, port)).toList());
+  }
+
+  @Test
+  void anExpiredCertificateIsNamedAndARenewedOneTakesOverWithoutARestart() {
+    Credentials node = holder(north, NODE, Duration.ofHours(23));
+    int port = serve(node);
+    Credentials ann = holder(north, ANN);
+    Network network = keep(new GrpcNetwork(ann));
+    String reason = assertThrows(Unavailable.class, () -> call(network, port)).getMessage();
+    assertTrue(reason.contains("The certificate of node expired at"), reason);
+
+    for (int renewal = 0; renewal < 2; renewal++) {
+      node.replaceWith(holder(north, NODE));
+      Eventually.holds(
+          "the new certificate",
+          () -> reaches(network, port) && ann.seenLately().equals(List.of(node.certificate())));
+    }
+    Network late = keep(new GrpcNetwork(holder(north, ANN, Duration.ofHours(23))));
+    assertTrue(
+        assertThrows(Refusal.class, () -> call(late, port))
+            .getMessage()
+            .startsWith("The certificate of ann expired at"));
+    assertThrows(Refusal.class, () -> node.replaceWith(holder(north, GATEWAY)));
+  }
+
+  @Test
+  void theLinkGoesThroughAProxyThatWantsALoginAndAServerName() throws IOException {
+    int port = serve(holder(consortium, HUB));
+    ConnectProxy proxy = keep(new ConnectProxy(Map.of("hub.test:7400", port, "hub:7400", port)));
+    var login =
+        new HttpProxy(
+            HostAndPort.fromString(proxy.address()), ConnectProxy.USER, ConnectProxy.PASSWORD);
+    GrpcNetwork network =
+        keep(new GrpcNetwork(holder(north, GATEWAY), Map.of(), login, new Traffic()));
+    assertEquals("", open(network, "hub.test:7400").closeReason());
+    assertEquals("", open(network, "hub:7400").closeReason());
+    call(network, serve(holder(north, NODE)));
+    assertEquals(List.of("hub.test:7400", "hub:7400"), proxy.tunnels);
+
+    var stranger =
+        keep(
+            new GrpcNetwork(
+                holder(north, GATEWAY),
+                Map.of(),
+                new HttpProxy(login.address(), null, null),
+                new Traffic()));
+    String reason = open(stranger, "hub.test:7400").closeReason();
+    assertTrue(reason.contains("407"), reason);
+  }
+}

@@ -1,0 +1,18 @@
+package aloof.testing;
+
+import aloof.rpc.Credentials;
+import io.grpc.util.AdvancedTlsX509KeyManager;
+import java.security.cert.X509Certificate;
+import javax.net.ssl.KeyManager;
+
+/** Lets a client that isn't ours present a holder's certificate. */
+public final class TestKeys {
+  private TestKeys() {}
+
+  public static KeyManager of(Credentials credentials) {
+    var keys = new AdvancedTlsX509KeyManager();
+    keys.updateIdentityCredentials(
+        credentials.own().chain().toArray(X509Certificate[]::new), credentials.own().key());
+    return keys;
+  }
+}
