@@ -5,6 +5,7 @@ import static aloof.kernel.Kernel.GROUP;
 
 import aloof.model.Score;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -20,7 +21,8 @@ import java.util.stream.IntStream;
  *       the rounded offsets are within r + 2u (2 |p - o| + r) of each other.
  *   <li>Their computed square takes d + 2 roundings. Allowing 2 (d + 8) u also covers the 2u r
  *       above, and all float64 roundings.
- *   <li>Underflow, in either width, is worth less than 2^-60 of distance.
+ *   <li>Offsets are scaled by a power of two, the unit, which changes none of this. Underflow is
+ *       worth less than 2^-60 of a scaled distance in float32, and 2^-532 of a defining one.
  *   <li>A limit under 2^100 keeps both offsets and their square finite. Past it every pair is
  *       measured.
  * </ol>
@@ -45,6 +47,9 @@ public final class FilteredPoints {
   private final List<double[]> points = new ArrayList<>();
   private final List<float[]> tiles = new ArrayList<>();
 
+  /** Brings the first point that isn't zero near 1, if it is tiny. Until then it is 0. */
+  private double unit;
+
   public int size() {
     return points.size();
   }
@@ -57,9 +62,17 @@ public final class FilteredPoints {
     }
     points.add(point);
     double[] origin = points.get(points.size() - 1 - row);
+    if (unit == 0) {
+      double largest = Arrays.stream(point).map(Math::abs).max().orElseThrow();
+      unit =
+          largest == 0
+              ? 0
+              : largest > 0x1p-30 ? 1 : Math.scalb(1.0, Math.min(540, -Math.getExponent(largest)));
+    }
     float[] tile = tiles.getLast();
     for (int f = 0; f < point.length; f++) {
-      tile[(row / WIDTH * point.length + f) * WIDTH + row % WIDTH] = (float) (point[f] - origin[f]);
+      tile[(row / WIDTH * point.length + f) * WIDTH + row % WIDTH] =
+          (float) ((point[f] - origin[f]) * unit);
     }
   }
 
@@ -95,15 +108,17 @@ public final class FilteredPoints {
   }
 
   /** Writes a query's offset, and returns a float32 square that all its points are under. */
-  private static float place(Query query, double[] origin, float[] rows, int at) {
+  private float place(Query query, double[] origin, float[] rows, int at) {
     double[] point = query.point();
+    double scale = unit == 0 ? 1 : unit;
     double norm = 0;
     for (int f = 0; f < point.length; f++) {
-      double offset = point[f] - origin[f];
+      double offset = (point[f] - origin[f]) * scale;
       rows[at + f] = (float) offset;
       norm += offset * offset;
     }
-    double reach = Math.sqrt(query.limit()) + 0x1p-22 * Math.sqrt(norm) + 0x1p-60;
+    double reach =
+        (Math.sqrt(query.limit()) + 0x1p-532) * scale + 0x1p-22 * Math.sqrt(norm) + 0x1p-60;
     return Math.nextUp((float) (reach * reach * (1 + (point.length + 8) * 0x1p-23)));
   }
 

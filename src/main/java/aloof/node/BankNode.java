@@ -66,6 +66,7 @@ public final class BankNode {
   private final CatalogCache follower;
   private final NodeHoldings holdings;
   private final Repairer repairer;
+  private final Indexer indexer;
   private final @Nullable ReplicatedLog log;
   private final @Nullable Bank bank;
   private final List<Chore> chores = new ArrayList<>();
@@ -103,7 +104,7 @@ public final class BankNode {
     var feed =
         new IndexFeed(
             name, config.schema(), store, slices, follower, copies, holdings, pace, scheduler);
-    var indexer = new Indexer(indexDisk, memory, feed, scheduler);
+    indexer = new Indexer(indexDisk, memory, feed, scheduler);
     var solver = new NodeSolver(config.schema(), holdings, indexer.store(), scheduler);
 
     new RecordService(config.schema(), holdings).serve(endpoint);
@@ -165,9 +166,9 @@ public final class BankNode {
     return repairer.report();
   }
 
-  /** Whether the node is serving a run, or has just done so. */
-  public boolean inRun() {
-    return pace.inRun();
+  /** Blocks until the node has warmed up on its own records, or a run has come first. */
+  public void warmUp() {
+    indexer.warmUp(config.schema().scales(), this::sample);
   }
 
   /** See {@link PieceStore#sample}. */

@@ -1,13 +1,11 @@
 package aloof.server;
 
-import static aloof.task.ThreadScheduler.usedBytes;
-
 import aloof.task.Scheduler;
 import java.time.Duration;
 
 /**
  * Keeps the heap near its live size. Left alone, a collector grows its old generation far before it
- * collects there, and dead indexes would push the pieces out of the page cache.
+ * collects there, and the garbage of loads and runs would push the index out of the page cache.
  */
 final class HeapTrimmer {
   private static final Duration PAUSE = Duration.ofMillis(100);
@@ -27,5 +25,10 @@ final class HeapTrimmer {
         live = usedBytes();
       }
     }
+  }
+
+  /** Garbage included. */
+  private static long usedBytes() {
+    return Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
   }
 }

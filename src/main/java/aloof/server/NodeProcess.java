@@ -176,7 +176,7 @@ public final class NodeProcess {
             context.network,
             context.endpoint,
             context.scheduler);
-    context.scheduler.start("warm up", () -> WarmUp.once(node, context.schema, context.scheduler));
+    context.scheduler.start("warm-up", node::warmUp);
     return node;
   }
 

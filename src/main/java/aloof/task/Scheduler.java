@@ -37,9 +37,6 @@ public interface Scheduler {
   /** How many tasks {@link #parallel} runs at once. */
   int cores();
 
-  /** Says that about this many long-lived bytes have just become garbage. */
-  default void released(long bytes) {}
-
   default void sleep(Duration time) {
     await(new CompletableFuture<Void>(), time);
   }

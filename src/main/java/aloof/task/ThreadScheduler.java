@@ -22,7 +22,6 @@ import java.util.function.IntConsumer;
  */
 public final class ThreadScheduler implements Scheduler, AutoCloseable {
   private static final System.Logger LOG = System.getLogger("aloof.task");
-  private static final long WORTH_COLLECTING_BYTES = 128 << 20;
 
   /**
    * Each kind of parallel task runs this long on one thread first. Until it is compiled, vector
@@ -134,24 +133,6 @@ public final class ThreadScheduler implements Scheduler, AutoCloseable {
     }
     shift.work();
     join(shift.over);
-  }
-
-  /** A collection is at its cheapest now: later it would have to move what replaces the garbage. */
-  @Override
-  public void released(long bytes) {
-    long goal = usedBytes() - bytes * 3 / 4;
-    // G1 counts what its pause has just copied as live, and one such object can hold all the
-    // garbage. None is copied more than twice.
-    for (int tries = 0;
-        bytes >= WORTH_COLLECTING_BYTES && tries < 3 && usedBytes() > goal;
-        tries++) {
-      System.gc();
-    }
-  }
-
-  /** Of the heap, garbage included. */
-  public static long usedBytes() {
-    return Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
   }
 
   @Override

@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -52,6 +53,26 @@ class LauncherTest {
                 .formatted(flag))
         .join()
         .ok();
+  }
+
+  /** The JVM silently ignores a compiler flag for a class that has been renamed. */
+  @Test
+  void theClassesAndPackagesThatCompilerFlagsNameExist() {
+    String script =
+        """
+        mkdir -p jdk/bin
+        echo 'JAVA_VERSION="25"' > jdk/release
+        ln -s /bin/echo jdk/bin/java
+        JAVA_HOME=$PWD/jdk bash "$BUILD/aloof" node
+        """;
+    List<String> named =
+        Pattern.compile(",(aloof[\\w.]+?)(\\.\\*)?::")
+            .matcher(shell(script).join().ok().out())
+            .results()
+            .map(name -> name.group(1).replace('.', '/') + (name.group(2) == null ? ".java" : ""))
+            .toList();
+    assertTrue(named.contains("aloof/kernel"), named::toString);
+    named.forEach(name -> assertTrue(Files.exists(Path.of("src/main/java", name)), name));
   }
 
   @Test

@@ -15,14 +15,14 @@ import org.junit.jupiter.api.io.TempDir;
 @Tag("long")
 class WarmUpTest {
   @Test
-  void aNodeWithEnoughRecordsRehearsesAndDisclosesNothing(@TempDir Path folder) {
+  void aNodeWithEnoughRecordsWarmsUpAndDisclosesNothing(@TempDir Path folder) {
     try (TestCluster cluster = TestCluster.start(folder, 1, 1)) {
       var before = cluster.run("disclosures", "--bank", "bank-01", "--json").ok().json();
       cluster
           .run("ingest", "--bank=bank-01", "--generate=cards", "--records=450000", "--banks=1")
           .ok();
       Path log = cluster.local().layout().log("bank-01-node-01");
-      Eventually.holds("a rehearsal", () -> read(log).contains("Rehearsed a run"));
+      Eventually.holds("a warm-up", () -> read(log).contains("Warmed up"));
       assertEquals(before, cluster.run("disclosures", "--bank", "bank-01", "--json").ok().json());
       assertEquals("1", cluster.run("run", "--json").ok().json().path("run").asString());
     }

@@ -53,7 +53,6 @@ class ThreadSchedulerTest {
     assertTrue(finished.get());
   }
 
-  /** This is how a rehearsal ends. */
   @Test
   void computesNothingOnceClosed() {
     scheduler.close();

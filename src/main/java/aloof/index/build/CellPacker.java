@@ -3,7 +3,7 @@ package aloof.index.build;
 import static aloof.kernel.BlockLayout.WIDTH;
 
 import aloof.kernel.BlockLayout;
-import java.nio.DoubleBuffer;
+import com.google.common.primitives.Doubles;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -124,13 +124,13 @@ final class CellPacker {
   }
 
   private int collapseRun(int from, int to, int firstFree, Map<Integer, int[]> twins) {
-    Map<DoubleBuffer, IntStream.Builder> groups = new LinkedHashMap<>();
+    Map<List<Double>, IntStream.Builder> groups = new LinkedHashMap<>();
     int kept = firstFree;
     for (int i = from; i < to; i++) {
       int ref = rows[(int) order[i] * fields + layout.refField()];
       groups
           .computeIfAbsent(
-              DoubleBuffer.wrap(pieces.point(ref, shape.frame().scales)), _ -> IntStream.builder())
+              Doubles.asList(pieces.point(ref, shape.frame().scales)), _ -> IntStream.builder())
           .add(ref);
       if (firstFree + groups.size() > kept) {
         order[kept++] = order[i];

@@ -156,6 +156,11 @@ public final class Climber {
 
   /** If an earlier run probed an item's record, puts it straight on that probe's rung. */
   private boolean liftByRecall(long item) {
+    if (Ranked.bound(item) == 0) {
+      // No rung could lower it.
+      top.waiting.add(0, Ranked.number(item));
+      return true;
+    }
     ProbeBounds.Recalled known = probes.recall(Ranked.number(item));
     if (known != null) {
       Rung rung = known.cells() < nodeCells ? near : top;

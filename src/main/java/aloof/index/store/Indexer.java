@@ -1,5 +1,6 @@
 package aloof.index.store;
 
+import aloof.model.Rows;
 import aloof.model.Unavailable;
 import aloof.storage.piece.Disk;
 import aloof.task.Scheduler;
@@ -12,6 +13,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongFunction;
 import java.util.stream.Collectors;
 
 /**
@@ -54,6 +56,17 @@ public final class Indexer {
   /** Erases, now, whatever describes a piece that the node no longer has. */
   public void erase() {
     turns.take(() -> tend(true));
+  }
+
+  /**
+   * See {@link WarmUp}. It blocks until the node has enough records.
+   *
+   * @param sample gives pieces that hold a number of records, or none if the node has fewer
+   */
+  public void warmUp(double[] scales, LongFunction<List<? extends Rows>> sample) {
+    Yielding background =
+        new Yielding(scheduler, () -> node.sinceRun().compareTo(Upkeep.RUN_OVER) < 0);
+    new WarmUp(store, scales, background).once(sample);
   }
 
   /** Every shard gets its turn, and the first failure is thrown afterwards. */

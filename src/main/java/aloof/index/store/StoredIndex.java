@@ -93,7 +93,7 @@ record StoredIndex(String key, Base base, FileBlocks blocks, Set<String> pieces)
     return new StoredIndex(key, base.in(blocks), blocks, base.pieces());
   }
 
-  private static FileBlocks copy(Segment segment, IndexFolder folder, Runnable pause) {
+  static FileBlocks copy(Segment segment, IndexFolder folder, Runnable pause) {
     Blocks.Buffer buffer = new Blocks.Buffer(segment.shape().layout());
     try (var writer = new FileBlocks.Writer(folder, segment.shape().layout())) {
       for (int block = 0; block < segment.blockCount(); block++) {

@@ -45,6 +45,7 @@ import java.util.stream.Stream;
  * <ul>
  *   <li>{@code load} stores the records, and picks the candidates among ten times as many others
  *   <li>{@code idle} lets the background work
+ *   <li>{@code warm-up} does what a starting node does
  *   <li>{@code night} takes 1% in and out
  *   <li>{@code warm} and {@code cold} are runs
  * </ul>
@@ -85,6 +86,7 @@ public final class NightProfile implements IndexedNode {
   private boolean take(String step) throws IOException {
     switch (step) {
       case "load" -> load();
+      case "warm-up" -> indexer.warmUp(Generator.SCHEMA.scales(), store::sample);
       case "idle" -> indexer.step();
       case "night" -> storeDay(100 + night++);
       default -> run(step.equals("cold"));

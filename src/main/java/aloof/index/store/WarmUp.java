@@ -1,0 +1,129 @@
+package aloof.index.store;
+
+import aloof.index.build.Workspace;
+import aloof.index.search.Base;
+import aloof.index.search.Climber;
+import aloof.index.search.Index;
+import aloof.index.search.Ranked;
+import aloof.index.search.Revisits;
+import aloof.index.search.Search;
+import aloof.model.LiveRows;
+import aloof.model.Rows;
+import aloof.model.Unavailable;
+import com.google.common.collect.Lists;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.LongFunction;
+
+/**
+ * Has the JVM compile the index's code before a process's first run, by doing once what a run does.
+ * Compiling costs several times a night's work, and no cache of JDK 25 holds compiled code. The
+ * records are the node's own, since others would train the compiler on the wrong branches.
+ */
+final class WarmUp {
+  private static final System.Logger LOG = System.getLogger("aloof.index");
+
+  /** A node with fewer records, of 40 features, has no run that is worth it. */
+  private static final long RECORDS = Long.getLong("aloof.rehearsal", 400_000);
+
+  private static final Duration POLL = Duration.ofMillis(500);
+  private static final int K = 50;
+  private static final int NIGHTS = 4;
+  private static final int CLIMBS = 8;
+  private static final int BEAM = 64;
+
+  private final IndexStore store;
+  private final double[] scales;
+  private final Yielding scheduler;
+
+  WarmUp(IndexStore store, double[] scales, Yielding scheduler) {
+    this.store = store;
+    this.scales = scales;
+    this.scheduler = scheduler;
+  }
+
+  void once(LongFunction<List<? extends Rows>> sample) {
+    long records = RECORDS * 40 / Math.max(40, scales.length);
+    if (records <= 0) {
+      return;
+    }
+    try (IndexStore.Space space = store.workspace(1)) {
+      while (sample.apply(records).isEmpty()) {
+        scheduler.sleep(POLL);
+        scheduler.check();
+      }
+      long start = scheduler.nanos();
+      run(sample.apply(records / 2), space);
+      LOG.log(
+          System.Logger.Level.INFO,
+          "Warmed up in " + (scheduler.nanos() - start) / 1_000_000 + " ms.");
+    } catch (Yielding.GaveWay _) {
+      // A run does the rest.
+    } catch (Unavailable e) {
+      // A piece of an open load may be deleted. Only the first run's speed is at stake.
+      LOG.log(System.Logger.Level.INFO, "The warm-up ended early: " + e.getMessage());
+    }
+  }
+
+  /** The base is in files, as a stored one is, and the arrivals are on the heap. */
+  private void run(List<? extends Rows> sample, Workspace space) {
+    Base built = Index.build(scales, night(sample, 0), null, space, scheduler).base();
+    FileBlocks blocks = StoredIndex.copy(built.segment(), store.folder(), scheduler::check);
+    try {
+      blocks.prepare(() -> Long.MAX_VALUE);
+      List<Search.Query> queries = List.of();
+      for (int night = 1; night <= NIGHTS; night++) {
+        Index index =
+            Index.over(built.in(blocks), night(sample, night), space, scheduler).orElseThrow();
+        List<Search.Query> fresh = climb(index);
+        search(index, queries);
+        search(index, fresh);
+        queries = fresh;
+      }
+    } finally {
+      blocks.discard();
+    }
+  }
+
+  /**
+   * Each night another stretch of every piece is missing, so that some records come and some go.
+   */
+  private static List<LiveRows> night(List<? extends Rows> sample, int night) {
+    List<LiveRows> pieces = new ArrayList<>();
+    for (Rows rows : sample) {
+      BitSet dead = new BitSet();
+      int stretch = rows.count() / 32;
+      dead.set(night * stretch, (night + 1) * stretch);
+      pieces.add(new LiveRows(rows, dead));
+    }
+    return pieces;
+  }
+
+  /** Returns the most isolated records. */
+  private List<Search.Query> climb(Index index) {
+    Climber climber = new Climber(index, K, scheduler);
+    List<Search.Query> queries = new ArrayList<>();
+    double cutoff = 0;
+    for (int step = 0; step < CLIMBS; step++) {
+      for (long item : climber.climb(cutoff, cutoff, BEAM)) {
+        double[] point = index.point(index.refs(Ranked.number(item))[0]);
+        double radius = Ranked.bound(item) / K;
+        queries.add(new Search.Query(point, radius * radius, 1 + Ranked.number(item)));
+      }
+      cutoff = climber.rest() * 0.7;
+    }
+    return queries;
+  }
+
+  private void search(Index index, List<Search.Query> queries) {
+    Search search = new Search(index, scheduler);
+    List<Search.Query> unbounded =
+        Lists.transform(
+            queries, query -> new Search.Query(query.point(), Double.POSITIVE_INFINITY));
+    search.probe(unbounded, K + 1, new Search.Probe(8, true, true));
+    new Revisits(index, queries, K + 1, scheduler).probe(8);
+    search.remember(queries, K + 1, new Revisits(index, queries, K + 1, scheduler).exact());
+  }
+}
