@@ -45,6 +45,10 @@ groups:
         for: 5m
         annotations:
           summary: Last night gave no list.
+      - alert: AloofBankBehind
+        expr: max(aloof_banks_behind) > 0
+        annotations:
+          summary: A bank has lost data, so no run can commit.
       - alert: AloofCertificateExpires
         expr: max by (holder, use) (aloof_certificate_valid_until_timestamp_seconds) - time() < 30 * 86400
         annotations:

@@ -30,7 +30,15 @@ export function EverLeft() {
 }
 
 /** Only a record that the bank is known to hold gets a plain no: any other id may be mistyped. */
-function Answer({ history: { id, left, stored, disclosures, to } }: { history: Schemas['RecordHistory'] }) {
+function Answer({ history }: { history: Schemas['RecordHistory'] }) {
+  const { id, left, stored, disclosures, to, lostEntries } = history;
+  if (!left && lostEntries)
+    return (
+      <p>
+        <Chip tone="warn">Not in the log</Chip> The bank has lost part of this log with its data, so <Id>{id}</Id> may
+        have left.
+      </p>
+    );
   if (!left && stored)
     return (
       <p>

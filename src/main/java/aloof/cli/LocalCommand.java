@@ -1,8 +1,10 @@
 package aloof.cli;
 
+import aloof.gateway.ConsortiumClient;
 import aloof.model.Refusal;
 import aloof.model.Schema;
 import aloof.proto.ProcessEntry;
+import aloof.server.ClusterFolder;
 import aloof.server.ConsortiumPlan;
 import aloof.server.FolderPaths;
 import aloof.server.LocalCluster;
@@ -114,5 +116,20 @@ final class LocalCommand {
     String name = cluster.add(bank).getName();
     cluster.up();
     System.out.println(name);
+  }
+
+  @Command(name = "add-bank", description = "Sets up one more bank, admits it and starts it.")
+  void addBank(
+      @Parameters(paramLabel = "DIR") Path dir,
+      @Option(names = "--bank", required = true, paramLabel = "NAME") String bank,
+      @Option(names = "--nodes", required = true, paramLabel = "N") int nodes) {
+    LocalCluster cluster = LocalCluster.open(dir);
+    cluster.up();
+    Path authority = cluster.addBank(bank, nodes);
+    try (ClusterFolder folder = ClusterFolder.open(dir)) {
+      new ConsortiumClient(folder.operator(), folder.coordinators(), folder.scheduler())
+          .change(MemberCommands.admission(authority, false));
+    }
+    cluster.up();
   }
 }

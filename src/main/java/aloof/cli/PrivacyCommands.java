@@ -1,5 +1,6 @@
 package aloof.cli;
 
+import aloof.gateway.privacy.DisclosureReports;
 import aloof.gateway.privacy.DisclosureService;
 import aloof.gateway.privacy.Policy;
 import aloof.ledger.RunJson;
@@ -50,12 +51,15 @@ final class PrivacyCommands {
 
     public record RunTotal(String run, long snapshot, Instant at, String askedBy, long records) {}
 
-    public record Totals(long distinctRecords, List<RunTotal> runs) {}
+    public record Totals(long distinctRecords, @Nullable Long lostEntries, List<RunTotal> runs) {}
 
     public record Departure(String run, long snapshot, Instant at, String askedBy, String id) {}
 
     public record Departures(
-        @Nullable String id, @Nullable Boolean stored, List<Departure> disclosures) {}
+        @Nullable String id,
+        @Nullable Boolean stored,
+        @Nullable Long lostEntries,
+        List<Departure> disclosures) {}
 
     @Option(names = "--run", paramLabel = "ID", description = "The records that left in this run.")
     @Nullable Long run;
@@ -80,6 +84,12 @@ final class PrivacyCommands {
         DisclosureReport report =
             folder.askMembers(bank, folder.auditor(bank), DisclosureService.QUERY, query.build());
         System.out.println(run == null && id == null ? totals(report) : departures(report));
+        if (!json && report.getLostEntries() > 0) {
+          System.out.println(
+              RunPrinter.format(
+                  "%s has lost %,d entries of this log with its data, so more may have left.",
+                  bank, report.getLostEntries()));
+        }
       }
     }
 
@@ -96,7 +106,8 @@ final class PrivacyCommands {
                           t.getRecords()))
               .toList();
       return json
-          ? RunJson.text(new Totals(report.getDistinctRecords(), runs))
+          ? RunJson.text(
+              new Totals(report.getDistinctRecords(), DisclosureReports.lostEntries(report), runs))
           : table(
               RunPrinter.format(
                   "%,d distinct records have left %s in all.", report.getDistinctRecords(), bank),
@@ -123,6 +134,7 @@ final class PrivacyCommands {
             new Departures(
                 id == null ? null : report.getId(),
                 report.hasStored() ? report.getStored() : null,
+                DisclosureReports.lostEntries(report),
                 rows));
       }
       return table(
@@ -138,6 +150,9 @@ final class PrivacyCommands {
     private String verdict(DisclosureReport report) {
       if (report.getLinesCount() > 0) {
         return "This record has left " + bank + ".";
+      }
+      if (report.getLostEntries() > 0) {
+        return "The log of %s doesn't name the id '%s'.".formatted(bank, report.getId());
       }
       if (report.getStored()) {
         return "This record has never left " + bank + ".";

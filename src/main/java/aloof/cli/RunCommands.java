@@ -30,6 +30,8 @@ final class RunCommands {
           Runs.class,
           Cancel.class,
           Schedule.class,
+          MemberCommands.Banks.class,
+          MemberCommands.AcceptLoss.class,
           SnapshotCommands.Listing.class,
           SnapshotCommands.Retention.class,
           SnapshotCommands.Retire.class,
@@ -192,7 +194,7 @@ final class RunCommands {
         change.setNoSchedule(true);
       }
       LedgerSettings settings =
-          time != null || off ? client.change(change.build()) : client.overview().getSettings();
+          (time != null || off ? client.change(change.build()) : client.overview()).getSettings();
       System.out.println(
           settings.hasSchedule() ? describe(settings.getSchedule()) : "No run is scheduled.");
       return 0;

@@ -31,9 +31,11 @@ final class SnapshotCommands {
       SnapshotRecord snapshot = client.snapshot(client.newKey(), deadline);
       if (snapshot.getState() == SnapshotRecord.State.ABANDONED) {
         System.err.println(
-            "No snapshot was cut: the deadline passed without "
-                + String.join(", ", snapshot.getWaitingForList())
-                + ".");
+            !snapshot.getReason().isEmpty()
+                ? "No snapshot was cut. " + snapshot.getReason()
+                : "No snapshot was cut: the deadline passed without "
+                    + String.join(", ", snapshot.getWaitingForList())
+                    + ".");
         return Main.INCOMPLETE;
       }
       System.out.println(snapshot.getVersion());
@@ -83,8 +85,9 @@ final class SnapshotCommands {
       LedgerSettings settings =
           time == null
               ? client.overview().getSettings()
-              : client.change(
-                  ChangeSettings.newBuilder().setRetentionMillis(time.toMillis()).build());
+              : client
+                  .change(ChangeSettings.newBuilder().setRetentionMillis(time.toMillis()).build())
+                  .getSettings();
       System.out.println(
           "Snapshots are kept for " + Span.format(settings.getRetentionMillis()) + ".");
       return 0;

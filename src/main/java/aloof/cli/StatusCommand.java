@@ -64,7 +64,10 @@ final class StatusCommand implements Runnable {
     for (String bank : banks(status)) {
       String link = linked(status, bank).orElse(true) ? "" : "No link to the coordinators. ";
       GroupStatus group = status.banks().get(bank);
-      if (group == null) {
+      Optional<String> behind = behind(status, bank);
+      if (behind.isPresent()) {
+        lines.add(row(bank, width, "BEHIND", link + behind.get()));
+      } else if (group == null) {
         lines.add(row(bank, width, link.isEmpty() ? "linked" : "AWAY", link + NO_KEY));
       } else {
         describe(bank, width, group, link, lines);
@@ -134,6 +137,13 @@ final class StatusCommand implements Runnable {
     Map<String, Object> json = new LinkedHashMap<>(Map.of("bank", bank));
     linked(status, bank).ifPresent(linked -> json.put("linked", linked));
     Optional.ofNullable(status.banks().get(bank)).ifPresent(group -> json.putAll(json(group)));
+    behind(status, bank)
+        .ifPresent(
+            why -> {
+              json.put("ready", false);
+              json.put("summary", why);
+              json.put("behind", why);
+            });
     return json;
   }
 
@@ -167,6 +177,13 @@ final class StatusCommand implements Runnable {
     SortedSet<String> banks = new TreeSet<>(status.banks().keySet());
     status.overview().ifPresent(overview -> banks.addAll(overview.getBanksList()));
     return banks;
+  }
+
+  /** Without the coordinators, the bank's own copy of the history tells. */
+  private static Optional<String> behind(ClusterStatus status, String bank) {
+    return status.overview().isPresent()
+        ? status.overview().map(overview -> overview.getStatus().getBehindMap().get(bank))
+        : Optional.ofNullable(status.banks().get(bank)).flatMap(GroupStatus::behind);
   }
 
   private static Optional<Boolean> linked(ClusterStatus status, String bank) {

@@ -10,6 +10,7 @@ import aloof.proto.BankTally;
 import aloof.proto.FromBank;
 import aloof.proto.HistoryPage;
 import aloof.proto.LinkHello;
+import aloof.proto.PositionMark;
 import aloof.proto.RunAccount;
 import aloof.proto.RunRecord;
 import aloof.proto.SnapshotRecord;
@@ -18,8 +19,8 @@ import aloof.proto.SyncRequest;
 import aloof.proto.ToBank;
 import aloof.rpc.Link;
 import aloof.rpc.OpenCalls;
-import aloof.task.Scheduler;
 import java.lang.System.Logger.Level;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -34,13 +35,14 @@ import org.jspecify.annotations.Nullable;
 final class BankSession {
   private static final System.Logger LOG = System.getLogger("aloof.coordinator");
   private static final int PAGE_BYTES = 2 << 20;
+  private static final Duration PROGRESS_WAIT = Duration.ofSeconds(10);
 
   private final String bank;
   private final LeaderTerm lead;
   private final LinkMeter meter = new LinkMeter();
 
   // Guarded by this.
-  private final Map<Long, Long> pins = new TreeMap<>();
+  private final Map<Long, PositionMark> pins = new TreeMap<>();
   private final Map<Long, RunAccount> accounts = new TreeMap<>();
   private @Nullable Session session;
 
@@ -49,12 +51,14 @@ final class BankSession {
     final Link<ToBank> link;
     final OpenCalls<FromBank> calls;
     final long term;
+    final ProgressKeeper progress;
 
     /** What the bank's copy of the history is known to hold. */
     volatile long revision;
 
-    Session(Link<ToBank> link, LinkHello hello, Scheduler scheduler) {
-      this.calls = new OpenCalls<>(scheduler);
+    Session(Link<ToBank> link, LinkHello hello, LeaderTerm lead) {
+      this.calls = new OpenCalls<>(lead.scheduler);
+      this.progress = new ProgressKeeper(link.peer().bank(), link, lead);
       this.link = link;
       this.term = hello.getTerm();
       this.revision = hello.getRevision();
@@ -89,7 +93,7 @@ final class BankSession {
       }
       meter.follow(lead.history);
       meter.count(next.link);
-      next.link.send(ToBank.newBuilder().setWelcome(true).build());
+      next.link.send(ToBank.newBuilder().setWelcome(next.progress.welcome()).build());
       session = next;
     }
     if (old != null) {
@@ -97,6 +101,7 @@ final class BankSession {
     }
     LOG.log(Level.INFO, bank + " is linked through " + next.link.peer().name());
     lead.scheduler.start("feed " + bank, () -> feed(next));
+    lead.scheduler.start("keep the progress of " + bank, next.progress::keep);
     lead.scheduler.start("watch " + bank, () -> watch(next));
     lead.changed.fire();
     return true;
@@ -113,8 +118,13 @@ final class BankSession {
     while (fed.isOpen() && lead.holds()) {
       CompletableFuture<Void> change = lead.changed.next();
       HistoryPage page = lead.history.page(bank, fed.revision, PAGE_BYTES);
-      List<Long> unpinned = unpinned();
-      if (page.getRevision() == page.getAfter() && unpinned.isEmpty()) {
+      List<Long> unpinned = isWhole(fed) ? unpinned() : List.of();
+      if (!fed.progress.isChecked()
+          || (page.getRevision() == page.getAfter() && unpinned.isEmpty())) {
+        if (hasLeft() && !isInARun()) {
+          InboundLink.dismiss(fed.link, ToBank.newBuilder().setLeft(true), lead.scheduler);
+          return;
+        }
         lead.scheduler.await(change, LeaderTerm.IDLE);
         continue;
       }
@@ -122,7 +132,11 @@ final class BankSession {
       try {
         var sync = SyncRequest.newBuilder().setPage(page).addAllPin(unpinned);
         SyncReply reply = answer(fed.call(ToBank.newBuilder().setSync(sync))).getSynced();
-        notePins(unpinned, reply.getPositionsList());
+        // The bank reports before it answers. No snapshot may hold a load that the ledger hasn't
+        // heard of.
+        if (unpinned.isEmpty() || lead.changed.until(fed.progress.caughtUp(), PROGRESS_WAIT)) {
+          notePins(unpinned, reply.getPinsList());
+        }
         fed.revision = reply.getRevision();
         lead.changed.fire();
       } catch (Unavailable | Refusal e) {
@@ -143,15 +157,58 @@ final class BankSession {
     return cutting.stream().filter(version -> !pins.containsKey(version)).toList();
   }
 
-  private synchronized void notePins(List<Long> versions, List<Long> positions) {
-    for (int i = 0; i < positions.size(); i++) {
+  private synchronized void notePins(List<Long> versions, List<PositionMark> positions) {
+    for (int i = 0; i < Math.min(versions.size(), positions.size()); i++) {
       pins.put(versions.get(i), positions.get(i));
     }
   }
 
   /** The position that the bank has pinned for a snapshot that is still being cut. */
-  synchronized Optional<Long> pin(long snapshot) {
+  synchronized Optional<PositionMark> pin(long snapshot) {
     return Optional.ofNullable(pins.get(snapshot));
+  }
+
+  /** Where the bank has pinned a snapshot, cut or not. */
+  private Optional<PositionMark> pinned(long version) {
+    // In this order, since the pin is forgotten only after the ledger has it.
+    Optional<PositionMark> cutting = pin(version);
+    SnapshotRecord snapshot = lead.ledger.snapshot(version);
+    if (snapshot.getState() != SnapshotRecord.State.READY) {
+      return cutting;
+    }
+    int seat = snapshot.getBanksList().indexOf(bank);
+    return Optional.of(
+        PositionMark.newBuilder()
+            .setPosition(snapshot.getPositions(seat))
+            .setStamp(seat < snapshot.getStampsCount() ? snapshot.getStamps(seat) : 0)
+            .build());
+  }
+
+  private boolean isWhole(Session checked) {
+    return checked.progress.isChecked() && lead.history.behind(bank).isEmpty();
+  }
+
+  /**
+   * Why the bank is behind, if its present link has shown that. It may have been restored since an
+   * earlier one.
+   */
+  Optional<String> behind() {
+    Session open = open();
+    return open != null && open.progress.isChecked() ? lead.history.behind(bank) : Optional.empty();
+  }
+
+  boolean hasLeft() {
+    return lead.ledger.members().find(bank).orElseThrow().getLeft();
+  }
+
+  private boolean isInARun() {
+    return lead.history.running().stream()
+        .anyMatch(
+            run ->
+                lead.ledger
+                    .snapshot(run.getQuestion().getSnapshot())
+                    .getBanksList()
+                    .contains(bank));
   }
 
   private synchronized @Nullable Session open() {
@@ -168,26 +225,33 @@ final class BankSession {
     return open != null && open.revision < revision;
   }
 
-  /** Whether the bank is linked, knows of the run and has pinned its snapshot. */
+  /** Whether the bank is linked and whole, knows of the run and has pinned its snapshot. */
   boolean isReadyFor(RunRecord run) {
     long version = run.getQuestion().getSnapshot();
     Session open = open();
     return open != null
         && open.revision >= run.getRevision()
-        && (pin(version).isPresent()
-            || lead.ledger.snapshot(version).getState() == SnapshotRecord.State.READY);
+        && isWhole(open)
+        && pinned(version).isPresent();
   }
 
   /** Blocks until the bank has answered, the link breaks or {@code over} completes. */
   BankReply solve(BankRequest request, CompletableFuture<?> over) {
     Session open = open();
-    if (open == null) {
+    long snapshot = request.getQuestion().getSnapshot();
+    PositionMark pin = pinned(snapshot).orElse(null);
+    if (open == null || !isWhole(open) || pin == null) {
       throw new Unavailable(bank + " is unreachable.");
     }
-    CompletableFuture<FromBank> call = open.call(ToBank.newBuilder().setSolve(request));
+    CompletableFuture<FromBank> call = open.call(ToBank.newBuilder().setSolve(request).setPin(pin));
     lead.scheduler.join(CompletableFuture.anyOf(call, over));
     if (!call.isDone()) {
       throw new Unavailable("The run has stopped.");
+    }
+    if (lead.scheduler.join(call).getFault() == BankFault.SNAPSHOT_GONE) {
+      throw new Refusal(
+          "%s no longer has snapshot %d: it lost data, or was restored from a backup."
+              .formatted(bank, snapshot));
     }
     return answer(call).getSolved();
   }
@@ -219,6 +283,7 @@ final class BankSession {
     return a.toBuilder()
         .mergeFrom(b)
         .setDisclosedRecords(Math.max(a.getDisclosedRecords(), b.getDisclosedRecords()))
+        .setRecordsInDay(Math.max(a.getRecordsInDay(), b.getRecordsInDay()))
         .setBytesSent(Math.max(a.getBytesSent(), b.getBytesSent()))
         .setBytesReceived(Math.max(a.getBytesReceived(), b.getBytesReceived()))
         .build();
@@ -235,6 +300,7 @@ final class BankSession {
     RunAccount counted =
         RunAccount.newBuilder()
             .setDisclosedRecords(earlier.getDisclosedRecords())
+            .setRecordsInDay(earlier.getRecordsInDay())
             .setBytesSent(earlier.getBytesSent() + here.received())
             .setBytesReceived(earlier.getBytesReceived() + here.sent())
             .build();
@@ -242,6 +308,7 @@ final class BankSession {
     return BankTally.newBuilder()
         .setBank(bank)
         .setDisclosedRecords(best.getDisclosedRecords())
+        .setRecordsInDay(best.getRecordsInDay())
         .setBytesSent(best.getBytesSent())
         .setBytesReceived(best.getBytesReceived())
         .build();

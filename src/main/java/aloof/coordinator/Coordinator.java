@@ -14,11 +14,16 @@ import aloof.proto.ToBank;
 import aloof.raft.ReplicatedLog;
 import aloof.rpc.Endpoint;
 import aloof.rpc.Link;
+import aloof.rpc.Pem;
 import aloof.task.Scheduler;
 import aloof.task.Signal;
+import com.google.common.collect.Maps;
 import java.lang.System.Logger.Level;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -28,8 +33,13 @@ public final class Coordinator {
   private static final System.Logger LOG = System.getLogger("aloof.coordinator");
   private static final Duration TERM_CHECK = Duration.ofMillis(50);
 
-  /** The schema counts only when the ledger is founded. Banks that it lacks are added. */
-  public record Config(String name, Schema schema, List<String> banks) {}
+  /**
+   * The schema counts only when the ledger is founded, and a bank only if the ledger has never
+   * known it.
+   *
+   * @param banks the PEM certificates of each bank's authority
+   */
+  public record Config(String name, Schema schema, SortedMap<String, String> banks) {}
 
   private final Config config;
   private final ReplicatedLog log;
@@ -64,6 +74,20 @@ public final class Coordinator {
   /** This member's copy, which may lag. */
   public Ledger ledger() {
     return ledger;
+  }
+
+  /** Passes on the banks' authorities whenever the ledger changes them. Never returns. */
+  public void followAuthorities(Consumer<Map<String, List<X509Certificate>>> trust) {
+    Map<String, String> passed = Map.of();
+    while (true) {
+      CompletableFuture<Void> change = changed.next();
+      Map<String, String> held = ledger.members().authorities();
+      if (!held.equals(passed)) {
+        trust.accept(Maps.transformValues(held, Pem::parseCertificates));
+        passed = held;
+      }
+      scheduler.join(change);
+    }
   }
 
   public boolean leading() {
@@ -124,7 +148,8 @@ public final class Coordinator {
                 LedgerCommand.Lead.newBuilder()
                     .setLedgerId(scheduler.randomLong() | 1)
                     .setSchema(config.schema().toMessage())
-                    .addAllBanks(config.banks())));
+                    .addAllBanks(config.banks().keySet())
+                    .addAllAuthorities(config.banks().values())));
     if (!lead.holds()) {
       return;
     }

@@ -50,6 +50,8 @@ final class InboundLink implements Consumer<FromBank> {
       revocations.receive(message.getTrust());
     } else if (message.hasRequest()) {
       scheduler.start("answer " + bank, () -> answer(to.handler(), message));
+    } else if (message.hasReport()) {
+      to.session().progress.hear(message.getReport());
     } else {
       to.line().noteAccounts(message.getAccountsList());
       to.session().calls.answer(message.getCall(), message);
@@ -66,22 +68,33 @@ final class InboundLink implements Consumer<FromBank> {
     BankSession line;
     try {
       line = check(hello, leader);
-    } catch (Refusal e) {
-      LOG.log(Level.WARNING, "Refused " + bank + ": " + e.getMessage());
-      link.send(ToBank.newBuilder().setRefusal(String.valueOf(e.getMessage())).build());
-      scheduler.await(link.closed(), HOLD);
+    } catch (Unavailable _) {
       link.close();
       return;
+    } catch (Refusal e) {
+      LOG.log(Level.WARNING, "Refused " + bank + ": " + e.getMessage());
+      dismiss(link, ToBank.newBuilder().setRefusal(String.valueOf(e.getMessage())), scheduler);
+      return;
     }
-    BankSession.Session session = new BankSession.Session(link, hello, scheduler);
+    if (line.hasLeft()) {
+      dismiss(link, ToBank.newBuilder().setLeft(true), scheduler);
+      return;
+    }
+    BankSession.Session session = new BankSession.Session(link, hello, leader.lead);
     admitted = new Admitted(line, session, coordinator.handler(leader));
     line.noteAccounts(message.getAccountsList());
-    // A bank that is ahead of this ledger has met a later leader.
-    if (hello.getRevision() > leader.lead.history.revision() || !line.adopt(session)) {
+    if (!line.adopt(session)) {
       link.close();
     } else {
       revocations.send("", notes -> link.send(ToBank.newBuilder().setTrust(notes).build()));
     }
+  }
+
+  /** Sends a last message, and gives the bank time to read it. */
+  static void dismiss(Link<ToBank> link, ToBank.Builder why, Scheduler scheduler) {
+    link.send(why.build());
+    scheduler.await(link.closed(), HOLD);
+    link.close();
   }
 
   private BankSession check(LinkHello hello, Leader leader) {
@@ -95,7 +108,19 @@ final class InboundLink implements Consumer<FromBank> {
     if (hello.getLedgerId() != 0 && hello.getLedgerId() != leader.lead.history.ledgerId()) {
       throw new Refusal("It holds the history of another ledger.");
     }
-    return leader.line(bank).orElseThrow(() -> new Refusal("It is not a member."));
+    if (hello.getRevision() > leader.lead.history.revision()) {
+      // It may have met a later leader.
+      leader.lead.catchUp();
+      if (hello.getRevision() > leader.lead.history.revision()) {
+        throw new Refusal(
+            "It holds later history than the ledger, which must have been put back from older folders.");
+      }
+    }
+    return leader
+        .line(bank)
+        .orElseThrow(
+            () ->
+                new Refusal("It is not a member: the operator admits it with aloof banks --add."));
   }
 
   private void answer(RequestHandler handler, FromBank message) {

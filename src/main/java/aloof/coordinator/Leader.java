@@ -8,21 +8,20 @@ import aloof.proto.SnapshotRecord;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 
 /** All that a coordinator does in one term as the leader. Nothing here outlives the term. */
 final class Leader {
   final LeaderTerm lead;
-  private final NavigableMap<String, BankSession> lines = new TreeMap<>();
+  private final Map<String, BankSession> lines = new ConcurrentSkipListMap<>();
 
   /** Guarded by this. */
   private final Map<Long, RunDriver> drivers = new TreeMap<>();
 
   Leader(LeaderTerm lead) {
     this.lead = lead;
-    lead.ledger.banks().forEach(bank -> lines.put(bank, new BankSession(bank, lead)));
   }
 
   void start() {
@@ -32,12 +31,23 @@ final class Leader {
     lead.repeat("fire the schedule", this::fireSchedule);
   }
 
+  /** Empty unless the bank is or was a member. */
   Optional<BankSession> line(String bank) {
-    return Optional.ofNullable(lines.get(bank));
+    return lead.ledger
+        .members()
+        .find(bank)
+        .map(_ -> lines.computeIfAbsent(bank, _ -> new BankSession(bank, lead)));
+  }
+
+  private List<BankSession> lines(List<String> banks) {
+    return banks.stream().map(bank -> line(bank).orElseThrow()).toList();
   }
 
   List<String> unreachable() {
-    return lines.values().stream().filter(line -> !line.isLinked()).map(BankSession::bank).toList();
+    return lines(lead.ledger.members().names()).stream()
+        .filter(line -> !line.isLinked())
+        .map(BankSession::bank)
+        .toList();
   }
 
   /** Whether every linked bank's copy of the history holds this revision. */
@@ -50,7 +60,11 @@ final class Leader {
     drivers.keySet().removeIf(run -> !lead.history.isRunning(run));
     RunRecord run = lead.ledger.run(id);
     if (run.getStatus() == RunRecord.Status.RUNNING && !drivers.containsKey(id)) {
-      RunDriver driver = new RunDriver(run, lead, lines.values());
+      RunDriver driver =
+          new RunDriver(
+              run,
+              lead,
+              lines(lead.ledger.snapshot(run.getQuestion().getSnapshot()).getBanksList()));
       drivers.put(id, driver);
       lead.scheduler.start("drive run " + id, driver::drive);
     }
@@ -73,11 +87,20 @@ final class Leader {
       for (String bank : snapshot.getBanksList()) {
         line(bank)
             .flatMap(line -> line.pin(version))
-            .ifPresentOrElse(pinned::addPositions, () -> abandon.addWaitingFor(bank));
+            .ifPresentOrElse(
+                pin -> pinned.addPositions(pin.getPosition()).addStamps(pin.getStamp()),
+                () -> abandon.addWaitingFor(bank));
       }
+      Optional<MemberStop> loss = MemberStop.behind(lines(abandon.getWaitingForList()));
       long deadline = Math.max(snapshot.getDeadline(), lead.settledAt());
       if (abandon.getWaitingForCount() == 0) {
         lead.write(LeaderTerm.command().setPinned(pinned));
+      } else if (loss.isPresent()) {
+        abandon
+            .clearWaitingFor()
+            .addAllWaitingFor(loss.get().banks())
+            .setReason(loss.get().reason());
+        lead.write(LeaderTerm.command().setAbandon(abandon));
       } else if (lead.now() >= deadline) {
         lead.write(LeaderTerm.command().setAbandon(abandon));
       } else {

@@ -4,6 +4,7 @@ import aloof.ledger.AuditRules;
 import aloof.ledger.Ledger;
 import aloof.ledger.Nightly;
 import aloof.model.Refusal;
+import aloof.proto.AdmitBank;
 import aloof.proto.ChangeSettings;
 import aloof.proto.ConsortiumOverview;
 import aloof.proto.LeaderReply;
@@ -11,6 +12,8 @@ import aloof.proto.LeaderRequest;
 import aloof.proto.LedgerCommand;
 import aloof.proto.RunRecord;
 import aloof.proto.SnapshotRecord;
+import aloof.rpc.Authority;
+import aloof.rpc.Pem;
 import java.time.Duration;
 import java.util.Optional;
 
@@ -43,6 +46,9 @@ final class RequestHandler {
             || AuditRules.isAudit(request.getStart().getQuestion()))) {
       throw new Refusal("Only the consortium's operator may do this.");
     }
+    if (!operator) {
+      ledger.members().member(asker);
+    }
     LedgerCommand.Builder command = LeaderTerm.command().setRequestedBy(asker);
     LeaderReply.Builder reply = LeaderReply.newBuilder();
     switch (request.getKindCase()) {
@@ -63,6 +69,9 @@ final class RequestHandler {
       case RETIRE -> lead.write(command.setRetire(request.getRetire()));
       case SETTINGS -> {
         lead.write(command.setSettings(planned(request.getSettings())));
+        // Whoever made the change will next look for it at a bank.
+        long revision = lead.history.revision();
+        lead.changed.until(() -> leader.isCopied(revision), COPY_WAIT);
         reply.setOverview(overview());
       }
       case OVERVIEW -> reply.setOverview(overview());
@@ -146,7 +155,15 @@ final class RequestHandler {
     return ledger.run(id);
   }
 
+  /** Refuses what the ledger can't judge by itself, and works out a schedule's first night. */
   private ChangeSettings planned(ChangeSettings change) {
+    if (change.hasAdmit() && !change.getAdmit().getAuthority().isEmpty()) {
+      AdmitBank admit = change.getAdmit();
+      if (!Pem.parseCertificates(admit.getAuthority()).stream()
+          .allMatch(each -> Authority.bankOf(each).equals(admit.getName()))) {
+        throw new Refusal("That is not the authority of " + admit.getName() + ".");
+      }
+    }
     return change.hasSchedule()
         ? change.toBuilder().setSchedule(Nightly.planned(change.getSchedule(), lead.now())).build()
         : change;
@@ -155,7 +172,7 @@ final class RequestHandler {
   private ConsortiumOverview overview() {
     return ConsortiumOverview.newBuilder()
         .setLeader(coordinator)
-        .addAllBanks(ledger.banks())
+        .addAllBanks(ledger.members().names())
         .addAllUnreachable(leader.unreachable())
         .setSettings(ledger.settings())
         .setStatus(lead.history.status())

@@ -32,14 +32,11 @@ final class RunBanks implements Banks {
   private final List<String> called = new ArrayList<>();
   private final Set<String> failing = new TreeSet<>();
 
-  RunBanks(RunRecord run, LeaderTerm lead, Collection<BankSession> allLines) {
+  RunBanks(RunRecord run, LeaderTerm lead, Collection<BankSession> sessions) {
     this.run = run;
     this.lead = lead;
     decided = !Admission.isMembers(run);
-    List<String> banks = lead.ledger.snapshot(run.getQuestion().getSnapshot()).getBanksList();
-    allLines.stream()
-        .filter(line -> banks.contains(line.bank()))
-        .forEach(line -> lines.put(line.bank(), line));
+    sessions.forEach(line -> lines.put(line.bank(), line));
   }
 
   @Override
@@ -88,6 +85,10 @@ final class RunBanks implements Banks {
       decided = true;
     }
     return unheard;
+  }
+
+  Optional<MemberStop> memberStop() {
+    return MemberStop.find(lead.ledger.snapshot(run.getQuestion().getSnapshot()), lines.values());
   }
 
   Optional<PolicyStop> policyStop() {

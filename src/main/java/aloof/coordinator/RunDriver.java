@@ -17,6 +17,7 @@ import aloof.solve.coordinator.RunSolver;
 import java.lang.System.Logger.Level;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 
@@ -33,11 +34,14 @@ final class RunDriver implements RunKeeper {
 
   private volatile Progress progress;
 
-  RunDriver(RunRecord run, LeaderTerm lead, Collection<BankSession> allLines) {
+  /** Kept once seen, since the bank's link may break before the run's end is written. */
+  private volatile Optional<MemberStop> memberStop = Optional.empty();
+
+  RunDriver(RunRecord run, LeaderTerm lead, Collection<BankSession> lines) {
     this.run = run;
     this.id = run.getQuestion().getRun();
     this.lead = lead;
-    banks = new RunBanks(run, lead, allLines);
+    banks = new RunBanks(run, lead, lines);
     RunTally saved = lead.ledger.saved(id).tally();
     earlier = saved.getBanksCount() > 0 ? saved : run.getTally();
     progress = earlier.getProgress();
@@ -80,6 +84,10 @@ final class RunDriver implements RunKeeper {
   }
 
   private void conclude(CompletableFuture<Outcome> solving, List<String> busy) {
+    if (isStoppedByAMember()) {
+      end(Status.INCOMPLETE, memberStop.orElseThrow().reason(), memberStop.orElseThrow().banks());
+      return;
+    }
     Outcome outcome;
     try {
       outcome = solving.isDone() ? lead.scheduler.join(solving) : new Outcome.Stopped(busy);
@@ -105,13 +113,7 @@ final class RunDriver implements RunKeeper {
   }
 
   private void commit(Outcome.Proposal proposal) {
-    // Every bank has pinned the snapshot, but the ledger may not have heard yet.
-    long snapshot = run.getQuestion().getSnapshot();
-    if (!lead.changed.until(
-        () -> lead.ledger.snapshot(snapshot).getState() != SnapshotRecord.State.CUTTING,
-        LeaderTerm.IDLE)) {
-      throw new Unavailable("The snapshot is not in the ledger yet.");
-    }
+    long snapshot = awaitSnapshot();
     if (lead.history.isGone(snapshot)) {
       endLate(List.of());
       return;
@@ -126,12 +128,37 @@ final class RunDriver implements RunKeeper {
                       .addAllCertificates(proposal.certificates())
                       .setTally(tally())));
     } catch (Refusal e) {
+      if (isStoppedByAMember()) {
+        throw new Unavailable("A bank left just before the commit.", e);
+      }
       end(Status.FAILED, String.valueOf(e.getMessage()), List.of());
     }
   }
 
+  /** Every bank has pinned the snapshot by now, but the ledger may not have heard yet. */
+  private long awaitSnapshot() {
+    long snapshot = run.getQuestion().getSnapshot();
+    if (!lead.changed.until(
+        () -> lead.ledger.snapshot(snapshot).getState() != SnapshotRecord.State.CUTTING,
+        LeaderTerm.IDLE)) {
+      throw new Unavailable("The snapshot is not in the ledger yet.");
+    }
+    return snapshot;
+  }
+
+  private boolean isStoppedByAMember() {
+    Optional<MemberStop> found = banks.memberStop();
+    if (found.isPresent()) {
+      memberStop = found;
+    }
+    return memberStop.isPresent();
+  }
+
   private void endLate(List<String> busy) {
     lead.changed.until(() -> banks.unreachable().isEmpty(), lead.until(lead.settledAt()));
+    if (isStoppedByAMember()) {
+      throw new Unavailable("A bank has left or lost data.");
+    }
     List<String> away = banks.unreachable();
     String what =
         lead.now() >= run.getDeadline()
@@ -210,6 +237,8 @@ final class RunDriver implements RunKeeper {
       // Only counts would be lost with this write, so the next round need not wait for it.
       var _ = lead.scheduler.fork("save counts", () -> lead.write(save));
     } else {
+      // Until then a later leader could get another pin, from a bank that was restored meanwhile.
+      awaitSnapshot();
       lead.write(save);
     }
   }
@@ -229,6 +258,7 @@ final class RunDriver implements RunKeeper {
     return banks.isClosed()
         || !isOurs()
         || banks.policyStop().isPresent()
+        || isStoppedByAMember()
         || lead.now() >= run.getDeadline()
         || lead.history.isGone(run.getQuestion().getSnapshot());
   }

@@ -11,7 +11,6 @@ import aloof.proto.ConsortiumOverview;
 import aloof.proto.CutSnapshot;
 import aloof.proto.LeaderReply;
 import aloof.proto.LeaderRequest;
-import aloof.proto.LedgerSettings;
 import aloof.proto.Question;
 import aloof.proto.RunRecord;
 import aloof.proto.SnapshotRecord;
@@ -188,10 +187,11 @@ public final class ConsortiumClient {
     ask(request().setRetire(snapshot));
   }
 
-  /** Sets the retention or the schedule. For operators only. */
-  public LedgerSettings change(ChangeSettings change) {
-    ChangeSettings keyed = change.toBuilder().setKey(newKey()).build();
-    return ask(request().setSettings(keyed)).getOverview().getSettings();
+  /** Changes the retention, the schedule or the members, once for each key. For operators only. */
+  public ConsortiumOverview change(ChangeSettings change) {
+    ChangeSettings keyed =
+        change.getKey().isEmpty() ? change.toBuilder().setKey(newKey()).build() : change;
+    return ask(request().setSettings(keyed)).getOverview();
   }
 
   public ConsortiumOverview overview() {

@@ -2,6 +2,7 @@ package aloof.gateway;
 
 import aloof.proto.BankFault;
 import aloof.proto.BankReply;
+import aloof.proto.BankReport;
 import aloof.proto.FromBank;
 import aloof.proto.LeaderRequest;
 import aloof.proto.LinkHello;
@@ -34,6 +35,11 @@ final class Egress {
     send(FromBank.newBuilder().setHello(hello).addAllAccounts(accounts.get()));
   }
 
+  /** The bank's last position, those that it has lost, its policy and the ids of revoked tokens. */
+  void report(BankReport report) {
+    send(FromBank.newBuilder().setReport(report));
+  }
+
   /** The catalog positions that were pinned for new snapshots. */
   void synced(long call, SyncReply reply) {
     send(FromBank.newBuilder().setCall(call).setSynced(reply).addAllAccounts(accounts.get()));
@@ -47,7 +53,7 @@ final class Egress {
     send(FromBank.newBuilder().setCall(call).setSolved(reply).addAllAccounts(accounts.get()));
   }
 
-  /** One of three fixed codes. */
+  /** One of four fixed codes. */
   void fault(long call, BankFault fault) {
     send(FromBank.newBuilder().setCall(call).setFault(fault).addAllAccounts(accounts.get()));
   }

@@ -76,6 +76,7 @@ public final class Gateway {
       Config config,
       ReplicatedLog log,
       Bank bank,
+      RevokedTokens revoked,
       Dialer dialer,
       Network network,
       Endpoint endpoint,
@@ -89,12 +90,18 @@ public final class Gateway {
     HistoryCopy copy = new HistoryCopy(log, changed);
     log.register(copy);
     history = copy.history();
-    privacy = new Privacy(log, history, config.disclosureCap(), config.indexFolder(), scheduler);
+    privacy =
+        new Privacy(
+            config.bank(), log, history, config.disclosureCap(), config.indexFolder(), scheduler);
     disclosures = new DisclosureReports(privacy, history, config.schema(), bank::stores);
     solver = new BankSolver(config.bank(), config.schema(), bank, privacy.limits(), scheduler);
     host = new RunHost(log, copy, bank, solver, privacy.admission(), changed, scheduler);
     RunAccounts accounts = new RunAccounts(history, privacy);
-    uplink = new Uplink(config, log, history, host, accounts, trust, dialer, scheduler, tap);
+
+    Reporter reporter = new Reporter(log, bank, privacy, revoked);
+    uplink =
+        new Uplink(config, log, history, host, accounts, trust, reporter, dialer, scheduler, tap);
+    bank.onMove(uplink::moved);
     consortium =
         new ConsortiumClient(new LeaderFinder(network, RELAY, config.members(), scheduler));
     live = new LiveRuns(history, consortium, scheduler);
@@ -131,6 +138,16 @@ public final class Gateway {
   /** Why the bank has no link, as far as this member can tell, or the empty string. */
   public String linkTrouble() {
     return uplink.trouble();
+  }
+
+  /** Whether this member leads, and was told that the bank has left the consortium. */
+  public boolean hasLeft() {
+    return uplink.hasLeft();
+  }
+
+  /** Why runs can't go on with this bank, if it has lost data. */
+  public Optional<String> behind() {
+    return history.behind(config.bank());
   }
 
   /** Whether any member of this bank does, or did a moment ago. Blocks for 300 ms at most. */

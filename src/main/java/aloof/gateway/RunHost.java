@@ -7,6 +7,7 @@ import aloof.model.Unavailable;
 import aloof.proto.BankFault;
 import aloof.proto.BankReply;
 import aloof.proto.BankRequest;
+import aloof.proto.PositionMark;
 import aloof.proto.Question;
 import aloof.proto.RunAccount;
 import aloof.proto.RunRecord;
@@ -45,6 +46,7 @@ final class RunHost {
   private final Admission admission;
   private final Signal changed;
   private final Scheduler scheduler;
+  private volatile long overUpTo;
 
   /** The runs for which the solver may hold something. Guarded by this. */
   private final Set<Long> held = new TreeSet<>();
@@ -67,14 +69,20 @@ final class RunHost {
     this.scheduler = scheduler;
   }
 
-  /** Answers one request. It blocks for as long as the work takes. */
-  void answer(ToBank message, Egress egress) {
+  /**
+   * Answers one request. It blocks for as long as the work takes.
+   *
+   * @param report tells the coordinator how far the bank has got
+   */
+  void answer(ToBank message, Egress egress, Runnable report) {
     long call = message.getCall();
     try {
       if (message.hasSync()) {
-        egress.synced(call, sync(message.getSync()));
+        SyncReply reply = sync(message.getSync());
+        report.run();
+        egress.synced(call, reply);
       } else {
-        solve(call, message.getSolve(), egress);
+        solve(call, message.getSolve(), message.getPin(), egress);
       }
     } catch (CancellationException e) {
       egress.fault(call, BankFault.BANK_UNAVAILABLE);
@@ -102,18 +110,22 @@ final class RunHost {
                     HistoryCopy.command(request.getPage()),
                     WRITE_TIMEOUT));
     SyncReply.Builder reply = SyncReply.newBuilder();
-    request.getPinList().forEach(snapshot -> reply.addPositions(bank.pin(snapshot)));
+    request.getPinList().forEach(snapshot -> reply.addPins(bank.mark(bank.pin(snapshot))));
     scheduler.join(copied);
     return reply.setRevision(history.revision()).build();
   }
 
-  private void solve(long call, BankRequest request, Egress egress) {
+  private void solve(long call, BankRequest request, PositionMark pin, Egress egress) {
     Question question = request.getQuestion();
     Optional<RunRecord> registered = registered(question);
     if (registered.isEmpty()) {
       LOG.log(
           Level.INFO, "Run " + question.getRun() + " is unknown here, ended, overdue or declined.");
       egress.fault(call, BankFault.RUN_NOT_REGISTERED);
+      return;
+    }
+    if (!hasPinned(question.getSnapshot(), pin)) {
+      egress.fault(call, BankFault.SNAPSHOT_GONE);
       return;
     }
     BankReply reply;
@@ -138,6 +150,20 @@ final class RunHost {
     } else {
       egress.fault(call, BankFault.RUN_NOT_REGISTERED);
     }
+  }
+
+  /** After a loss, the bank may have no pin for a snapshot, or one from another history. */
+  private boolean hasPinned(long snapshot, PositionMark expected) {
+    PositionMark own;
+    try {
+      own = bank.mark(bank.position(snapshot));
+    } catch (Refusal _) {
+      return false;
+    }
+    return own.getPosition() == expected.getPosition()
+        && (own.getStamp() == 0
+            || expected.getStamp() == 0
+            || own.getStamp() == expected.getStamp());
   }
 
   /** The open run whose question this is in brief, if the bank takes part in it. */
@@ -165,6 +191,16 @@ final class RunHost {
     return ended;
   }
 
+  /** A bank that has left won't hear of retirements, so it releases its snapshots at once. */
+  private boolean isOver(long snapshot) {
+    return history.isGone(snapshot) || snapshot <= overUpTo;
+  }
+
+  void leave() {
+    overUpTo = bank.pinned().stream().reduce(0L, Math::max);
+    changed.fire();
+  }
+
   /** Runs on every member, because one that led earlier may still hold a run's state. */
   void tidyForever() {
     while (true) {
@@ -174,7 +210,7 @@ final class RunHost {
       }
       if (log.leaderTerm() != 0) {
         try {
-          bank.pinned().stream().filter(history::isGone).forEach(bank::retire);
+          bank.pinned().stream().filter(this::isOver).forEach(bank::retire);
         } catch (Unavailable e) {
           LOG.log(Level.INFO, "Could not release a snapshot yet: " + e.getMessage());
         }

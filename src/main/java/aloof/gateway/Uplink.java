@@ -3,11 +3,14 @@ package aloof.gateway;
 import aloof.ledger.History;
 import aloof.model.Refusal;
 import aloof.model.Unavailable;
+import aloof.proto.BankProgress;
+import aloof.proto.BankReport;
 import aloof.proto.Crossing;
 import aloof.proto.FromBank;
 import aloof.proto.LeaderReply;
 import aloof.proto.LeaderRequest;
 import aloof.proto.LinkHello;
+import aloof.proto.PositionMark;
 import aloof.proto.ToBank;
 import aloof.raft.ReplicatedLog;
 import aloof.rpc.Dialer;
@@ -18,7 +21,9 @@ import aloof.task.Signal;
 import java.io.UncheckedIOException;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
@@ -33,9 +38,12 @@ final class Uplink {
   static final String NO_LEADER =
       "The coordinators have no leader: most of them must be up and reach each other.";
 
+  private static final String DISTRUSTED =
+      "They don't trust its certificate. If it is not a member yet, the operator admits it with aloof banks --add.";
+  private static final String LEFT = "It was removed from the consortium.";
   private static final Duration TERM_CHECK = Duration.ofMillis(100);
   private static final Duration REDIAL = Duration.ofMillis(400);
-  private static final Duration REDIAL_AFTER_REFUSAL = Duration.ofSeconds(10);
+  private static final Duration REDIAL_AFTER_REFUSAL = Duration.ofSeconds(3);
 
   private final Gateway.Config config;
   private final ReplicatedLog log;
@@ -43,11 +51,15 @@ final class Uplink {
   private final RunHost host;
   private final RunAccounts accounts;
   private final TrustLog trust;
+  private final Reporter reporter;
   private final Dialer dialer;
   private final Scheduler scheduler;
   private final Consumer<Crossing> tap;
   private final Signal changed;
   private volatile @Nullable Connection current;
+
+  /** How the last try that no coordinator refused has ended, in brackets. */
+  private volatile String failure = "";
 
   /** While this member dials: its latest try at each coordinator. */
   private final Map<String, Connection> tries = new ConcurrentSkipListMap<>();
@@ -62,6 +74,7 @@ final class Uplink {
       RunHost host,
       RunAccounts accounts,
       TrustLog trust,
+      Reporter reporter,
       Dialer dialer,
       Scheduler scheduler,
       Consumer<Crossing> tap) {
@@ -71,10 +84,21 @@ final class Uplink {
     this.host = host;
     this.accounts = accounts;
     this.trust = trust;
+    this.reporter = reporter;
     this.dialer = dialer;
     this.scheduler = scheduler;
     this.tap = tap;
     this.changed = new Signal(scheduler);
+  }
+
+  /** Has the bank's position reported at once. */
+  void moved() {
+    changed.fire();
+  }
+
+  /** Whether the coordinators' last word was that the bank has left the consortium. */
+  boolean hasLeft() {
+    return refusals.containsValue(LEFT);
   }
 
   boolean linked() {
@@ -99,7 +123,7 @@ final class Uplink {
             () ->
                 tries.values().stream().anyMatch(Connection::isHeld)
                     ? NO_LEADER
-                    : config.bank() + " can reach no coordinator.");
+                    : config.bank() + " can reach no coordinator" + failure + ".");
   }
 
   /** Passes a request of the bank's staff to the leading coordinator. */
@@ -126,12 +150,19 @@ final class Uplink {
         continue;
       }
       LOG.log(Level.INFO, "Linked to the coordinator at " + connection.address);
-      current = connection;
-      scheduler.start(
-          "send revocations",
-          () -> connection.revocations().send(config.bank(), connection.egress::trust));
-      while (log.leaderTerm() == term && !connection.isClosed()) {
-        scheduler.await(connection.link.closed(), TERM_CHECK);
+      try {
+        scheduler.start(
+            "send revocations",
+            () -> connection.revocations().send(config.bank(), connection.egress::trust));
+        connection.check();
+        current = connection;
+        while (log.leaderTerm() == term && !connection.isClosed()) {
+          CompletableFuture<Void> change = changed.next();
+          connection.report();
+          scheduler.await(change, TERM_CHECK);
+        }
+      } catch (Unavailable | UncheckedIOException e) {
+        LOG.log(Level.INFO, "Could not report to the coordinator: " + e.getMessage());
       }
       current = null;
       connection.link.close();
@@ -148,7 +179,7 @@ final class Uplink {
         CompletableFuture<Void> change = changed.next();
         for (String address : config.coordinators()) {
           Connection tried = tries.get(address);
-          if (tried != null && tried.welcomed && !tried.isClosed()) {
+          if (tried != null && tried.welcome != null && !tried.isClosed()) {
             return tries.remove(address);
           }
           if (tried != null && tried.isClosed()) {
@@ -167,6 +198,7 @@ final class Uplink {
       tries.values().forEach(tried -> tried.link.close());
       tries.clear();
       refusals.clear();
+      failure = "";
     }
   }
 
@@ -180,8 +212,12 @@ final class Uplink {
     final Link<FromBank> link;
     final Egress egress;
     volatile long redialAt = scheduler.nanos() + REDIAL.toNanos();
-    volatile boolean welcomed;
+    volatile @Nullable BankProgress welcome;
     volatile String refusal = "";
+
+    // Guarded by this: what the check found lacking, once it is done, and the last report.
+    private @Nullable List<PositionMark> lacking;
+    private BankReport reported = BankReport.getDefaultInstance();
 
     Connection(String address) {
       this.address = address;
@@ -190,6 +226,7 @@ final class Uplink {
       egress =
           new Egress(link, accounts::list, sent -> tap.accept(crossing().setSent(sent).build()));
       accounts.count(link);
+      var _ = link.closed().thenRun(changed::fire);
     }
 
     TrustExchange revocations() {
@@ -208,8 +245,33 @@ final class Uplink {
     void noteEnd() {
       if (!refusal.isEmpty()) {
         refusals.put(address, refusal);
+      } else if (Dialer.DISTRUSTED.matcher(link.closeReason()).find()) {
+        if (refusals.put(address, DISTRUSTED) == null) {
+          LOG.log(
+              Level.ERROR, "The coordinator at " + address + " refused this bank: " + DISTRUSTED);
+        }
       } else {
         refusals.remove(address);
+        failure =
+            link.closeReason().isEmpty() ? "" : " (%s: %s)".formatted(address, link.closeReason());
+      }
+    }
+
+    void check() {
+      List<PositionMark> found = reporter.check(Objects.requireNonNull(welcome));
+      synchronized (this) {
+        lacking = found;
+      }
+    }
+
+    /** Sends a report, unless the last one still holds. */
+    synchronized void report() {
+      BankReport report = lacking == null ? reported : reporter.report(lacking);
+      if (!report.equals(reported)) {
+        boolean same =
+            reported.hasSafeguards() && report.getSafeguards().equals(reported.getSafeguards());
+        egress.report(same ? report.toBuilder().clearSafeguards().build() : report);
+        reported = report;
       }
     }
 
@@ -242,14 +304,17 @@ final class Uplink {
         return;
       }
       if (message.hasWelcome()) {
-        welcomed = true;
+        welcome = message.getWelcome();
         changed.fire();
-      } else if (!welcomed) {
-        refusal = message.getRefusal();
-        giveUp("The coordinator at " + address + " refused this bank: " + message.getRefusal());
+      } else if (welcome == null || message.hasLeft()) {
+        refusal = message.hasLeft() ? LEFT : message.getRefusal();
+        if (message.hasLeft()) {
+          host.leave();
+        }
+        giveUp("The coordinator at " + address + " refused this bank: " + refusal);
       } else if (message.hasSync() || message.hasSolve()) {
         accounts.begin(message.getSync().getPage().getRunsList());
-        scheduler.start("answer the coordinator", () -> host.answer(message, egress));
+        scheduler.start("answer the coordinator", () -> host.answer(message, egress, this::report));
       } else if (message.hasTrust()) {
         revocations().receive(message.getTrust());
       } else {

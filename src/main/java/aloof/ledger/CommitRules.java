@@ -21,6 +21,7 @@ final class CommitRules {
       List<Entry> list,
       List<Certificate> certificates) {
     require(snapshot.getState() == SnapshotRecord.State.READY, "its snapshot is not ready");
+    require(snapshot.getReason().isEmpty(), "a bank of its snapshot has left");
     String digest = Entry.digest(list);
     long records = 0;
     for (String bank : snapshot.getBanksList()) {

@@ -29,6 +29,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -167,6 +168,19 @@ public final class History {
 
   private static Stream<Long> newest(Set<Long> recent, Stream<Long> archived, int limit) {
     return Stream.concat(archived, recent.stream()).sorted(Comparator.reverseOrder()).limit(limit);
+  }
+
+  /** Visits the runs, newest first, for as long as the visitor returns true. */
+  public synchronized void walkRuns(Predicate<RunRecord> visitor) {
+    var _ =
+        newest(runs.keySet(), archive.runIds(), Integer.MAX_VALUE)
+            .flatMap(id -> run(id).stream())
+            .allMatch(visitor);
+  }
+
+  /** Why the bank is behind, if it is. See {@link Members}. */
+  public Optional<String> behind(String bank) {
+    return Optional.ofNullable(status().getBehindMap().get(bank));
   }
 
   /** Oldest first. */

@@ -27,17 +27,14 @@ import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.stream.Stream;
 
 /**
- * The consortium's replicated state: the schema, snapshots, runs and committed lists.
+ * The consortium's replicated state: the schema, the members, snapshots, runs and committed lists.
  *
  * <p>A snapshot goes from CUTTING to READY and then RETIRED, or from CUTTING to ABANDONED. A run
  * goes from RUNNING to one of the other statuses, once. Every command names the Raft term of its
@@ -66,10 +63,11 @@ public final class Ledger implements StateMachine {
   }
 
   private final History history;
+  private final Members members = new Members();
   private final Runnable changed;
 
   // Guarded by this.
-  private final Set<String> banks = new TreeSet<>();
+
   private final Map<Long, Saved> saved = new TreeMap<>();
   private final List<String> settingsKeys = new ArrayList<>();
 
@@ -91,8 +89,8 @@ public final class Ledger implements StateMachine {
     return schema;
   }
 
-  public synchronized List<String> banks() {
-    return List.copyOf(banks);
+  public Members members() {
+    return members;
   }
 
   public synchronized LedgerSettings settings() {
@@ -144,7 +142,8 @@ public final class Ledger implements StateMachine {
         history.change(
             ConsortiumStatus.newBuilder()
                 .addAllStanding(StandingQuestions.of(settings, history))
-                .setScheduled(settings.hasSchedule()));
+                .setScheduled(settings.hasSchedule())
+                .putAllBehind(members.behind()));
       }
       return number;
     }
@@ -162,7 +161,8 @@ public final class Ledger implements StateMachine {
       case CUT -> {
         return cut(command.getCut(), command.getRequestedBy(), now);
       }
-      case LEAD -> lead(command.getLead(), command.getTerm());
+      case LEAD -> lead(command);
+      case REPORT -> members.report(command.getReport());
       case PINNED -> pinned(command.getPinned());
       case ABANDON -> abandon(command.getAbandon());
       case RETIRE -> retire(command.getRetire());
@@ -176,14 +176,23 @@ public final class Ledger implements StateMachine {
     return 0;
   }
 
-  private void lead(LedgerCommand.Lead lead, long newTerm) {
-    term = newTerm;
+  private void lead(LedgerCommand command) {
+    LedgerCommand.Lead lead = command.getLead();
+    term = command.getTerm();
     if (history.ledgerId() == 0) {
       history.found(lead.getLedgerId());
       schema = lead.getSchema();
     }
-    // Banks are only ever added: one coordinator's short config must not shrink the pool.
-    banks.addAll(lead.getBanksList());
+    for (int i = 0; i < lead.getBanksCount(); i++) {
+      members.seed(lead.getBanks(i), i < lead.getAuthoritiesCount() ? lead.getAuthorities(i) : "");
+    }
+    boolean upgrades = command.getFormat() > 1 && history.status().getRevision() == 0;
+    if (upgrades) {
+      history.snapshots(Integer.MAX_VALUE).stream()
+          .filter(snapshot -> snapshot.getPositionsCount() > 0)
+          .findFirst()
+          .ifPresent(members::seed);
+    }
   }
 
   private static String scoped(String requestedBy, String key) {
@@ -209,7 +218,7 @@ public final class Ledger implements StateMachine {
             .setKey(key)
             .setRequestedAt(now)
             .setDeadline(deadline)
-            .addAllBanks(banks));
+            .addAllBanks(members.names()));
     return version;
   }
 
@@ -220,7 +229,13 @@ public final class Ledger implements StateMachine {
     }
     if (snapshot.getState() == State.CUTTING) {
       history.change(
-          snapshot.toBuilder().setState(State.READY).addAllPositions(pinned.getPositionsList()));
+          snapshot.toBuilder()
+              .setState(State.READY)
+              .addAllPositions(pinned.getPositionsList())
+              .addAllStamps(pinned.getStampsList()));
+      for (int i = 0; i < snapshot.getBanksCount(); i++) {
+        members.pinned(snapshot.getBanks(i), pinned.getPositions(i));
+      }
     }
   }
 
@@ -230,7 +245,8 @@ public final class Ledger implements StateMachine {
       history.change(
           snapshot.toBuilder()
               .setState(State.ABANDONED)
-              .addAllWaitingFor(abandon.getWaitingForList()));
+              .addAllWaitingFor(abandon.getWaitingForList())
+              .setReason(abandon.getReason()));
     }
   }
 
@@ -281,6 +297,9 @@ public final class Ledger implements StateMachine {
     long version = question.getSnapshot();
     if (version != 0 && snapshot(version).getState() == State.RETIRED) {
       throw new Refusal("Snapshot " + version + " was retired and can't be run again.");
+    }
+    if (version != 0 && !snapshot(version).getReason().isEmpty()) {
+      throw new Refusal("Snapshot " + version + " can't be run. " + snapshot(version).getReason());
     }
     if (history.isGone(version)) {
       throw new Refusal("Snapshot " + version + " was abandoned before every bank had cut it.");
@@ -428,6 +447,9 @@ public final class Ledger implements StateMachine {
       case RETENTION_MILLIS -> next.setRetentionMillis(change.getRetentionMillis());
       case SCHEDULE -> next.setSchedule(change.getSchedule());
       case NO_SCHEDULE -> next.clearSchedule();
+      case ADMIT -> members.admit(change.getAdmit());
+      case REMOVE -> remove(change.getRemove());
+      case ACCEPT_LOSS -> members.acceptLoss(change.getAcceptLoss());
       case CHANGE_NOT_SET -> throw new Refusal("Name a setting to change.");
     }
     if (next.getRetentionMillis() < 1000) {
@@ -437,6 +459,22 @@ public final class Ledger implements StateMachine {
     settingsKeys.add(change.getKey());
     if (settingsKeys.size() > SETTINGS_KEYS_KEPT) {
       settingsKeys.removeFirst();
+    }
+  }
+
+  /** The runs on the bank's snapshots are ended by their drivers, which have their counts. */
+  private void remove(String bank) {
+    members.remove(bank);
+    for (State state : List.of(State.CUTTING, State.READY)) {
+      for (SnapshotRecord snapshot : history.kept(state)) {
+        if (snapshot.getBanksList().contains(bank) && snapshot.getReason().isEmpty()) {
+          history.change(
+              snapshot.toBuilder()
+                  .setState(state == State.CUTTING ? State.ABANDONED : state)
+                  .addWaitingFor(bank)
+                  .setReason(bank + " has left the consortium."));
+        }
+      }
     }
   }
 
@@ -472,7 +510,7 @@ public final class Ledger implements StateMachine {
             .setFormat(FORMAT)
             .setTerm(term)
             .setSchema(schema)
-            .addAllBanks(banks)
+            .addAllMembers(members.all())
             .setSettings(settings)
             .addAllSettingsKeys(settingsKeys)
             .setHistory(history.saveRecent())
@@ -497,10 +535,11 @@ public final class Ledger implements StateMachine {
   private synchronized void replace(LedgerState state) {
     checkFormat(state.getFormat());
     saved.clear();
-    Stream.of(banks, settingsKeys).forEach(Collection::clear);
+    settingsKeys.clear();
     term = state.getTerm();
     schema = state.getSchema();
-    banks.addAll(state.getBanksList());
+    members.restore(state.getMembersList());
+    state.getBanksList().forEach(bank -> members.seed(bank, ""));
     settings = state.getSettings();
     settingsKeys.addAll(state.getSettingsKeysList());
     history.restore(state.getHistory(), state.getIndex());

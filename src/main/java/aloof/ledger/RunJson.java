@@ -8,6 +8,7 @@ import aloof.proto.RunRecord;
 import aloof.proto.RungCount;
 import aloof.proto.SnapshotRecord;
 import com.fasterxml.jackson.annotation.JsonPropertyDescription;
+import com.google.common.base.Strings;
 import java.io.StringWriter;
 import java.lang.reflect.RecordComponent;
 import java.time.Instant;
@@ -80,7 +81,9 @@ public final class RunJson {
       SnapshotRecord.State status,
       Instant requestedAt,
       List<BankPosition> banks,
-      List<String> waitingFor) {}
+      List<String> waitingFor,
+      @JsonPropertyDescription("Why it can't be run, if a bank has left or lost data.")
+          @Nullable String reason) {}
 
   public record BankPosition(String bank, long position) {}
 
@@ -151,7 +154,8 @@ public final class RunJson {
         IntStream.range(0, snapshot.getPositionsCount())
             .mapToObj(i -> new BankPosition(snapshot.getBanks(i), snapshot.getPositions(i)))
             .toList(),
-        snapshot.getWaitingForList());
+        snapshot.getWaitingForList(),
+        Strings.emptyToNull(snapshot.getReason()));
   }
 
   private static BankShare bank(BankTally bank) {

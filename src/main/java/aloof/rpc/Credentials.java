@@ -35,8 +35,13 @@ public final class Credentials {
   private volatile KeyChain own;
   private volatile Trust trust;
 
+  // Guarded by this: the authorities of the file, and those that take their place for some banks.
+  private List<X509Certificate> ofFile;
+  private Map<String, List<X509Certificate>> ofLedger = Map.of();
+
   public Credentials(KeyChain own, List<X509Certificate> authorities) {
     this.own = own;
+    this.ofFile = List.copyOf(authorities);
     this.trust = new Trust(authorities, List.of());
     this.self = Subject.of(own.certificate()).caller();
   }
@@ -74,7 +79,21 @@ public final class Credentials {
     if (!newer.own.chain().equals(own.chain())) {
       own = newer.own;
     }
-    trust = new Trust(newer.trust.configured(), trust.notes());
+    ofFile = newer.trust.configured();
+    reconfigure();
+  }
+
+  /** From now on these banks have these authorities, whatever the file says. */
+  public synchronized void trustBanks(Map<String, List<X509Certificate>> authorities) {
+    ofLedger = Map.copyOf(authorities);
+    reconfigure();
+  }
+
+  private synchronized void reconfigure() {
+    List<X509Certificate> configured = new ArrayList<>(ofFile);
+    configured.removeIf(authority -> ofLedger.containsKey(Authority.bankOf(authority)));
+    ofLedger.values().forEach(configured::addAll);
+    trust = new Trust(configured, trust.notes());
     listeners.forEach(Runnable::run);
   }
 

@@ -4,6 +4,7 @@ import aloof.proto.FromBank;
 import aloof.proto.ToBank;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 
 /** How a gateway opens its bank's one connection to the outside. */
 public interface Dialer {
@@ -16,6 +17,9 @@ public interface Dialer {
 
   /** The version of the messages on the link. Both ends must have the same. */
   int VERSION = 2;
+
+  /** In a link's close reason, a sign that the coordinator refused the bank's certificate. */
+  Pattern DISTRUSTED = Pattern.compile("(?i)alert");
 
   /** Never blocks or throws. A failure closes the link. */
   Link<FromBank> dial(String address, Consumer<ToBank> receiver);

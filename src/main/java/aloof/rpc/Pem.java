@@ -2,13 +2,16 @@ package aloof.rpc;
 
 import aloof.model.Refusal;
 import io.grpc.util.CertificateUtils;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.PrivateKey;
 import java.security.cert.CertificateEncodingException;
+import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.util.Base64;
 import java.util.Collection;
@@ -28,6 +31,17 @@ public final class Pem {
       return all;
     } catch (IOException | GeneralSecurityException e) {
       throw new Refusal("Can't read a PEM certificate from " + file + ".");
+    }
+  }
+
+  /** Reads what {@link #of(Collection)} wrote. */
+  public static List<X509Certificate> parseCertificates(String text) {
+    try {
+      return List.of(
+          CertificateUtils.getX509Certificates(
+              new ByteArrayInputStream(text.getBytes(StandardCharsets.UTF_8))));
+    } catch (CertificateException e) {
+      throw new Refusal("The text holds no PEM certificate.");
     }
   }
 

@@ -21,7 +21,7 @@ public record ConsortiumPlan(
     boolean local,
     OptionalLong disclosureCap,
     boolean recordTraffic) {
-  private static final int MAX_LOCAL_NODES = 1000;
+  static final int MAX_LOCAL_NODES = 1000;
 
   /**
    * One process's place. It takes three ports in a row: for peers, for metrics and for HTTPS.

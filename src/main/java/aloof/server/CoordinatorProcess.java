@@ -2,11 +2,16 @@ package aloof.server;
 
 import aloof.coordinator.Coordinator;
 import aloof.raft.RatisLog;
+import aloof.rpc.Authority;
 import aloof.rpc.Dialer;
+import aloof.rpc.Pem;
 import aloof.rpc.Role;
 import java.nio.file.Path;
+import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Wires a coordinator to real sockets, disks and threads. */
@@ -20,12 +25,12 @@ public final class CoordinatorProcess {
     RatisLog log = context.newLog();
     Coordinator coordinator =
         new Coordinator(
-            new Coordinator.Config(
-                context.self.name(), context.schema, context.config.getBanksList()),
+            new Coordinator.Config(context.self.name(), context.schema, configuredBanks(context)),
             log,
             context.trust.keepIn(log),
             context.endpoint,
             context.scheduler);
+
     context.endpoint.accept(Dialer.LINK, coordinator::accept);
     StatusService.serveCoordinator(context.endpoint, log);
     Monitor.start(
@@ -33,16 +38,31 @@ public final class CoordinatorProcess {
         () -> Readiness.lackingOf(log).or(() -> lacking(log, coordinator)),
         metrics -> {
           metrics.raft(log);
-          metrics.coordinator(coordinator, context.config.getBanksList());
+          metrics.coordinator(coordinator);
         });
     context.listen();
     log.start();
     coordinator.start();
+    context.scheduler.start(
+        "trust the members", () -> coordinator.followAuthorities(context.credentials::trustBanks));
   }
 
   private static Optional<String> lacking(RatisLog log, Coordinator coordinator) {
     return log.leaderTerm() != 0 && !coordinator.leading()
         ? Optional.of("It is taking the lead.")
         : Optional.empty();
+  }
+
+  private static SortedMap<String, String> configuredBanks(ProcessContext context) {
+    List<X509Certificate> authorities =
+        Pem.readCertificates(context.path(context.config.getAuthorities()));
+    SortedMap<String, String> banks = new TreeMap<>();
+    for (String bank : context.config.getBanksList()) {
+      banks.put(
+          bank,
+          Pem.of(
+              authorities.stream().filter(each -> Authority.bankOf(each).equals(bank)).toList()));
+    }
+    return banks;
   }
 }

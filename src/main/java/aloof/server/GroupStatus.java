@@ -95,4 +95,13 @@ public record GroupStatus(List<Seat> members) {
         .map(MemberReport::getLinkTrouble)
         .filter(why -> !why.isEmpty());
   }
+
+  /** Why a bank is behind, by its own copy of the history. */
+  public Optional<String> behind() {
+    return members.stream()
+        .flatMap(seat -> seat.report().stream())
+        .map(MemberReport::getBehind)
+        .filter(why -> !why.isEmpty())
+        .findFirst();
+  }
 }

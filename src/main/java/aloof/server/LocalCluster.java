@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import aloof.model.Refusal;
+import aloof.model.Schema;
 import aloof.model.Unavailable;
 import aloof.proto.ClusterConfig;
 import aloof.proto.ProcessConfig;
@@ -17,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -77,6 +79,18 @@ public final class LocalCluster {
   /** Sets up one more node for a bank, which the next {@link #up} starts. */
   public ProcessEntry add(String bank) {
     return new Setup(layout.dir()).add(FreePorts.place(List.of(bank)).getFirst());
+  }
+
+  /** Sets up one more bank, which the next {@link #up} starts, and returns its authority's file. */
+  public Path addBank(String bank, int nodes) {
+    if (nodes < 1 || nodes > ConsortiumPlan.MAX_LOCAL_NODES - processes().size()) {
+      throw new Refusal("A bank has at least 1 node, and a local cluster at most 1,000.");
+    }
+    var machines = FreePorts.place(Collections.nCopies(nodes, HostsFile.bankName(bank)));
+    return new Setup(layout.dir())
+        .addBank(
+            new ConsortiumPlan(
+                Schema.from(config().getSchema()), machines, true, disclosureCap(), false));
   }
 
   /** Starts whatever is not running, and returns when everything is ready. */

@@ -77,7 +77,8 @@ final class Metrics {
   void gateway(Gateway gateway, BankHealth bank) {
     long down = bank.getMachinesList().stream().filter(m -> !m.getRetired() && !m.getUp()).count();
     long up = bank.getMachinesList().stream().filter(MachineHealth::getUp).count();
-    flag("bank.ready", "Loads and runs can go ahead", bank.getReady());
+    flag(
+        "bank.ready", "Loads and runs can go ahead", bank.getReady() && gateway.behind().isEmpty());
     flag("bank.survivable", "They still could after one more lost machine", bank.getSurvivable());
     gauge("bank.machines.up", "Machines heard from just now", up);
     gauge("bank.machines.down", "Silent machines that are not retired", down);
@@ -93,10 +94,10 @@ final class Metrics {
     runs(gateway.history());
   }
 
-  void coordinator(Coordinator coordinator, List<String> banks) {
+  void coordinator(Coordinator coordinator) {
     if (coordinator.leading()) {
       List<String> unreachable = coordinator.unreachable();
-      for (String bank : banks) {
+      for (String bank : coordinator.ledger().members().names()) {
         Gauge.builder("aloof.bank.reachable", () -> unreachable.contains(bank) ? 0 : 1)
             .description("The bank has a link to this, the leading, coordinator")
             .tag("bank", bank)
@@ -107,6 +108,10 @@ final class Metrics {
   }
 
   private void runs(History history) {
+    gauge(
+        "banks.behind",
+        "Banks that lack data that they had reported",
+        history.status().getBehindCount());
     gauge("runs.running", "Runs under way", history.running().size());
     history
         .lastEnded()

@@ -1,6 +1,7 @@
 package aloof.server;
 
 import aloof.gateway.Gateway;
+import aloof.gateway.RevokedTokens;
 import aloof.gateway.TrafficRecord;
 import aloof.index.store.Memory;
 import aloof.node.BankNode;
@@ -62,8 +63,8 @@ public final class NodeProcess {
     context.require(config.getDisclosureCap() >= 0, "a disclosure_cap of 0 or more");
     RatisLog log = context.newLog();
     BankNode node = newNode(log);
-    Gateway gateway = newGateway(log, node);
     WebState state = new WebState(log, context.scheduler, config.getHttps().getFirstTokenSha256());
+    Gateway gateway = newGateway(log, node, state);
     Gateways gateways = newGateways();
     StatusService.serveGateway(context.endpoint, log, node.bank(), gateway);
     Monitor.start(
@@ -180,7 +181,7 @@ public final class NodeProcess {
     return node;
   }
 
-  private Gateway newGateway(RatisLog log, BankNode node) {
+  private Gateway newGateway(RatisLog log, BankNode node, RevokedTokens revoked) {
     return new Gateway(
         new Gateway.Config(
             context.self.bank(),
@@ -191,6 +192,7 @@ public final class NodeProcess {
             context.data.resolve("disclosure-index")),
         log,
         node.bank(),
+        revoked,
         (address, receiver) -> context.network.open(address, Dialer.LINK, receiver),
         context.network,
         context.endpoint,
@@ -212,7 +214,7 @@ public final class NodeProcess {
     if (!health.getReady()) {
       return Optional.of(health.getSummary());
     }
-    if (gateway.active() && !gateway.linked()) {
+    if (gateway.active() && !gateway.linked() && !gateway.hasLeft()) {
       return Optional.of("It has no link to the coordinators. " + gateway.linkTrouble());
     }
     return Optional.empty();

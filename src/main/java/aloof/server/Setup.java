@@ -99,6 +99,30 @@ public final class Setup {
                     config(gateway.getName()).toBuilder().setProxy(proxy.toString()).build()));
   }
 
+  /**
+   * Sets up one more bank in a folder that holds all sites, and returns its authority's
+   * certificate.
+   */
+  public Path addBank(ConsortiumPlan plan) {
+    String bank = plan.machines().getFirst().bank();
+    var draft = ClusterFolder.readConfig(layout).toBuilder();
+    if (!peers(draft.build(), bank).isEmpty()) {
+      throw new Refusal(layout.dir() + " has a bank '" + bank + "' already.");
+    }
+    List<ProcessEntry> entries =
+        plan.machines().stream().map(machine -> append(draft, machine, true)).toList();
+    ClusterConfig cluster = draft.build();
+    Path authority = keys.createAuthority(bank);
+    Set<X509Certificate> trusted = new LinkedHashSet<>(Pem.readCertificates(layout.authorities()));
+    trusted.addAll(Pem.readCertificates(authority));
+    Configs.writeText(layout.authorities(), Pem.of(trusted));
+    keys.issueAll(cluster.toBuilder().clearProcesses().addAllProcesses(entries).build());
+    ProcessConfig shared = siteConfig(bank, plan, cluster, List.of());
+    entries.forEach(entry -> writeConfig(entry, shared.toBuilder()));
+    Configs.write(layout.cluster(), cluster);
+    return authority;
+  }
+
   /** Machines keep their names and roles, and take their addresses from the plan in its order. */
   private List<ProcessEntry> update(ConsortiumPlan plan, List<Path> trusted) {
     ClusterConfig before = ClusterFolder.readConfig(layout);

@@ -40,7 +40,12 @@ final class StatusService {
   static void serveGateway(Endpoint endpoint, RatisLog log, Bank bank, Gateway gateway) {
     endpoint.serve(
         REPORT,
-        (_, _) -> report(log).setBank(bank.health()).setLinkTrouble(gateway.linkTrouble()).build());
+        (_, _) ->
+            report(log)
+                .setBank(bank.health())
+                .setLinkTrouble(gateway.linkTrouble())
+                .setBehind(gateway.behind().orElse(""))
+                .build());
     endpoint.serve(OVERVIEW, (_, _) -> gateway.consortium().withPatience(PATIENCE).overview());
   }
 

@@ -23,7 +23,7 @@ record Account(
     @Nullable String revokedBy,
     @Nullable Instant revokedAt) {
 
-  private static final int ID_LENGTH = 12;
+  static final int ID_LENGTH = 12;
 
   static Account of(
       StoredToken token, @Nullable String subject, @Nullable TokenRevocation revocation) {

@@ -9,11 +9,13 @@ import aloof.proto.TokenRevocation;
 import aloof.raft.StateMachine;
 import com.google.protobuf.ByteString;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A bank's tokens, by hash. Tokens and revocations are two sets that only grow, so a command that
@@ -29,6 +31,9 @@ final class Accounts implements StateMachine {
 
   private final Map<String, StoredToken> tokens = new LinkedHashMap<>();
   private final Map<String, TokenRevocation> revocations = new LinkedHashMap<>();
+
+  /** Kept, since the gateway asks for them ten times a second. */
+  private @Nullable List<Long> revokedIds;
 
   Accounts(String firstTokenHash) {
     first =
@@ -62,7 +67,23 @@ final class Accounts implements StateMachine {
   }
 
   private Account describe(StoredToken token) {
-    return Account.of(token, null, revocations.get(token.getHash()));
+    TokenRevocation recovered = revocations.get(Account.idOf(token.getHash()));
+    return Account.of(token, null, revocations.getOrDefault(token.getHash(), recovered));
+  }
+
+  /** The ids as numbers, in rising order. */
+  synchronized List<Long> revokedIds() {
+    if (revokedIds == null) {
+      revokedIds =
+          revocations.keySet().stream()
+              // A config may name anything as the first token's hash.
+              .filter(hash -> hash.chars().allMatch(HexFormat::isHexDigit))
+              .map(hash -> HexFormat.fromHexDigitsToLong(Account.idOf(hash)))
+              .distinct()
+              .sorted()
+              .toList();
+    }
+    return revokedIds;
   }
 
   @Override
@@ -73,6 +94,7 @@ final class Accounts implements StateMachine {
   @Override
   public synchronized ByteString apply(long index, ByteString bytes) {
     AccountsCommand command = Stored.parse(AccountsCommand.parser(), bytes);
+    revokedIds = null;
     switch (command.getKindCase()) {
       case CREATE -> {
         StoredToken token = command.getCreate();
@@ -82,6 +104,11 @@ final class Accounts implements StateMachine {
         tokens.putIfAbsent(token.getHash(), token);
       }
       case REVOKE -> revocations.putIfAbsent(command.getRevoke().getHash(), command.getRevoke());
+      case RECOVERED ->
+          command
+              .getRecovered()
+              .getRevocationsList()
+              .forEach(lost -> revocations.putIfAbsent(lost.getHash(), lost));
       case KIND_NOT_SET -> throw StateMachine.unknownCommand();
     }
     return ByteString.EMPTY;
@@ -103,6 +130,7 @@ final class Accounts implements StateMachine {
     Stored.checkFormat(state.getVersion());
     tokens.clear();
     revocations.clear();
+    revokedIds = null;
     state.getTokensList().forEach(token -> tokens.put(token.getHash(), token));
     state.getRevocationsList().forEach(revoked -> revocations.put(revoked.getHash(), revoked));
   }

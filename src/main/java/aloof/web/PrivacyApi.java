@@ -26,7 +26,14 @@ record PrivacyApi(Gateway gateway, Freshness freshness) {
   record RunTotal(
       String run, long snapshot, String askedBy, long records, Instant first, Instant last) {}
 
-  record Totals(long distinctRecords, int totalRuns, List<RunTotal> runs) {}
+  private static final String LOST =
+      "How many entries the log lacks because the bank lost data. Any record may be among them.";
+
+  record Totals(
+      long distinctRecords,
+      int totalRuns,
+      @JsonPropertyDescription(LOST) @Nullable Long lostEntries,
+      List<RunTotal> runs) {}
 
   record Departure(String id, String run, long snapshot, Instant at, String askedBy) {}
 
@@ -37,7 +44,8 @@ record PrivacyApi(Gateway gateway, Freshness freshness) {
               "Whether the bank holds the record now. Absent if its machines can't tell.")
           @Nullable Boolean stored,
       List<Departure> disclosures,
-      @JsonPropertyDescription("All banks that could have received it.") List<String> to) {}
+      @JsonPropertyDescription("All banks that could have received it.") List<String> to,
+      @JsonPropertyDescription(LOST) @Nullable Long lostEntries) {}
 
   record RunLog(String run, List<Departure> disclosures) {}
 
@@ -106,6 +114,7 @@ record PrivacyApi(Gateway gateway, Freshness freshness) {
     return new Totals(
         report.getDistinctRecords(),
         report.getTotalsCount(),
+        DisclosureReports.lostEntries(report),
         call.page(report.getTotalsList()).stream()
             .map(
                 t ->
@@ -136,7 +145,8 @@ record PrivacyApi(Gateway gateway, Freshness freshness) {
         !found.isEmpty(),
         report.hasStored() ? report.getStored() : null,
         found,
-        recipients);
+        recipients,
+        DisclosureReports.lostEntries(report));
   }
 
   private Reply export(Call call) {

@@ -109,8 +109,10 @@ record RunApi(Gateway gateway, Runs runs) {
     SnapshotRecord snapshot = gateway.consortium().snapshot(key(call), SNAPSHOT_DEADLINE);
     if (snapshot.getState() == SnapshotRecord.State.ABANDONED) {
       throw new Unavailable(
-          "No snapshot was cut: no answer from %s. Try again with a new key."
-              .formatted(String.join(", ", snapshot.getWaitingForList())));
+          !snapshot.getReason().isEmpty()
+              ? "No snapshot was cut. " + snapshot.getReason()
+              : "No snapshot was cut: no answer from %s. Try again with a new key."
+                  .formatted(String.join(", ", snapshot.getWaitingForList())));
     }
     runs.awaitCopy(snapshot.getRevision());
     return RunJson.of(snapshot);

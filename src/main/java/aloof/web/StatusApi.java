@@ -68,9 +68,9 @@ record StatusApi(Gateway gateway, Bank bank, Runs runs, Gateways gateways, Sched
         scheduler.now(),
         gateway.bankLinked(),
         new Storage(
-            health.getReady(),
+            health.getReady() && gateway.behind().isEmpty(),
             health.getSurvivable(),
-            health.getSummary(),
+            gateway.behind().orElse(health.getSummary()),
             health.getPosition(),
             health.getBytes(),
             machines),

@@ -1,5 +1,7 @@
 package aloof.web;
 
+import aloof.gateway.RevokedTokens;
+import aloof.proto.AccountsCommand;
 import aloof.proto.StoredAccesses;
 import aloof.raft.FeatureLevel;
 import aloof.raft.ReplicatedLog;
@@ -8,15 +10,18 @@ import aloof.task.Scheduler;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import java.time.Duration;
+import java.util.HexFormat;
+import java.util.List;
 
 /**
  * The tokens, sessions, verdicts and access log in a bank's log. A member makes this before its log
  * starts; it loads none of the HTTP or JSON classes.
  */
-public final class WebState {
+public final class WebState implements RevokedTokens {
   private static final Duration TIMEOUT = Duration.ofSeconds(15);
 
   private final ReplicatedLog log;
+  private final Scheduler scheduler;
   final Accounts accounts;
   final Verdicts verdicts = new Verdicts();
   final Sessions sessions = new Sessions();
@@ -28,6 +33,7 @@ public final class WebState {
    */
   public WebState(ReplicatedLog log, Scheduler scheduler, String firstTokenHash) {
     this.log = log;
+    this.scheduler = scheduler;
     accounts = new Accounts(firstTokenHash);
     freshness = new Freshness(log, scheduler);
     log.register(accounts);
@@ -46,5 +52,24 @@ public final class WebState {
     ByteString result = log.submit(machine, level, command.toByteString(), TIMEOUT);
     freshness.current();
     return result;
+  }
+
+  @Override
+  public List<Long> ids() {
+    return accounts.revokedIds();
+  }
+
+  @Override
+  public void recover(List<Long> ids) {
+    AccountsCommand.Builder command = AccountsCommand.newBuilder();
+    for (long id : ids) {
+      command
+          .getRecoveredBuilder()
+          .addRevocationsBuilder()
+          .setHash(HexFormat.of().toHexDigits(id, Account.ID_LENGTH))
+          .setRevokedBy("recovery after a loss")
+          .setRevokedMillis(scheduler.now().toEpochMilli());
+    }
+    commit(accounts, FeatureLevel.SECOND, command.build());
   }
 }

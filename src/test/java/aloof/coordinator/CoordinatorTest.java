@@ -11,6 +11,7 @@ import aloof.gateway.TrustLog;
 import aloof.ledger.RunResult;
 import aloof.model.Schema;
 import aloof.model.Unavailable;
+import aloof.proto.BankReport;
 import aloof.proto.ChangeSettings;
 import aloof.proto.FromBank;
 import aloof.proto.LeaderRequest;
@@ -33,6 +34,8 @@ import aloof.sim.SimProcess;
 import aloof.sim.Simulation;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
@@ -59,6 +62,8 @@ class CoordinatorTest {
       var hello = LinkHello.newBuilder().setVersion(Dialer.VERSION).setSchema(SCHEMA.toMessage());
       inbound.accept(FromBank.newBuilder().setHello(change.apply(hello.setTerm(5))).build());
       sim.runFor(Duration.ofSeconds(1));
+      inbound.accept(FromBank.newBuilder().setReport(BankReport.getDefaultInstance()).build());
+      sim.runFor(Duration.ofMillis(1));
     }
 
     Played(String bank) {
@@ -69,7 +74,7 @@ class CoordinatorTest {
     SyncRequest sync(long position) {
       ToBank request = link.take(sim, ToBank::hasSync);
       var reply = SyncReply.newBuilder().setRevision(request.getSync().getPage().getRevision());
-      request.getSync().getPinList().forEach(_ -> reply.addPositions(position));
+      request.getSync().getPinList().forEach(_ -> reply.addPinsBuilder().setPosition(position));
       inbound.accept(FromBank.newBuilder().setCall(request.getCall()).setSynced(reply).build());
       return request.getSync();
     }
@@ -87,7 +92,8 @@ class CoordinatorTest {
   @BeforeEach
   void start() {
     SimProcess process = sim.process("coordinator");
-    var config = new Coordinator.Config("coordinator", SCHEMA, List.of("a", "b"));
+    var config =
+        new Coordinator.Config("coordinator", SCHEMA, new TreeMap<>(Map.of("a", "", "b", "")));
     var port = network.attach(process, "coordinator:1", new Caller(Role.COORDINATOR, "", "c"));
     var log = new MemoryLog();
     coordinator = new Coordinator(config, log, new TrustLog(log, _ -> true), port, process);
@@ -121,6 +127,7 @@ class CoordinatorTest {
     assertTrue(new Played("a", hello -> hello.setSchema(scaled)).refusal().contains("schema"));
     assertTrue(new Played("a", hello -> hello.setVersion(99)).refusal().contains("version 99"));
     assertTrue(new Played("a", hello -> hello.setLedgerId(2)).refusal().contains("another ledger"));
+    assertTrue(new Played("a", hello -> hello.setRevision(99)).refusal().contains("later history"));
     assertEquals(List.of("a", "b"), operator.overview().getUnreachableList());
   }
 

@@ -17,10 +17,14 @@ import aloof.model.Schema;
 import aloof.model.Unavailable;
 import aloof.node.BankNode;
 import aloof.proto.BankFault;
+import aloof.proto.BankPolicy;
+import aloof.proto.BankProgress;
+import aloof.proto.BankReport;
 import aloof.proto.BankRequest;
 import aloof.proto.BankTally;
 import aloof.proto.FromBank;
 import aloof.proto.LinkHello;
+import aloof.proto.PositionMark;
 import aloof.proto.Question;
 import aloof.proto.RunAccount;
 import aloof.proto.RunRecord;
@@ -61,8 +65,11 @@ class GatewayTest {
   private final Map<String, Dial> dials = new TreeMap<>();
   private final History ledger = new History(new MemoryFiles());
   private final MemoryLog log = new MemoryLog();
+  private final MemoryTokens tokens = new MemoryTokens();
+  private BankProgress known = BankProgress.getDefaultInstance();
   private BankNode node;
   private Gateway gateway;
+  private PositionMark pin = PositionMark.getDefaultInstance();
   private Dial leader;
 
   @BeforeEach
@@ -89,6 +96,7 @@ class GatewayTest {
                 "a", SCHEMA, members, List.of("c1", "c2"), OptionalLong.empty(), dir),
             log,
             node.bank(),
+            tokens,
             (address, receiver) -> {
               var link = new HeldLink<FromBank>(new Caller(Role.COORDINATOR, "", address));
               dials.put(address, new Dial(link, receiver));
@@ -109,7 +117,7 @@ class GatewayTest {
     sim.runFor(Duration.ofSeconds(1));
     leader = dials.get(coordinator);
     LinkHello hello = leader.link.take(sim, FromBank::hasHello).getHello();
-    leader.receiver.accept(ToBank.newBuilder().setWelcome(true).build());
+    leader.receiver.accept(ToBank.newBuilder().setWelcome(known).build());
     sim.runFor(Duration.ofMillis(1));
     return hello;
   }
@@ -126,7 +134,8 @@ class GatewayTest {
   }
 
   private FromBank solve(Question question) {
-    return call(ToBank.newBuilder().setSolve(BankRequest.newBuilder().setQuestion(question)));
+    return call(
+        ToBank.newBuilder().setSolve(BankRequest.newBuilder().setQuestion(question)).setPin(pin));
   }
 
   private RunRecord.Builder run() {
@@ -216,12 +225,75 @@ class GatewayTest {
   @Test
   void aBankIsToldWhyItHasNoLink() {
     leader.link.close();
-    assertEquals("a can reach no coordinator.", complaint());
+    assertTrue(complaint().startsWith("a can reach no coordinator"));
 
     dials.get("c1").receiver.accept(ToBank.newBuilder().setRefusal("It is not a member.").build());
     assertEquals("The coordinators refuse a: It is not a member.", complaint());
 
     log.leads = false;
     assertTrue(complaint().startsWith("The gateways of a have no quorum"));
+  }
+
+  private BankReport relink() {
+    leader.link.close();
+    welcome("c2");
+    return leader.link.take(sim, FromBank::hasReport).getReport();
+  }
+
+  @Test
+  void aBankThatLacksAMarkSaysSoSkipsItsPositionsAndTakesBackItsSafeguards() {
+    var mark = PositionMark.newBuilder().setPosition(8).setStamp(1).build();
+    BankProgress.Builder progress = BankProgress.newBuilder().setMark(mark).setHighest(8);
+    progress
+        .getSafeguardsBuilder()
+        .addRevokedTokens(77)
+        .setPolicyChange(5)
+        .getPolicyBuilder()
+        .setCap(40)
+        .setScores(1_000_000)
+        .setMemberRuns(BankPolicy.MemberRuns.ANY);
+    known = progress.build();
+
+    assertEquals(List.of(mark), relink().getLackingList());
+    assertEquals(List.of(77L), tokens.ids());
+    // Nothing from another site may loosen the policy.
+    assertEquals(
+        BankPolicy.newBuilder().setCap(40).build(), gateway.privacy().report().getPolicy());
+    long position = node.bank().position();
+    assertTrue(position > 8);
+
+    assertEquals(List.of(mark), relink().getLackingList());
+    assertEquals(position, node.bank().position());
+    assertEquals(1, gateway.privacy().report().getChangesCount());
+  }
+
+  @Test
+  void answersForNoSnapshotThatItPinnedElsewhereOrNotAtAll() {
+    ledger.change(run());
+    sync();
+    assertEquals(BankFault.SNAPSHOT_GONE, solve(QUESTION).getFault());
+    sync(1L);
+    pin = PositionMark.newBuilder().setPosition(3).build();
+    assertEquals(BankFault.SNAPSHOT_GONE, solve(QUESTION).getFault());
+  }
+
+  @Test
+  void disclosuresThatTheLogHasLostStillCountAgainstTheCap() {
+    for (int id = 2; id <= 3; id++) {
+      RunRecord.Builder lost =
+          run().setStatus(RunRecord.Status.CANCELLED).setEndedAt(process.now().toEpochMilli());
+      lost.setRequestedAt(lost.getEndedAt()).getQuestionBuilder().setRun(id);
+      lost.getTallyBuilder()
+          .getBanksBuilder(0)
+          .setDisclosedRecords(3000)
+          .setRecordsInDay(1000 + 1000 * id);
+      ledger.change(lost);
+    }
+    ledger.change(run());
+    sync();
+    assertEquals(
+        1000,
+        process.join(process.fork("room", () -> gateway.privacy().limits().room(1, 9000))).fresh());
+    assertEquals(6000, gateway.disclosures().totals().getLostEntries());
   }
 }

@@ -13,11 +13,15 @@ final class AllowedFields {
   private static final List<String> BY_MESSAGE =
       List.of(
           // Envelopes, versions and counts.
-          "FromBank call accounts hello synced solved fault request",
-          "RunAccount run disclosed_records bytes_sent bytes_received declined records most_disclosed",
+          "FromBank call accounts hello synced solved fault request report",
+          "RunAccount run records_in_day disclosed_records bytes_sent bytes_received declined records most_disclosed",
           "LinkHello version term schema ledger_id revision",
           "SchemaMessage names scales text_ids",
-          "SyncReply revision positions",
+          "SyncReply revision pins",
+          "PositionMark position stamp",
+          "BankReport mark lacking safeguards",
+          "Safeguards policy_change policy revoked_tokens",
+          "BankPolicy cap budget points scores member_runs",
           "BankReply bank attempt serial candidates verdicts survey disclose measure certify",
           "RungCount name settled open seconds",
           // What a bank's staff may ask of the coordinators.

@@ -3,6 +3,7 @@ package aloof.history;
 import static aloof.history.Findings.Rule.ACKNOWLEDGED;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -27,6 +28,8 @@ final class BankModel {
   private final Map<String, Event.Receipt> receipts;
   private final Queue<Event.Write> ahead;
   private final List<Event.Expire> expiries;
+  private final Queue<Event.Loss> losses;
+  private final List<Event.Write> applied = new ArrayList<>();
   private final Map<String, Row> rows = new HashMap<>();
 
   /** When the write that last changed each id was acknowledged. */
@@ -40,6 +43,9 @@ final class BankModel {
     this.findings = findings;
     receipts = history.firstBy(Event.Receipt.class, Event.Receipt::key);
     expiries = history.all(Event.Expire.class).filter(e -> e.bank().equals(bank)).toList();
+    losses =
+        new ArrayDeque<>(
+            history.all(Event.Loss.class).filter(loss -> loss.bank().equals(bank)).toList());
     ahead =
         new ArrayDeque<>(
             history
@@ -53,15 +59,32 @@ final class BankModel {
   void advanceTo(long position) {
     while (!ahead.isEmpty() && receipts.get(ahead.peek().key()).position() <= position) {
       Event.Write write = ahead.remove();
+      loseBefore(receipts.get(write.key()).position());
       checkCounts(write, receipts.get(write.key()));
-      long time = write.time() == null ? Long.MAX_VALUE : write.time();
-      for (int i = 0; i < write.ids().size(); i++) {
-        changed.merge(write.ids().get(i), receipts.get(write.key()).at(), Math::max);
-        if (write.rows() == null) {
-          rows.remove(write.ids().get(i));
-        } else {
-          rows.put(write.ids().get(i), new Row(write.rows()[i], time));
-        }
+      applied.add(write);
+      apply(write);
+    }
+    loseBefore(position);
+  }
+
+  /** A position past a loss holds none of the lost writes. */
+  private void loseBefore(long position) {
+    while (!losses.isEmpty() && losses.peek().through() < position) {
+      long kept = losses.remove().kept();
+      applied.removeIf(write -> receipts.get(write.key()).position() > kept);
+      rows.clear();
+      applied.forEach(this::apply);
+    }
+  }
+
+  private void apply(Event.Write write) {
+    long time = write.time() == null ? Long.MAX_VALUE : write.time();
+    for (int i = 0; i < write.ids().size(); i++) {
+      changed.merge(write.ids().get(i), receipts.get(write.key()).at(), Math::max);
+      if (write.rows() == null) {
+        rows.remove(write.ids().get(i));
+      } else {
+        rows.put(write.ids().get(i), new Row(write.rows()[i], time));
       }
     }
   }

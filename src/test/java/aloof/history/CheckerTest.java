@@ -469,4 +469,15 @@ class CheckerTest {
     contents.accept(reply.getSentBuilder().getSolvedBuilder().setSerial(clock));
     traffic.addAll(List.of(request.build(), reply.build()));
   }
+
+  @Test
+  void aListWhileABankIsBehindFailsAndOneAfterTheLossLacksWhatWasLost() {
+    acknowledge(load("a", 3, 10), 3, 0);
+    events.add(new Event.Loss(++clock, ++clock, "a", 2, 3));
+    run(1, 1_000_003, HONEST);
+    assertPasses();
+    events.add(new Event.Loss(++clock, Long.MAX_VALUE, "a", 1_000_003, 1_000_003));
+    run(2, 1_000_003, HONEST);
+    assertBreaks(POOLED_LIST);
+  }
 }

@@ -68,6 +68,12 @@ sealed interface Event {
   record Capped(long from, long set, long kept, long at, String bank, long records)
       implements Event {}
 
+  /**
+   * All of a bank's folders were emptied or put back at {@code from}, which lost its positions
+   * after {@code kept} up to {@code through}. The operator accepted that just after {@code at}.
+   */
+  record Loss(long from, long at, String bank, long kept, long through) implements Event {}
+
   /** Work that must change no answer, such as a compaction or a killed client. */
   record Note(long at, String kind, String detail) implements Event {}
 

@@ -109,6 +109,10 @@ final class FaultyCluster implements AutoCloseable {
     succeed(Aloof.run("cap", "--cluster", folder().dir(), "--bank", bank, change));
   }
 
+  void acceptLoss(String bank) {
+    succeed(Aloof.run("accept-loss", "--cluster", folder().dir(), "--bank", bank));
+  }
+
   boolean running(Machine machine) {
     return processes.local().running(machine.name()).isPresent();
   }

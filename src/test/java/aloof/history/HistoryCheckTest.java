@@ -51,6 +51,7 @@ class HistoryCheckTest {
             "disclosure logs compared",
             "caps checked across runs",
             "runs metered",
+            "runs while a bank was behind",
             "stored files with values")) {
       assertTrue(findings.count(seen) > 0, () -> "No " + seen + "\n" + findings);
     }

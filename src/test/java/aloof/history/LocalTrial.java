@@ -3,6 +3,7 @@ package aloof.history;
 import aloof.server.ConsortiumPlan;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.Callable;
 import java.util.function.Supplier;
 
@@ -38,6 +39,8 @@ record LocalTrial(
           meter(cluster, history, () -> runner.mustCommit(0, false, method));
         }
         workload.finish();
+        new BankLoss(cluster, session, workload.lastBank(), new Random(seed), out.resolve("backup"))
+            .play();
       }
     }
   }

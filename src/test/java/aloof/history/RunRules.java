@@ -5,6 +5,7 @@ import static aloof.history.Findings.Rule.ONCE;
 import static aloof.history.Findings.Rule.POOLED_LIST;
 import static aloof.history.Findings.Rule.PROGRESS;
 
+import com.google.common.collect.Range;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +21,8 @@ final class RunRules {
   private final Map<String, Event.Cancel> cancels;
   private final Map<Long, Event.Retire> retirements;
   private final List<Event.Capped> caps;
+  private final List<Event.Loss> losses;
+  private final Map<Long, Event.Pinned> pins;
   private final Map<String, Run> outcomes = new HashMap<>();
   private final Map<String, String> runOfKey = new HashMap<>();
   private final Map<String, String> keyOfRun = new HashMap<>();
@@ -31,6 +34,8 @@ final class RunRules {
     cancels = history.firstBy(Event.Cancel.class, Event.Cancel::key);
     retirements = history.firstBy(Event.Retire.class, Event.Retire::snapshot);
     caps = history.all(Event.Capped.class).toList();
+    losses = history.all(Event.Loss.class).toList();
+    pins = history.firstBy(Event.Pinned.class, Event.Pinned::snapshot);
   }
 
   static void check(History history, Findings findings) {
@@ -99,13 +104,27 @@ final class RunRules {
   }
 
   private void checkEnd(Event.Ask ask, Run run, long at) {
+    for (Event.Loss loss : losses) {
+      if (run.ended() && loss.from() <= ask.at() && ask.at() <= loss.at()) {
+        findings.count("runs while a bank was behind", 1);
+        findings.require(
+            run.status().equals("incomplete") && List.of(loss.bank()).equals(run.waitingFor()),
+            POOLED_LIST,
+            "run %s ended as %s, waiting for %s, although %s",
+            run.run(),
+            run.status(),
+            run.waitingFor(),
+            loss);
+        return;
+      }
+    }
     boolean allowed =
         switch (run.status()) {
           case "committed", "running" -> true;
           case "incomplete" ->
               at >= ask.at() + ask.deadlineMillis() - CLOCK_SLACK_MILLIS || capped(ask, run, at);
           case "cancelled" -> cancels.containsKey(ask.key());
-          default -> retired(run.snapshot(), at);
+          default -> retired(run.snapshot(), at) || lost(run.snapshot());
         };
     findings.require(
         allowed,
@@ -150,6 +169,16 @@ final class RunRules {
             .anyMatch(
                 cap ->
                     run.reason().contains(cap.bank()) && cap.from() <= by && ask.at() <= cap.at());
+  }
+
+  /** Whether a bank has lost the position that it pinned. */
+  private boolean lost(long snapshot) {
+    return pins.containsKey(snapshot)
+        && losses.stream()
+            .anyMatch(
+                loss ->
+                    Range.openClosed(loss.kept(), loss.through())
+                        .contains(pins.get(snapshot).positions().get(loss.bank())));
   }
 
   private boolean retired(long snapshot, long by) {

@@ -69,6 +69,12 @@ final class Runner implements Client {
     return ask;
   }
 
+  /** Runs, and leaves it to the checker whether there may be a list. */
+  void tryRun(long snapshot) {
+    Event.Ask ask = ask(snapshot, WHOLE_LIST, 5, "ladder", false, Waits.PATIENCE);
+    start(ask).ifPresent(run -> await(ask, run));
+  }
+
   /**
    * Runs short lists of unlike questions, which take different records. Any may end without one.
    */

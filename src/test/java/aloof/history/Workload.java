@@ -94,6 +94,11 @@ final class Workload implements AutoCloseable {
     banks.forEach(Writes::resolve);
   }
 
+  /** The bank that a run can best do without. */
+  Writes lastBank() {
+    return banks.getLast();
+  }
+
   /** Shows the final state in full, and reruns the first snapshot. */
   void finish() {
     Runner runner = new Runner(session);

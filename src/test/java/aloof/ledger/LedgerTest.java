@@ -20,9 +20,12 @@ import aloof.proto.RunRecord.Status;
 import aloof.proto.SnapshotRecord.State;
 import aloof.proto.StartRun;
 import aloof.raft.MemoryFiles;
+import aloof.testing.RandomMessages;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Optional;
+import java.util.Random;
+import java.util.UUID;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -168,7 +171,7 @@ class LedgerTest {
     long run = pinnedRun("k");
     term = 2;
     lead("a");
-    assertEquals(List.of("a", "b"), ledger.banks());
+    assertEquals(List.of("a", "b"), ledger.members().names());
     assertEquals(1, ledger.schema().getNamesCount());
     assertEquals(1, ledger.history().ledgerId());
     term = 1;
@@ -370,5 +373,74 @@ class LedgerTest {
     refused(
         "differs",
         commit(apply(start("again", 1, 2)), List.of(entry("a", 0, 9), entry("b", 1, 7))));
+  }
+
+  /** Anything else that a command threw would stop every coordinator, at every start. */
+  @Test
+  void whatABankOrAnOperatorSendsIsAppliedOrRefused() {
+    apply(commit(pinnedRun("k"), LIST));
+    Random random = new Random(1);
+    ByteString state = ledger.save();
+    int applied = 0;
+    for (int i = 0; i < 50_000; i++) {
+      if (i % 50 == 0) {
+        ledger.restore(state);
+      }
+      LedgerCommand.Builder command = LeaderTerm.command().setFormat(Ledger.FORMAT).setTerm(term);
+      switch (i % 5) {
+        case 0 -> RandomMessages.fill(command.getStartBuilder(), random);
+        case 1 -> RandomMessages.fill(command.getCutBuilder(), random);
+        case 2 -> RandomMessages.fill(command.getSettingsBuilder(), random).setKey("k" + i);
+        case 3 -> RandomMessages.fill(command.getReportBuilder(), random);
+        default -> command.setRetire(random.nextInt(5) - 1);
+      }
+      try {
+        ledger.apply(i, command.build().toByteString());
+        applied++;
+      } catch (Refusal _) {
+        // That is an answer.
+      }
+    }
+    assertTrue(applied > 10_000, applied + " applied");
+  }
+
+  @Test
+  void aCommandOfAnUnknownKindIsNotPassedOver() {
+    assertThrows(IllegalStateException.class, () -> apply(LeaderTerm.command()));
+  }
+
+  private static LedgerCommand.Builder change(Consumer<ChangeSettings.Builder> change) {
+    var settings = ChangeSettings.newBuilder().setKey(UUID.randomUUID().toString());
+    change.accept(settings);
+    return LeaderTerm.command().setSettings(settings);
+  }
+
+  @Test
+  void noListCoversABankThatHasLeftAndNoConfigBringsItBack() {
+    long run = pinnedRun("k");
+    apply(change(settings -> settings.setRemove("b")));
+    refused("has left", commit(run, LIST));
+    refused("b has left", start("again", 1, 2));
+    refused("last member", change(settings -> settings.setRemove("a")));
+    term = 2;
+    lead("a", "b", "c");
+    assertEquals(List.of("a", "c"), ledger.members().names());
+  }
+
+  @Test
+  void theUpgradeTakesEachBanksPositionFromTheLastSnapshot() {
+    ledger = new Ledger(files, () -> {});
+    var lead = LedgerCommand.Lead.newBuilder().setLedgerId(1).addBanks("a").addBanks("b");
+    var pinned = LedgerCommand.Pinned.newBuilder().setSnapshot(1).addPositions(4).addPositions(5);
+    for (var old :
+        List.of(
+            LeaderTerm.command().setLead(lead),
+            start("k", 0, 2),
+            LeaderTerm.command().setPinned(pinned))) {
+      ledger.apply(1, old.setFormat(1).setTerm(term).build().toByteString());
+    }
+    assertEquals(3, ledger.history().revision());
+    lead("a", "b");
+    assertEquals(5, ledger.members().member("b").getProgress().getMark().getPosition());
   }
 }

@@ -8,12 +8,16 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import aloof.model.Unavailable;
 import aloof.proto.RaftCommand;
 import aloof.raft.TestGroup.Node;
+import aloof.testing.Aloof;
+import aloof.testing.TestCluster;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -89,5 +93,23 @@ final class FeatureLevelTest {
         new LogPosition(1, 2), command.setCommand(ByteString.copyFromUtf8("good")).build());
     assertEquals(List.of("good"), words.all());
     assertFalse(machines.stopped());
+  }
+
+  @Test
+  @Tag("long")
+  void aProcessThatMeetsAnUnknownEntrySaysWhyAndExits() throws IOException {
+    try (TestGroup newer = new TestGroup(root, "a").up();
+        TestCluster cluster = TestCluster.start(root, 1, 1)) {
+      newer.node("a").add("unknown");
+      newer.kill("a");
+      cluster.wipe("bank-01-node-01");
+      Files.move(
+          newer.folder("a"),
+          Files.createDirectories(cluster.dataDir("bank-01-node-01")).resolve("raft"));
+      String said = Aloof.run("local", "up", cluster.dir()).exits(1).err();
+      assertTrue(
+          said.matches("(?s).*stopped with code 1.*can't apply entry.*no state machine words.*"),
+          said);
+    }
   }
 }

@@ -20,8 +20,10 @@ import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -35,6 +37,7 @@ final class Analyst {
   private final Referee referee;
   private final SimProcess process;
   private final ConsortiumClient client;
+  final Membership membership;
   private final Set<Long> cancelled = new HashSet<>();
   private final Set<Long> retired = new HashSet<>();
 
@@ -47,6 +50,7 @@ final class Analyst {
     this.referee = referee;
     this.process = sim.process("operator");
     this.client = world.operator(process);
+    this.membership = new Membership(world, referee, this);
   }
 
   SimProcess process() {
@@ -74,7 +78,10 @@ final class Analyst {
         default -> retire(old);
       }
     } catch (Refusal e) {
-      sim.check(brief || retired.contains(old), "A good request was refused: %s", e.getMessage());
+      sim.check(
+          brief || retired.contains(old) || membership.explains(e.getMessage()),
+          "A good request was refused: %s",
+          e.getMessage());
     }
   }
 
@@ -99,9 +106,11 @@ final class Analyst {
 
   RunRecord start(Question question, Duration deadline) {
     String key = client.newKey();
-    List<Long> acknowledged = referee.acknowledged();
+    Map<String, Long> acknowledged = referee.acknowledged();
+    Consumer<RunRecord> checkBanks = membership.expectBanks();
     RunRecord run = persist(() -> client.start(key, question, deadline));
     if (question.getSnapshot() == 0) {
+      checkBanks.accept(run);
       referee.owes(run.getQuestion().getSnapshot(), acknowledged);
     }
     sim.note("started " + run.getQuestion().toString().replace('\n', ' '));
@@ -114,7 +123,7 @@ final class Analyst {
     }
     List<Site> joining = world.sites.stream().filter(site -> site.joinsAny).toList();
     String key = client.newKey();
-    List<Long> acknowledged = referee.acknowledged();
+    Map<String, Long> acknowledged = referee.acknowledged();
     atAGateway(
             sim.pick(world.sites), gateway -> gateway.consortium().start(key, question, deadline))
         .ifPresent(
@@ -150,7 +159,8 @@ final class Analyst {
           run);
     }
     if (run.getQuestion().getMethod() == Question.Method.CLASSIC
-        && !world.sites.stream().allMatch(site -> site.mayJoinAny)) {
+        && !run.getTally().getBanksList().stream()
+            .allMatch(bank -> world.site(bank.getBank()).mayJoinAny)) {
       sim.check(
           !result.committed() && RunResult.disclosedRecords(run) == 0,
           "Joined against the policy: %s",
@@ -213,7 +223,8 @@ final class Analyst {
             .setQuestion(question(0));
     var change = ChangeSettings.newBuilder().setSchedule(schedule).build();
     // If the request arrives late, the first night is tomorrow's.
-    if (persist(() -> client.change(change)).getSchedule().getNextAt() == soon.toEpochMilli()) {
+    if (persist(() -> client.change(change)).getSettings().getSchedule().getNextAt()
+        == soon.toEpochMilli()) {
       while (!referee.began("schedule/" + soon.toEpochMilli())) {
         process.sleep(Duration.ofSeconds(1));
       }
@@ -238,8 +249,8 @@ final class Analyst {
         switch (run.getStatus()) {
           case COMMITTED -> true;
           case CANCELLED -> cancelled.contains(question.getRun());
-          case REFUSED -> declined(run) || tooFew(question);
-          case INCOMPLETE -> late(run) || capped(run);
+          case REFUSED -> declined(run) || membership.explains(run.getReason()) || tooFew(question);
+          case INCOMPLETE -> late(run) || capped(run) || membership.explains(run);
           default -> false;
         };
     sim.check(justified, "A run ended without cause: %s", run);
@@ -268,6 +279,7 @@ final class Analyst {
     long cap = world.plan.cap().orElse(5000);
     return run.getReason().contains(" cap")
         && (cap < RunResult.records(run)
+            || world.sites.stream().anyMatch(site -> referee.books(site).rolledBack)
             || world.sites.stream()
                 .anyMatch(site -> logged(site) + run.getQuestion().getTop() > cap));
   }
@@ -295,13 +307,14 @@ final class Analyst {
 
   SnapshotRecord cut(Duration deadline) {
     String key = client.newKey();
-    List<Long> acknowledged = referee.acknowledged();
+    Map<String, Long> acknowledged = referee.acknowledged();
     SnapshotRecord snapshot = persist(() -> client.snapshot(key, deadline));
     referee.owes(snapshot.getVersion(), acknowledged);
     if (snapshot.getPositionsCount() == 0) {
       sim.mark("snapshot abandoned");
       sim.check(
-          process.now().toEpochMilli() + Nemesis.MAX_SKEW_MILLIS >= snapshot.getDeadline(),
+          process.now().toEpochMilli() + Nemesis.MAX_SKEW_MILLIS >= snapshot.getDeadline()
+              || membership.explains(snapshot.getReason()),
           "Gave up on %s",
           snapshot);
     }
@@ -321,7 +334,7 @@ final class Analyst {
     }
   }
 
-  private <T> T persist(Supplier<T> request) {
+  <T> T persist(Supplier<T> request) {
     while (true) {
       try {
         return request.get();

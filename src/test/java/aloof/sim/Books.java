@@ -3,18 +3,22 @@ package aloof.sim;
 import aloof.model.RecordId;
 import aloof.proto.CatalogCommand;
 import aloof.proto.CatalogResult;
+import aloof.proto.LedgerCommand;
 import aloof.proto.LoadReceipt;
 import aloof.proto.PieceRef;
 import aloof.sim.Change.Row;
 import aloof.sim.World.Site;
 import aloof.storage.piece.PieceName;
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,19 +28,48 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * What one bank must hold at each position. The rows are those that clients meant to store. Only
  * the order of changes is read from the bank's log, so that a lost reply leaves nothing in doubt.
  */
 final class Books {
+  /** What a position changes. A skip to it changes nothing, and has no change. */
+  private record Step(long position, Consumer<Map<RecordId, Row>> change) {}
+
+  /** The books at one moment. */
+  record Image(
+      List<Step> steps,
+      Map<String, LoadReceipt> receipts,
+      Set<String> listedFiles,
+      Set<Long> pins,
+      long keepMillis,
+      Map<Long, Set<RecordId>> touched,
+      Map<Long, Long> expiries,
+      Map<PieceRef, BitSet> unspread,
+      long undoableFrom) {
+    static final Image EMPTY =
+        new Image(List.of(), Map.of(), Set.of(), Set.of(), 0, Map.of(), Map.of(), Map.of(), 0);
+  }
+
   private final Simulation sim;
   private final World world;
   private final Site site;
   private final Map<String, Change> intended = new HashMap<>();
   private final Map<String, LoadReceipt> receipts = new HashMap<>();
   private final Map<String, Long> positionAtIntent = new HashMap<>();
-  private final List<Consumer<Map<RecordId, Row>>> steps = new ArrayList<>();
+  private final List<Step> steps = new ArrayList<>();
+
+  /** What each snapshot was pinned on. It stays when the bank loses that history. */
+  private final Map<Long, List<Step>> pinnedSteps = new HashMap<>();
+
+  /** The changes that the bank had before its losses, until the operator accepts those. */
+  private final Set<Step> reported = new HashSet<>();
+
+  /** Whether the bank has ever been put back as a whole. */
+  boolean rolledBack;
+
   private final Set<String> listedFiles = new TreeSet<>();
   private final Set<Long> pins = new TreeSet<>();
 
@@ -57,6 +90,53 @@ final class Books {
     this.world = world;
     this.site = site;
     site.group.observe(this::applied);
+    world.ledger.observe(
+        (_, command, _) -> {
+          if (LedgerCommand.parseFrom(command).getSettings().getAcceptLoss().equals(site.name)) {
+            reported.clear();
+          }
+        });
+  }
+
+  Image image() {
+    return new Image(
+        List.copyOf(steps),
+        Map.copyOf(receipts),
+        Set.copyOf(listedFiles),
+        Set.copyOf(pins),
+        keepMillis,
+        Map.copyOf(touched),
+        Map.copyOf(expiries),
+        copy(unspread),
+        undoableFrom);
+  }
+
+  private static Map<PieceRef, BitSet> copy(Map<PieceRef, BitSet> bundles) {
+    return new LinkedHashMap<>(
+        Maps.transformValues(bundles, partitions -> (BitSet) partitions.clone()));
+  }
+
+  /** Follows a bank that is put back after it had reported all that it has. */
+  void restore(Image image) {
+    rolledBack = true;
+    steps.stream().filter(step -> step.change != null).forEach(reported::add);
+    Stream.of(steps, listedFiles, pins, receipts.keySet()).forEach(Collection::clear);
+    steps.addAll(image.steps);
+    receipts.putAll(image.receipts);
+    listedFiles.addAll(image.listedFiles);
+    pins.addAll(image.pins);
+    keepMillis = image.keepMillis;
+    Stream.of(touched, expiries, unspread).forEach(Map::clear);
+    touched.putAll(image.touched);
+    expiries.putAll(image.expiries);
+    unspread.putAll(copy(image.unspread));
+    undoableFrom = image.undoableFrom;
+    acknowledged = position();
+  }
+
+  /** Whether it lacks something that it had reported, and the operator hasn't accepted that. */
+  boolean isBehind() {
+    return !steps.containsAll(reported);
   }
 
   /** Only an intended change may ever commit. */
@@ -91,13 +171,30 @@ final class Books {
   }
 
   long position() {
-    return steps.size();
+    return steps.isEmpty() ? 0 : steps.getLast().position;
   }
 
   Map<RecordId, Row> rowsAt(long position) {
     sim.check(position <= position(), "%s has no position %d", site.name, position);
+    return rows(steps, position);
+  }
+
+  Map<RecordId, Row> rowsOf(long snapshot, long position) {
+    List<Step> pinned = pinnedSteps.get(snapshot);
+    sim.check(
+        pinned != null && position == (pinned.isEmpty() ? 0 : pinned.getLast().position),
+        "%s did not pin snapshot %d at %d",
+        site.name,
+        snapshot,
+        position);
+    return rows(pinned, position);
+  }
+
+  private static Map<RecordId, Row> rows(List<Step> steps, long position) {
     Map<RecordId, Row> rows = new LinkedHashMap<>();
-    steps.subList(0, (int) position).forEach(step -> step.accept(rows));
+    steps.stream()
+        .filter(step -> step.position <= position && step.change != null)
+        .forEach(step -> step.change.accept(rows));
     return rows;
   }
 
@@ -134,8 +231,15 @@ final class Books {
       expire(result.getPosition(), command.getExpire().getBeforeMillis());
     } else if (command.hasKeepMillis()) {
       keepMillis = command.getKeepMillis();
-    } else if (command.hasPinSnapshot() && pins.add(command.getPinSnapshot()) && keepMillis > 0) {
-      expire(result.getPosition(), command.getTimeMillis() - keepMillis);
+    } else if (command.getSkipTo() > position()) {
+      sim.mark("positions skipped");
+      steps.add(new Step(command.getSkipTo(), null));
+    } else if (command.hasPinSnapshot() && pins.add(command.getPinSnapshot())) {
+      sim.check(!isBehind(), "%s pinned a snapshot while it was behind", site.name);
+      if (keepMillis > 0) {
+        expire(result.getPosition(), command.getTimeMillis() - keepMillis);
+      }
+      pinnedSteps.put(command.getPinSnapshot(), List.copyOf(steps));
     }
   }
 
@@ -241,8 +345,8 @@ final class Books {
   }
 
   private void append(long position, Consumer<Map<RecordId, Row>> step) {
-    steps.add(step);
-    sim.check(position == position(), "%s skipped to position %d", site.name, position);
+    sim.check(position == position() + 1, "%s skipped to position %d", site.name, position);
+    steps.add(new Step(position, step));
   }
 
   /** Committed pieces must survive a loss of power everywhere and of any one machine. */

@@ -7,12 +7,14 @@ import aloof.proto.FromBank;
 import aloof.proto.LedgerCommand;
 import aloof.proto.News;
 import aloof.proto.Question;
+import aloof.proto.RunRecord;
 import aloof.proto.ToBank;
 import aloof.sim.World.Site;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -60,6 +62,20 @@ final class BorderWatch implements World.Tap {
   /** How many distinct records have left their banks in a run. */
   int disclosed(long run) {
     return run(run).total();
+  }
+
+  /** After a loss a bank knows only the ledger's counts, which lack what it never reported. */
+  void forgetUnreported(Site site, List<RunRecord> ledger) {
+    for (RunRecord known : ledger) {
+      Set<RecordId> left = run(known.getQuestion().getRun()).left(site.name);
+      if (known.getTally().getBanksList().stream()
+          .noneMatch(
+              tally ->
+                  tally.getBank().equals(site.name)
+                      && tally.getDisclosedRecords() >= left.size())) {
+        left.clear();
+      }
+    }
   }
 
   private Run run(long id) {

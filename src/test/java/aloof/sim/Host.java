@@ -10,6 +10,8 @@ final class Host {
   record Backup(
       Map<String, ByteString> files, Map<String, ByteString> indexFiles, SimRaft.Saved state) {}
 
+  static final Backup EMPTY = new Backup(Map.of(), Map.of(), null);
+
   final String name;
   final SimDisk disk;
   final SimDisk indexDisk;
@@ -81,6 +83,6 @@ final class Host {
   }
 
   void wipe() {
-    rollBack(new Backup(Map.of(), Map.of(), null));
+    rollBack(EMPTY);
   }
 }

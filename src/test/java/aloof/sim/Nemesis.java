@@ -115,6 +115,11 @@ final class Nemesis implements World.Tap {
     }
   }
 
+  /** Drops the images of a history that the bank no longer has. */
+  void forgetBackups(Site site) {
+    site.hosts.forEach(host -> backups.remove(host.name));
+  }
+
   /** The worst moment for a power loss is just after an acknowledgement. */
   void acknowledged(Site site) {
     if (faults.contains(Fault.SITE_POWER_LOSS) && sim.chance(0.3)) {

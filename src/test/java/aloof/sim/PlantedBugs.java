@@ -72,6 +72,21 @@ public final class PlantedBugs {
                   "new Limit( counted.day(),",
                   "new Limit(counted.own(),")),
           new Variant(
+              "a lost bank that passes for whole",
+              new Edit("gateway/Reporter.java", "mark -> !has(mark)", "_ -> false")),
+          new Variant(
+              "a lost bank that uses its positions again",
+              new Edit(
+                  "gateway/Reporter.java",
+                  "bank.skipTo(known.getHighest() + SKIPPED_POSITIONS);",
+                  "")),
+          new Variant(
+              "a lost bank whose cap starts anew",
+              new Edit(
+                  "gateway/privacy/RunLimits.java",
+                  "most - lost - counted.size()",
+                  "most - counted.size()")),
+          new Variant(
               "an old disk that answers",
               new Edit(
                   "storage/replica/Copies.java",

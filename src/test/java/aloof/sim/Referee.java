@@ -3,14 +3,18 @@ package aloof.sim;
 import aloof.ledger.History;
 import aloof.ledger.RunResult;
 import aloof.model.Entry;
+import aloof.proto.BankTally;
 import aloof.proto.Question;
 import aloof.proto.RunRecord;
 import aloof.proto.SnapshotRecord;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /**
  * Checks, after every event, all that any coordinator or gateway would show a reader. A list is
@@ -21,12 +25,12 @@ final class Referee {
   private final World world;
   private final List<Books> books;
   private final Map<History, Long> seenRevisions = new HashMap<>();
-  private final NavigableMap<Long, List<Long>> positions = new TreeMap<>();
+  private final NavigableMap<Long, Map<String, Long>> positions = new TreeMap<>();
   private final Map<Long, RunResult> ended = new HashMap<>();
   private final Map<String, Long> runOfKey = new HashMap<>();
 
   /** For each snapshot, the positions that had been acknowledged when it was asked for. */
-  private final Map<Long, List<Long>> owed = new HashMap<>();
+  private final Map<Long, Map<String, Long>> owed = new HashMap<>();
 
   Referee(World world) {
     this.sim = world.sim;
@@ -47,12 +51,13 @@ final class Referee {
   }
 
   /** Each bank's highest acknowledged position. */
-  List<Long> acknowledged() {
-    return books.stream().map(Books::acknowledged).toList();
+  Map<String, Long> acknowledged() {
+    return world.sites.stream()
+        .collect(Collectors.toMap(site -> site.name, site -> books(site).acknowledged()));
   }
 
   /** A snapshot must hold all that was acknowledged before it was asked for. */
-  void owes(long version, List<Long> acknowledged) {
+  void owes(long version, Map<String, Long> acknowledged) {
     owed.put(version, acknowledged);
     checkDebt(version);
   }
@@ -91,8 +96,11 @@ final class Referee {
 
   private void checkSnapshot(SnapshotRecord snapshot) {
     long version = snapshot.getVersion();
-    List<Long> pinned = snapshot.getPositionsList();
-    List<Long> first = positions.putIfAbsent(version, pinned);
+    Map<String, Long> pinned = new TreeMap<>();
+    for (int i = 0; i < snapshot.getBanksCount(); i++) {
+      pinned.put(snapshot.getBanks(i), snapshot.getPositions(i));
+    }
+    Map<String, Long> first = positions.putIfAbsent(version, pinned);
     if (first != null) {
       sim.check(first.equals(pinned), "Snapshot %d moved from %s to %s", version, first, pinned);
       return;
@@ -110,8 +118,8 @@ final class Referee {
     }
   }
 
-  private void checkOrder(List<Long> low, List<Long> high, long version) {
-    for (int bank = 0; bank < books.size(); bank++) {
+  private void checkOrder(Map<String, Long> low, Map<String, Long> high, long version) {
+    for (String bank : Sets.intersection(high.keySet(), low.keySet())) {
       sim.check(
           low.get(bank) <= high.get(bank), "Snapshot %d: %s lacks some of %s", version, high, low);
     }
@@ -144,6 +152,11 @@ final class Referee {
     Question question = run.getQuestion();
     sim.check(
         positions.containsKey(question.getSnapshot()), "A list has no snapshot: %s", question);
+    sim.check(
+        Lists.transform(run.getTally().getBanksList(), BankTally::getBank)
+            .equals(List.copyOf(positions.get(question.getSnapshot()).keySet())),
+        "Run %d names other banks than its snapshot",
+        question.getRun());
     Pool pool = pool(question.getSnapshot());
     List<Entry> expected = pool.list(question.getTop(), question.getNeighbors());
     for (int rank = 0; rank < Math.max(list.size(), expected.size()); rank++) {
@@ -192,9 +205,12 @@ final class Referee {
   Pool pool(long snapshot, List<World.Site> sites) {
     Pool pool = new Pool(world.plan.schema().scales());
     for (var site : sites) {
-      books(site)
-          .rowsAt(positions.get(snapshot).get(site.number))
-          .forEach((id, row) -> pool.put(site.name, id, row.values()));
+      Long position = positions.get(snapshot).get(site.name);
+      if (position != null) {
+        books(site)
+            .rowsOf(snapshot, position)
+            .forEach((id, row) -> pool.put(site.name, id, row.values()));
+      }
     }
     return pool;
   }

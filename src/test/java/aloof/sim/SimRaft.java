@@ -26,7 +26,7 @@ import java.util.function.Consumer;
  */
 public final class SimRaft {
   /** A command, or the empty entry that opens a term, which has no machine. */
-  private static final class Command {
+  static final class Command {
     final String machine;
     final ByteString bytes;
     final Consumer<Result> onCommit;
@@ -44,11 +44,16 @@ public final class SimRaft {
     void applied(String machine, ByteString command, ByteString reply) throws IOException;
   }
 
-  private record Result(int index, ByteString reply, String refusal) {}
+  record Result(int index, ByteString reply, String refusal) {}
 
   /** The machines' states after an index. */
   record Saved(
       int index, Map<String, ByteString> states, Map<String, Map<String, ByteString>> files) {}
+
+  /** The whole group's log at one moment. */
+  record Image(List<Command> log) {
+    static final Image EMPTY = new Image(List.of());
+  }
 
   /** What a member keeps across restarts. */
   private static final class Member {
@@ -72,7 +77,7 @@ public final class SimRaft {
   private final Map<String, Member> members = new TreeMap<>();
   private final List<Command> committed = new ArrayList<>();
   private final List<Command> uncommitted = new ArrayList<>();
-  private Observer observer = (_, _, _) -> {};
+  private final List<Observer> observers = new ArrayList<>();
   private Log leader;
   private long term;
   private long electionAt;
@@ -91,7 +96,7 @@ public final class SimRaft {
   }
 
   void observe(Observer observer) {
-    this.observer = observer;
+    observers.add(observer);
   }
 
   /** The leader of the newest term, unless it has crashed or stepped down. */
@@ -115,6 +120,26 @@ public final class SimRaft {
     member.held = saved == null ? 0 : saved.index;
     member.saved = saved;
     member.votes = false;
+  }
+
+  /** The commands that some member has applied. */
+  Image image() {
+    return new Image(
+        committed.stream()
+            .takeWhile(command -> command.machine == null || command.result != null)
+            .toList());
+  }
+
+  /** Puts the whole group back, once each stopped member has been given its disk of that time. */
+  void restore(Image image) {
+    committed.clear();
+    committed.addAll(image.log);
+    uncommitted.clear();
+    leader = null;
+    for (Member member : members.values()) {
+      member.held = committed.size();
+      member.votes = true;
+    }
   }
 
   private boolean linked(Member a, Member b) {
@@ -203,7 +228,9 @@ public final class SimRaft {
   private void report(Command command) {
     try {
       if (command.result.refusal == null) {
-        observer.applied(command.machine, command.bytes, command.result.reply);
+        for (Observer observer : observers) {
+          observer.applied(command.machine, command.bytes, command.result.reply);
+        }
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -26,9 +26,13 @@ final class Trial {
   private boolean working;
 
   Trial(Simulation sim, Plan plan) {
+    this(sim, plan, plan.nodes().size());
+  }
+
+  private Trial(Simulation sim, Plan plan, int founders) {
     this.sim = sim;
     sim.note(plan.toString());
-    world = new World(sim, plan);
+    world = new World(sim, plan, founders);
     referee = new Referee(world);
     analyst = new Analyst(world, referee);
     border = new BorderWatch(world);
@@ -43,25 +47,40 @@ final class Trial {
   /** Throws {@link Simulation.Failure} if a rule is broken. */
   static Simulation run(long seed) {
     Simulation sim = new Simulation(seed);
-    new Trial(sim, Plan.draw(sim)).play();
+    Plan plan = Plan.draw(sim);
+    int banks = plan.nodes().size();
+    boolean changesMembers = banks > 1 && sim.chance(0.3);
+    new Trial(sim, plan, changesMembers ? sim.random().nextInt(1, banks + 1) : banks)
+        .play(changesMembers, sim.chance(0.3));
     return sim;
   }
 
-  private void play() {
+  private void play(boolean changesMembers, boolean losesABank) {
+    Site unlucky = sim.pick(world.sites);
+    List<SiteImage> images = new ArrayList<>(List.of(SiteImage.EMPTY));
     List<CompletableFuture<?>> work = new ArrayList<>();
     for (Site site : world.sites) {
       Loader loader = loaders.get(site.number);
       work.add(fork(() -> loader.store(loader.load(world.plan.records().get(site.number)))));
     }
     // Some storms hit a consortium that is still being founded.
-    if (sim.chance(0.8)) {
+    if (losesABank || sim.chance(0.8)) {
       finish("the first loads", work);
     }
-    for (int storms = sim.random().nextInt(1, 3); storms > 0; storms--) {
+    for (int storms = sim.random().nextInt(1, 3) + (losesABank ? 1 : 0); storms > 0; storms--) {
+      if (losesABank && analyst.membership.isMember(unlucky)) {
+        putBack(unlucky, images);
+      }
       working = true;
       nemesis.begin();
       loaders.forEach(loader -> employ(work, driver, loader::act));
       employ(work, analyst.process(), analyst::act);
+      if (changesMembers) {
+        employ(work, analyst.process(), analyst.membership::change);
+      }
+      if (losesABank && sim.chance(0.5)) {
+        employ(work, analyst.process(), analyst.membership::acceptLosses);
+      }
       if (sim.chance(0.3)) {
         work.add(fork(analyst::scheduleOneNight));
       }
@@ -70,8 +89,36 @@ final class Trial {
       nemesis.end();
       finish("the work begun in the storm", work);
       RunRecord last = checkRunEnds();
+      if (world.sites.stream()
+          .anyMatch(site -> analyst.membership.isMember(site) && referee.books(site).isBehind())) {
+        sim.check(
+            analyst.membership.explains(last),
+            "A run went on with a bank that is behind: %s",
+            last);
+        finish("the loss to be accepted", List.of(fork(analyst.membership::acceptLosses)));
+        last = checkRunEnds();
+      }
+      sim.check(!analyst.membership.explains(last), "A run still waits for a bank: %s", last);
       nemesis.mend();
       checkRecovered(last);
+    }
+  }
+
+  /**
+   * Keeps an image of a whole bank and perhaps puts back an earlier one, or empties it. First the
+   * bank gets a minute's calm, so that it has reported all that it has. A storm follows.
+   */
+  private void putBack(Site site, List<SiteImage> images) {
+    sim.runFor(Duration.ofMinutes(1));
+    SiteImage earlier = sim.pick(images);
+    images.add(SiteImage.of(site, referee.books(site)));
+    if (sim.chance(images.size() == 2 ? 0.4 : 0.9)) {
+      sim.mark(earlier.disks().isEmpty() ? "bank emptied" : "bank rolled back");
+      earlier.putBack(site, referee.books(site));
+      nemesis.forgetBackups(site);
+      border.forgetUnreported(
+          site, world.histories.get(world.coordinators.getFirst().name).runs(Integer.MAX_VALUE));
+      site.hosts.forEach(Host::start);
     }
   }
 
@@ -131,7 +178,16 @@ final class Trial {
   void checkRecovered(RunRecord run) {
     expect(
         "every member to show the last run",
-        () -> world.histories.values().stream().allMatch(h -> h.revision() >= run.getRevision()));
+        () ->
+            world.histories.entrySet().stream()
+                .filter(
+                    held ->
+                        world.sites.stream()
+                            .noneMatch(
+                                site ->
+                                    site.gateways.containsKey(held.getKey())
+                                        && !analyst.membership.isMember(site)))
+                .allMatch(held -> held.getValue().revision() >= run.getRevision()));
     finish(
         "the repairs",
         world.sites.stream().<CompletableFuture<?>>map(s -> fork(() -> awaitWhole(s))).toList());

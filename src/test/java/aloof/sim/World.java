@@ -3,6 +3,7 @@ package aloof.sim;
 import aloof.coordinator.Coordinator;
 import aloof.gateway.ConsortiumClient;
 import aloof.gateway.Gateway;
+import aloof.gateway.MemoryTokens;
 import aloof.gateway.TrustLog;
 import aloof.ledger.History;
 import aloof.node.BankNode;
@@ -111,6 +112,7 @@ final class World {
                     Path.of("target", "never-written")),
                 log,
                 node.bank(),
+                new MemoryTokens(),
                 (address, receiver) -> dial(host, identity, address, receiver),
                 port,
                 port,
@@ -170,6 +172,7 @@ final class World {
 
   final Simulation sim;
   final Plan plan;
+  final int founders;
   final SimNetwork network;
   final SimRaft ledger;
   final List<Host> coordinators;
@@ -181,7 +184,9 @@ final class World {
 
   private final Map<String, Coordinator> coordinatorAt = new HashMap<>();
 
-  World(Simulation sim, Plan plan) {
+  /** The ledger is founded with the first so many banks. The others run, and may be admitted. */
+  World(Simulation sim, Plan plan, int founders) {
+    this.founders = founders;
     this.sim = sim;
     this.plan = plan;
     network = new SimNetwork(sim);
@@ -201,8 +206,7 @@ final class World {
     SimRaft.Log log = ledger.join(host.process());
     var coordinator =
         new Coordinator(
-            new Coordinator.Config(
-                host.name, plan.schema(), sites.stream().map(s -> s.name).toList()),
+            new Coordinator.Config(host.name, plan.schema(), founders()),
             log,
             new TrustLog(log, _ -> true),
             network.attach(host.process(), host.address(), identity),
@@ -211,6 +215,12 @@ final class World {
     histories.put(host.name, coordinator.ledger().history());
     log.start();
     coordinator.start();
+  }
+
+  private SortedMap<String, String> founders() {
+    SortedMap<String, String> banks = new TreeMap<>();
+    sites.subList(0, founders).forEach(site -> banks.put(site.name, ""));
+    return banks;
   }
 
   private List<String> coordinatorAddresses() {

@@ -11,6 +11,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import tools.jackson.databind.JsonNode;
 
@@ -102,6 +103,24 @@ public final class TestCluster implements AutoCloseable {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** Kills a process and copies its stored data. */
+  public Path backUp(String name) {
+    kill(name);
+    Path copy = dir().resolveSibling(name + "-" + UUID.randomUUID());
+    copy(dataDir(name), copy);
+    return copy;
+  }
+
+  /** Kills a process and replaces its stored data with a copy. */
+  public void putBack(String name, Path copy) {
+    wipe(name);
+    copy(copy, dataDir(name));
+  }
+
+  private static void copy(Path from, Path to) {
+    Aloof.start(new ProcessBuilder("cp", "-a", from.toString(), to.toString())).join().ok();
   }
 
   /** Starts whatever is not running, and waits until all is ready. */

@@ -10,6 +10,7 @@ import aloof.proto.DisclosureReport;
 import aloof.proto.DisclosureState;
 import aloof.proto.RunRecord;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a bank's staff can learn from its disclosure log. Catch up with the Raft log first: a
@@ -21,7 +22,7 @@ public record DisclosureReports(
     Privacy privacy, History history, Schema schema, Predicate<RecordId> stored) {
   /** The runs in which something left, newest first, and the distinct records of all. */
   public DisclosureReport totals() {
-    var report = DisclosureReport.newBuilder().setDistinctRecords(privacy.search().distinct());
+    var report = report().setDistinctRecords(privacy.search().distinct());
     for (DisclosureState.Run run : privacy.archive().runs()) {
       report
           .addTotalsBuilder()
@@ -37,7 +38,7 @@ public record DisclosureReports(
 
   /** What left in a run, in that order. */
   public DisclosureReport ofRun(long run) {
-    var report = DisclosureReport.newBuilder();
+    var report = report();
     for (DisclosureBatch batch : privacy.archive().batches(run)) {
       DisclosureReport.Line.Builder line = line(batch);
       batch
@@ -60,7 +61,7 @@ public record DisclosureReports(
   }
 
   private DisclosureReport ofId(RecordId id) {
-    var report = DisclosureReport.newBuilder().setId(schema.format(id));
+    var report = report().setId(schema.format(id));
     privacy.search().find(id).forEach(batch -> report.addLines(line(batch).setId(report.getId())));
     try {
       report.setStored(stored.test(id));
@@ -81,5 +82,14 @@ public record DisclosureReports(
   /** The bank's copy of the history holds each run before anything leaves in it. */
   private String askedBy(long run) {
     return history.run(run).map(RunRecord::getRequestedBy).orElse("unknown");
+  }
+
+  private DisclosureReport.Builder report() {
+    return DisclosureReport.newBuilder().setLostEntries(privacy.lost().total());
+  }
+
+  /** Null while the log is whole. */
+  public static @Nullable Long lostEntries(DisclosureReport report) {
+    return report.getLostEntries() == 0 ? null : report.getLostEntries();
   }
 }

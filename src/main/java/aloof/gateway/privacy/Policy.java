@@ -1,5 +1,6 @@
 package aloof.gateway.privacy;
 
+import aloof.model.Limits;
 import aloof.model.Refusal;
 import aloof.proto.BankPolicy;
 import aloof.proto.BankPolicy.MemberRuns;
@@ -31,6 +32,9 @@ public record Policy(
   /** What auditors may set, by the names of {@link BankPolicy}'s fields. */
   private static final List<String> SETTINGS =
       List.of("cap", "budget", "points", "scores", "member_runs");
+
+  /** The strictest first. */
+  private static final List<String> MEMBER_RUNS = List.of("none", "standing", "any");
 
   private static final long DEFAULT_SCORES = 100;
 
@@ -92,7 +96,7 @@ public record Policy(
         set.setScores(scores);
       }
       if (memberRuns != null) {
-        if (!List.of("none", "standing", "any").contains(memberRuns)) {
+        if (!MEMBER_RUNS.contains(memberRuns)) {
           throw new Refusal("The runs of members that a bank joins are none, standing or any.");
         }
         set.setMemberRuns(MemberRuns.valueOf(memberRuns.toUpperCase(Locale.ROOT)));
@@ -117,6 +121,31 @@ public record Policy(
         set.hasPoints() ? set.getPoints() : null,
         set.hasScores() ? set.getScores() : DEFAULT_SCORES,
         set.getMemberRuns().name().toLowerCase(Locale.ROOT));
+  }
+
+  /**
+   * The settings to change so that this policy is nowhere looser than the other, or than it was.
+   */
+  BankPolicy tightenedBy(Policy other) {
+    BankPolicy.Builder set = BankPolicy.newBuilder();
+    // Without a cap the default rule applies, whose least value is never looser than it.
+    if (other.cap != null && (cap == null || other.cap < cap)) {
+      set.setCap(cap == null ? Math.min(other.cap, Limits.defaultDisclosureCap(0)) : other.cap);
+    }
+    if (other.budget != null && (budget == null || other.budget < budget)) {
+      set.setBudget(other.budget);
+    }
+    if (other.points != null && (points == null || other.points < points)) {
+      set.setPoints(other.points);
+    }
+    if (other.scores < scores) {
+      set.setScores(other.scores);
+    }
+    if (MEMBER_RUNS.indexOf(other.memberRuns) < MEMBER_RUNS.indexOf(memberRuns)
+        && MEMBER_RUNS.contains(other.memberRuns)) {
+      set.setMemberRuns(MemberRuns.valueOf(other.memberRuns.toUpperCase(Locale.ROOT)));
+    }
+    return set.build();
   }
 
   /** Refuses an edit that an auditor may not make, or that makes no sense. */

@@ -5,6 +5,7 @@ import aloof.model.Unavailable;
 import aloof.proto.BankPolicy;
 import aloof.proto.PolicyEdit;
 import aloof.proto.PolicyReport;
+import aloof.proto.Safeguards;
 import aloof.raft.ReplicatedLog;
 import aloof.task.Scheduler;
 import java.lang.System.Logger.Level;
@@ -22,6 +23,7 @@ public final class Privacy {
   private final OptionalLong configuredCap;
   private final Scheduler scheduler;
   private final Disclosures disclosures;
+  private final LostEntries lost;
   private final RunLimits limits;
   private final Admission admission;
   private final DisclosureSearch search;
@@ -30,6 +32,7 @@ public final class Privacy {
    * @param indexFolder for files that can be made again, once the log is large
    */
   public Privacy(
+      String bank,
       ReplicatedLog log,
       History history,
       OptionalLong configuredCap,
@@ -40,7 +43,8 @@ public final class Privacy {
     this.configuredCap = configuredCap;
     this.scheduler = scheduler;
     disclosures = new Disclosures(log);
-    limits = new RunLimits(disclosures, history, () -> Policy.of(policy()), scheduler);
+    lost = new LostEntries(bank, history, disclosures.archive());
+    limits = new RunLimits(disclosures, history, lost, () -> Policy.of(policy()), scheduler);
     admission = new Admission(disclosures, history);
     search = new DisclosureSearch(disclosures.archive(), indexFolder, scheduler);
   }
@@ -55,6 +59,10 @@ public final class Privacy {
 
   DisclosureArchive archive() {
     return disclosures.archive();
+  }
+
+  LostEntries lost() {
+    return lost;
   }
 
   DisclosureSearch search() {
@@ -77,6 +85,38 @@ public final class Privacy {
     return limits
         .usage(PolicyReport.newBuilder().setPolicy(policy()).addAllChanges(disclosures.changes()))
         .build();
+  }
+
+  /**
+   * The auditors' last change, for the ledger to keep. A config's cap is not lost with the data.
+   */
+  public Safeguards.Builder safeguards() {
+    Safeguards.Builder safeguards = Safeguards.newBuilder();
+    disclosures.changes().reversed().stream()
+        .filter(
+            change ->
+                change.getBefore().hasConfiguredCap() == change.getAfter().hasConfiguredCap()
+                    && change.getBefore().getConfiguredCap()
+                        == change.getAfter().getConfiguredCap())
+        .findFirst()
+        .ifPresent(
+            change ->
+                safeguards
+                    .setPolicyChange(change.getKey())
+                    .setPolicy(change.getAfter().toBuilder().clearConfiguredCap()));
+    return safeguards;
+  }
+
+  /** If the change that the ledger kept was lost, takes it back as far as it is stricter. */
+  public void recover(Safeguards kept) {
+    long key = kept.getPolicyChange();
+    if (key != 0 && disclosures.changes().stream().noneMatch(change -> change.getKey() == key)) {
+      submit(
+          PolicyEdit.newBuilder()
+              .setKey(key)
+              .setSet(Policy.of(policy()).tightenedBy(Policy.of(kept.getPolicy()))),
+          "recovery after a loss");
+    }
   }
 
   public void tidyForever() {

@@ -45,15 +45,15 @@ public final class RunLimits implements DisclosureLog {
   /** Scheduled runs this far apart are of different nights, also if one of them began late. */
   private static final Duration NIGHTS_APART = Duration.ofHours(12);
 
-  /** A limit on the records in a window. */
-  private record Limit(Window counted, long most, String words) {
+  /** A limit on the records in a window, and on those that the log has lost from it. */
+  private record Limit(Window counted, long lost, long most, String words) {
     long room() {
-      return Math.max(0, most - counted.size());
+      return Math.max(0, most - lost - counted.size());
     }
   }
 
-  /** The windows of a running run. */
-  private record Windows(Window own, Window day) {}
+  /** The windows of a running run, and the lost entries that counted when it began. */
+  private record Windows(Window own, Window day, long lostInDay, long lostInMonth) {}
 
   private record Size(long records, long most) {}
 
@@ -63,6 +63,7 @@ public final class RunLimits implements DisclosureLog {
   private final Disclosures disclosures;
   private final DisclosureArchive archive;
   private final History history;
+  private final LostEntries lost;
   private final Supplier<Policy> policy;
   private final PointAccounts points;
   private final Scheduler scheduler;
@@ -80,10 +81,15 @@ public final class RunLimits implements DisclosureLog {
   private @Nullable Window month;
 
   RunLimits(
-      Disclosures disclosures, History history, Supplier<Policy> policy, Scheduler scheduler) {
+      Disclosures disclosures,
+      History history,
+      LostEntries lost,
+      Supplier<Policy> policy,
+      Scheduler scheduler) {
     this.disclosures = disclosures;
     this.archive = disclosures.archive();
     this.history = history;
+    this.lost = lost;
     this.policy = policy;
     this.scheduler = scheduler;
     points = new PointAccounts(disclosures, scheduler);
@@ -159,6 +165,10 @@ public final class RunLimits implements DisclosureLog {
   public RunAccount.Builder account(long run) {
     RunAccount.Builder account =
         RunAccount.newBuilder().setRun(run).setDisclosedRecords(count(run));
+    Windows counted = windows.get(run);
+    if (counted != null) {
+      account.setRecordsInDay(counted.day().size() + counted.lostInDay());
+    }
     Size size = sizes.get(run);
     return size == null
         ? account
@@ -172,10 +182,11 @@ public final class RunLimits implements DisclosureLog {
     return counting.take(
         () -> {
           if (policy.get().budget() != null) {
-            report.setRecordsInMonth(advanced(month()).size());
+            report.setRecordsInMonth(
+                advanced(month()).size() + lost.since(now() - MONTH.toMillis(), _ -> true));
           }
           return report
-              .setRecordsInDay(advanced(day()).size())
+              .setRecordsInDay(advanced(day()).size() + lost.inDay(now(), _ -> true))
               .setPointsInDay(points.inDay(_ -> true));
         });
   }
@@ -225,15 +236,22 @@ public final class RunLimits implements DisclosureLog {
     long cap = Objects.requireNonNullElse(now.cap(), Limits.defaultDisclosureCap(records));
     List<Limit> limits = new ArrayList<>();
     limits.add(
-        new Limit(counted.day(), cap, words("its disclosure cap of %,d records in 24 hours", cap)));
+        new Limit(
+            counted.day(),
+            counted.lostInDay(),
+            cap,
+            words("its disclosure cap of %,d records in 24 hours", cap)));
     Long budget = now.budget();
     if (budget != null) {
       limits.add(
           new Limit(
-              advanced(month()), budget, words("its budget of %,d records in 30 days", budget)));
+              advanced(month()),
+              counted.lostInMonth(),
+              budget,
+              words("its budget of %,d records in 30 days", budget)));
     }
     Limit least = limits.stream().min(Comparator.comparingLong(Limit::most)).orElseThrow();
-    limits.addFirst(new Limit(counted.own(), least.most(), least.words()));
+    limits.addFirst(new Limit(counted.own(), 0, least.most(), least.words()));
     return limits;
   }
 
@@ -247,7 +265,9 @@ public final class RunLimits implements DisclosureLog {
       counted =
           new Windows(
               new Window(first, EVER, other -> other == run),
-              isScheduled(record) ? new Window(0, DAY, countedAgainst(record)) : day());
+              isScheduled(record) ? new Window(0, DAY, countedAgainst(record)) : day(),
+              lost.inDay(now(), countedAgainst(record)),
+              lost.since(now() - MONTH.toMillis(), _ -> true));
     }
     counted.own().advance(archive, now());
     counted.day().advance(archive, now());

@@ -9,6 +9,7 @@ import aloof.proto.CatalogCommand;
 import aloof.proto.CatalogHead;
 import aloof.proto.CatalogResult;
 import aloof.proto.LoadReceipt;
+import aloof.proto.PositionMark;
 import aloof.proto.RecordQuery;
 import aloof.proto.RecordReply;
 import aloof.proto.ShardReply;
@@ -61,6 +62,31 @@ public final class Bank implements Machines {
    */
   public long pin(long snapshot) {
     return submit(CatalogCommand.newBuilder().setPinSnapshot(snapshot)).getPosition();
+  }
+
+  /** The bank's last load or expiry, as far as this member has applied the log. */
+  public PositionMark lastMark() {
+    return catalog.lastMark();
+  }
+
+  /** The stamp is 0 unless the catalog knows of a load or an expiry at this position. */
+  public PositionMark mark(long position) {
+    return catalog.mark(position);
+  }
+
+  /** The newest position, as far as this member has applied the log. */
+  public long position() {
+    return catalog.head().getPosition();
+  }
+
+  /** Sets what to run, without blocking, whenever this member's position changes. */
+  public void onMove(Runnable listener) {
+    catalog.onMove(listener);
+  }
+
+  /** Raises the position without changing a record. */
+  public void skipTo(long position) {
+    submit(CatalogCommand.newBuilder().setSkipTo(position));
   }
 
   /** Ends a snapshot for good, pinned or not. Rows that only it could see are then erased. */
@@ -182,7 +208,7 @@ public final class Bank implements Machines {
 
   private static int level(CatalogCommand.Builder command) {
     return switch (command.getKindCase()) {
-      case COMMIT, BEGIN_COMPACTIONS, SWAPS, END_UNDO -> FeatureLevel.SECOND;
+      case COMMIT, BEGIN_COMPACTIONS, SWAPS, END_UNDO, SKIP_TO -> FeatureLevel.SECOND;
       default -> FeatureLevel.FIRST;
     };
   }

@@ -11,20 +11,24 @@ import aloof.proto.CatalogUpdate;
 import aloof.proto.LoadNote;
 import aloof.proto.LoadReceipt;
 import aloof.proto.PartitionPieces;
+import aloof.proto.PositionMark;
 import aloof.proto.RowExpiry;
 import aloof.proto.SavedCatalog;
 import aloof.proto.SnapshotPin;
 import aloof.proto.WriteTicket;
 import aloof.raft.StateMachine;
 import com.google.common.collect.Lists;
+import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * A bank's replicated catalog: which pieces make up each partition, where they belong, and which
@@ -42,6 +46,8 @@ public final class Catalog implements StateMachine {
   private CatalogHead head = CatalogHead.getDefaultInstance();
   private final PieceTable partitions = new PieceTable();
   private final LoadBook loads = new LoadBook();
+
+  private volatile Runnable moved = () -> {};
 
   @Override
   public String name() {
@@ -102,9 +108,14 @@ public final class Catalog implements StateMachine {
           next.setLayout(PartitionLayouts.retire(layout, command.getRetireMachine()));
       case READMIT_MACHINE ->
           next.setLayout(PartitionLayouts.readmit(layout, command.getReadmitMachine()));
+      case SKIP_TO -> next.setPosition(Math.max(head.getPosition(), command.getSkipTo()));
       case KIND_NOT_SET -> throw StateMachine.unknownCommand();
     }
+    boolean moves = next.getPosition() != head.getPosition();
     head = next.build();
+    if (moves) {
+      moved.run();
+    }
     return result.build().toByteString();
   }
 
@@ -325,6 +336,38 @@ public final class Catalog implements StateMachine {
     return loads.from(undoableFrom(head)).stream()
         .takeWhile(load -> load.getTimeMillis() < millis)
         .toList();
+  }
+
+  void onMove(Runnable listener) {
+    moved = listener;
+  }
+
+  /** The last load or expiry, or position 0. */
+  synchronized PositionMark lastMark() {
+    long load = loads.newest(1).stream().mapToLong(LoadReceipt::getPosition).sum();
+    long expiry = head.getExpiriesCount() == 0 ? 0 : head.getExpiriesList().getLast().getPosition();
+    return mark(Math.max(load, expiry));
+  }
+
+  /** The stamp is 0 if no load or expiry made this position, or its record has aged out. */
+  synchronized PositionMark mark(long position) {
+    Stream<String> load =
+        loads.from(position).stream()
+            .limit(1)
+            .filter(receipt -> receipt.getPosition() == position)
+            .map(
+                receipt ->
+                    receipt.getKey() + " " + receipt.getDigest() + " " + receipt.getTimeMillis());
+    Stream<String> expiry =
+        head.getExpiriesList().stream()
+            .filter(each -> each.getPosition() == position)
+            .map(each -> each.getKey() + " " + each.getBeforeMillis());
+    long stamp =
+        Stream.concat(load, expiry)
+            .findFirst()
+            .map(event -> Hashing.sha256().hashString(event, StandardCharsets.UTF_8).asLong() | 1)
+            .orElse(0L);
+    return PositionMark.newBuilder().setPosition(position).setStamp(stamp).build();
   }
 
   synchronized LoadNote note(String name) {

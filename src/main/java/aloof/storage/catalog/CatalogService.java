@@ -95,6 +95,7 @@ public final class CatalogService {
               BEGIN_COMPACTION,
               SWAP,
               PIN_SNAPSHOT,
+              SKIP_TO,
               RETIRE_SNAPSHOT,
               PRESENT,
               AWAY,

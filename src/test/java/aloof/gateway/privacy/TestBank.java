@@ -48,7 +48,7 @@ final class TestBank implements ReplicatedLog, Scheduler {
   }
 
   void start(OptionalLong configuredCap) {
-    privacy = new Privacy(this, history, configuredCap, folder, this);
+    privacy = new Privacy("a", this, history, configuredCap, folder, this);
   }
 
   void restart() {

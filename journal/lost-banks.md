@@ -1,0 +1,44 @@
+# A bank that loses its data
+
+## The problem
+
+With all of one bank's folders emptied, a run committed a final list with that bank at 0 records. Its cap started anew,
+and its revoked first token worked again. Nothing inside the bank can notice, since every copy agrees.
+
+## Noticing
+
+The first three were only reasoned.
+
+| What the ledger holds | Fails when |
+|---|---|
+| A random identity for the bank | It is put back from older folders, which have the identity |
+| That and the position | The older bank loads past that position before it links |
+| A token that the bank writes to its own log before each report | A backup is taken between a load and its token, and then looks behind with nothing lost. It also costs a write for each load |
+| The position and a digest of the load that made it | Chosen. The catalog has the receipts already, and the digest is the identity |
+
+`BankLossTest` plays the second row's case with the coordinators down.
+
+The ledger keeps the marks that a bank lacks beside its newest one. So the right folders end the wait without any
+command, and loads made into the emptied bank are in turn missed if those folders replace it.
+
+Positions jump by a million, not by one, because the lost history may have acknowledged loads that it never reported.
+
+Each request in a run names the position and digest of the bank's pin. Voiding all old snapshots at `accept-loss` would
+have been simpler, but a bank that went back by one load still has most of them. Scores are now saved only once the
+snapshot is in the ledger, or a later leader could mix them with another pin. That case was reasoned, not seen.
+
+## Safeguards
+
+Calling a bank behind whenever any of its log was lost would stop the consortium after each restore from a backup that is
+one run old, and `accept-loss` would then be the consortium's operator reviving a bank's revoked tokens. Dropping to the
+strictest policy would make `accept-loss` useless until an auditor came. So the ledger keeps the policy and the ids of
+revoked tokens, and the bank takes them back only where they tighten. The price is that the coordinators learn the
+limits and the number of revocations.
+
+For lost disclosures the ledger has only counts. Their sum would charge ten reruns of one list ten times and block the
+bank for a day, so each run's tally also carries the distinct records of its last 24 hours.
+
+## What is left
+
+A ledger that is itself put back from older folders refuses banks that are ahead of it, but only until its own revision
+has passed theirs.

@@ -1,0 +1,139 @@
+package aloof.coordinator;
+
+import aloof.ledger.Members;
+import aloof.model.Unavailable;
+import aloof.proto.BankProgress;
+import aloof.proto.BankReport;
+import aloof.proto.LedgerCommand;
+import aloof.proto.ToBank;
+import aloof.rpc.Link;
+import java.lang.System.Logger.Level;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes the reports that come over one link to the ledger. A report is only true beside the
+ * progress that the link was welcomed with, so if anyone else changes that, the link is closed and
+ * the bank checks itself anew.
+ */
+final class ProgressKeeper {
+  private static final System.Logger LOG = System.getLogger("aloof.coordinator");
+
+  /** Room for the revocation of every token that a bank can issue, twice over. */
+  private static final int MAX_REPORT_BYTES = 200_000;
+
+  private final String bank;
+  private final Link<ToBank> link;
+  private final LeaderTerm lead;
+  private final BankProgress welcome;
+
+  // Guarded by this.
+  private @Nullable BankReport heard;
+  private @Nullable BankReport recorded;
+
+  ProgressKeeper(String bank, Link<ToBank> link, LeaderTerm lead) {
+    this.bank = bank;
+    this.link = link;
+    this.lead = lead;
+    welcome = progress();
+  }
+
+  BankProgress welcome() {
+    return welcome;
+  }
+
+  void hear(BankReport report) {
+    if (report.getSerializedSize() > MAX_REPORT_BYTES) {
+      LOG.log(Level.WARNING, bank + " sent a report that is too large.");
+      link.close();
+      return;
+    }
+    synchronized (this) {
+      heard =
+          heard == null || report.hasSafeguards()
+              ? report
+              : report.toBuilder().setSafeguards(heard.getSafeguards()).build();
+    }
+    lead.changed.fire();
+  }
+
+  /** Whether the ledger holds this link's first report, and so knows if the bank is behind. */
+  synchronized boolean isChecked() {
+    return recorded != null;
+  }
+
+  /** Whether the ledger holds the report that was the newest at this call. */
+  synchronized BooleanSupplier caughtUp() {
+    long position = heard == null ? 0 : heard.getMark().getPosition();
+    return () -> recordedPosition() >= position;
+  }
+
+  private synchronized long recordedPosition() {
+    return recorded == null ? -1 : recorded.getMark().getPosition();
+  }
+
+  private synchronized @Nullable BankReport unrecorded() {
+    return Objects.equals(heard, recorded) ? null : heard;
+  }
+
+  /** Returns when the link has closed. */
+  void keep() {
+    long version = welcome.getVersion();
+    try {
+      while (true) {
+        CompletableFuture<Void> change = lead.changed.next();
+        if (link.closed().isDone() || !lead.holds() || progress().getVersion() != version) {
+          return;
+        }
+        BankReport report = unrecorded();
+        if (report == null) {
+          lead.scheduler.await(change, LeaderTerm.IDLE);
+          continue;
+        }
+        version = write(report, version);
+        if (progress().getVersion() == version) {
+          synchronized (this) {
+            recorded = report;
+          }
+          lead.changed.fire();
+        }
+      }
+    } catch (Unavailable e) {
+      LOG.log(Level.INFO, "The report of " + bank + " was not written: " + e.getMessage());
+    } finally {
+      link.close();
+    }
+  }
+
+  /** Returns the version that the ledger has if the report counts. */
+  private long write(BankReport report, long version) {
+    BankProgress before = progress();
+    BankProgress after = Members.after(before, report);
+    if (after.equals(before)) {
+      return version;
+    }
+    BankReport.Builder news = report.toBuilder();
+    if (after.getSafeguards().equals(before.getSafeguards())) {
+      news.clearSafeguards();
+    }
+    long next = lead.scheduler.randomLong();
+    lead.write(
+        LeaderTerm.command()
+            .setReport(
+                LedgerCommand.Report.newBuilder()
+                    .setBank(bank)
+                    .setAfter(version)
+                    .setVersion(next)
+                    .setReport(news)));
+    if (before.getLostCount() < after.getLostCount()) {
+      lead.history.behind(bank).ifPresent(why -> LOG.log(Level.ERROR, why));
+    }
+    return next;
+  }
+
+  private BankProgress progress() {
+    return lead.ledger.members().find(bank).orElseThrow().getProgress();
+  }
+}

@@ -1,0 +1,79 @@
+package aloof.gateway;
+
+import aloof.gateway.privacy.Privacy;
+import aloof.ledger.Members;
+import aloof.proto.BankProgress;
+import aloof.proto.BankReport;
+import aloof.proto.PositionMark;
+import aloof.raft.ReplicatedLog;
+import aloof.storage.catalog.Bank;
+import java.lang.System.Logger.Level;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+
+/**
+ * Compares a bank with what the ledger knows of it, and says how far it has got. A bank can't tell
+ * by itself that its folders were emptied or put back from a backup.
+ */
+final class Reporter {
+  private static final System.Logger LOG = System.getLogger("aloof.gateway");
+  private static final Duration TIMEOUT = Duration.ofSeconds(10);
+
+  /** More positions than a lost history can have used without reporting them. */
+  private static final long SKIPPED_POSITIONS = 1_000_000;
+
+  private final ReplicatedLog log;
+  private final Bank bank;
+  private final Privacy privacy;
+  private final RevokedTokens revoked;
+
+  Reporter(ReplicatedLog log, Bank bank, Privacy privacy, RevokedTokens revoked) {
+    this.log = log;
+    this.bank = bank;
+    this.privacy = privacy;
+    this.revoked = revoked;
+  }
+
+  /** Takes back the safeguards that the bank has lost, and returns the marks that it lacks. */
+  List<PositionMark> check(BankProgress known) {
+    // A deposed leader would find that it lacks its successor's loads.
+    log.catchUp(TIMEOUT);
+    List<PositionMark> lacking = Members.marks(known).filter(mark -> !has(mark)).toList();
+    List<Long> lostRevocations = new ArrayList<>(known.getSafeguards().getRevokedTokensList());
+    lostRevocations.removeAll(new HashSet<>(revoked.ids()));
+    if (!lostRevocations.isEmpty()) {
+      LOG.log(
+          Level.WARNING,
+          "Revoking " + lostRevocations.size() + " tokens again, whose revocation was lost.");
+      revoked.recover(lostRevocations);
+    }
+    privacy.recover(known.getSafeguards());
+    if (bank.position() < known.getHighest() + (lacking.isEmpty() ? 0 : 1)) {
+      bank.skipTo(known.getHighest() + SKIPPED_POSITIONS);
+    }
+    if (!lacking.isEmpty()) {
+      LOG.log(
+          Level.ERROR,
+          "This bank has lost data: it lacks position "
+              + lacking.getLast().getPosition()
+              + ", which it had reported.");
+    }
+    return lacking;
+  }
+
+  private boolean has(PositionMark mark) {
+    long stamp = bank.mark(mark.getPosition()).getStamp();
+    return stamp != 0 && (mark.getStamp() == 0 || mark.getStamp() == stamp);
+  }
+
+  /** Never blocks. */
+  BankReport report(List<PositionMark> lacking) {
+    return BankReport.newBuilder()
+        .setMark(bank.lastMark())
+        .addAllLacking(lacking)
+        .setSafeguards(privacy.safeguards().addAllRevokedTokens(revoked.ids()))
+        .build();
+  }
+}

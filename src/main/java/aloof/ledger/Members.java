@@ -1,0 +1,193 @@
+package aloof.ledger;
+
+import aloof.model.Refusal;
+import aloof.proto.AdmitBank;
+import aloof.proto.BankProgress;
+import aloof.proto.BankRecord;
+import aloof.proto.BankReport;
+import aloof.proto.LedgerCommand;
+import aloof.proto.PositionMark;
+import aloof.proto.Safeguards;
+import aloof.proto.SnapshotRecord;
+import com.google.common.collect.ImmutableSortedMap;
+import com.google.common.collect.Maps;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * The banks that are or were members: the authority that speaks for each, and how far it has got.
+ * Only the {@link Ledger} changes them. Any thread may read.
+ *
+ * <p>A bank is behind while it lacks a position that it has reported. Each mark stands for the
+ * whole history up to it, so the last one is enough, besides those that are already lost.
+ */
+public final class Members {
+  private volatile ImmutableSortedMap<String, BankRecord> byName = ImmutableSortedMap.of();
+
+  /** The present members, in name order. */
+  public List<String> names() {
+    return all().stream().filter(bank -> !bank.getLeft()).map(BankRecord::getName).toList();
+  }
+
+  /** In name order, with those that have left. */
+  public List<BankRecord> all() {
+    return byName.values().asList();
+  }
+
+  /** The PEM text of each bank that has one. A bank that has left must still learn that it has. */
+  public Map<String, String> authorities() {
+    return all().stream()
+        .filter(bank -> !bank.getAuthority().isEmpty())
+        .collect(Collectors.toMap(BankRecord::getName, BankRecord::getAuthority));
+  }
+
+  public Optional<BankRecord> find(String bank) {
+    return Optional.ofNullable(byName.get(bank));
+  }
+
+  public BankRecord member(String bank) {
+    return find(bank)
+        .filter(record -> !record.getLeft())
+        .orElseThrow(
+            () ->
+                new Refusal(
+                    "'%s' is not a member. The members are %s."
+                        .formatted(bank, String.join(", ", names()))));
+  }
+
+  /** The progress after a report, with the same version. */
+  public static BankProgress after(BankProgress before, BankReport report) {
+    BankProgress.Builder next =
+        before.toBuilder()
+            .setMark(report.getMark())
+            .setHighest(Math.max(before.getHighest(), report.getMark().getPosition()))
+            .clearLost();
+    marks(before).filter(report.getLackingList()::contains).forEach(next::addLost);
+    Safeguards reported = report.getSafeguards();
+    Safeguards.Builder kept = next.getSafeguardsBuilder();
+    // Under the same key, the bank may hold a stricter policy that it made of this one.
+    if (reported.getPolicyChange() != 0 && reported.getPolicyChange() != kept.getPolicyChange()) {
+      kept.setPolicyChange(reported.getPolicyChange()).setPolicy(reported.getPolicy());
+    }
+    if (report.hasSafeguards()) {
+      kept.clearRevokedTokens().addAllRevokedTokens(reported.getRevokedTokensList());
+    }
+    return next.build();
+  }
+
+  /** The marks that a whole bank has. */
+  public static Stream<PositionMark> marks(BankProgress progress) {
+    return Stream.concat(progress.getLostList().stream(), Stream.of(progress.getMark()))
+        .filter(mark -> mark.getPosition() > 0);
+  }
+
+  /** A sentence for each member that is behind. */
+  SortedMap<String, String> behind() {
+    SortedMap<String, String> behind = new TreeMap<>();
+    for (BankRecord bank : all()) {
+      if (!bank.getLeft()) {
+        bank.getProgress().getLostList().stream()
+            .map(PositionMark::getPosition)
+            .max(Comparator.naturalOrder())
+            .ifPresent(
+                position ->
+                    behind.put(
+                        bank.getName(),
+                        "%s has lost acknowledged data: it no longer has position %d, which it had reported. Restore its data, or have the operator run aloof accept-loss."
+                            .formatted(bank.getName(), position)));
+      }
+    }
+    return behind;
+  }
+
+  /** Takes in a bank of a coordinator's config, which never overrules the ledger. */
+  void seed(String bank, String authority) {
+    BankRecord.Builder record = builder(bank);
+    put(record.getAuthority().isEmpty() ? record.setAuthority(authority) : record);
+  }
+
+  /** Release 0.1.0 took no reports, but a snapshot shows how far each of its banks had got. */
+  void seed(SnapshotRecord snapshot) {
+    for (int i = 0; i < snapshot.getPositionsCount(); i++) {
+      BankRecord.Builder record = builder(snapshot.getBanks(i));
+      long position = snapshot.getPositions(i);
+      record.getProgressBuilder().setHighest(position).getMarkBuilder().setPosition(position);
+      put(record);
+    }
+  }
+
+  /** A bank that returns keeps its progress, so that leaving is no way around a loss. */
+  void admit(AdmitBank admit) {
+    String bank = admit.getName();
+    if (List.of("", Ledger.OPERATOR, Ledger.SCHEDULE).contains(bank)) {
+      throw new Refusal("A bank can't be called '" + bank + "'.");
+    }
+    BankRecord.Builder record = builder(bank);
+    if (names().contains(bank)
+        && !record.getAuthority().equals(admit.getAuthority())
+        && !admit.getReplace()) {
+      throw new Refusal(
+          bank
+              + " is a member already, with another authority. Give --replace to trust this one in its place.");
+    }
+
+    put(record.setAuthority(admit.getAuthority()).setLeft(false));
+  }
+
+  void remove(String bank) {
+    if (find(bank).filter(BankRecord::getLeft).isPresent()) {
+      return;
+    }
+    BankRecord record = member(bank);
+    if (names().size() == 1) {
+      throw new Refusal(bank + " is the last member, and can't be removed.");
+    }
+    put(record.toBuilder().setLeft(true));
+  }
+
+  void acceptLoss(String bank) {
+    BankRecord.Builder record = member(bank).toBuilder();
+    record.getProgressBuilder().clearLost();
+    put(record);
+  }
+
+  void report(LedgerCommand.Report report) {
+    find(report.getBank())
+        .filter(record -> record.getProgress().getVersion() == report.getAfter())
+        .ifPresent(
+            record ->
+                put(
+                    record.toBuilder()
+                        .setProgress(
+                            after(record.getProgress(), report.getReport()).toBuilder()
+                                .setVersion(report.getVersion()))));
+  }
+
+  void pinned(String bank, long position) {
+    BankRecord.Builder record = builder(bank);
+    record.getProgressBuilder().setHighest(Math.max(position, record.getProgress().getHighest()));
+    put(record);
+  }
+
+  void restore(List<BankRecord> saved) {
+    byName = ImmutableSortedMap.copyOf(Maps.uniqueIndex(saved, BankRecord::getName));
+  }
+
+  private BankRecord.Builder builder(String bank) {
+    return find(bank)
+        .map(BankRecord::toBuilder)
+        .orElseGet(() -> BankRecord.newBuilder().setName(bank));
+  }
+
+  private void put(BankRecord.Builder record) {
+    Map<String, BankRecord> next = new TreeMap<>(byName);
+    next.put(record.getName(), record.build());
+    byName = ImmutableSortedMap.copyOf(next);
+  }
+}

@@ -1,0 +1,127 @@
+package aloof.sim;
+
+import aloof.model.Refusal;
+import aloof.proto.BankTally;
+import aloof.proto.ChangeSettings;
+import aloof.proto.RunRecord;
+import aloof.sim.World.Site;
+import com.google.common.collect.Lists;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+
+/** The operator admitting and removing banks and accepting their losses, and what must follow. */
+final class Membership {
+  private final Simulation sim;
+  private final World world;
+  private final Referee referee;
+  private final Analyst analyst;
+
+  /** As the operator has been told. */
+  private final Set<String> members = new TreeSet<>();
+
+  private final Set<String> everRemoved = new TreeSet<>();
+
+  /** Odd while a change is under way. */
+  private int steps;
+
+  Membership(World world, Referee referee, Analyst analyst) {
+    this.sim = world.sim;
+    this.world = world;
+    this.referee = referee;
+    this.analyst = analyst;
+    world.sites.subList(0, world.founders).forEach(site -> members.add(site.name));
+  }
+
+  boolean isMember(Site site) {
+    return members.contains(site.name);
+  }
+
+  /** Admits a bank that is out, or removes one that is in. */
+  void change() {
+    String bank = sim.pick(world.sites).name;
+    boolean leaves = members.contains(bank);
+    if (steps % 2 == 1 || (leaves && members.size() == 1)) {
+      return;
+    }
+    steps++;
+    ChangeSettings.Builder change = ChangeSettings.newBuilder();
+    if (leaves) {
+      everRemoved.add(bank);
+      change.setRemove(bank);
+    } else {
+      change.getAdmitBuilder().setName(bank);
+    }
+    commit(change);
+    var _ = leaves ? members.remove(bank) : members.add(bank);
+    sim.note("the members are " + members);
+    sim.mark(leaves ? "bank removed" : "bank admitted");
+    steps++;
+  }
+
+  /** Accepts the losses that the coordinators know of. */
+  void acceptLosses() {
+    for (String bank :
+        new TreeSet<>(
+            analyst.persist(analyst.client()::overview).getStatus().getBehindMap().keySet())) {
+      sim.check(referee.books(world.site(bank)).rolledBack, "%s is called behind", bank);
+      try {
+        commit(ChangeSettings.newBuilder().setAcceptLoss(bank));
+        sim.mark("loss accepted");
+      } catch (Refusal e) {
+        sim.check(explains(e.getMessage()), "A loss was not accepted: %s", e.getMessage());
+      }
+    }
+  }
+
+  /** Under one key, or an attempt that was given up could undo a later change. */
+  private void commit(ChangeSettings.Builder change) {
+    ChangeSettings keyed = change.setKey(analyst.client().newKey()).build();
+    analyst.persist(() -> analyst.client().change(keyed));
+  }
+
+  /** Checks that a run which starts now, on a new snapshot, covers exactly the members. */
+  Consumer<RunRecord> expectBanks() {
+    int before = steps;
+    return run -> {
+      List<String> banks = Lists.transform(run.getTally().getBanksList(), BankTally::getBank);
+      sim.check(
+          steps != before || steps % 2 == 1 || banks.equals(List.copyOf(members)),
+          "A new run covers %s, not %s",
+          banks,
+          members);
+    };
+  }
+
+  /** Whether a run ended because of the banks that it names. */
+  boolean explains(RunRecord run) {
+    return run.getWaitingForCount() > 0
+        && run.getWaitingForList().stream().allMatch(run.getReason()::contains)
+        && explains(run.getReason());
+  }
+
+  /** Whether a reason names a bank that has really left or been put back. */
+  boolean explains(String reason) {
+    for (Site site : world.sites) {
+      List<String> causes = new ArrayList<>();
+      if (everRemoved.contains(site.name)) {
+        causes.addAll(List.of(" has left", "' is not a member"));
+      }
+      if (referee.books(site).rolledBack) {
+        causes.addAll(List.of(" has lost acknowledged data", " no longer has snapshot"));
+      }
+      for (String cause : causes) {
+        if (reason.contains(site.name + cause)) {
+          sim.mark("told that a bank" + cause.replace("'", ""));
+          return true;
+        }
+      }
+    }
+    // What a bank's own analyst is told of a snapshot that the bank no longer holds.
+    return reason.endsWith("is unknown or retired.")
+        && (!everRemoved.isEmpty()
+            || world.sites.stream().anyMatch(site -> referee.books(site).rolledBack));
+  }
+}
