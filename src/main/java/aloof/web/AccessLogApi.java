@@ -61,9 +61,7 @@ record AccessLogApi(WebState state) {
                 "GET /v1/access-log", "Lists who viewed or exported a list, newest first.", AUDITOR)
             .query(WHO, RUN, ACTION, SINCE, UNTIL, Route.OFFSET, Route.LIMIT)
             .costly()
-            .answers(
-                Accesses.class,
-                call -> new Accesses(find(call, call.pageEnd() - call.limit(), call.limit()))),
+            .answers(Accesses.class, call -> new Accesses(find(call, call.offset(), call.limit()))),
         Route.of("GET /v1/access-log/export", "Exports up to 50,000 of those entries.", AUDITOR)
             .query(WHO, RUN, ACTION, SINCE, UNTIL)
             .export()

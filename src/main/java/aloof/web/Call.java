@@ -88,7 +88,7 @@ final class Call {
     return number(Route.LIMIT, 1, HttpLimits.PAGE_ROWS).orElse(100);
   }
 
-  private int offset() {
+  int offset() {
     return number(Route.OFFSET, 0, 1_000_000_000).orElse(0);
   }
 

@@ -6,31 +6,20 @@ import aloof.gateway.Gateway;
 import aloof.ledger.RunJson;
 import aloof.ledger.RunJson.Run;
 import aloof.proto.RunRecord;
-import com.google.common.cache.CacheBuilder;
-import com.google.common.cache.CacheLoader;
-import com.google.common.cache.LoadingCache;
+import java.time.Duration;
 import java.util.List;
 
 /** Results in the contract's form. A committed one is encoded once, however many people read it. */
 final class ResultApi {
-  /** Room for a list of the largest size, and for hundreds of the usual one. */
-  private static final long CACHE_BYTES = 24 << 20;
-
+  private final Gateway gateway;
   private final Runs runs;
   private final AccessRecorder recorder;
-  private final LoadingCache<Long, Reply> committed;
+  private final KeptReplies<Long> committed = new KeptReplies<>(Duration.ofDays(1));
 
   ResultApi(Gateway gateway, Runs runs, AccessRecorder recorder) {
+    this.gateway = gateway;
     this.runs = runs;
     this.recorder = recorder;
-    committed =
-        CacheBuilder.newBuilder()
-            .concurrencyLevel(1)
-            .maximumWeight(CACHE_BYTES)
-            .weigher((Long _, Reply reply) -> reply.body().length)
-            .build(
-                CacheLoader.from(
-                    run -> Reply.json(RunJson.of(gateway.result(run).orElseThrow())).compressed()));
   }
 
   List<Route> routes() {
@@ -46,6 +35,7 @@ final class ResultApi {
       return Reply.json(runs.summary(run));
     }
     recorder.viewed(call.account(), call.address(), Runs.id(run));
-    return committed.getUnchecked(Runs.id(run));
+    return committed.get(
+        Runs.id(run), () -> RunJson.of(gateway.result(Runs.id(run)).orElseThrow()));
   }
 }

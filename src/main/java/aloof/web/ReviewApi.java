@@ -27,7 +27,7 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** The analyst's view of a list: filtered, compared, explained and exported. */
-record ReviewApi(Gateway gateway, Runs runs, Reviews reviews, AccessRecorder recorder) {
+final class ReviewApi {
   /** An export is kept, so it is worth a short wait for its explanations. */
   private static final Duration EXPORT_PATIENCE = Duration.ofSeconds(5);
 
@@ -70,11 +70,37 @@ record ReviewApi(Gateway gateway, Runs runs, Reviews reviews, AccessRecorder rec
       @Nullable String reason,
       @Nullable List<Row.Feature> features) {}
 
+  /** All that a page of rows depends on. */
+  private record PageKey(
+      long run,
+      long previous,
+      ReviewFilter filter,
+      int offset,
+      int limit,
+      long verdicts,
+      Explanations.State explanations,
+      @Nullable String reason) {}
+
+  private final Gateway gateway;
+  private final Runs runs;
+  private final Reviews reviews;
+  private final AccessRecorder recorder;
+
+  /** Short-lived, because each verdict outdates them all. */
+  private final KeptReplies<PageKey> pages = new KeptReplies<>(Duration.ofSeconds(15));
+
+  ReviewApi(Gateway gateway, Runs runs, Reviews reviews, AccessRecorder recorder) {
+    this.gateway = gateway;
+    this.runs = runs;
+    this.reviews = reviews;
+    this.recorder = recorder;
+  }
+
   List<Route> routes() {
     return List.of(
         Route.of("GET /v1/results/{run}/review", "Gives a page of the analyst's list.", ANALYST)
             .query(SINCE, BANK, CHANGE, VERDICT, Route.OFFSET, Route.LIMIT)
-            .answers(Review.class, call -> review(call, call::page, Duration.ZERO)),
+            .replies(Review.class, this::page),
         Route.of(
                 "GET /v1/results/{run}/next",
                 "Finds the next own record that passes the filters.",
@@ -98,14 +124,31 @@ record ReviewApi(Gateway gateway, Runs runs, Reviews reviews, AccessRecorder rec
     return list;
   }
 
-  private Review review(Call call, UnaryOperator<List<Line>> page, Duration patience) {
+  private Reply page(Call call) {
     Compared list = compared(call);
     ReviewFilter filter = ReviewFilter.of(call, list);
+    Found found = reviews.explained(list, Duration.ZERO);
+    long previous = list.previous() == null ? 0 : Runs.id(list.previous());
+    return pages.get(
+        new PageKey(
+            Runs.id(list.run()),
+            previous,
+            filter,
+            call.offset(),
+            call.limit(),
+            reviews.verdictsVersion(),
+            found.state(),
+            found.reason()),
+        () -> review(list, filter, found, call::page));
+  }
+
+  private Review review(
+      Compared list, ReviewFilter filter, Found found, UnaryOperator<List<Line>> page) {
     List<Line> counted =
         list.lines().stream().filter(line -> filter.counts(line, reviews)).toList();
     List<Line> lines = counted.stream().filter(filter.change()::holds).toList();
     List<Entry> own = reviews.ownListed(list);
-    Found found = reviews.explained(list, patience);
+
     return new Review(
         runs.summary(list.run()),
         list.previous() == null ? null : runs.summary(list.previous()),
@@ -150,11 +193,16 @@ record ReviewApi(Gateway gateway, Runs runs, Reviews reviews, AccessRecorder rec
   }
 
   private Reply export(Call call) {
-    Review review = review(call, all -> all, EXPORT_PATIENCE);
+    Compared list = compared(call);
+    Review review =
+        review(
+            list,
+            ReviewFilter.of(call, list),
+            reviews.explained(list, EXPORT_PATIENCE),
+            all -> all);
     String name = "aloof-run-" + review.run().run();
     Reply file = Csv.export(call, name, Row.COLUMNS, review.rows(), review);
-    recorder.exported(
-        call.account(), call.address(), Long.parseLong(review.run().run()), call.query());
+    recorder.exported(call.account(), call.address(), Runs.id(list.run()), call.query());
     return file;
   }
 

@@ -95,6 +95,10 @@ final class Reviews {
     return explanations.lookUp(list.run().getQuestion(), id);
   }
 
+  long verdictsVersion() {
+    return verdicts.version();
+  }
+
   boolean own(Entry entry) {
     return entry.bank().equals(gateway.bank());
   }

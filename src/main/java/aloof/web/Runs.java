@@ -14,8 +14,32 @@ import java.util.List;
 import java.util.Optional;
 
 /** Finds and describes runs in the bank's own copy of the history. */
-record Runs(Gateway gateway, Freshness freshness, Scheduler scheduler) {
+final class Runs {
   private static final Duration COPY_PATIENCE = Duration.ofSeconds(3);
+
+  private record Latest(long revision, Optional<RunRecord> run) {}
+
+  private final Gateway gateway;
+  private final Freshness freshness;
+  private final Scheduler scheduler;
+  private volatile Latest latest = new Latest(-1, Optional.empty());
+
+  Runs(Gateway gateway, Freshness freshness, Scheduler scheduler) {
+    this.gateway = gateway;
+    this.freshness = freshness;
+    this.scheduler = scheduler;
+  }
+
+  /** Finding it walks the history under its lock, so that is done once for each revision. */
+  Optional<RunRecord> latest() {
+    long revision = gateway.history().revision();
+    Latest known = latest;
+    if (known.revision() != revision) {
+      known = new Latest(revision, gateway.history().latest());
+      latest = known;
+    }
+    return known.run();
+  }
 
   /** Gives the bank's copy a moment to reach a revision, so that callers can read what they did. */
   void awaitCopy(long revision) {
@@ -33,9 +57,7 @@ record Runs(Gateway gateway, Freshness freshness, Scheduler scheduler) {
   /** A run by its id, or that of the latest list for "latest". */
   RunRecord named(String name) {
     if (name.equals("latest")) {
-      return gateway
-          .history()
-          .latest()
+      return latest()
           .orElseThrow(
               () ->
                   Problem.notFound(

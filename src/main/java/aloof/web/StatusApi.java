@@ -74,7 +74,7 @@ record StatusApi(Gateway gateway, Bank bank, Runs runs, Gateways gateways, Sched
             health.getPosition(),
             health.getBytes(),
             machines),
-        gateway.history().latest().map(runs::summary).orElse(null),
+        runs.latest().map(runs::summary).orElse(null),
         gateway.history().lastEnded().map(runs::summary).orElse(null),
         runs.summaries(gateway.history().running()),
         gateways.otherOrigins());
