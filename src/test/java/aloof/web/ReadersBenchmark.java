@@ -4,6 +4,8 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import aloof.testing.Eventually;
 import aloof.testing.TestCluster;
+import com.google.common.collect.LinkedListMultimap;
+import com.google.common.collect.ListMultimap;
 import com.google.common.math.Quantiles;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -14,9 +16,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
@@ -37,6 +39,9 @@ class ReadersBenchmark {
   private static final int AT_ONE_MEMBER = 170;
   private static final String LIST = "/v1/results/latest";
   private static final String PAGE = "/v1/results/latest/review?limit=50";
+
+  /** Costs the server nothing, so its times are those of the machine, the JVM and TLS. */
+  private static final String CONTROL = "/icon.svg";
 
   /** The pause between a reader's requests averages this. */
   private static final int PAUSE_MILLIS = Integer.getInteger("pause", 500);
@@ -77,20 +82,19 @@ class ReadersBenchmark {
               .toList();
 
       busiest = cluster.local().running("bank-01-node-01").orElseThrow();
-      phase("first requests", readers, LIST, PAUSE_MILLIS);
-      phase("idle", readers, LIST, PAUSE_MILLIS);
-      phase("idle, the page's rows", readers, PAGE, PAUSE_MILLIS);
-      phase("idle, the page's rows, no pause", readers, PAGE, 0);
-      phase("idle, the page's status, no pause", readers, "/v1/status", 0);
+      phase("first requests", readers, PAUSE_MILLIS, LIST, PAGE, CONTROL);
+      phase("idle", readers, PAUSE_MILLIS, LIST, PAGE, CONTROL);
       AtomicBoolean enough = new AtomicBoolean();
       var runs = CompletableFuture.supplyAsync(() -> runUntil(enough, admins.getLast()));
-      phase("during runs", readers, LIST, PAUSE_MILLIS);
-      phase("during runs, the page's rows", readers, PAGE, PAUSE_MILLIS);
-      phase("during runs, no pause", readers, LIST, 0);
+      phase("during runs", readers, PAUSE_MILLIS, LIST, PAGE, CONTROL);
+      phase("during runs, later", readers, PAUSE_MILLIS, LIST, PAGE, CONTROL);
       enough.set(true);
       System.out.println("Seconds of the runs: " + runs.join());
+      for (String path : List.of(LIST, PAGE, "/v1/status")) {
+        phase("no pause", readers, 0, path);
+      }
       cluster.kill("coordinator-1", "coordinator-2", "coordinator-3");
-      phase("coordinators down", readers, LIST, PAUSE_MILLIS);
+      phase("coordinators down", readers, PAUSE_MILLIS, LIST);
     }
   }
 
@@ -112,27 +116,36 @@ class ReadersBenchmark {
     return seconds;
   }
 
-  private static void phase(String name, List<Http> readers, String path, int pauseMillis)
+  /** The readers share the paths among them, so that all paths meet the same disturbances. */
+  private static void phase(String name, List<Http> readers, int pauseMillis, String... paths)
       throws Exception {
     Duration cpu = busiest.info().totalCpuDuration().orElseThrow();
     long end = System.nanoTime() + PHASE.toNanos();
-    List<Callable<List<Double>>> work = new ArrayList<>();
-    readers.forEach(reader -> work.add(() -> read(reader, path, pauseMillis, end)));
-    List<Double> millis = new ArrayList<>();
+    ListMultimap<String, Double> millis = LinkedListMultimap.create();
+    List<Future<List<Double>>> times = new ArrayList<>();
     try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
-      for (var reader : threads.invokeAll(work)) {
-        millis.addAll(reader.get());
+      for (Http reader : readers) {
+        String path = paths[times.size() % paths.length];
+        times.add(threads.submit(() -> read(reader, path, pauseMillis, end)));
       }
     }
-    Map<Integer, Double> at = Quantiles.percentiles().indexes(50, 99, 100).compute(millis);
+    for (int r = 0; r < times.size(); r++) {
+      millis.putAll(paths[r % paths.length], times.get(r).get());
+    }
     System.out.printf(
-        "%-34s %,7d requests a second, median %.1f ms, p99 %.1f ms, worst %.1f ms, %.1f s of CPU%n",
+        "%s: %,d requests a second, %.1f s of the busiest member's CPU%n",
         name,
         millis.size() / PHASE.toSeconds(),
-        at.get(50),
-        at.get(99),
-        at.get(100),
         busiest.info().totalCpuDuration().orElseThrow().minus(cpu).toMillis() / 1e3);
+    millis
+        .asMap()
+        .forEach(
+            (path, taken) -> {
+              Map<Integer, Double> at = Quantiles.percentiles().indexes(50, 99, 100).compute(taken);
+              System.out.printf(
+                  "  %-36s median %.1f ms, p99 %.1f ms, worst %.1f ms%n",
+                  path, at.get(50), at.get(99), at.get(100));
+            });
   }
 
   private static List<Double> read(Http reader, String path, int pauseMillis, long end)
