@@ -10,8 +10,9 @@ import { receiveHandover } from './shell/handover';
 import { takeLoginLink } from './shell/signIn';
 
 await receiveHandover();
-takeLoginLink();
-addEventListener('hashchange', takeLoginLink);
+takeLoginLink(location.href);
+// By the time of the event, a view may have put its own place in the address.
+addEventListener('hashchange', ({ newURL }) => newURL && takeLoginLink(newURL));
 
 createRoot(document.getElementById('app') as HTMLElement).render(
   <QueryClientProvider client={queries}>

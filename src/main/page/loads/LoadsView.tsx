@@ -1,12 +1,17 @@
-import { useApi } from '../api/queries';
+import { call } from '../api/client';
+import { useAction, useApi } from '../api/queries';
 import { me } from '../api/session';
+import type { Schemas } from '../api/types';
 import { useConnection } from '../shell/connection';
 import { useOffset } from '../shell/place';
 import { bytes, count, time } from '../ui/format';
+import { Failure } from '../ui/forms';
 import { Loaded } from '../ui/Loaded';
 import { Card, Chip, Fact, Facts, Id } from '../ui/parts';
 import { Pager, Table } from '../ui/Table';
+import { Counts, StoredRecord } from './Reconciling';
 import { Uploader } from './Uploader';
+import { sentence } from './upload';
 
 const PAGE = 30;
 
@@ -15,6 +20,10 @@ export const LoadsView = () => (
     <Storage />
     {me().may('loader') && <Uploader />}
     <Loads />
+    <div className="halves">
+      <Counts />
+      {me().may('loader') && <StoredRecord />}
+    </div>
   </div>
 );
 
@@ -48,8 +57,31 @@ function Storage() {
 function Loads() {
   const [offset, turn] = useOffset();
   const query = useApi('GET /v1/loads', { query: { offset, limit: PAGE + 1 } }, { paged: true });
+  const undo = useAction((key: string) => call('POST /v1/undo', { query: { key } }), 'GET /v1/loads');
+  const undone = new Set(query.data?.loads.map((load) => load.undoes));
+
+  function state({ key = '', position, undoes }: Schemas['Receipt']) {
+    if (undoes) return <small>Took back position {count(undoes)}</small>;
+    if (undone.has(position)) return <Chip tone="plain">Undone</Chip>;
+    const ask = () =>
+      confirm(`Take back the load at position ${position}, and restore what it replaced?`) && undo.run(key);
+    return (
+      me().may('loader') && (
+        <button type="button" id={`undo-${position}`} className="link" aria-busy={undo.isPending} onClick={ask}>
+          Undo
+        </button>
+      )
+    );
+  }
+
   return (
     <Card title="Loads" id="loads">
+      <Failure text={undo.error?.message} />
+      {undo.data && (
+        <p className="notice good" role="status">
+          {sentence(undo.data)}
+        </p>
+      )}
       <Loaded query={query}>
         {({ loads }) => (
           <Table
@@ -64,6 +96,7 @@ function Loads() {
               ['Replaced', (load) => count(load.replaced ?? 0), 'number'],
               ['Deleted', (load) => count(load.deleted ?? 0), 'number'],
               ['Position', (load) => count(load.position ?? 0), 'number'],
+              ['State', state],
             ]}
           />
         )}

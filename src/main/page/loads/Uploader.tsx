@@ -1,10 +1,9 @@
 import { useEffect, useRef } from 'react';
-import type { Schemas } from '../api/types';
-import { count, percent, plural } from '../ui/format';
+import { percent } from '../ui/format';
 import { Failure, Field, Form } from '../ui/forms';
 import { reveal } from '../ui/hooks';
 import { Card, Hint, Id, Typed } from '../ui/parts';
-import { type Purpose, type ReadOptions, startUpload, upload } from './upload';
+import { type Purpose, type ReadOptions, sentence, startUpload, upload } from './upload';
 
 /** Every option that a reader's message can advise, with its label and an example. */
 const TEXTS = {
@@ -39,15 +38,6 @@ function submit(data: FormData) {
   ]);
   if (purpose !== 'delete' || confirm(`Delete every record whose id is in ${file.name}?`))
     void startUpload(file, purpose, options);
-}
-
-function sentence(receipt: Schemas['Receipt']) {
-  const { status, repeated, rows, deleted, replaced = 0, position = 0 } = receipt;
-  if (status === 'checked') return `${plural(rows, 'row')} can be loaded. Nothing was stored.`;
-  if (repeated) return `The earlier attempt had succeeded, at position ${count(position)}. Nothing more was changed.`;
-  if (deleted !== undefined)
-    return `Deleted ${plural(deleted, 'record')} for ${plural(rows, 'id')}, at position ${count(position)}.`;
-  return `Stored ${plural(rows, 'row')} at position ${count(position)}: ${count(receipt.new ?? 0)} new, ${count(replaced)} replaced.`;
 }
 
 export function Uploader() {

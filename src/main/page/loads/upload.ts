@@ -5,6 +5,8 @@ import { session } from '../api/session';
 import { store } from '../api/store';
 import type { Input, Schemas } from '../api/types';
 
+import { count, plural } from '../ui/format';
+
 export type ReadOptions = NonNullable<Input<'POST /v1/loads'>['query']>;
 
 export type Purpose = 'load' | 'check' | 'delete';
@@ -64,4 +66,15 @@ export async function startUpload(file: File, purpose: Purpose, options: ReadOpt
   }
   removeEventListener('beforeunload', warnOfLeaving);
   refresh('GET /v1/loads');
+}
+
+export function sentence(receipt: Schemas['Receipt']) {
+  const { status, repeated, rows, deleted, replaced = 0, position = 0 } = receipt;
+  if (status === 'checked') return `${plural(rows, 'row')} can be loaded. Nothing was stored.`;
+  if (repeated) return `The earlier attempt had succeeded, at position ${count(position)}. Nothing more was changed.`;
+  if (receipt.undoes)
+    return `Undone: ${plural((receipt.new ?? 0) + replaced, 'row')} restored and ${count(deleted ?? 0)} removed.`;
+  if (deleted !== undefined)
+    return `Deleted ${plural(deleted, 'record')} for ${plural(rows, 'id')}, at position ${count(position)}.`;
+  return `Stored ${plural(rows, 'row')} at position ${count(position)}: ${count(receipt.new ?? 0)} new, ${count(replaced)} replaced.`;
 }

@@ -44,8 +44,8 @@ async function returnFromProvider(answer: URLSearchParams) {
 }
 
 /** Signs in by what the address holds, and takes that out of the address. */
-export function takeLoginLink() {
-  const token = location.hash.match(/^#token=([\w-]+)$/)?.[1];
+export function takeLoginLink(address: string) {
+  const token = new URL(address).hash.match(/^#token=([\w-]+)$/)?.[1];
   const answer = new URLSearchParams(location.search);
   if (token) {
     forgetPerson();

@@ -4,6 +4,7 @@ import aloof.raft.ReplicatedLog;
 import aloof.task.Scheduler;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,10 +14,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class Freshness {
   /** State younger than this is used as it is. */
-  static final Duration FRESH = Duration.ofMillis(250);
+  private static final Duration FRESH = Duration.ofSeconds(1);
 
-  /** The same while requests keep coming, so that one slow catch-up doesn't stall all readers. */
-  static final Duration FRESH_WHILE_BUSY = Duration.ofSeconds(1);
+  /** Well under that, so that one slow catch-up stalls nobody. */
+  private static final Duration RENEW_EVERY = Duration.ofMillis(200);
+
+  /** Renewing goes on this long after a request, which outlasts the pause between a page's. */
+  static final Duration RENEW_FOR = Duration.ofSeconds(5);
 
   /** Until this age, state is used while the bank elects a leader. */
   static final Duration USABLE = Duration.ofSeconds(30);
@@ -33,6 +37,7 @@ final class Freshness {
   private @Nullable CatchUp newest;
   private volatile @Nullable CatchUp succeeded;
   private volatile long lastAskedNanos;
+  private final AtomicBoolean renewing = new AtomicBoolean();
 
   Freshness(ReplicatedLog log, Scheduler scheduler) {
     this.log = log;
@@ -41,16 +46,14 @@ final class Freshness {
 
   /** Returns once the state is fresh, or usable during a fault. Throws Unavailable otherwise. */
   void recent() {
-    boolean busy = scheduler.nanos() - lastAskedNanos < FRESH.toNanos();
     lastAskedNanos = scheduler.nanos();
-    if (youngerThan(FRESH.dividedBy(2))) {
+    if (renewing.compareAndSet(false, true)) {
+      scheduler.start("web-renew", this::renew);
+    }
+    if (youngerThan(FRESH)) {
       return;
     }
-    // Starting at half the age means that under steady load no request waits.
     CatchUp catchUp = shared();
-    if (youngerThan(busy ? FRESH_WHILE_BUSY : FRESH)) {
-      return;
-    }
     Duration patience = PATIENCE.minusNanos(scheduler.nanos() - catchUp.startNanos());
     if (patience.isPositive()) {
       scheduler.await(catchUp.done(), patience);
@@ -68,6 +71,18 @@ final class Freshness {
       catchUp = shared();
       scheduler.join(catchUp.done());
     } while (catchUp.startNanos() - asked < 0);
+  }
+
+  private void renew() {
+    try {
+      scheduler.sleep(RENEW_EVERY);
+      while (scheduler.nanos() - lastAskedNanos < RENEW_FOR.toNanos()) {
+        shared();
+        scheduler.sleep(RENEW_EVERY);
+      }
+    } finally {
+      renewing.set(false);
+    }
   }
 
   private boolean youngerThan(Duration age) {

@@ -4,7 +4,9 @@ import static aloof.web.StaffRole.LOADER;
 import static aloof.web.StaffRole.OPERATOR;
 
 import aloof.ingest.Receipt;
+import aloof.model.PastedId;
 import aloof.model.Refusal;
+import aloof.model.Schema;
 import aloof.storage.load.BankClient;
 import aloof.storage.load.StoredRecords;
 import aloof.web.Route.Parameter;
@@ -47,8 +49,11 @@ record RecordApi(BankClient bank) {
   }
 
   private StoredRecords.Found find(Call call) {
-    return records(call)
-        .find(call.id())
+    StoredRecords records = records(call);
+    Schema schema = bank.schema();
+    return PastedId.readings(call.id(), schema).stream()
+        .flatMap(id -> records.find(schema.format(id)).stream())
+        .findFirst()
         .orElseThrow(() -> Problem.notFound("This bank holds no record with that id."));
   }
 

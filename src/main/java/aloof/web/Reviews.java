@@ -25,8 +25,10 @@ final class Reviews {
   /** A list beside the one it is compared with. */
   record Compared(RunRecord run, @Nullable RunRecord previous, List<Line> lines, double cutoff) {}
 
-  /** The history's revision is part of the key because a later run can be the better baseline. */
-  private record Key(long run, Optional<Long> since, long revision) {}
+  private record Key(long run, Optional<Long> previous) {}
+
+  /** A later run can be the better baseline, so one holds for a revision of the history. */
+  private record AtRevision(long run, long revision) {}
 
   private final Gateway gateway;
   private final Runs runs;
@@ -40,6 +42,12 @@ final class Reviews {
           .expireAfterAccess(Duration.ofHours(1))
           .build(CacheLoader.from(this::compare));
 
+  private final LoadingCache<AtRevision, Optional<RunRecord>> baselines =
+      CacheBuilder.newBuilder()
+          .concurrencyLevel(1)
+          .maximumSize(64)
+          .build(CacheLoader.from(key -> baseline(run(key.run))));
+
   Reviews(Gateway gateway, Runs runs, Verdicts verdicts, Explanations explanations) {
     this.gateway = gateway;
     this.runs = runs;
@@ -48,14 +56,20 @@ final class Reviews {
   }
 
   Compared of(RunRecord run, Optional<RunRecord> since) {
-    return compared.getUnchecked(
-        new Key(Runs.id(run), since.map(Runs::id), gateway.history().revision()));
+    Optional<RunRecord> previous =
+        since.or(
+            () ->
+                baselines.getUnchecked(new AtRevision(Runs.id(run), gateway.history().revision())));
+    return compared.getUnchecked(new Key(Runs.id(run), previous.map(Runs::id)));
+  }
+
+  private RunRecord run(long id) {
+    return gateway.history().run(id).orElseThrow();
   }
 
   private Compared compare(Key key) {
-    RunRecord run = gateway.history().run(key.run).orElseThrow();
-    RunRecord previous =
-        key.since.flatMap(gateway.history()::run).or(() -> baseline(run)).orElse(null);
+    RunRecord run = run(key.run);
+    RunRecord previous = key.previous.map(this::run).orElse(null);
     List<Entry> list = gateway.history().list(run);
     return new Compared(
         run,

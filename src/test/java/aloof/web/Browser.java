@@ -101,6 +101,18 @@ final class Browser implements AutoCloseable {
       """);
   }
 
+  /** Until a reload, the gateway's clock seems to show that year. */
+  void skipToYear(int year) {
+    driver.executeScript(
+        """
+      const text = Blob.prototype.text;
+      Blob.prototype.text = function () {
+        return text.call(this).then(json => json.replace(/"now":"[0-9]+/, '"now":"%d'));
+      };
+      """
+            .formatted(year));
+  }
+
   /** Sends keys to whatever has the focus. */
   void press(CharSequence... keys) {
     new Actions(driver).sendKeys(keys).perform();

@@ -57,21 +57,21 @@ class FreshnessTest implements ReplicatedLog {
       assertEquals(Optional.of(Duration.ZERO), ask(freshness::recent));
     }
     assertTrue(catchUps > 4 && catchUps < 20, catchUps + " catch-ups");
-    simulation.runFor(Duration.ofSeconds(1));
+    simulation.runFor(Freshness.RENEW_FOR);
     int before = catchUps;
     simulation.runFor(Duration.ofHours(1));
     assertEquals(before, catchUps);
   }
 
   @Test
-  void slowCatchUpsStallALoneReaderButNotACrowd() {
+  void slowCatchUpsStallOnlyTheFirstReaderAfterALongPause() {
     ask(freshness::recent);
     roundTrip = Duration.ofMillis(400);
     for (int i = 0; i < 200; i++) {
-      simulation.runFor(Duration.ofMillis(10));
+      simulation.runFor(Duration.ofMillis(i % 2 == 0 ? 10 : 3000));
       assertEquals(Optional.of(Duration.ZERO), ask(freshness::recent));
     }
-    simulation.runFor(Duration.ofMillis(500));
+    simulation.runFor(Freshness.RENEW_FOR.multipliedBy(2));
     assertTrue(ask(freshness::recent).orElseThrow().compareTo(roundTrip) >= 0);
   }
 

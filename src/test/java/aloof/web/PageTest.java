@@ -148,6 +148,25 @@ class PageTest {
     browser.click("nav a", "Loads");
     browser.shows("#upload-outcome", "cards.csv: Stored 5,001 rows");
     browser.shows("#loads tbody", "5,001");
+    browser.type("#stored-id", " T-refunded ", Keys.ENTER);
+    browser.shows("#stored", "amount 9000");
+
+    // A feed with times arrives in cents, and is taken back.
+    String header = "id,at," + String.join(",", Cards.NAMES);
+    browser.type(
+        "#file",
+        Files.writeString(
+                folder.resolve("cents.csv"),
+                header + "\nT-refunded,2027-01-05T23:30:00Z,900000,1,1,1,1,1\n")
+            .toString());
+    browser.type("#timeColumn", "at", Keys.ENTER);
+    browser.shows("#upload-outcome", "cents.csv", "1 replaced");
+    browser.shows("#stored", "ask again");
+    browser.type("#zone", "Europe/Berlin", Keys.ENTER);
+    browser.shows("#counts", "5,001 records", "2027-01-06 1");
+    browser.click("#undo-2");
+    browser.confirm();
+    browser.shows("#loads", "1 row restored", "Undone", "Took back position 2");
     browser.screenshot("loads");
   }
 
@@ -386,6 +405,18 @@ class PageTest {
     browser.resize(1440, 1000);
     Http temp = admin.as(browser.texts(".secret").getFirst());
     browser.screenshot("access");
+    admin
+        .send(
+            "POST",
+            "/v1/tokens",
+            Map.of("name", "brief", "roles", List.of("analyst"), "expiresInDays", 1))
+        .is(201);
+    browser.shows("#tokens tr", "brief", "Valid");
+    browser.skipToYear(2999);
+    browser.shows("#tokens tr", "brief", "Expired");
+    browser.click("nav a", "List");
+    browser.shows("#notices", "This is not last night’s data");
+    browser.driver.navigate().refresh();
     browser.signIn(temp, "temp");
     admin
         .send("DELETE", "/v1/tokens/" + temp.get("/v1/me").ok().at("/account/id").asString(), "")
@@ -413,6 +444,7 @@ class PageTest {
     browser.lists("#awaited", List.of(bank(BANKS)));
     assertEquals(runs + 1, admin.get("/v1/runs").ok().path("runs").size());
     browser.lists("#history tr:first-child td:nth-child(6)", List.of("–"));
+    browser.shows("#run", "None reported");
     browser.screenshot("run-live");
     WebElement cancel = browser.driver.findElement(By.id("cancel"));
     List<String> facts = browser.texts("#run .facts");

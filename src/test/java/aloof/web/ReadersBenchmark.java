@@ -90,7 +90,7 @@ class ReadersBenchmark {
       phase("during runs, later", readers, PAUSE_MILLIS, LIST, PAGE, CONTROL);
       enough.set(true);
       System.out.println("Seconds of the runs: " + runs.join());
-      for (String path : List.of(LIST, PAGE, "/v1/status")) {
+      for (String path : List.of(LIST, PAGE)) {
         phase("no pause", readers, 0, path);
       }
       cluster.kill("coordinator-1", "coordinator-2", "coordinator-3");

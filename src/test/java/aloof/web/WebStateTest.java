@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import aloof.model.RecordId;
 import aloof.proto.AccountsCommand;
+import aloof.proto.StoredSession;
 import aloof.proto.StoredToken;
 import aloof.proto.StoredVerdict;
 import aloof.proto.TokenRevocation;
@@ -65,6 +66,29 @@ class WebStateTest {
     restored.restore(new Accounts(FIRST).save());
     assertTrue(valid(restored, OTHER, 5));
     assertFalse(valid(restored, FIRST, 5));
+  }
+
+  private static StoredSession.Builder session(String hash, long from, long until) {
+    return StoredSession.newBuilder()
+        .setToken(
+            StoredToken.newBuilder().setHash(hash).setCreatedMillis(from).setExpiresMillis(until));
+  }
+
+  @Test
+  void anEndedSessionStaysEndedAndExpiredOnesAreDropped() {
+    Sessions sessions = new Sessions();
+    sessions.apply(
+        1,
+        session(FIRST, 1, 100)
+            .setEnd(TokenRevocation.newBuilder().setRevokedMillis(2))
+            .build()
+            .toByteString());
+    Sessions restored = new Sessions();
+    restored.restore(sessions.save());
+    restored.apply(2, session(FIRST, 1, 100).build().toByteString());
+    assertFalse(restored.byHash(FIRST).orElseThrow().validAt(Instant.ofEpochMilli(5)));
+    restored.apply(3, session(OTHER, 100, 200).build().toByteString());
+    assertEquals(List.of(Account.idOf(OTHER)), restored.all().stream().map(Account::id).toList());
   }
 
   @Test
