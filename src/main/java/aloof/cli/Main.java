@@ -2,6 +2,7 @@ package aloof.cli;
 
 import aloof.model.Refusal;
 import aloof.model.Unavailable;
+import com.google.common.base.Throwables;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.stream.Stream;
@@ -47,6 +48,9 @@ public final class Main {
     (named.isEmpty() ? commands : named).forEach(line::addSubcommand);
     line.setExecutionExceptionHandler(
         (error, command, _) -> {
+          if (Throwables.getRootCause(error) instanceof OutOfMemoryError) {
+            return outOfMemory();
+          }
           if (error instanceof UncheckedIOException files) {
             command.getErr().println(files.getMessage() + " (" + files.getCause() + ").");
             return FAILED;
@@ -60,8 +64,12 @@ public final class Main {
     try {
       return line.execute(args);
     } catch (OutOfMemoryError _) {
-      line.getErr().println("Out of memory. Allow more with, say, ALOOF_JAVA_OPTS=-Xmx3g.");
-      return FAILED;
+      return outOfMemory();
     }
+  }
+
+  private static int outOfMemory() {
+    System.err.println("Out of memory. Allow more with, say, ALOOF_JAVA_OPTS=-Xmx3g.");
+    return FAILED;
   }
 }

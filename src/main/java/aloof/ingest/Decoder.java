@@ -102,9 +102,7 @@ final class Decoder {
 
   /** Leaves the good rows' values at the start of the tile, and returns their number. */
   private int readTile(int from, int to) {
-    for (int f = 0; f < featureCells.length; f++) {
-      featureCells[f].numbers(from, to, tile, f, width);
-    }
+    fillTile(from, to);
     int first = good;
     for (int row = from; row < to; row++) {
       int at = (row - from) * width;
@@ -117,6 +115,20 @@ final class Decoder {
     }
     keep(first * width, (good - first) * width);
     return good - first;
+  }
+
+  private void fillTile(int from, int to) {
+    if (block.columnar()) {
+      for (int f = 0; f < featureCells.length; f++) {
+        featureCells[f].numbers(from, to, tile, f, width);
+      }
+      return;
+    }
+    for (int row = from; row < to; row++) {
+      for (int f = 0; f < featureCells.length; f++) {
+        tile[(row - from) * width + f] = featureCells[f].number(row);
+      }
+    }
   }
 
   private boolean readRow(int row, int at) {

@@ -111,6 +111,11 @@ final class FolderColumns implements Table {
     }
 
     @Override
+    public boolean columnar() {
+      return block.columnar();
+    }
+
+    @Override
     public String place(int row) {
       return block.place(row);
     }

@@ -169,6 +169,10 @@ class CsvTest {
       var b = new BigDecimal(a).add(new BigDecimal(Math.nextUp(a))).divide(BigDecimal.TWO);
       text.append((id + ";" + a + ";" + b + "\n").replace('.', ','));
       expected.add(id + ":" + List.of(a, Double.parseDouble(b.toString())));
+      String brief =
+          BigDecimal.valueOf(random.nextLong() >> random.nextInt(8, 64), id % 17).toPlainString();
+      text.append(id + ";" + brief.replace('.', ',') + ";-0\n");
+      expected.add(id + ":" + List.of(Double.parseDouble(brief), -0.0));
     }
     assertEquals(expected, Scanned.of(AB, file(text.toString())).rows);
   }

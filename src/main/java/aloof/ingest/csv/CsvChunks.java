@@ -29,7 +29,7 @@ final class CsvChunks {
     int end = recordEnd(text, chars);
     while (end < 0) {
       if (text.length() > MAX_CHARS) {
-        throw new IOException("a row is over 4 million characters long; is a quote left open?");
+        throw new IOException("a row is over 4 million characters long, or a quote is left open");
       }
       String more = read(Math.max(chars - text.length(), text.length() / 4) + MIN_READ_CHARS);
       text += more;

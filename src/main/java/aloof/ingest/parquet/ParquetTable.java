@@ -51,6 +51,11 @@ public final class ParquetTable implements Table {
     }
 
     @Override
+    public boolean columnar() {
+      return true;
+    }
+
+    @Override
     public String place(int row) {
       return "row " + (rowsBefore + row + 1);
     }

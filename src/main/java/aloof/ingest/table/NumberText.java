@@ -4,6 +4,7 @@ import com.google.common.base.CharMatcher;
 import java.util.Arrays;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.DoubleStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.io.NumberInput;
 
@@ -17,6 +18,8 @@ public enum NumberText {
   UNKNOWN;
 
   private static final int MAX_CHARS = 1200;
+  private static final double[] POWERS_OF_TEN =
+      DoubleStream.iterate(1, power -> 10 * power).limit(16).toArray();
   private static final Pattern WITH_POINT = spelling('.', ',');
   private static final Pattern WITH_COMMA = spelling(',', '.');
   private static final Pattern NEGATIVE = Pattern.compile("^(?:\\((.+)\\)|(.+)-|\u2212(.+))$");
@@ -78,12 +81,27 @@ public enum NumberText {
   public double quick(char[] chars, int from, int to) {
     char mark = this == COMMA ? ',' : '.';
     int start = from < to && chars[from] == '-' ? from + 1 : from;
-    int at = skipDigits(chars, start, to);
+    int at = start;
+    int markAt = -1;
+    long digits = 0;
+    for (; at < to; at++) {
+      char c = chars[at];
+      if (c >= '0' && c <= '9') {
+        digits = 10 * digits + (c - '0');
+      } else if (c == mark && markAt < 0 && at > start && this != UNKNOWN) {
+        markAt = at;
+      } else {
+        break;
+      }
+    }
     if (at == start) {
       return Double.NaN;
     }
-    int markAt = this != UNKNOWN && at < to && chars[at] == mark ? at : -1;
-    at = markAt < 0 ? at : skipDigits(chars, at + 1, to);
+    if (at == to && to - start < POWERS_OF_TEN.length) {
+      // Both are exact, being under 10^15, and a division gives the float64 nearest to its result.
+      double size = (double) digits / POWERS_OF_TEN[markAt < 0 ? 0 : to - markAt - 1];
+      return start > from ? -size : size;
+    }
     if (at < to && (chars[at] == 'e' || chars[at] == 'E')) {
       int exponent =
           at + 1 < to && (chars[at + 1] == '-' || chars[at + 1] == '+') ? at + 2 : at + 1;

@@ -17,6 +17,11 @@ public interface RowBlock {
   /** The progress that this block stands for: bytes of a file, or rows of a query. */
   long work();
 
+  /** Whether a column's cells lie together in memory, rather than a row's. */
+  default boolean columnar() {
+    return false;
+  }
+
   default @Nullable Flaw flaw(int row) {
     return null;
   }
