@@ -22,8 +22,8 @@ totals, a Markdown fence) or nothing at all, and are refused with the place. Wit
 three unambiguous date forms were refused needlessly, and trimming ate a leading escape character of an
 id. Both are fixed. Unicode's NFKC would have handled the digits in one call, but it also turns `10²` into 102.
 
-A line of totals passes for a record if ids are text and "Total" stands in the id column. It draws a
-warning and not a refusal, since `total` is a legal id.
+A line of totals passes for a record if ids are text and "Total" stands in the id column. It first drew
+a warning, since `total` is a legal id. But it leads the list, so it is now refused, with an option for the legal case.
 
 ## Speed
 

@@ -34,9 +34,3 @@ writes 770 MB a second. In a profile, the loader's main thread spent 7.5 s waiti
 waiting for the Parquet reader. One of its four socket threads did 3.6 of the 5.7 CPU-seconds of
 socket work. Giving each connection the next thread in turn was tried when the machine was too busy to
 show a difference.
-
-## Traps in the Parquet reader
-
-- It can't select a column with a dot in its name, by name or by number. Such files are read with all
-  their columns. A trial file with `Sepal.Length` showed this; none of the typed fixtures had.
-- It logs a line about SIMD to the terminal. That is turned off.

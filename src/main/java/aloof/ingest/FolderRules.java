@@ -40,6 +40,11 @@ final class FolderRules {
     if (names.stream().filter(name -> name.matches("_committed_\\d+")).count() > 1) {
       throw table(folder, "an overwritten Databricks");
     }
+    for (String name : names) {
+      if (name.startsWith("_started_") && !names.contains(name.replace("started", "committed"))) {
+        throw unfinished(folder.resolve(name));
+      }
+    }
     boolean finished = names.contains("_SUCCESS");
     List<Path> data = new ArrayList<>();
     for (String name : names) {
@@ -54,7 +59,7 @@ final class FolderRules {
       } else if (file && ABOUT_DATA.matcher(name).matches()) {
         notes.accept("Note: skipping " + entry + ", which is about the data.");
       } else if (UNFINISHED.matcher(name).matches()) {
-        throw new Refusal(entry + " belongs to a copy or a job that has not finished.");
+        throw unfinished(entry);
       } else if (name.matches("[._][^=]*")) {
         throw new Refusal(
             entry + " is hidden by its name, but may hold rows; rename it or move it away.");
@@ -81,6 +86,10 @@ final class FolderRules {
         && names(metadata).stream().anyMatch(ICEBERG.asMatchPredicate())) {
       throw table(folder, "an Iceberg");
     }
+  }
+
+  private static Refusal unfinished(Path entry) {
+    return new Refusal(entry + " belongs to a copy or a job that has not finished.");
   }
 
   private static Refusal table(Path folder, String kind) {

@@ -50,6 +50,7 @@ class FoldersTest {
     "_late.csv, hidden",
     ".old/b.csv, hidden",
     "b.csv.part, not finished",
+    "_started_42, not finished",
     "_temporary/0/b.csv, not finished",
     "delta_0000002_0000002_0000/bucket_00000, transactional Hive"
   })
