@@ -21,6 +21,8 @@ The price is one Raft write in each bank and round. On 3 banks of 3 nodes on a l
 whole disclosure step of a two-round run took 42 to 97 ms. The log can also name a record that a
 broken link never delivered, which is the safe error.
 
+The decision has since moved back to the gateway, with the log checking its version: see bank-policy.md.
+
 ## Keeping text in
 
 An exception's message can quote a value, so a bank's faults cross as one of three codes and the text

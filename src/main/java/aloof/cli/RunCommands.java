@@ -36,8 +36,8 @@ final class RunCommands {
           SnapshotCommands.Retention.class,
           SnapshotCommands.Retire.class,
           PrivacyCommands.Listing.class,
-          PrivacyCommands.Cap.class,
-          PrivacyCommands.Rules.class,
+          PolicyCommands.Cap.class,
+          PolicyCommands.Rules.class,
           TrafficCommand.class);
 
   private RunCommands() {}

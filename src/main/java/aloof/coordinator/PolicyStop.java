@@ -18,7 +18,9 @@ record PolicyStop(Status status, String reason) {
         .map(
             bank ->
                 new PolicyStop(
-                    Status.REFUSED,
+                    bank.getValue().getDeclined() == RunAccount.Rule.POINTS_USED
+                        ? Status.INCOMPLETE
+                        : Status.REFUSED,
                     Admission.reason(bank.getKey(), bank.getValue().getDeclined(), run)))
         .or(() -> beyondCaps(run, accounts));
   }

@@ -39,12 +39,10 @@ final class RunAccounts {
   private RunAccount account(RunRecord run) {
     long id = run.getQuestion().getRun();
     LinkMeter.Bytes bytes = meter.during(id);
-    return privacy
-        .limits()
-        .account(id)
-        .setDeclined(privacy.admission().judge(run))
-        .setBytesSent(bytes.sent())
-        .setBytesReceived(bytes.received())
-        .build();
+    RunAccount.Builder account = privacy.limits().account(id);
+    if (account.getDeclined() == RunAccount.Rule.ADMITTED) {
+      account.setDeclined(privacy.admission().judge(run));
+    }
+    return account.setBytesSent(bytes.sent()).setBytesReceived(bytes.received()).build();
   }
 }

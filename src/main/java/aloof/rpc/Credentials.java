@@ -173,7 +173,9 @@ public final class Credentials {
     Trust now = trust;
     if (!now.vouchesFor(chain)) {
       return Optional.of(
-          "The authority of " + Subject.of(chain.getFirst()).name() + " is not trusted.");
+          "The certificate of "
+              + Subject.of(chain.getFirst()).name()
+              + " is from an authority that is retired or unknown.");
     }
     return now.revokes(chain.getFirst())
         ? Optional.of("The certificate of " + Subject.of(chain.getFirst()).name() + " is revoked.")

@@ -29,7 +29,8 @@ final class PeerTrust extends X509ExtendedTrustManager {
       }
       credentials.see(chain);
       // A failed handshake can't say why. A command of this site is told at each call instead.
-      if (!peer.role().serves() && credentials.trust().vouchesFor(chain)) {
+      Trust trust = credentials.trust();
+      if (!peer.role().serves() && (trust.vouchesFor(chain) || trust.onceVouchedFor(chain))) {
         return;
       }
       Optional<String> refusal = credentials.refusal(chain);

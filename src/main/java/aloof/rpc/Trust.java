@@ -50,6 +50,7 @@ public final class Trust {
   private final List<SignedNote> notes;
   private final List<Note> effective = new ArrayList<>();
   private final ListMultimap<String, X509Certificate> authorities = ArrayListMultimap.create();
+  private final List<X509Certificate> retired = new ArrayList<>();
 
   /** Every call asks about its caller, and a signature takes a millisecond to check. */
   private final Set<X509Certificate> vouchedFor = ConcurrentHashMap.newKeySet();
@@ -65,7 +66,7 @@ public final class Trust {
                 Note note = Note.of(signed);
                 effective.add(note);
                 if (note.says().getSoleAuthority()) {
-                  authorities.replaceValues(note.site(), List.of(signer));
+                  retired.addAll(authorities.replaceValues(note.site(), List.of(signer)));
                 }
               });
     }
@@ -95,11 +96,18 @@ public final class Trust {
     if (vouchedFor.contains(chain.getFirst())) {
       return true;
     }
-    boolean signed = leadsToAnAuthority(chain);
+    boolean signed = leadsTo(authoritiesOf(chain.getFirst()), chain);
     if (signed) {
       vouchedFor.add(chain.getFirst());
     }
     return signed;
+  }
+
+  /** Whether an authority signed it that has since been retired. */
+  boolean onceVouchedFor(List<X509Certificate> chain) {
+    String site = Subject.of(chain.getFirst()).bank();
+    return leadsTo(
+        retired.stream().filter(old -> Authority.bankOf(old).equals(site)).toList(), chain);
   }
 
   boolean revokes(X509Certificate certificate) {
@@ -121,9 +129,9 @@ public final class Trust {
   }
 
   /** A rotated authority is signed by the one before it, and a peer may know any of them. */
-  private boolean leadsToAnAuthority(List<X509Certificate> chain) {
+  private static boolean leadsTo(List<X509Certificate> known, List<X509Certificate> chain) {
     Set<TrustAnchor> anchors =
-        authoritiesOf(chain.getFirst()).stream()
+        known.stream()
             .map(authority -> new TrustAnchor(authority, null))
             .collect(Collectors.toSet());
     for (int length = 1; length <= chain.size() && !anchors.isEmpty(); length++) {
@@ -161,7 +169,7 @@ public final class Trust {
           Subject.of(signer).role().equals(Subject.AUTHORITY)
               && (authoritiesOf(signer).stream()
                       .anyMatch(known -> known.getPublicKey().equals(signer.getPublicKey()))
-                  || leadsToAnAuthority(chain))
+                  || leadsTo(authoritiesOf(signer), chain))
               && signature.verify(note.getSignature().toByteArray());
       var _ = Note.of(note);
       return trusted ? Optional.of(signer) : Optional.empty();

@@ -161,7 +161,7 @@ class CertificatesTest {
           "the revocation",
           () -> cluster.run("revoke", "--bank", BANK, "--superseded").exit() == 0);
       cluster.run("revoke", "--superseded").ok();
-      assertFalse(load(oldFeed).exit() == 0);
+      assertHas(load(oldFeed).exits(2).err(), "from an authority that is retired");
       load(feed).ok();
       cluster.run("run", "--top", 2).ok();
       Files.writeString(

@@ -44,7 +44,10 @@ class PolicyApiTest {
   @AfterEach
   void reset() {
     careful
-        .send("PATCH", "/v1/policy", Map.of("reset", List.of("cap", "budget", "memberRuns")))
+        .send(
+            "PATCH",
+            "/v1/policy",
+            Map.of("reset", List.of("cap", "budget", "points", "memberRuns")))
         .ok();
   }
 
@@ -129,6 +132,15 @@ class PolicyApiTest {
         reason);
     assertTrue(used() <= cap + 3);
     assertEquals(used(), careful.get("/v1/disclosures").ok().path("distinctRecords").asLong());
+  }
+
+  @Test
+  void theLimitOnForeignPointsEndsARunAtOnce() {
+    cluster.run("policy", "--bank", "bank-02", "--points", 1).ok();
+    String reason =
+        cluster.run("run", "--top", 20, "--json").exits(3).json().path("reason").asString();
+    assertTrue(
+        reason.startsWith("bank-02") && reason.contains("foreign points in 24 hours"), reason);
   }
 
   private static Result with(Path keys, String command, Object... options) {

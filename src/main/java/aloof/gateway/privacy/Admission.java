@@ -43,6 +43,8 @@ public final class Admission {
               "a member may only ask a standing question, by the ladder, on a new snapshot";
           case SCORES_USED ->
               run.getRequestedBy() + " has had all the single scores that it allows in 24 hours";
+          case POINTS_USED ->
+              "it answers only so many foreign points in 24 hours, and has reached that limit";
           case ADMITTED, UNRECOGNIZED -> "this run is not allowed";
         };
     return "%s declined the run. By its policy, %s.".formatted(bank, policy);

@@ -70,6 +70,8 @@ public final class RunLimits implements DisclosureLog {
   private final Map<Long, Windows> windows = new ConcurrentHashMap<>();
   private final Map<Long, Size> sizes = new ConcurrentHashMap<>();
 
+  private final Set<Long> outOfPoints = ConcurrentHashMap.newKeySet();
+
   /** One batch at a time, or concurrent runs would keep outdating each other's. */
   private final SerialQueue writing;
 
@@ -156,9 +158,11 @@ public final class RunLimits implements DisclosureLog {
       points.note(run, total);
       return Optional.empty();
     }
-    return points.charge(run, total, limit, countedAgainst(known(run)))
-        ? Optional.empty()
-        : Optional.of(words("its limit of %,d foreign points in 24 hours", limit));
+    if (points.charge(run, total, limit, countedAgainst(known(run)))) {
+      return Optional.empty();
+    }
+    outOfPoints.add(run);
+    return Optional.of(words("its limit of %,d foreign points in 24 hours", limit));
   }
 
   /** The run's figures that the coordinator is told. */
@@ -168,6 +172,9 @@ public final class RunLimits implements DisclosureLog {
     Windows counted = windows.get(run);
     if (counted != null) {
       account.setRecordsInDay(counted.day().size() + counted.lostInDay());
+    }
+    if (outOfPoints.contains(run)) {
+      account.setDeclined(RunAccount.Rule.POINTS_USED);
     }
     Size size = sizes.get(run);
     return size == null
@@ -194,6 +201,7 @@ public final class RunLimits implements DisclosureLog {
   /** Writes the charges that nothing waited for, and frees what no running run needs. */
   void tidy() {
     sizes.keySet().removeIf(run -> !history.isRunning(run));
+    outOfPoints.removeIf(run -> !history.isRunning(run));
     var _ =
         counting.take(
             () -> {

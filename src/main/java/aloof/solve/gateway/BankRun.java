@@ -215,6 +215,15 @@ final class BankRun {
   }
 
   private Distances measure(Measure measure, Attempt attempt) {
+    long foreign =
+        attempt.candidates.stream()
+            .filter(other -> !other.key().bank().equals(view.bank()))
+            .count();
+    log.chargePoints(question.getRun(), foreign)
+        .ifPresent(
+            limit -> {
+              throw new Unavailable(view.bank() + " has reached " + limit + ".");
+            });
     List<double[]> lists =
         nominator.measure(
             measure.getCandidatesList().stream().map(attempt.candidates::get).toList(), measure);

@@ -6,8 +6,9 @@ import java.util.Optional;
 
 /**
  * A bank's durable account of the records that leave it, and its limits, as the solver sees them.
- * Only {@link #record} blocks. {@code records} is always the bank's size at the run's snapshot, on
- * which the default cap depends.
+ * Only {@link #record} waits for Raft, and {@link #chargePoints} if the bank has set that limit.
+ * {@code records} is always the bank's size at the run's snapshot, on which the default cap
+ * depends.
  */
 public interface DisclosureLog {
   /**
@@ -45,7 +46,8 @@ public interface DisclosureLog {
   /**
    * Charges for other banks' points before they are answered. {@code total} is the run's count so
    * far, so repeating a call is harmless. Returns the limit that forbids them, worded as in {@link
-   * Room}, or nothing if they may be answered.
+   * Room}, or nothing if they may be answered. After a refusal, the bank's next reply or fault
+   * makes the coordinator end the run.
    */
   Optional<String> chargePoints(long run, long total);
 }

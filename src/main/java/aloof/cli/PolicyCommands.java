@@ -1,0 +1,185 @@
+package aloof.cli;
+
+import aloof.gateway.privacy.DisclosureService;
+import aloof.gateway.privacy.Policy;
+import aloof.ledger.RunJson;
+import aloof.model.Refusal;
+import aloof.proto.PolicyReport;
+import aloof.proto.PolicyRequest;
+import aloof.server.ClusterFolder;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** A bank's policy, which any of its keys can read and only an auditor's can change. */
+final class PolicyCommands {
+  private PolicyCommands() {}
+
+  abstract static class Editing extends PrivacyCommands.AtBank {
+    /** Makes the edit, if there is one, and returns the policy after it. */
+    PolicyReport policy(Policy.@Nullable Edit edit) {
+      try (ClusterFolder folder = cluster.open()) {
+        PolicyRequest.Builder request = PolicyRequest.newBuilder();
+        if (edit != null) {
+          request.setEdit(edit.toMessage(folder.scheduler().randomLong()));
+        }
+        return folder.askMembers(
+            bank, folder.auditor(bank), DisclosureService.POLICY, request.build());
+      }
+    }
+  }
+
+  @Command(
+      name = "cap",
+      description = "Shows or sets how many records may leave a bank in any 24 hours.")
+  static final class Cap extends Editing {
+    @Parameters(arity = "0..1", paramLabel = "RECORDS", description = "The new cap.")
+    @Nullable Long records;
+
+    @Option(names = "--reset", description = "Return to the configured cap, or the default rule.")
+    boolean reset;
+
+    @Override
+    public void run() {
+      if (reset && records != null) {
+        throw new Refusal("Give a number or --reset, not both.");
+      }
+      PolicyReport report = policy(reset || records != null ? Policy.Edit.ofCap(records) : null);
+      Long cap = Policy.Status.of(report).policy().cap();
+      System.out.println(
+          (cap != null
+                  ? RunPrinter.format("At most %,d records", cap)
+                  : "A tenth of the records, but at least 5,000 and at most 100,000,")
+              + " may leave "
+              + bank
+              + " in any 24 hours.");
+    }
+  }
+
+  @Command(
+      name = "policy",
+      description = "Shows a bank's policy, or changes it with an auditor's key.")
+  static final class Rules extends Editing {
+    @Option(
+        names = "--cap",
+        paramLabel = "RECORDS",
+        description = "Distinct records that may leave in any 24 hours.")
+    @Nullable Long cap;
+
+    @Option(names = "--budget", paramLabel = "RECORDS", description = "The same for any 30 days.")
+    @Nullable Long budget;
+
+    @Option(
+        names = "--points",
+        paramLabel = "N",
+        description = "Other banks' points to answer in any 24 hours.")
+    @Nullable Long points;
+
+    @Option(
+        names = "--scores",
+        paramLabel = "N",
+        description = "Single scores that each member may ask for in any 24 hours.")
+    @Nullable Long scores;
+
+    @Option(
+        names = "--member-runs",
+        paramLabel = "none|standing|any",
+        description = "Which runs to join besides the operator's and the schedule's.")
+    @Nullable String memberRuns;
+
+    @Option(
+        names = "--reset",
+        paramLabel = "SETTING",
+        split = ",",
+        description = "Return settings to their defaults, such as budget,member-runs.")
+    @Nullable List<String> reset;
+
+    @Option(names = "--changes", description = "List every change, newest first.")
+    boolean changes;
+
+    @Option(names = "--json", description = "Print JSON.")
+    boolean json;
+
+    @Override
+    public void run() {
+      var edit = new Policy.Edit(cap, budget, points, scores, memberRuns, reset);
+      PolicyReport report =
+          policy(edit.equals(new Policy.Edit(null, null, null, null, null, null)) ? null : edit);
+      if (changes) {
+        List<Policy.Change> all = Policy.Change.allOf(report);
+        System.out.println(json ? RunJson.text(Map.of("changes", all)) : describe(all));
+      } else {
+        Policy.Status status = Policy.Status.of(report);
+        System.out.println(json ? RunJson.text(status) : describe(status));
+      }
+    }
+
+    private static String describe(Policy.Status status) {
+      Map<String, String> notes =
+          Map.of(
+              "cap",
+              RunPrinter.format(
+                  "distinct records in any 24 hours; %,d used", status.recordsIn24Hours()),
+              "budget",
+              "distinct records in any 30 days"
+                  + (status.recordsIn30Days() == null
+                      ? ""
+                      : RunPrinter.format("; %,d used", status.recordsIn30Days())),
+              "points",
+              RunPrinter.format(
+                  "other banks' points answered in any 24 hours; %,d used",
+                  status.pointsIn24Hours()),
+              "scores",
+              "single scores for each member in any 24 hours",
+              "member-runs",
+              "the runs of members that the bank joins");
+      List<String> lines = new ArrayList<>();
+      settings(status.policy())
+          .forEach(
+              (name, value) -> lines.add("%-12s %10s  %s".formatted(name, value, notes.get(name))));
+      return String.join("\n", lines);
+    }
+
+    private String describe(List<Policy.Change> all) {
+      List<String> lines = new ArrayList<>();
+      for (Policy.Change change : all) {
+        Map<String, String> before = settings(change.before());
+        List<String> moved =
+            settings(change.after()).entrySet().stream()
+                .filter(after -> !after.getValue().equals(before.get(after.getKey())))
+                .map(
+                    after ->
+                        "%s %s -> %s"
+                            .formatted(
+                                after.getKey(), before.get(after.getKey()), after.getValue()))
+                .toList();
+        lines.add(
+            RunPrinter.printable(
+                "%-24s  %s: %s"
+                    .formatted(
+                        Objects.toString(change.at(), "before the upgrade"),
+                        Objects.toString(change.by(), "unknown"),
+                        moved.isEmpty() ? "the same values" : String.join(", ", moved))));
+      }
+      return all.isEmpty()
+          ? "The policy of " + bank + " has never changed."
+          : String.join("\n", lines);
+    }
+
+    private static Map<String, String> settings(Policy policy) {
+      Map<String, String> settings = new LinkedHashMap<>();
+      settings.put("cap", Objects.toString(policy.cap(), "default"));
+      settings.put("budget", Objects.toString(policy.budget(), "none"));
+      settings.put("points", Objects.toString(policy.points(), "none"));
+      settings.put("scores", "" + policy.scores());
+      settings.put("member-runs", policy.memberRuns());
+      return settings;
+    }
+  }
+}
