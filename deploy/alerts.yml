@@ -51,5 +51,6 @@ groups:
           summary: A bank has lost data, so no run can commit.
       - alert: AloofCertificateExpires
         expr: max by (holder, use) (aloof_certificate_valid_until_timestamp_seconds) - time() < 30 * 86400
+        for: 5m
         annotations:
           summary: "Renew the certificate of {{ $labels.holder }}."

@@ -15,7 +15,8 @@ certificates had expired, since a process refused to start with one and its peer
 
 A note revokes one serial number, or all of a name's certificates that start before a time. It proves itself, so it can
 travel by any route: the site's Raft group holds it, the command hands it to every running machine, nodes ask the
-members, and the link carries the notes about machines. Notes about people stay in the bank.
+members, and the link carries the notes about machines. Notes about people stay in the bank, so the administrator's folder keeps
+a copy too, and offers it with each command to a group that has lost its data.
 
 ## Rotation
 
@@ -34,7 +35,8 @@ moves first can retire the owner. No rule can tell the two apart, so that case e
 - A refused handshake can't say why. A key of a retired authority got `TLSV1_ALERT_INTERNAL_ERROR` after 32 s of retries.
   Commands whose certificates the site once signed now finish the handshake, and each call is refused with the reason.
 - After a renewal, `status` went on warning. The likely cause was a following coordinator that remembered a gateway's old
-  certificate. Status now takes each holder's newest, and a sighting of a server counts for ten minutes.
+  certificate. Status now takes each holder's newest. A sighting of a server then counted for ten minutes, and a gateway's
+  metric still showed two followers' replaced certificates. It now counts for 30 s.
 - On a busy HTTPS port the gateway gave no reason, because Helidon logs the failure and returns. It now checks, and
   keeps trying.
 

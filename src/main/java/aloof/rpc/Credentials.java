@@ -26,7 +26,7 @@ public final class Credentials {
   /** The certificates that a peer presented last, and when. */
   private record Seen(List<X509Certificate> chain, Instant at) {}
 
-  private static final Duration SERVERS_KEPT = Duration.ofMinutes(10);
+  private static final Duration SERVERS_KEPT = Duration.ofSeconds(30);
   private static final Duration COMMANDS_KEPT = Duration.ofDays(35);
 
   private final Caller self;
@@ -125,7 +125,7 @@ public final class Credentials {
 
   /**
    * The certificates of the peers that have called lately, or tried to with one that is out of
-   * date. Servers call all the time, and a command may be a monthly job.
+   * date. A server calls every few seconds, and a command may be a monthly job.
    */
   public List<X509Certificate> seenLately() {
     Instant now = Instant.now();

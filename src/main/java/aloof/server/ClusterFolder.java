@@ -213,11 +213,12 @@ public final class ClusterFolder implements AutoCloseable {
         });
   }
 
-  /** It asks the site for its revocations at once, and doesn't wait for members that are away. */
+  /** It compares revocations with the site at once, and doesn't wait for members that are away. */
   GrpcNetwork networkFor(Credentials credentials, String site) {
     var network =
         new GrpcNetwork(credentials, Configs.routes(config.getRoutesList()), null, new Traffic());
-    var _ = TrustKeeper.fetch(credentials, network, members(site));
+    TrustKeeper.load(layout.revocations(site), credentials);
+    var _ = TrustKeeper.compare(credentials, network, members(site));
     return network;
   }
 

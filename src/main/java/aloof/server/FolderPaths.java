@@ -94,6 +94,11 @@ public record FolderPaths(Path dir) {
     return Path.of(authority(site).stem() + ".lineage");
   }
 
+  /** What the authority has revoked from this folder. */
+  Path revocations(String site) {
+    return Path.of(authority(site).stem() + ".revocations");
+  }
+
   /** The certificates of the keys that were given out in folders of their own. */
   Path issued(String site) {
     return Path.of(authority(site).stem() + ".issued");

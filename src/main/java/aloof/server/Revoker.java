@@ -9,6 +9,7 @@ import aloof.proto.SignedNote;
 import aloof.proto.TrustNote;
 import aloof.proto.TrustRequest;
 import aloof.rpc.Authority;
+import aloof.rpc.Credentials;
 import aloof.rpc.Pem;
 import aloof.rpc.Subject;
 import aloof.rpc.Trust;
@@ -22,6 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 
 /**
  * Takes back certificates of a site whose authority is in the folder. Each method that does so
@@ -133,8 +135,12 @@ public final class Revoker {
     List<SignedNote> signed = notes.stream().map(note -> authority.sign(note.build())).toList();
     TrustRequest request = TrustRequest.newBuilder().addAllNotes(signed).build();
     // The folder's own key may be among the revoked, so these calls are made with a new one.
-    try (var network = folder.networkFor(keys.temporaryCredentials(site), site)) {
+    Credentials credentials = keys.temporaryCredentials(site);
+    try (var network = folder.networkFor(credentials, site)) {
       folder.askMembers(site, network, TrustKeeper.EXCHANGE, request);
+      TrustKeeper.store(
+          new FolderPaths(folder.dir()).revocations(site),
+          Stream.concat(credentials.trust().notes().stream(), signed.stream()).distinct().toList());
       var told = folder.askAll(processes, _ -> network, TrustKeeper.EXCHANGE, request);
       return processes.stream()
           .filter(entry -> !told.containsKey(entry))

@@ -56,23 +56,44 @@ final class TrustKeeper {
     this.file = file;
     this.members = members;
     this.network = network;
-    if (Files.exists(file)) {
-      try {
+    load(file, credentials);
+    endpoint.serve(EXCHANGE, (_, request) -> answer(request));
+  }
+
+  /** Adds the notes in a file, if there is one. */
+  static void load(Path file, Credentials credentials) {
+    try {
+      if (Files.exists(file)) {
         credentials.learn(
             SignedNotes.parseFrom(Files.readAllBytes(file)).getNotesList().stream()
                 .filter(credentials.trust()::accepts)
                 .toList());
-      } catch (IOException e) {
-        LOG.log(Level.WARNING, file + " is damaged. The site's Raft group has the revocations.");
       }
+    } catch (IOException e) {
+      LOG.log(Level.WARNING, file + " is damaged. The site's Raft group has the revocations.");
     }
-    endpoint.serve(EXCHANGE, (_, request) -> answer(request));
   }
 
-  /** Asks these members for the notes that the credentials lack. It never fails. */
-  static CompletableFuture<?> fetch(
+  static void store(Path file, List<SignedNote> notes) {
+    Configs.writeBytes(file, SignedNotes.newBuilder().addAllNotes(notes).build().toByteArray());
+  }
+
+  /**
+   * Asks members for the notes that the credentials lack, and offers them those that it has, in
+   * case the group has lost its data. It never fails.
+   */
+  static CompletableFuture<?> compare(
       Credentials credentials, Network network, List<String> members) {
-    var request = TrustRequest.newBuilder().setKnown(digest(credentials.trust().notes())).build();
+    return fetch(credentials, network, members, credentials.trust().notes());
+  }
+
+  private static CompletableFuture<?> fetch(
+      Credentials credentials, Network network, List<String> members, List<SignedNote> offered) {
+    var request =
+        TrustRequest.newBuilder()
+            .addAllNotes(offered)
+            .setKnown(digest(credentials.trust().notes()))
+            .build();
     return CompletableFuture.allOf(
         members.stream()
             .map(
@@ -93,7 +114,7 @@ final class TrustKeeper {
 
   /** For a process that has just started, and may have missed some. */
   CompletableFuture<?> catchUp() {
-    return fetch(credentials, network, members);
+    return compare(credentials, network, members);
   }
 
   /** Doesn't wait for any peer. */
@@ -103,14 +124,15 @@ final class TrustKeeper {
       credentials.learn(own.notes());
     } else {
       turn = (turn + 1) % members.size();
-      var _ = fetch(credentials, network, List.of(members.get(turn)));
+      var _ = fetch(credentials, network, List.of(members.get(turn)), List.of());
     }
     save();
   }
 
   private SignedNotes answer(TrustRequest request) {
-    List<SignedNote> offered = request.getNotesList();
-    if (!offered.stream().allMatch(credentials.trust()::accepts)) {
+    List<SignedNote> offered =
+        request.getNotesList().stream().filter(credentials.trust()::accepts).toList();
+    if (offered.isEmpty() && request.getNotesCount() > 0) {
       throw new Refusal(
           "%s doesn't trust the authority that signed this.".formatted(credentials.self().name()));
     }
@@ -138,7 +160,7 @@ final class TrustKeeper {
     List<SignedNote> notes = credentials.trust().notes();
     if (notes.size() != saved) {
       try {
-        Configs.writeBytes(file, SignedNotes.newBuilder().addAllNotes(notes).build().toByteArray());
+        store(file, notes);
         saved = notes.size();
       } catch (UncheckedIOException e) {
         LOG.log(Level.WARNING, e.getMessage());

@@ -191,6 +191,22 @@ class CertificatesTest {
     }
   }
 
+  @Test
+  void aBankThatLostEverythingGetsItsRevocationsBackFromItsAdministratorsFolder()
+      throws IOException {
+    try (TestCluster cluster = create(1)) {
+      cluster.up();
+      Path ann = key(cluster, "ann", "ann", 800);
+      cluster.run("revoke", "--bank", BANK, "--name", "ann").ok();
+      cluster.wipe(GATEWAY);
+      cluster.local().start(GATEWAY);
+      Eventually.holds(
+          "the revocation",
+          () -> cluster.run("revoke", "--bank", BANK, "--list").out().contains("ann"));
+      assertHas(load(ann).exits(2).err(), "is revoked");
+    }
+  }
+
   /** Each name that a process knows to be revoked, and how often. */
   private static String revoked(TestCluster cluster, String process) {
     try {
@@ -244,6 +260,11 @@ class CertificatesTest {
       cluster.run("token", "list", "--bank", BANK).ok();
       assertEquals(pids, pids(cluster));
 
+      // It met the following coordinators only while it dialed, perhaps with their old
+      // certificates.
+      Eventually.holds(
+          "the last of them",
+          () -> !Monitors.text(cluster, GATEWAY, "/readyz").contains("coordinator"));
       String metrics = Monitors.text(cluster, GATEWAY, "/metrics");
       assertHas(metrics, "holder=\"" + GATEWAY + "\",use=\"https\"");
       String first =
