@@ -36,6 +36,9 @@ final class Prober {
   /** A further core is woken for each this many such portions. */
   private static final int PORTIONS_PER_CORE = 2;
 
+  /** The portions that a core takes between two chances to be cancelled. */
+  private static final int PORTIONS_PER_ROUND = 128;
+
   private final Index index;
   private final Scheduler scheduler;
   private final Stretches stretches;
@@ -66,18 +69,23 @@ final class Prober {
 
   /** Deals out the numbers under {@code count} in portions. Each core makes its own task. */
   private void deal(int count, int portion, Supplier<IntConsumer> tasks) {
-    AtomicInteger next = new AtomicInteger();
-    IntConsumer core =
-        _ -> {
-          IntConsumer task = tasks.get();
-          for (int from; (from = next.getAndAdd(portion)) < count; ) {
-            for (int i = from; i < Math.min(count, from + portion); i++) {
-              task.accept(i);
-            }
-          }
-        };
     int cores = Math.clamp(count / portion / PORTIONS_PER_CORE, 1, scheduler.cores());
-    scheduler.parallel(count > 0 ? cores : 0, core);
+    IntConsumer[] own = new IntConsumer[cores];
+    int round = PORTIONS_PER_ROUND * portion * cores;
+    for (int start = 0; start < count; start += round) {
+      AtomicInteger next = new AtomicInteger(start);
+      int end = Math.min(count, start + round);
+      scheduler.parallel(
+          cores,
+          core -> {
+            own[core] = own[core] == null ? tasks.get() : own[core];
+            for (int from; (from = next.getAndAdd(portion)) < end; ) {
+              for (int i = from; i < Math.min(end, from + portion); i++) {
+                own[core].accept(i);
+              }
+            }
+          });
+    }
   }
 
   private final class Batch {

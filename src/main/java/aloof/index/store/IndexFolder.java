@@ -100,6 +100,14 @@ final class IndexFolder {
         });
   }
 
+  void syncDeletions() {
+    io(
+        () -> {
+          disk.syncFolder();
+          return this;
+        });
+  }
+
   /** What stays is left to the next sweep. */
   void delete(String name) {
     try {

@@ -98,7 +98,11 @@ final class Saver {
 
   private void save(Base base, Yielding background) {
     folder.requireRoom(base.segment().blocks() instanceof FileBlocks ? 0 : base.segment().bytes());
+    StoredIndex old = slot.stored();
     slot.store(StoredIndex.save(folder, slot.key, base, background::check));
+    if (old != null) {
+      old.deleteBlocks(folder);
+    }
     scrubAt = scheduler.nanos() + SCRUB_PERIOD.toNanos();
     saveNeighbors();
   }

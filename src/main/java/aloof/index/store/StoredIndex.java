@@ -110,8 +110,14 @@ record StoredIndex(String key, Base base, FileBlocks blocks, Set<String> pieces)
   /** The manifest goes first, so that a restart finds all or nothing. */
   void delete(IndexFolder folder) {
     folder.delete(manifest(key));
+    deleteBlocks(folder);
+  }
+
+  /** Also the neighbors, which belong to them. */
+  void deleteBlocks(IndexFolder folder) {
     folder.delete(neighborFile());
     blocks.files().forEach(folder::delete);
+    folder.syncDeletions();
   }
 
   void saveNeighbors(IndexFolder folder) {

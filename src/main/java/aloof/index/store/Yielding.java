@@ -22,9 +22,13 @@ record Yielding(Scheduler scheduler, BooleanSupplier inTheWay) implements Schedu
   @Override
   public void parallel(int count, IntConsumer task) {
     for (int i = 0; i < count; i++) {
-      int number = i;
       check();
-      scheduler.parallel(1, _ -> task.accept(number));
+      if (i == 0) {
+        // The real scheduler notes each kind of task that it has seen, and whether it is stopping.
+        scheduler.parallel(1, task);
+      } else {
+        task.accept(i);
+      }
     }
   }
 

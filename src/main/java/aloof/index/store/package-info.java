@@ -1,2 +1,5 @@
-/** On a node: keeps the indexes of its partitions from one run to the next. */
+/**
+ * On a node: gives runs their indexes, and between runs keeps those current, in checksummed files,
+ * for as long as their records last.
+ */
 package aloof.index.store;
