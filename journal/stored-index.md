@@ -33,7 +33,7 @@ since [compiling](warm-up.md) costs a restarted process several times all of thi
 | Leases on an index | Files are deleted at once, and unmapped when unreachable | The solver would have to close on every path, and a run that waits for another bank looks like one that has ended |
 | A cold run writes files | It builds on the heap if that fits, and the background stores the result | 520 MB of dirty pages would be throttled on a 4 GiB machine |
 | Renumbering rows at each rebuild | Numbers last until half are unused | The remembered neighbors are worth 4.5 s against 0.9 with two such nodes in all, and translating them is more code |
-| Stand-ins build on the spot | The second choice keeps an index of each partition | It costs a tenth more disk, and spares a build of a quarter of a node with its reads from disk |
+| Stand-ins build on the spot | The second choice keeps an index of each partition | It costs a tenth more disk, and spares a build and its reads from disk: opening 1.25 million records took 0.2 s, against 0.55 s for a build from memory |
 
 **Copying was expected to cost 40% on sparse probes.** It doesn't show above the noise, presumably because the copy replaces the
 loop that touched each cache line, and blocks now lie in order. `SearchProfile cards 5000000`, three at once, in ms of wall time:
