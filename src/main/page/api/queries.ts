@@ -1,5 +1,5 @@
 import { keepPreviousData, QueryClient, useMutation, useQuery } from '@tanstack/react-query';
-import { call } from './client';
+import { call, hasStatus } from './client';
 import { session } from './session';
 import type { Answer, Input, Route } from './types';
 
@@ -29,7 +29,9 @@ export function useApi<R extends Route>(route: R, input: Input<R>, polling: Poll
     queryKey: [route, input, session.get().token],
     queryFn: ({ signal }) => call(route, input, { signal, patient }),
     refetchInterval: ({ state }) => {
-      if (state.error || state.data === undefined) return POLL_MS;
+      // Asking again would make the bank's machines search again for what they don't have.
+if (patient && hasStatus(state.error, 404)) return false;
+if (state.error || state.data === undefined) return POLL_MS;
       return typeof every === 'function' ? every(state.data) : every;
     },
     refetchOnWindowFocus: every !== false,
@@ -45,9 +47,7 @@ export function refresh(...routes: Route[]) {
 
 /** Shows a change at once. An answer that was on its way is older, so it is dropped and asked for again. */
 export function amend<R extends Route>(route: R, change: (answer: Answer<R>) => Answer<R>) {
-  const filter = { queryKey: [route] };
-  void queries.cancelQueries(filter, { revert: false, silent: true });
-  queries.setQueriesData<Answer<R>>(filter, (answer) => answer && change(answer));
+  queries.setQueriesData<Answer<R>>({ queryKey: [route] }, (answer) => answer && change(answer));
   refresh(route);
 }
 

@@ -1,4 +1,4 @@
-import { type KeyboardEvent, useRef } from 'react';
+import { type KeyboardEvent, useEffect, useRef } from 'react';
 import { me } from '../api/session';
 import type { Verdict } from '../api/types';
 import { count } from '../ui/format';
@@ -40,7 +40,11 @@ export function Judge({ id, standing, leaving }: Props) {
   const choose = (decision: Decision) => leaving || decide(id, decision, standing);
   const characters = length(draft.note);
 
-  useKeys({
+  // After a lost answer, the bank may turn out to hold the draft.
+const held = !busy && own && kept?.decision === own.verdict && kept.note === own.note;
+useEffect(() => { if (held) discard(id); }, [held, id]);
+
+useKeys({
     ...Object.fromEntries(KINDS.map((kind) => [VERDICTS[kind].key, () => choose(kind)])),
     n: () => field.current?.focus(),
     r: asking && (() => leaving || replace(draft, asking)),

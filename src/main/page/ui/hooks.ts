@@ -19,8 +19,10 @@ export function useNow() {
 /** Single keys, which do nothing in a field or with a modifier. A held key counts once. */
 export function useKeys(actions: Record<string, (() => unknown) | undefined>) {
   const pressed = useEffectEvent((event: KeyboardEvent) => {
-    const typing = (event.target as Element).matches('input, textarea');
-    const action = actions[event.key.toLowerCase()];
+    const key = event.key.toLowerCase();
+// In a menu, F chooses the filter Fraud. J and K lead out of it.
+const typing = (event.target as Element).matches(key === 'j' || key === 'k' ? 'input, textarea' : 'input, textarea, select');
+const action = actions[key];
     if (!action || typing || event.repeat || event.ctrlKey || event.metaKey || event.altKey) return;
     event.preventDefault();
     action();

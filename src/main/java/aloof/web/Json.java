@@ -1,4 +1,5 @@
 package aloof.web;
+import java.lang.reflect.Modifier;
 
 import aloof.model.Refusal;
 import com.fasterxml.jackson.annotation.JsonInclude;
@@ -46,7 +47,7 @@ final class Json {
   static <T> T complete(T value) {
     JsonNode present = MAPPER.valueToTree(value);
     for (Field field : value.getClass().getDeclaredFields()) {
-      if (!optional(field) && !present.has(field.getName())) {
+      if (!Modifier.isStatic(field.getModifiers()) && !optional(field) && !present.has(field.getName())) {
         throw new Refusal("The field '" + field.getName() + "' is missing.");
       }
     }

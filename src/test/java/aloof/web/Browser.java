@@ -86,13 +86,13 @@ final class Browser implements AutoCloseable {
     driver.executeCdpCommand("Network.setBlockedURLs", Map.of("urls", List.of(patterns)));
   }
 
-  /** The next POST is carried out, and the page never hears of it. */
+  /** The next change is carried out, and the page never hears of it. */
   void loseNextAnswer() {
     driver.executeScript(
         """
       const open = XMLHttpRequest.prototype.open;
       XMLHttpRequest.prototype.open = function (method, address) {
-        if (method === 'POST') {
+        if (method !== 'GET' && !address.includes('presence')) {
           XMLHttpRequest.prototype.open = open;
           this.addEventListener('readystatechange', () => this.readyState === 2 && this.abort());
         }

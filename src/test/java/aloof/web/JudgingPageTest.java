@@ -237,6 +237,12 @@ class JudgingPageTest {
     becomes(52, "bad-data", "");
     browser.shows("#saved", ids.get(52));
     browser.lists("#unsaved, #trouble", List.of());
+
+ // One record's answer comes while the next one's first is on its way.
+ browser.press("f", "j");
+ browser.shows("#saved", ids.get(53));
+ bo.send("PUT", "/v1/verdicts" + Http.id(ids.get(54)), Map.of("verdict", "benign")).ok();
+ browser.shows("#history", "(1)");
   }
 
   @Test
@@ -257,6 +263,16 @@ class JudgingPageTest {
     browser.shows("#verdict", "Not confirmed");
     browser.click("#save");
     becomes(61, "benign", "");
+
+ // A save whose answer is lost turns out to be saved. A letter typed in a menu judges nothing.
+ open(browser, 62);
+ browser.loseNextAnswer();
+ browser.press("d");
+ browser.shows("#verdict .byline", "Bad data");
+ browser.lists("#unsaved, #clash", List.of());
+ browser.driver.findElement(By.id("filter-verdict")).sendKeys("f");
+ browser.holds("#filter-verdict", "fraud");
+ assertEquals("bad-data", verdict(62).path("verdict").asString());
   }
 
   @Test
