@@ -2,8 +2,8 @@
 
 ## Pages
 
-Ids and notes come from other banks and from colleagues. The pages have no templates: one function builds
-elements and turns every string into a text node. The content security policy allows only this server's files
+Ids and notes come from other banks and from colleagues. The first pages had no templates: one function built
+elements and turned every string into a text node, as React does [now](web-front-end.md). The content security policy allows only this server's files
 and requires Trusted Types, so assigning markup throws, and the browser tests fail on any breach. The token
 travels in a header and there is no cookie, which leaves nothing for a forged cross-site request to use.
 
@@ -11,7 +11,7 @@ The first screenshots passed every test and still had faults that only looking s
 wasted a decade and had nine grid lines in each, long driver names doubled rows, a long id pushed the verdict out
 of sight, "+233,279% over the cut-off" said nothing, the plot kept its dark colors after a switch to light, and 15
 rungs pushed the banks' bytes off the screen. All were changed. One pass of axe-core 4.14 over the 11 screenshots'
-states found one violation, two regions with the same name, which was removed. That pass is not part of the tests.
+states found one violation, two regions with the same name, which was removed. The browser tests now run it.
 
 ## "Since last night"
 
@@ -36,6 +36,8 @@ Programs get `plain-csv` or JSON, with no apostrophes.
 ## OpenAPI
 
 A route is declared once, with its roles, parameters and body. The dispatcher enforces that declaration and
-`/openapi.json` is generated from it. Only the bodies' schemas are written out, so the tests validate every answer
-that they receive against them, with unknown fields forbidden, and fail if an operation never succeeded. The table of
+`/openapi.json` is generated from it. The bodies' schemas were first written by hand, in 363 lines. They now come from
+the records that the handlers return, through victools' generator. That meant turning the maps behind runs and receipts into
+records; the command line writes those by reflection, as Jackson's mapper would double its start-up. The tests still validate
+every answer against the document, with unknown fields forbidden, and fail if an operation never succeeded. The table of
 who may do what is written a second time in the tests, on purpose.

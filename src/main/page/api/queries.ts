@@ -30,8 +30,8 @@ export function useApi<R extends Route>(route: R, input: Input<R>, polling: Poll
     queryFn: ({ signal }) => call(route, input, { signal, patient }),
     refetchInterval: ({ state }) => {
       // Asking again would make the bank's machines search again for what they don't have.
-if (patient && hasStatus(state.error, 404)) return false;
-if (state.error || state.data === undefined) return POLL_MS;
+      if (patient && hasStatus(state.error, 404)) return false;
+      if (state.error || state.data === undefined) return POLL_MS;
       return typeof every === 'function' ? every(state.data) : every;
     },
     refetchOnWindowFocus: every !== false,

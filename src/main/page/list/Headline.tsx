@@ -80,7 +80,7 @@ export function Headline({ question, review }: { question: Question; review: Sch
       </div>
       <Facts>
         <Fact name={`Snapshot ${run.snapshot}`}>{run.snapshotAt ? `${age(run.snapshotAt, status.now)} old` : '–'}</Fact>
-        <Fact name="Covers">{banksOf(run)}</Fact>
+        <Fact name="Covers"><span title={run.members?.join(', ')}>{banksOf(run)}</span></Fact>
         <Fact name="Committed">
           <a href={link('runs', run.run)} title={`Run ${run.run}`}>
             {time(run.endedAt ?? run.deadline)}

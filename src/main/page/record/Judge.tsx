@@ -41,10 +41,12 @@ export function Judge({ id, standing, leaving }: Props) {
   const characters = length(draft.note);
 
   // After a lost answer, the bank may turn out to hold the draft.
-const held = !busy && own && kept?.decision === own.verdict && kept.note === own.note;
-useEffect(() => { if (held) discard(id); }, [held, id]);
+  const held = !busy && own && kept?.decision === own.verdict && kept.note === own.note;
+  useEffect(() => {
+    if (held) discard(id);
+  }, [held, id]);
 
-useKeys({
+  useKeys({
     ...Object.fromEntries(KINDS.map((kind) => [VERDICTS[kind].key, () => choose(kind)])),
     n: () => field.current?.focus(),
     r: asking && (() => leaving || replace(draft, asking)),

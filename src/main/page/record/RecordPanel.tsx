@@ -31,7 +31,10 @@ export function RecordPanel({ id, run, listed, colleagues, leaving = false, step
   const record = useApi(
     'GET /v1/results/{run}/record',
     { path: { run }, query: { id } },
-    { patient: true, every: ({ explanations }) => explanations !== 'ready' && (explanations === 'pending' ? 1000 : 10_000) },
+    {
+      patient: true,
+      every: ({ explanations }) => explanations !== 'ready' && (explanations === 'pending' ? 1000 : 10_000),
+    },
   );
   const verdict = useApi('GET /v1/verdicts/record', { query: { id } }, { every: 2000 });
   // For an id that it no longer has, the gateway may answer with one that a pasted text could mean.

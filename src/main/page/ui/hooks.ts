@@ -20,9 +20,11 @@ export function useNow() {
 export function useKeys(actions: Record<string, (() => unknown) | undefined>) {
   const pressed = useEffectEvent((event: KeyboardEvent) => {
     const key = event.key.toLowerCase();
-// In a menu, F chooses the filter Fraud. J and K lead out of it.
-const typing = (event.target as Element).matches(key === 'j' || key === 'k' ? 'input, textarea' : 'input, textarea, select');
-const action = actions[key];
+    // In a menu, F chooses the filter Fraud. J and K lead out of it.
+    const typing = (event.target as Element).matches(
+      key === 'j' || key === 'k' ? 'input, textarea' : 'input, textarea, select',
+    );
+    const action = actions[key];
     if (!action || typing || event.repeat || event.ctrlKey || event.metaKey || event.altKey) return;
     event.preventDefault();
     action();

@@ -1,11 +1,11 @@
 package aloof.web;
-import java.lang.reflect.Modifier;
 
 import aloof.model.Refusal;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.base.CaseFormat;
 import com.google.common.base.Throwables;
 import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.StreamReadFeature;
@@ -47,7 +47,9 @@ final class Json {
   static <T> T complete(T value) {
     JsonNode present = MAPPER.valueToTree(value);
     for (Field field : value.getClass().getDeclaredFields()) {
-      if (!Modifier.isStatic(field.getModifiers()) && !optional(field) && !present.has(field.getName())) {
+      if (!Modifier.isStatic(field.getModifiers())
+          && !optional(field)
+          && !present.has(field.getName())) {
         throw new Refusal("The field '" + field.getName() + "' is missing.");
       }
     }

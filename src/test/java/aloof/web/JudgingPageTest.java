@@ -10,6 +10,7 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -238,11 +239,11 @@ class JudgingPageTest {
     browser.shows("#saved", ids.get(52));
     browser.lists("#unsaved, #trouble", List.of());
 
- // One record's answer comes while the next one's first is on its way.
- browser.press("f", "j");
- browser.shows("#saved", ids.get(53));
- bo.send("PUT", "/v1/verdicts" + Http.id(ids.get(54)), Map.of("verdict", "benign")).ok();
- browser.shows("#history", "(1)");
+    // One record's answer comes while the next one's first is on its way.
+    browser.press("f", "j");
+    browser.shows("#saved", ids.get(53));
+    bo.send("PUT", "/v1/verdicts" + Http.id(ids.get(54)), Map.of("verdict", "benign")).ok();
+    browser.shows("#history", "(1)");
   }
 
   @Test
@@ -264,15 +265,15 @@ class JudgingPageTest {
     browser.click("#save");
     becomes(61, "benign", "");
 
- // A save whose answer is lost turns out to be saved. A letter typed in a menu judges nothing.
- open(browser, 62);
- browser.loseNextAnswer();
- browser.press("d");
- browser.shows("#verdict .byline", "Bad data");
- browser.lists("#unsaved, #clash", List.of());
- browser.driver.findElement(By.id("filter-verdict")).sendKeys("f");
- browser.holds("#filter-verdict", "fraud");
- assertEquals("bad-data", verdict(62).path("verdict").asString());
+    // A save whose answer is lost turns out to be saved. A letter typed in a menu judges nothing.
+    open(browser, 62);
+    browser.loseNextAnswer();
+    browser.press("d");
+    browser.shows("#verdict .byline", "Bad data");
+    browser.lists("#unsaved, #clash", List.of());
+    browser.driver.findElement(By.id("filter-verdict")).sendKeys("f");
+    browser.holds("#filter-verdict", "fraud");
+    assertEquals("bad-data", verdict(62).path("verdict").asString());
   }
 
   @Test
