@@ -12,12 +12,22 @@ const STALE_HOURS = 26;
 interface NoticesProps {
   question: Question;
   shown?: Run;
+  previous?: Run;
   showLatest: () => void;
 }
 
 /** What the reader must know before she trusts the list. */
-export function Notices({ question: { latest, lastEnded: ended, running }, shown, showLatest }: NoticesProps) {
+export function Notices({
+  question: { latest, lastEnded: ended, running },
+  shown,
+  previous,
+  showLatest,
+}: NoticesProps) {
   const { status } = useConnection();
+  const [now, before] = [shown?.members, previous?.members];
+  const only = (these: string[], those: string[], verb: string) =>
+    these.filter((bank) => !those.includes(bank)).map((bank) => `${bank} has ${verb}`);
+  const moves = now && before ? [...only(now, before, 'joined'), ...only(before, now, 'left')] : [];
   return (
     <div id="notices" aria-live="polite">
       {ended && ended.status !== 'committed' && (
@@ -47,6 +57,11 @@ export function Notices({ question: { latest, lastEnded: ended, running }, shown
           <button type="button" id="show-latest" className="link" onClick={showLatest}>
             Show it
           </button>
+        </Notice>
+      )}
+      {moves.length > 0 && (
+        <Notice tone="busy" title={`Since the list before, ${moves.join(' and ')}.`}>
+          That alone can move records onto the list or off it.
         </Notice>
       )}
       {shown?.snapshotAt && hoursBetween(shown.snapshotAt, status.now) > STALE_HOURS && (
@@ -80,7 +95,9 @@ export function Headline({ question, review }: { question: Question; review: Sch
       </div>
       <Facts>
         <Fact name={`Snapshot ${run.snapshot}`}>{run.snapshotAt ? `${age(run.snapshotAt, status.now)} old` : '–'}</Fact>
-        <Fact name="Covers"><span title={run.members?.join(', ')}>{banksOf(run)}</span></Fact>
+        <Fact name="Covers">
+          <span title={run.members?.join(', ')}>{banksOf(run)}</span>
+        </Fact>
         <Fact name="Committed">
           <a href={link('runs', run.run)} title={`Run ${run.run}`}>
             {time(run.endedAt ?? run.deadline)}

@@ -110,7 +110,7 @@ function List({ run, question, showLatest }: { run: string; question: Question; 
   );
   return (
     <>
-      <Notices question={question} shown={review?.run} showLatest={showLatest} />
+      <Notices question={question} shown={review?.run} previous={review?.previous} showLatest={showLatest} />
       {review && <Headline question={question} review={review} />}
       <div className="panes">
         <section className="card table-pane" id="rows">

@@ -36,7 +36,9 @@ function Storage() {
     <section className="card" id="storage">
       <div className="title">
         <h1>{status.bank}’s storage</h1>
-        {current ? (
+        {current && !storage.ready ? (
+          <Chip tone="bad">Not ready</Chip>
+        ) : current ? (
           <Chip tone={storage.survivable ? 'good' : 'bad'}>{storage.survivable ? 'Can' : 'Cannot'} lose a machine</Chip>
         ) : (
           <Chip tone="plain">Unknown</Chip>

@@ -30,10 +30,15 @@ export function PrivacyView() {
         </div>
         <div className="controls">
           <Loaded query={log}>
-            {({ distinctRecords, totalRuns }) => (
+            {({ distinctRecords, totalRuns, lostEntries }) => (
               <Facts>
                 <Fact name="Distinct records, all nights">{count(distinctRecords)}</Fact>
                 <Fact name="Runs that disclosed any">{count(totalRuns)}</Fact>
+                {!!lostEntries && (
+                  <Fact name="Entries lost with the bank’s data">
+                    <span className="error">{count(lostEntries)}</span>
+                  </Fact>
+                )}
               </Facts>
             )}
           </Loaded>

@@ -464,6 +464,12 @@ class PageTest {
     browser.shows("#headline", "Last committed list", "Snapshot " + last.path("snapshot"), " old");
     browser.lists(IDS, page(ids(last, PageTest::own), 0));
     browser.screenshot("incomplete");
+
+    cluster.run("banks", "--remove", bank(BANKS)).ok();
+    night();
+    browser.click("#show-latest");
+    browser.shows("#notices", bank(BANKS) + " has left");
+    browser.shows("#headline", "Latest list", (BANKS - 1) + " of " + (BANKS - 1) + " banks");
   }
 
   @Test
