@@ -58,3 +58,33 @@ of 100. We blamed the shared cores. The collector's log says otherwise: about 30
 as the serial collector copies a new index. With `-XX:+UseG1GC -XX:MaxGCPauseMillis=25 -XX:+ExplicitGCInvokesConcurrent`
 in place of `-XX:+UseSerialGC -Xmn64m`, one trial gave 52 ms (94 ms for the page's rows), and the runs took about 1.3 s
 instead of 1.6. G1 is now [the default on several cores](jvm-settings.md#two-collectors).
+
+## The work in a request
+
+The target is a 99th percentile of 50 ms during a run. All trials here shared 32 cores with other clusters, at a load
+average between 30 and 220, and each was run once. One trial's tails can't be compared with another's. So the benchmark now
+asks for the list, the page's rows and the icon in the same seconds: the icon needs no state, and shows what the machine,
+the collector and TLS cost. 4 million records unless noted, and two phases of 15 s with a cold run every 2 s or so.
+
+| Change | What it gained |
+|---|---|
+| A page of rows is encoded and compressed once, under a key of all that it depends on, and the latest run is found once for each revision of the history | Without pauses, 4,600 became 7,400 requests a second on the same CPU time. The rows' median now equals the list's |
+| Usual compiler thresholds for the server, TLS and `aloof.web` | Not kept. Medians fell by 0.2 to 1.7 ms in one trial, and the tails were the icon's |
+| State is renewed every 200 ms for 5 s after a request | See below. Measured only together with the next |
+| A comparison is rebuilt when its baseline changes, not at each revision | The same |
+
+The first guess for the rest of the tail was the access log's files. Timing each step said otherwise. Of about 8,000
+requests, these took over 10 ms: checking the token 199, the comparison 124, building a page 108, the log's file 62, building the
+list 35. Our reading of the first: a gateway with ten readers often sees 250 ms without a request, and the next one then waited
+for the leader. A real page, which polls every two seconds, would always have. Renewing costs five reads a second on a gateway that
+somebody is looking at, and nothing otherwise.
+
+| 99th percentiles during runs, in ms | List | Rows | Icon |
+|---|---|---|---|
+| After the first change | 77, 55 | 77, 60 | 47, 44 |
+| After all, while the load average rose to 223 | 75, 63 | 89, 64 | 76, 45 |
+| After all, and with the index in mapped files | 31, 23 | 34, 28 | 26, 19 |
+| The same with 12 million records | 52, 57 | 60, 52 | 44, 49 |
+
+The API now adds 3 to 16 ms to the icon's tail in the last two rows. The rest is not in the request: in the first row's trial,
+the processes paused over 25 ms 462 times for collection, at most 208 ms. A quiet machine has not been tried.
