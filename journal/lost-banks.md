@@ -27,6 +27,14 @@ Each request in a run names the position and digest of the bank's pin. Voiding a
 have been simpler, but a bank that went back by one load still has most of them. Scores are now saved only once the
 snapshot is in the ledger, or a later leader could mix them with another pin. That case was reasoned, not seen.
 
+## Machines that outlive their catalog
+
+A bank is also emptied when only its three members lose their disks. A trial on real processes passed, but it loaded the
+same file again. In the simulation 4 of 150 seeds with a loss failed: nodes that ran on still held views of the lost
+catalog, whose revisions and tickets the new one used again. One receipt had wrong counts, and three banks never got
+their copies back. The catalog now names its history, and a node that hears of another drops what it has derived. Then
+200 of 200 passed.
+
 ## Safeguards
 
 Calling a bank behind whenever any of its log was lost would stop the consortium after each restore from a backup that is

@@ -197,8 +197,10 @@ public final class SimDisk {
       public Mapping map(String name) throws IOException {
         File file = existing(name);
         mapped.add(file);
-        return new Mapping(
-            MemorySegment.ofArray(file.bytes).asReadOnly(), () -> mapped.remove(file));
+        // A cleaner holds the action, so through this disk it would keep the whole simulation
+        // alive.
+        Multiset<File> open = mapped;
+        return new Mapping(MemorySegment.ofArray(file.bytes).asReadOnly(), () -> open.remove(file));
       }
 
       @Override

@@ -1,6 +1,7 @@
 package aloof.sim;
 
 import aloof.sim.World.Site;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 
@@ -15,9 +16,12 @@ record SiteImage(Map<String, Host.Backup> disks, SimRaft.Image log, Books.Image 
         books.image());
   }
 
-  /** Stops all the bank's machines, and gives each its disk of that time or an empty one. */
-  void putBack(Site site, Books current) {
-    for (Host host : site.hosts) {
+  /**
+   * Stops these machines, all members among them, and gives each its disk of that time or an empty
+   * one.
+   */
+  void putBack(Site site, List<Host> hosts, Books current) {
+    for (Host host : hosts) {
       host.rollBack(disks.getOrDefault(host.name, Host.EMPTY));
     }
     site.group.restore(log);

@@ -114,7 +114,12 @@ final class Trial {
     images.add(SiteImage.of(site, referee.books(site)));
     if (sim.chance(images.size() == 2 ? 0.4 : 0.9)) {
       sim.mark(earlier.disks().isEmpty() ? "bank emptied" : "bank rolled back");
-      earlier.putBack(site, referee.books(site));
+      // Without their catalog, the machines that run on hold pieces and views of a lost history.
+      boolean onlyMembers = earlier.disks().isEmpty() && sim.chance(0.5);
+      earlier.putBack(
+          site,
+          site.hosts.stream().filter(host -> !onlyMembers || host.group != null).toList(),
+          referee.books(site));
       nemesis.forgetBackups(site);
       border.forgetUnreported(
           site, world.histories.get(world.coordinators.getFirst().name).runs(Integer.MAX_VALUE));

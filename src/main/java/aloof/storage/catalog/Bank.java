@@ -186,7 +186,10 @@ public final class Bank implements Machines {
   /** Gives a new bank its first layout. Only the first such command has any effect. */
   CatalogHead found() {
     if (catalog.head().getRevision() == 0) {
-      var found = CatalogCommand.Found.newBuilder().setSchema(config.schema().toMessage());
+      var found =
+          CatalogCommand.Found.newBuilder()
+              .setHistory(scheduler.randomLong())
+              .setSchema(config.schema().toMessage());
       config
           .nodes()
           .forEach((name, address) -> found.addMachinesBuilder().setName(name).setAddress(address));
@@ -208,7 +211,7 @@ public final class Bank implements Machines {
 
   private static int level(CatalogCommand.Builder command) {
     return switch (command.getKindCase()) {
-      case COMMIT, BEGIN_COMPACTIONS, SWAPS, END_UNDO, SKIP_TO -> FeatureLevel.SECOND;
+      case COMMIT, BEGIN_COMPACTIONS, SWAPS, END_UNDO, SKIP_TO, FOUND -> FeatureLevel.SECOND;
       default -> FeatureLevel.FIRST;
     };
   }

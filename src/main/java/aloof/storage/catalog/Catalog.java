@@ -108,7 +108,11 @@ public final class Catalog implements StateMachine {
           next.setLayout(PartitionLayouts.retire(layout, command.getRetireMachine()));
       case READMIT_MACHINE ->
           next.setLayout(PartitionLayouts.readmit(layout, command.getReadmitMachine()));
-      case SKIP_TO -> next.setPosition(Math.max(head.getPosition(), command.getSkipTo()));
+      case SKIP_TO -> {
+        if (command.getSkipTo() > head.getPosition()) {
+          next.setPosition(command.getSkipTo()).setHistory(head.getHistory() + command.getSkipTo());
+        }
+      }
       case KIND_NOT_SET -> throw StateMachine.unknownCommand();
     }
     boolean moves = next.getPosition() != head.getPosition();
@@ -121,7 +125,9 @@ public final class Catalog implements StateMachine {
 
   private void found(CatalogCommand.Found found, CatalogHead.Builder next) {
     if (head.getRevision() == 0) {
-      next.setSchema(found.getSchema()).setLayout(PartitionLayouts.found(found.getMachinesList()));
+      next.setSchema(found.getSchema())
+          .setHistory(found.getHistory())
+          .setLayout(PartitionLayouts.found(found.getMachinesList()));
       partitions.found(next.getLayout().getPartitions());
     }
   }

@@ -147,6 +147,7 @@ public final class CatalogService {
     roster.hear(caller.name(), beat);
     CatalogHead head = catalog.head();
     return NodeHeartbeatReply.newBuilder()
+        .setHistory(head.getHistory())
         .setRevision(head.getRevision())
         .addAllDown(roster.down(head.getLayout().getMachinesList()))
         .build();

@@ -15,6 +15,7 @@ import aloof.storage.load.Target;
 import aloof.task.Scheduler;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
@@ -26,7 +27,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A node's knowledge of the catalog, for the partitions it has had to do with. It is never stored,
- * so a node with an old disk can't act on an old catalog.
+ * so a node with an old disk can't act on an old catalog. If the node outlives its catalog's
+ * members' data, it starts over as soon as it hears of another history.
  */
 public final class CatalogCache {
   private static final int ATTEMPTS = 3;
@@ -38,6 +40,7 @@ public final class CatalogCache {
       new AtomicReference<>();
   private volatile CatalogView view = CatalogView.empty();
   private long heardRevision;
+  private long heardHistory;
   private List<String> down = List.of();
 
   public CatalogCache(Schema schema, BankCaller peers, Scheduler scheduler) {
@@ -46,7 +49,7 @@ public final class CatalogCache {
     this.peers = peers;
   }
 
-  /** Never blocks, and never goes back. */
+  /** Never blocks, and never goes back within one history. */
   public CatalogView view() {
     return view;
   }
@@ -90,6 +93,13 @@ public final class CatalogCache {
   }
 
   public synchronized void hear(NodeHeartbeatReply reply) {
+    if (reply.getRevision() > 0 && reply.getHistory() != heardHistory) {
+      heardHistory = reply.getHistory();
+      heardRevision = 0;
+      if (view.head().getHistory() != heardHistory) {
+        view = CatalogView.empty();
+      }
+    }
     if (reply.getRevision() >= heardRevision) {
       heardRevision = reply.getRevision();
       down = reply.getDownList();
@@ -148,7 +158,14 @@ public final class CatalogCache {
   }
 
   private CatalogView refresh(CatalogQuery.Builder query, Collection<Integer> partitions) {
-    CatalogView base = view;
+    return refresh(view, query.clone(), partitions)
+        .or(() -> refresh(CatalogView.empty(), query, partitions))
+        .orElseThrow();
+  }
+
+  /** Empty if the base is of another history than the catalog. */
+  private Optional<CatalogView> refresh(
+      CatalogView base, CatalogQuery.Builder query, Collection<Integer> partitions) {
     query.setMinRevision(Math.max(query.getMinRevision(), base.head().getRevision()));
     SortedMap<Integer, PartitionPieces> lists = new TreeMap<>(base.partitions());
     SortedSet<Integer> wanted = new TreeSet<>(partitions);
@@ -158,6 +175,10 @@ public final class CatalogCache {
       query.addKnownBuilder().setPartition(partition).setRevision(known.getRevision());
     }
     CatalogUpdate update = peers.askCatalog(BankCalls.QUERY, query.build());
+    if (base.head().getRevision() > 0
+        && base.head().getHistory() != update.getHead().getHistory()) {
+      return Optional.empty();
+    }
     if (update.getHead().getRevision() < query.getMinRevision()
         || update.getHead().getPosition() < query.getMinPosition()) {
       throw new Unavailable("The catalog is behind what this machine was told.");
@@ -170,10 +191,11 @@ public final class CatalogCache {
         new CatalogView(
             update.getHead(), base.placement().update(update.getHead().getLayout()), lists);
     synchronized (this) {
-      if (fresh.head().getRevision() >= view.head().getRevision()) {
+      if (fresh.head().getHistory() != view.head().getHistory()
+          || fresh.head().getRevision() >= view.head().getRevision()) {
         view = fresh;
       }
     }
-    return fresh;
+    return Optional.of(fresh);
   }
 }

@@ -46,6 +46,7 @@ public final class NodeHoldings implements Holdings {
   private final Map<Integer, NavigableMap<Long, Map<String, Known>>> answers = new HashMap<>();
 
   private final Map<Integer, Long> lastReads = new ConcurrentHashMap<>();
+  private long history;
   private long revisionSeen;
   private long revisionPrepared;
   private long preparedAt;
@@ -125,7 +126,7 @@ public final class NodeHoldings implements Holdings {
   /** The pieces come newest first, and the answer oldest first. */
   private List<LiveRows> answer(
       CatalogView view, long position, int partition, List<ListedPiece> listed) {
-    Map<String, Known> earlier = earlier(partition, position);
+    Map<String, Known> earlier = earlier(view, partition, position);
     List<Piece> pieces = ListedPiece.pieces(listed);
     BitSet[] died = new BitSet[pieces.size()];
     long[] expiredBefore = new long[pieces.size()];
@@ -167,7 +168,16 @@ public final class NodeHoldings implements Holdings {
     return new LiveRows(piece, died);
   }
 
-  private synchronized Map<String, Known> earlier(int partition, long position) {
+  /** A row that was dead in a lost history may be live in this one. */
+  private synchronized void follow(CatalogView view) {
+    if (history != view.head().getHistory()) {
+      history = view.head().getHistory();
+      answers.clear();
+    }
+  }
+
+  private synchronized Map<String, Known> earlier(CatalogView view, int partition, long position) {
+    follow(view);
     var answer = answers.getOrDefault(partition, new TreeMap<>()).floorEntry(position);
     return answer == null ? Map.of() : answer.getValue();
   }
@@ -178,6 +188,7 @@ public final class NodeHoldings implements Holdings {
    */
   private synchronized void remember(
       CatalogView view, int partition, long position, Map<String, Known> answer) {
+    follow(view);
     var kept = answers.computeIfAbsent(partition, _ -> new TreeMap<>());
     kept.put(position, answer);
     List<SnapshotPin> pins = view.head().getPinsList();
