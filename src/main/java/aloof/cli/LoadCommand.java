@@ -91,5 +91,8 @@ abstract class LoadCommand implements Runnable {
       System.out.println(
           json ? JsonMapper.shared().writeValueAsString(receipt.json()) : receipt.sentence());
     }
+    if (!dryRun) {
+      ClassArchive.saveIfAsked();
+    }
   }
 }

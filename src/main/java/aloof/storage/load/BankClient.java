@@ -38,9 +38,10 @@ public final class BankClient {
   private static final Duration UPKEEP_TIMEOUT = Duration.ofHours(6);
 
   /**
-   * Under this size, a piece's three files and its entry in the catalog cost more than its bytes.
+   * Under this size, a piece's three files and its share of a connection to each machine cost more
+   * than writing its rows twice.
    */
-  private static final long BUNDLE_UNDER_BYTES = 128 << 10;
+  private static final long BUNDLE_UNDER_BYTES = 384 << 10;
 
   /**
    * An undo's receipt.

@@ -4,6 +4,7 @@ import aloof.model.Refusal;
 import aloof.model.Schema;
 import aloof.model.Unavailable;
 import aloof.proto.CatalogCommand;
+import aloof.proto.CatalogHead;
 import aloof.proto.CatalogReply;
 import aloof.proto.CatalogResult;
 import aloof.proto.LoadCheckReply;
@@ -14,6 +15,7 @@ import aloof.proto.PieceRef;
 import aloof.storage.catalog.BankCaller;
 import aloof.storage.catalog.BankCalls;
 import aloof.storage.catalog.Catalog;
+import aloof.storage.catalog.PieceLists;
 import aloof.storage.catalog.Placement;
 import aloof.storage.piece.Batch;
 import aloof.storage.piece.Bundle;
@@ -33,6 +35,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 
 /**
  * One all-or-nothing load, for one thread. Rows become pieces, which are stored as they fill up,
@@ -48,8 +51,12 @@ public final class Load implements AutoCloseable {
 
   private static final int MAX_BUNDLE_BYTES = 16 << 20;
 
-  /** With more in the catalog, the partitions have fallen behind with taking them over. */
+  // With more than this in the catalog, the partitions have fallen behind with taking bundles over.
   private static final int MOST_WAITING_BUNDLES = 1024;
+  private static final long MOST_WAITING_BYTES_PER_PARTITION = 16 << 20;
+
+  /** Some pieces, and the files that hold them: themselves, or a bundle. */
+  private record Sent(List<PieceRef> pieces, List<PieceRef> files) {}
 
   private final String key;
   private final boolean deletion;
@@ -61,8 +68,9 @@ public final class Load implements AutoCloseable {
   private final Uploader uploader;
   private final RowRouter router;
   private final int maxSending;
-  private final List<CompletableFuture<List<PieceRef>>> sending = new ArrayList<>();
+  private final List<CompletableFuture<Sent>> sending = new ArrayList<>();
   private final List<PieceRef> pieces = new ArrayList<>();
+  private final List<PieceRef> files = new ArrayList<>();
   private final Map<String, LoadNote> notes = new TreeMap<>();
   private long renewedNanos;
   private boolean ended;
@@ -82,7 +90,7 @@ public final class Load implements AutoCloseable {
     var head = reply.getUpdate().getHead();
     this.begun = reply.getResult();
     this.renewedNanos = scheduler.nanos();
-    this.bundleUnderBytes = head.getBundlesCount() < MOST_WAITING_BUNDLES ? bundleUnderBytes : 0;
+    this.bundleUnderBytes = takesBundles(head) ? bundleUnderBytes : 0;
     this.target = Target.following(reply.getUpdate(), peers, scheduler);
     this.uploader = new Uploader(begun.getTicket(), begun.getResumed(), target, peers, scheduler);
     this.router =
@@ -90,8 +98,14 @@ public final class Load implements AutoCloseable {
             Schema.from(head.getSchema()),
             head.getLayout().getPartitions(),
             deletion,
-            draft -> send(List.of(draft)));
+            draft -> send(List.of(draft), UnaryOperator.identity()));
     this.maxSending = Math.clamp(scheduler.cores(), 4, 16);
+  }
+
+  private static boolean takesBundles(CatalogHead head) {
+    return head.getBundlesCount() < MOST_WAITING_BUNDLES
+        && PieceLists.bytes(head.getBundlesList())
+            < MOST_WAITING_BYTES_PER_PARTITION * head.getLayout().getPartitions();
   }
 
   /**
@@ -165,13 +179,7 @@ public final class Load implements AutoCloseable {
   }
 
   private LoadReceipt finish() {
-    List<RowRouter.Draft> rest = router.drain();
-    List<PieceRef> bundles = List.of();
-    if (isSmall(rest)) {
-      bundles = sendBundled(rest);
-    } else {
-      sendByMachine(rest);
-    }
+    sendRest();
     awaitSending(0);
     pieces.sort(Comparator.comparing(PieceName::of));
     Hasher hasher = Hashing.sha256().newHasher();
@@ -181,8 +189,12 @@ public final class Load implements AutoCloseable {
       return Catalog.repeat(begun.getReceipt(), digest);
     }
     // A deletion may name the same ids twice, and so make the same piece twice.
-    List<PieceRef> distinct = deletion ? pieces.stream().distinct().toList() : pieces;
-    var written = uploader.written(bundles.isEmpty() ? distinct : bundles);
+    var written =
+        uploader.written(
+            (deletion ? files.stream().distinct() : files.stream())
+                .sorted(Comparator.comparing(PieceName::of))
+                .toList());
+    long rows = written.getPiecesList().stream().mapToLong(PieceRef::getRows).sum();
     LoadCheckReply checked =
         new LoadReview(written, new Fanout(target, peers, scheduler)).run(true);
     long replaced = checked.getReplaced();
@@ -196,8 +208,7 @@ public final class Load implements AutoCloseable {
                     .setRows(router.rows())
                     .setAdded(deletion ? 0 : router.rows() - replaced)
                     .setReplaced(replaced)
-                    .setIds(
-                        distinct.stream().mapToLong(PieceRef::getRows).sum() - checked.getRepeats())
+                    .setIds(rows - checked.getRepeats())
                     .setDigest(digest)
                     .setDeletion(deletion));
     return command(CatalogCommand.newBuilder().setCommit(commit)).getResult().getReceipt();
@@ -214,32 +225,26 @@ public final class Load implements AutoCloseable {
         && bytes < bundleUnderBytes * rest.size();
   }
 
-  private List<PieceRef> sendBundled(List<RowRouter.Draft> drafts) {
-    List<PieceRef> bundles = new ArrayList<>();
-    for (List<RowRouter.Draft> group : groups(drafts, MAX_BUNDLE_BYTES)) {
-      List<PieceFile> slices = encode(group);
-      slices.forEach(slice -> pieces.add(slice.getRef()));
-      // Tickets count up, so loads take turns at the machines.
-      int home =
-          Math.floorMod(uploader.ticket() + bundles.size(), target.get().placement().partitions());
-      PieceFile bundle = Bundle.pack(slices, home);
-      store(List.of(bundle));
-      bundles.add(bundle.getRef());
-    }
-    return bundles;
-  }
-
-  /** Sends the pieces that go to the same machine first together. */
-  private void sendByMachine(List<RowRouter.Draft> drafts) {
+  private void sendRest() {
+    List<RowRouter.Draft> rest = router.drain();
+    boolean small = isSmall(rest);
+    // So that a request or a bundle concerns few machines.
     Placement placement = target.get().placement();
-    drafts.sort(
+    rest.sort(
         Comparator.comparing(draft -> placement.holders(draft.partition()).getFirst().getName()));
-    List<List<RowRouter.Draft>> groups = groups(drafts, PieceBuilder.MAX_BYTES / 4);
-    // Loaders that finish together would otherwise all turn to the same machines.
-    Collections.rotate(groups, Math.floorMod(scheduler.randomLong(), groups.size() + 1));
-    drafts.clear();
+    List<List<RowRouter.Draft>> groups =
+        groups(rest, small ? MAX_BUNDLE_BYTES : PieceBuilder.MAX_BYTES / 4);
+    rest.clear();
+    if (!small) {
+      // Loaders that finish together would otherwise all turn to the same machines.
+      Collections.rotate(groups, Math.floorMod(scheduler.randomLong(), groups.size() + 1));
+    }
     while (!groups.isEmpty()) {
-      send(groups.removeLast());
+      // Tickets count up, so loads take turns at keeping bundles.
+      int home = Math.floorMod(uploader.ticket() + groups.size() - 1, placement.partitions());
+      send(
+          groups.removeLast(),
+          small ? slices -> List.of(Bundle.pack(slices, home)) : UnaryOperator.identity());
     }
   }
 
@@ -258,19 +263,7 @@ public final class Load implements AutoCloseable {
     return groups;
   }
 
-  private List<PieceFile> encode(List<RowRouter.Draft> drafts) {
-    return drafts.stream()
-        .map(draft -> draft.rows().encode(draft.partition(), uploader.ticket()))
-        .toList();
-  }
-
-  private void store(List<PieceFile> files) {
-    if (!begun.hasReceipt()) {
-      uploader.store(files);
-    }
-  }
-
-  private void send(List<RowRouter.Draft> drafts) {
+  private void send(List<RowRouter.Draft> drafts, UnaryOperator<List<PieceFile>> packing) {
     awaitSending(maxSending - 1);
     if (scheduler.nanos() - renewedNanos > RENEW_AFTER.toNanos()) {
       command(CatalogCommand.newBuilder().setBegin(key));
@@ -280,10 +273,20 @@ public final class Load implements AutoCloseable {
         scheduler.fork(
             "load",
             () -> {
-              List<PieceFile> files = encode(drafts);
-              store(files);
-              return files.stream().map(PieceFile::getRef).toList();
+              List<PieceFile> encoded =
+                  drafts.stream()
+                      .map(draft -> draft.rows().encode(draft.partition(), uploader.ticket()))
+                      .toList();
+              List<PieceFile> packed = packing.apply(encoded);
+              if (!begun.hasReceipt()) {
+                uploader.store(packed);
+              }
+              return new Sent(refs(encoded), refs(packed));
             }));
+  }
+
+  private static List<PieceRef> refs(List<PieceFile> files) {
+    return files.stream().map(PieceFile::getRef).toList();
   }
 
   private void awaitSending(int atMost) {
@@ -292,7 +295,9 @@ public final class Load implements AutoCloseable {
       scheduler.await(any, Duration.ofHours(1));
       for (int i = sending.size() - 1; i >= 0; i--) {
         if (sending.get(i).isDone()) {
-          pieces.addAll(scheduler.join(sending.remove(i)));
+          Sent sent = scheduler.join(sending.remove(i));
+          pieces.addAll(sent.pieces());
+          files.addAll(sent.files());
         }
       }
     }

@@ -37,10 +37,13 @@ public final class PieceBuilder {
   private final List<double[]> wideSlabs = new ArrayList<>();
   private final List<byte[]> texts = new ArrayList<>();
   private long[] keys = new long[16];
-  private long[] times = new long[16];
+
+  /** Empty until a row has a time. */
+  private long[] times = new long[0];
+
   private long[] origins = new long[0];
   private boolean wide;
-  private boolean timed;
+
   private int rows;
   private int textBytes;
 
@@ -71,15 +74,24 @@ public final class PieceBuilder {
   public void addId(long key, byte @Nullable [] text, long time) {
     if (rows == keys.length) {
       keys = Arrays.copyOf(keys, 2 * rows);
-      times = Arrays.copyOf(times, 2 * rows);
     }
-    keys[rows] = key;
-    times[rows++] = time;
-    timed |= time != Batch.NO_TIME;
+    if (time != Batch.NO_TIME || times.length > 0) {
+      setTime(time);
+    }
+    keys[rows++] = key;
     if (text != null) {
       texts.add(text.clone());
       textBytes += text.length;
     }
+  }
+
+  private void setTime(long time) {
+    if (times.length <= rows) {
+      int had = times.length;
+      times = Arrays.copyOf(times, keys.length);
+      Arrays.fill(times, had, rows, Batch.NO_TIME);
+    }
+    times[rows] = time;
   }
 
   /**
@@ -150,13 +162,17 @@ public final class PieceBuilder {
     int flags =
         (wide ? PieceShape.WIDE : 0)
             | (schema.textIds() ? PieceShape.TEXT : 0)
-            | (timed ? PieceShape.TIMED : 0)
+            | (times.length > 0 ? PieceShape.TIMED : 0)
             | (origins.length > 0 ? PieceShape.ORIGINS : 0);
     int[] order = orderByKey();
     int keptTextBytes = texts.isEmpty() ? 0 : Arrays.stream(order).map(this::textLength).sum();
     var shape = new PieceShape(flags, order.length, features, keptTextBytes);
     byte[] file = new byte[shape.size()];
-    writeIds(shape, order, MemorySegment.ofArray(file));
+    writeKeys(shape, order, MemorySegment.ofArray(file));
+    writeTimes(shape, order, MemorySegment.ofArray(file));
+    if (schema.textIds()) {
+      writeTexts(shape, order, file);
+    }
     if (features > 0) {
       writeValues(shape, order, file);
     }
@@ -223,33 +239,54 @@ public final class PieceBuilder {
     return low;
   }
 
-  private void writeIds(PieceShape shape, int[] order, MemorySegment file) {
-    long keysAt = shape.keys();
-    long checksAt = shape.keyChecks();
+  // Columns are gathered in arrays and copied whole, since a short command ends before the compiler
+  // makes single accesses to a segment quick.
+
+  private void writeKeys(PieceShape shape, int[] order, MemorySegment file) {
+    long[] sorted = gather(keys, order);
+    int[] checks = new int[order.length];
+    for (int row = 0; row < checks.length; row++) {
+      checks[row] = IdKeys.check(sorted[row], row);
+    }
+    MemorySegment.copy(sorted, 0, file, LONG, shape.keys(), sorted.length);
+    MemorySegment.copy(checks, 0, file, INT, shape.keyChecks(), checks.length);
+    file.set(LONG, PieceShape.MIN_KEY, sorted[0]);
+    file.set(LONG, PieceShape.MAX_KEY, sorted[sorted.length - 1]);
+  }
+
+  private void writeTimes(PieceShape shape, int[] order, MemorySegment file) {
     long earliest = Batch.NO_TIME;
-    long latest = Long.MIN_VALUE;
-    int textEnd = 0;
-    for (int row = 0; row < order.length; row++) {
-      long key = keys[order[row]];
-      file.set(LONG, keysAt + 8L * row, key);
-      file.set(INT, checksAt + 4L * row, IdKeys.check(key, row));
-      if (timed) {
-        long time = times[order[row]];
-        file.set(LONG, shape.times() + 8L * row, time);
+    if (shape.has(PieceShape.TIMED)) {
+      long[] column = gather(times, order);
+      long latest = Long.MIN_VALUE;
+      for (long time : column) {
         earliest = Math.min(earliest, time);
         latest = time == Batch.NO_TIME ? latest : Math.max(latest, time);
       }
-      if (schema.textIds()) {
-        byte[] text = texts.get(order[row]);
-        file.asSlice((long) shape.text() + textEnd).copyFrom(MemorySegment.ofArray(text));
-        textEnd += text.length;
-        file.set(INT, shape.textEnds() + 4L * row, textEnd);
-      }
+      MemorySegment.copy(column, 0, file, LONG, shape.times(), column.length);
+      file.set(INT, PieceShape.TIME_SPAN, PieceTimes.span(earliest, latest));
     }
-    file.set(LONG, PieceShape.MIN_KEY, keys[order[0]]);
-    file.set(LONG, PieceShape.MAX_KEY, keys[order[order.length - 1]]);
     file.set(LONG, PieceShape.MIN_TIME, earliest);
-    file.set(INT, PieceShape.TIME_SPAN, timed ? PieceTimes.span(earliest, latest) : 0);
+  }
+
+  private void writeTexts(PieceShape shape, int[] order, byte[] bytes) {
+    int[] ends = new int[order.length];
+    int end = 0;
+    for (int row = 0; row < order.length; row++) {
+      byte[] text = texts.get(order[row]);
+      System.arraycopy(text, 0, bytes, shape.text() + end, text.length);
+      end += text.length;
+      ends[row] = end;
+    }
+    MemorySegment.copy(ends, 0, MemorySegment.ofArray(bytes), INT, shape.textEnds(), ends.length);
+  }
+
+  private static long[] gather(long[] column, int[] order) {
+    long[] gathered = new long[order.length];
+    for (int row = 0; row < order.length; row++) {
+      gathered[row] = column[order[row]];
+    }
+    return gathered;
   }
 
   private void writeValues(PieceShape shape, int[] order, byte[] bytes) {
@@ -278,9 +315,7 @@ public final class PieceBuilder {
 
   private void writeOrigins(PieceShape shape, int[] order, byte[] bytes) {
     MemorySegment column = MemorySegment.ofArray(bytes).asSlice(shape.origins());
-    for (int row = 0; row < order.length; row++) {
-      column.setAtIndex(LONG, row, origins[order[row]]);
-    }
+    MemorySegment.copy(gather(origins, order), 0, column, LONG, 0, order.length);
     column.set(INT, 8L * order.length, crc(bytes, shape.origins(), 8 * order.length));
   }
 
