@@ -59,11 +59,16 @@ final class RatisSettings {
     RaftConfigKeys.Rpc.setType(p, new Transport.Type());
     RaftServerConfigKeys.setStorageDir(p, List.of(folder.toFile()));
 
-    // Four heartbeats must be missed. Pre-votes keep one slow follower from deposing a leader.
-    Rpc.setTimeoutMin(p, millis(1200));
-    Rpc.setTimeoutMax(p, millis(1800));
+    // Eight heartbeats must be missed, since on a core that loaders share they come seconds late.
+    // Pre-votes keep one slow follower from deposing a leader.
+    Rpc.setTimeoutMin(p, millis(2400));
+    Rpc.setTimeoutMax(p, millis(3000));
+    // A member that has just started has no leader to spare.
+    Rpc.setFirstElectionTimeoutMin(p, millis(1200));
+    Rpc.setFirstElectionTimeoutMax(p, millis(1800));
     // A leader that was cut off may hold the best log, so it must soon be allowed to stand again.
-    LeaderElection.setLeaderStepDownWaitTime(p, millis(2000));
+    // A longer pause than this makes a leader step down.
+    LeaderElection.setLeaderStepDownWaitTime(p, millis(3000));
     // By default a pause of a minute closes the server for good.
     RaftServerConfigKeys.setCloseThreshold(p, TimeDuration.valueOf(3650, TimeUnit.DAYS));
 

@@ -58,7 +58,7 @@ final class Transport implements RaftServerRpc, ServerFactory {
     }
   }
 
-  private static final Duration TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration TIMEOUT = Duration.ofSeconds(3);
   private static final long SLOWEST_BYTES_PER_MILLI = 500;
 
   private final GroupCalls peers;

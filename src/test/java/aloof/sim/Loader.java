@@ -68,16 +68,8 @@ final class Loader {
       case 12 -> retireOrReadmit(sim.pick(site.hosts).name);
       case 10 -> attempt(sim.millis(0, 20_000), Loader::compact);
       case 14, 15 -> undo();
-      case 16 ->
-          attempt(
-              sim.millis(0, 20_000),
-              client -> {
-                if (sim.chance(0.4)) {
-                  client.endUndo();
-                }
-                return compact(client);
-              });
-      default -> {
+      case 16 -> attempt(sim.millis(0, 20_000), sim.chance(0.4) ? Loader::endUndoAndCompact : Loader::compact);
+default -> {
         // The same key must not.
         Change earlier = sent.isEmpty() ? load(size) : sim.pick(sent);
         storeUnreliably(books.committed(earlier) ? earlier : load(size));
@@ -271,7 +263,12 @@ final class Loader {
     }
   }
 
-  static boolean compact(BankClient client) {
+  static boolean endUndoAndCompact(BankClient client) {
+client.endUndo();
+return compact(client);
+}
+
+static boolean compact(BankClient client) {
     try {
       client.compact();
     } catch (Refusal e) {

@@ -163,7 +163,7 @@ public final class SimRaft {
 
   private void tick() {
     if (hasQuorum(leader) && !sim.chance(network.weather().loss() / 10)) {
-      electionAt = sim.nanos() + sim.millis(1000, 2000).toNanos();
+      electionAt = sim.nanos() + sim.millis(1000, 3000).toNanos();
       replicate();
     } else if (sim.nanos() >= electionAt || hasQuorum(leader)) {
       elect();
@@ -190,7 +190,7 @@ public final class SimRaft {
     uncommitted.add(new Command(null, ByteString.EMPTY, _ -> {}));
     leader.leadingTerm = term;
     leader.readyAt = committed.size() + uncommitted.size();
-    electionAt = sim.nanos() + sim.millis(1000, 2000).toNanos();
+    electionAt = sim.nanos() + sim.millis(1000, 3000).toNanos();
     leader.process.after(sim.millis(1, 30), this::replicate);
   }
 

@@ -12,6 +12,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,11 +44,11 @@ public final class CopyCount {
   private final List<Witness> running = new ArrayList<>();
 
   /** The machines come in the layout's order. */
-  CopyCount(Placement placement, List<MachineHealth> machines) {
+  CopyCount(Placement placement, List<MachineHealth> machines, Predicate<MachineHealth> runs) {
     this.placement = placement;
     for (int i = 0; i < machines.size(); i++) {
       MachineHealth machine = machines.get(i);
-      if (machine.getUp()) {
+      if (runs.test(machine)) {
         Map<Integer, Set<Integer>> lacking = new HashMap<>();
         Set<Integer> unread = new HashSet<>();
         for (PartitionReport partition : machine.getReport().getPartitionsList()) {

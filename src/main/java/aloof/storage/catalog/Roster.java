@@ -22,6 +22,11 @@ public final class Roster {
   /** Ticks come every second. For the rest of a longer gap this process was paused or swamped. */
   private static final Duration LONGEST_TICK = Duration.ofMillis(1250);
 
+  /**
+   * A swamped machine's heartbeats can be this late. Until then no record is said to be without it.
+   */
+  private static final Duration GONE_AFTER = Duration.ofSeconds(10);
+
   private record Heard(long nanos, long listened, NodeHeartbeat beat) {}
 
   private final Scheduler scheduler;
@@ -106,7 +111,7 @@ public final class Roster {
           MachineHealth.newBuilder()
               .setName(machine.getName())
               .setAddress(machine.getAddress())
-              .setUp(last != null && listened() - last.listened() < DOWN_AFTER.toNanos())
+              .setUp(heardWithin(machine.getName(), DOWN_AFTER))
               .setMember(beat.getMember())
               .setVoting(beat.getVoting())
               .setRetired(machine.getState() == BankMachine.State.RETIRED)
@@ -114,13 +119,18 @@ public final class Roster {
     }
     List<MachineHealth> up =
         health.getMachinesList().stream().filter(MachineHealth::getUp).toList();
-    CopyCount count = new CopyCount(placement, health.getMachinesList());
+    var count = new CopyCount(placement, health.getMachinesList(), MachineHealth::getUp);
+    var withLate =
+        new CopyCount(
+            placement, health.getMachinesList(), m -> heardWithin(m.getName(), GONE_AFTER));
     boolean starting = false;
     for (PartitionPieces partition : partitions) {
       CopyCount.Copies copies = count.of(partition);
-      starting |= copies.running() == 0 && awaitsReport(placement, partition.getPartition());
+      int running =
+          copies.running() > 0 ? copies.running() : Math.min(1, withLate.of(partition).running());
+      starting |= running == 0 && awaitsReport(placement, partition.getPartition());
       health
-          .setFewestCopies(Math.min(health.getFewestCopies(), copies.running()))
+          .setFewestCopies(Math.min(health.getFewestCopies(), running))
           .setPartitionsShort(
               health.getPartitionsShort() + (copies.atHolders() < placement.copies() ? 1 : 0))
           .setPieces(health.getPieces() + partition.getPiecesCount())
@@ -132,6 +142,11 @@ public final class Roster {
     long serving = up.stream().filter(node -> !node.getRetired()).count();
     long spareMembers = up.stream().filter(MachineHealth::getVoting).count() - (members / 2 + 1);
     return judge(health, placement.copies(), serving, spareMembers).build();
+  }
+
+  private boolean heardWithin(String node, Duration time) {
+    Heard last = heard.get(node);
+    return last != null && listened() - last.listened() < time.toNanos();
   }
 
   /** Whether a holder may be up, and has yet to say what it has. */

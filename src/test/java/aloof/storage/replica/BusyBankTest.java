@@ -1,6 +1,7 @@
 package aloof.storage.replica;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -74,6 +76,19 @@ class BusyBankTest {
     bank.process(bank.name(0)).pause();
     bank.sim.runFor(Duration.ofSeconds(4));
     assertTrue(bank.node(bank.name(0)).bank().health().getReady());
+  }
+
+  @Test
+  void holdersThatAreLateAreNotYetLost() {
+    SimBank bank = new SimBank(7, 9, SCHEMA).bundling(false);
+    bank.load(bank.rows(0, 500, 0));
+    IntStream.range(3, 9).forEach(node -> bank.process(bank.name(node)).pause());
+    bank.sim.runFor(Duration.ofSeconds(7));
+    assertTrue(bank.bank().health().getReady());
+    assertFalse(bank.bank().health().getSurvivable());
+    bank.sim.runFor(Duration.ofSeconds(5));
+    assertEquals(
+        "Some records have no copy on a running machine.", bank.bank().health().getSummary());
   }
 
   @Test
