@@ -38,7 +38,9 @@ class CrashPointTest {
   void aCompactionSurvivesAPowerLossAfterEachStep() {
     Consumer<Line> compact =
         line -> {
-          while (line.loader().attempt(Duration.ofMinutes(1), Loader::endUndoAndCompact).isEmpty()) {
+          while (line.loader()
+              .attempt(Duration.ofMinutes(1), Loader::endUndoAndCompact)
+              .isEmpty()) {
             line.sim.mark("compaction repeated");
           }
           assertTrue(line.sim.marks().containsKey("compaction"));

@@ -68,8 +68,10 @@ final class Loader {
       case 12 -> retireOrReadmit(sim.pick(site.hosts).name);
       case 10 -> attempt(sim.millis(0, 20_000), Loader::compact);
       case 14, 15 -> undo();
-      case 16 -> attempt(sim.millis(0, 20_000), sim.chance(0.4) ? Loader::endUndoAndCompact : Loader::compact);
-default -> {
+      case 16 ->
+          attempt(
+              sim.millis(0, 20_000), sim.chance(0.4) ? Loader::endUndoAndCompact : Loader::compact);
+      default -> {
         // The same key must not.
         Change earlier = sent.isEmpty() ? load(size) : sim.pick(sent);
         storeUnreliably(books.committed(earlier) ? earlier : load(size));
@@ -264,11 +266,11 @@ default -> {
   }
 
   static boolean endUndoAndCompact(BankClient client) {
-client.endUndo();
-return compact(client);
-}
+    client.endUndo();
+    return compact(client);
+  }
 
-static boolean compact(BankClient client) {
+  static boolean compact(BankClient client) {
     try {
       client.compact();
     } catch (Refusal e) {

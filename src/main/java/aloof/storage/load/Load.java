@@ -49,6 +49,9 @@ public final class Load implements AutoCloseable {
   /** A load of fewer pieces than this gains little from a bundle. */
   private static final int LEAST_BUNDLED = 4;
 
+  /** A piece passes two machines and waits for three disks, so one core keeps many busy. */
+  private static final int MOST_SENDING = 16;
+
   private static final int MAX_BUNDLE_BYTES = 16 << 20;
 
   // With more than this in the catalog, the partitions have fallen behind with taking bundles over.
@@ -57,6 +60,8 @@ public final class Load implements AutoCloseable {
 
   /** Some pieces, and the files that hold them: themselves, or a bundle. */
   private record Sent(List<PieceRef> pieces, List<PieceRef> files) {}
+
+  private record Sending(CompletableFuture<Sent> task, long bytes) {}
 
   private final String key;
   private final boolean deletion;
@@ -67,8 +72,8 @@ public final class Load implements AutoCloseable {
   private final Supplier<Target> target;
   private final Uploader uploader;
   private final RowRouter router;
-  private final int maxSending;
-  private final List<CompletableFuture<Sent>> sending = new ArrayList<>();
+  private final long maxSendingBytes;
+  private final List<Sending> sending = new ArrayList<>();
   private final List<PieceRef> pieces = new ArrayList<>();
   private final List<PieceRef> files = new ArrayList<>();
   private final Map<String, LoadNote> notes = new TreeMap<>();
@@ -99,7 +104,8 @@ public final class Load implements AutoCloseable {
             head.getLayout().getPartitions(),
             deletion,
             draft -> send(List.of(draft), UnaryOperator.identity()));
-    this.maxSending = Math.clamp(scheduler.cores(), 4, 16);
+    this.maxSendingBytes =
+        (long) PieceBuilder.MAX_BYTES * Math.clamp(scheduler.cores(), 4, MOST_SENDING);
   }
 
   private static boolean takesBundles(CatalogHead head) {
@@ -180,7 +186,9 @@ public final class Load implements AutoCloseable {
 
   private LoadReceipt finish() {
     sendRest();
-    awaitSending(0);
+    while (!sending.isEmpty()) {
+      awaitAnySent();
+    }
     pieces.sort(Comparator.comparing(PieceName::of));
     Hasher hasher = Hashing.sha256().newHasher();
     pieces.forEach(piece -> hasher.putBytes(piece.getDigest().toByteArray()));
@@ -218,11 +226,11 @@ public final class Load implements AutoCloseable {
    * Whether these are all of the load's pieces, and so at most one for each partition, and small.
    */
   private boolean isSmall(List<RowRouter.Draft> rest) {
-    long bytes = rest.stream().mapToLong(draft -> draft.rows().bytes()).sum();
+
     return pieces.isEmpty()
         && sending.isEmpty()
         && rest.size() >= LEAST_BUNDLED
-        && bytes < bundleUnderBytes * rest.size();
+        && bytes(rest) < bundleUnderBytes * rest.size();
   }
 
   private void sendRest() {
@@ -264,12 +272,16 @@ public final class Load implements AutoCloseable {
   }
 
   private void send(List<RowRouter.Draft> drafts, UnaryOperator<List<PieceFile>> packing) {
-    awaitSending(maxSending - 1);
+    while (sending.size() >= MOST_SENDING
+        || sending.stream().mapToLong(Sending::bytes).sum() >= maxSendingBytes) {
+      awaitAnySent();
+    }
     if (scheduler.nanos() - renewedNanos > RENEW_AFTER.toNanos()) {
       command(CatalogCommand.newBuilder().setBegin(key));
       renewedNanos = scheduler.nanos();
     }
-    sending.add(
+    long bytes = bytes(drafts);
+    var task =
         scheduler.fork(
             "load",
             () -> {
@@ -282,23 +294,26 @@ public final class Load implements AutoCloseable {
                 uploader.store(packed);
               }
               return new Sent(refs(encoded), refs(packed));
-            }));
+            });
+    sending.add(new Sending(task, bytes));
   }
 
   private static List<PieceRef> refs(List<PieceFile> files) {
     return files.stream().map(PieceFile::getRef).toList();
   }
 
-  private void awaitSending(int atMost) {
-    while (sending.size() > atMost) {
-      var any = CompletableFuture.anyOf(sending.toArray(CompletableFuture<?>[]::new));
-      scheduler.await(any, Duration.ofHours(1));
-      for (int i = sending.size() - 1; i >= 0; i--) {
-        if (sending.get(i).isDone()) {
-          Sent sent = scheduler.join(sending.remove(i));
-          pieces.addAll(sent.pieces());
-          files.addAll(sent.files());
-        }
+  private static long bytes(List<RowRouter.Draft> drafts) {
+    return drafts.stream().mapToLong(draft -> draft.rows().bytes()).sum();
+  }
+
+  private void awaitAnySent() {
+    var tasks = sending.stream().map(Sending::task).toArray(CompletableFuture<?>[]::new);
+    scheduler.await(CompletableFuture.anyOf(tasks), Duration.ofHours(1));
+    for (int i = sending.size() - 1; i >= 0; i--) {
+      if (sending.get(i).task().isDone()) {
+        Sent sent = scheduler.join(sending.remove(i).task());
+        pieces.addAll(sent.pieces());
+        files.addAll(sent.files());
       }
     }
   }

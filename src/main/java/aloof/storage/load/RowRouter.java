@@ -6,6 +6,7 @@ import aloof.model.Schema;
 import aloof.storage.piece.Batch;
 import aloof.storage.piece.IdKeys;
 import aloof.storage.piece.PieceBuilder;
+import aloof.storage.piece.SlabPool;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -25,6 +26,7 @@ final class RowRouter {
   private final Schema schema;
   private final boolean deletion;
   private final Consumer<Draft> finished;
+  private final SlabPool slabs;
   private final PieceBuilder[] buffers;
   private final double[] scales;
 
@@ -38,8 +40,9 @@ final class RowRouter {
     this.schema = schema;
     this.deletion = deletion;
     this.finished = finished;
+    this.slabs = new SlabPool(schema);
     this.buffers = new PieceBuilder[partitions];
-    Arrays.setAll(buffers, _ -> new PieceBuilder(schema, deletion));
+    Arrays.setAll(buffers, _ -> new PieceBuilder(schema, deletion, slabs));
     this.scales = schema.scales();
     this.safeSizes = new float[scales.length];
     for (int f = 0; f < scales.length; f++) {
@@ -127,7 +130,7 @@ final class RowRouter {
   private Draft take(int partition) {
     Draft draft = new Draft(partition, buffers[partition]);
     bufferedBytes -= draft.rows().bytes();
-    buffers[partition] = new PieceBuilder(schema, deletion);
+    buffers[partition] = new PieceBuilder(schema, deletion, slabs);
     return draft;
   }
 

@@ -26,10 +26,9 @@ public final class PieceBuilder {
   /** A piece ends about here, so that it fits a message and a repair or rewrite is small. */
   public static final int MAX_BYTES = 8 << 20;
 
-  private static final int SLAB_VALUES = 4096;
-
   private final Schema schema;
   private final int features;
+  private final SlabPool pool;
   private final int slabRows;
 
   // Values sit in slabs, so that growing copies nothing. They stay float32 until one can't.
@@ -48,9 +47,14 @@ public final class PieceBuilder {
   private int textBytes;
 
   public PieceBuilder(Schema schema, boolean tombstones) {
+    this(schema, tombstones, new SlabPool(schema));
+  }
+
+  public PieceBuilder(Schema schema, boolean tombstones, SlabPool pool) {
     this.schema = schema;
     this.features = tombstones ? 0 : schema.size();
-    this.slabRows = SLAB_VALUES / schema.size();
+    this.pool = pool;
+    this.slabRows = pool.slabRows;
   }
 
   public static Refusal repeated(Schema schema, RecordId id) {
@@ -135,21 +139,21 @@ public final class PieceBuilder {
 
   private float[] narrowSlab() {
     if (rows > narrowSlabs.size() * slabRows) {
-      narrowSlabs.add(new float[slabRows * features]);
+      narrowSlabs.add(pool.takeNarrow());
     }
     return narrowSlabs.getLast();
   }
 
   private double[] wideSlab() {
     if (rows > wideSlabs.size() * slabRows) {
-      wideSlabs.add(new double[slabRows * features]);
+      wideSlabs.add(pool.takeWide());
     }
     return wideSlabs.getLast();
   }
 
   private void widen() {
     for (float[] narrow : narrowSlabs) {
-      double[] slab = new double[narrow.length];
+      double[] slab = pool.takeWide();
       Arrays.setAll(slab, i -> narrow[i]);
       wideSlabs.add(slab);
     }
@@ -157,7 +161,7 @@ public final class PieceBuilder {
     wide = true;
   }
 
-  /** Encodes at least one row. Refuses an id that two rows share; tombstones may repeat. */
+  /** Encodes at least one row, once. Refuses an id that two rows share; tombstones may repeat. */
   public PieceFile encode(int partition, long ticket) {
     int flags =
         (wide ? PieceShape.WIDE : 0)
@@ -175,6 +179,7 @@ public final class PieceBuilder {
     }
     if (features > 0) {
       writeValues(shape, order, file);
+      pool.giveBack(narrowSlabs, wideSlabs);
     }
     if (origins.length > 0) {
       writeOrigins(shape, order, file);

@@ -112,25 +112,10 @@ public final class PieceStore {
   /** Verifies the pieces, and returns once they are all durable. */
   public void put(List<PieceFile> pieces) throws IOException {
     long bytes = pieces.stream().mapToLong(piece -> piece.getBytes().size()).sum();
-    long arriving = arrivingBytes.addAndGet(bytes);
-    try {
-      if (disk.freeBytes() - arriving < RESERVE_BYTES) {
-        throw new IOException("The disk is full.");
-      }
-      write(pieces);
-    } finally {
-      arrivingBytes.addAndGet(-bytes);
-    }
-  }
-
-  private void write(List<PieceFile> pieces) throws IOException {
     List<PieceName> names = pieces.stream().map(piece -> PieceName.of(piece.getRef())).toList();
     List<String> drafts = names.stream().map(_ -> writes.incrementAndGet() + UNFINISHED).toList();
     try {
-      for (int i = 0; i < pieces.size(); i++) {
-        verify(names.get(i), pieces.get(i).getBytes());
-        disk.write(drafts.get(i), pieces.get(i).getBytes());
-      }
+      writeDrafts(pieces, drafts, bytes);
       // Syncing after all the writes lets the file system cover them with one journal commit.
       for (String draft : drafts) {
         disk.sync(draft);
@@ -147,10 +132,26 @@ public final class PieceStore {
     }
     synchronized (this) {
       files.addAll(names);
-      storedBytes += pieces.stream().mapToLong(piece -> piece.getBytes().size()).sum();
+      storedBytes += bytes;
     }
     for (PieceName name : names) {
       remap(name);
+    }
+  }
+
+  private void writeDrafts(List<PieceFile> pieces, List<String> drafts, long bytes)
+      throws IOException {
+    long arriving = arrivingBytes.addAndGet(bytes);
+    try {
+      if (disk.freeBytes() - arriving < RESERVE_BYTES) {
+        throw new IOException("The disk is full.");
+      }
+      for (int i = 0; i < pieces.size(); i++) {
+        verify(PieceName.of(pieces.get(i).getRef()), pieces.get(i).getBytes());
+        disk.write(drafts.get(i), pieces.get(i).getBytes());
+      }
+    } finally {
+      arrivingBytes.addAndGet(-bytes);
     }
   }
 

@@ -6,6 +6,8 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -78,11 +80,16 @@ final class Versions {
   BitSet recent(int piece) {
     BitSet rows = new BitSet();
     ListedPiece listed = pieces.get(piece);
-    if (listed.ref().getPosition() >= from) {
-      for (int row = 0; row < listed.piece().count(); row++) {
-        rows.set(row, origin(new Place(piece, row)) >= from);
-      }
+    if (listed.ref().getPosition() < from) {
+      return rows;
     }
+    Optional<long[]> stored = listed.piece().origins();
+    rows.set(0, listed.piece().count());
+    stored.ifPresent(
+        column ->
+            IntStream.range(0, column.length)
+                .filter(row -> column[row] < from)
+                .forEach(rows::clear));
     return rows;
   }
 

@@ -110,6 +110,7 @@ class LoadTest {
     Load load = bank.client.load("twice");
     load.add(slice(0, 1_000_000));
     load.add(slice(17, 1));
+    bank.sim.runFor(Duration.ofSeconds(5));
     assertFalse(bank.copies().isEmpty());
     assertEquals(
         "The id 17 appears twice in this load.",

@@ -1,0 +1,44 @@
+package aloof.storage.piece;
+
+import aloof.model.Schema;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+
+/**
+ * The arrays in which builders of one schema gather values. A large load's rows wait long enough to
+ * reach the old generation, so without reuse each would be copied there and collected there. Safe
+ * for many threads.
+ */
+public final class SlabPool {
+  private static final int SLAB_VALUES = 4096;
+
+  final int slabRows;
+  private final int slabValues;
+  private final Deque<float[]> narrow = new ArrayDeque<>();
+  private final Deque<double[]> wide = new ArrayDeque<>();
+
+  public SlabPool(Schema schema) {
+    slabRows = SLAB_VALUES / schema.size();
+    slabValues = slabRows * schema.size();
+  }
+
+  /** With any contents. */
+  synchronized float[] takeNarrow() {
+    return narrow.isEmpty() ? new float[slabValues] : narrow.pop();
+  }
+
+  /** With any contents. */
+  synchronized double[] takeWide() {
+    // A load that turns wide would otherwise keep both kinds.
+    narrow.poll();
+    return wide.isEmpty() ? new double[slabValues] : wide.pop();
+  }
+
+  synchronized void giveBack(List<float[]> narrowSlabs, List<double[]> wideSlabs) {
+    narrow.addAll(narrowSlabs);
+    wide.addAll(wideSlabs);
+    narrowSlabs.clear();
+    wideSlabs.clear();
+  }
+}
