@@ -8,6 +8,7 @@ import aloof.storage.catalog.CatalogView;
 import aloof.storage.piece.IdJoin;
 import aloof.storage.piece.Piece;
 import aloof.task.Scheduler;
+import aloof.task.SerialQueue;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -42,6 +43,9 @@ public final class NodeHoldings implements Holdings {
   private final Throttle pace;
   private final Scheduler scheduler;
 
+  /** A run, the indexer and the preparation often want the same answer, which one then makes. */
+  private final SerialQueue joins;
+
   /** By partition, position and the name of the piece. */
   private final Map<Integer, NavigableMap<Long, Map<String, Known>>> answers = new HashMap<>();
 
@@ -58,6 +62,7 @@ public final class NodeHoldings implements Holdings {
     this.copies = copies;
     this.pace = pace;
     this.scheduler = scheduler;
+    this.joins = new SerialQueue(scheduler);
     this.preparedAt = scheduler.nanos() - PREPARE_AT_LEAST_EVERY.toNanos();
   }
 
@@ -116,11 +121,17 @@ public final class NodeHoldings implements Holdings {
 
   List<LiveRows> read(CatalogView view, long position, List<Integer> partitions) {
     List<List<ListedPiece>> listed = copies.visible(view, partitions, position);
-    var rows = new AtomicReferenceArray<List<LiveRows>>(partitions.size());
-    scheduler.parallel(
-        partitions.size(),
-        i -> rows.set(i, answer(view, position, partitions.get(i), listed.get(i))));
-    return IntStream.range(0, rows.length()).mapToObj(rows::get).flatMap(List::stream).toList();
+    return joins.take(
+        () -> {
+          var rows = new AtomicReferenceArray<List<LiveRows>>(partitions.size());
+          scheduler.parallel(
+              partitions.size(),
+              i -> rows.set(i, answer(view, position, partitions.get(i), listed.get(i))));
+          return IntStream.range(0, rows.length())
+              .mapToObj(rows::get)
+              .flatMap(List::stream)
+              .toList();
+        });
   }
 
   /** The pieces come newest first, and the answer oldest first. */

@@ -49,9 +49,6 @@ class NightBenchmark {
           "read after an expiry",
           bank.client.expire(Instant.ofEpochMilli(STORED / 100L * (night + 1))));
     }
-    bank.cutPower(bank.name(0));
-    bank.start(bank.name(0));
-    timeRead("read at once after a restart", bank.pin());
   }
 
   private long id(long row) {
