@@ -24,6 +24,8 @@ class ArchitectureTest {
           "storage.piece",
           "index.store",
           "solve.protocol",
+          "solve.plan",
+          "solve.region",
           "solve.node",
           "solve.gateway",
           "solve.coordinator",

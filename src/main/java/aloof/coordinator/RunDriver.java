@@ -2,7 +2,6 @@ package aloof.coordinator;
 
 import aloof.ledger.History;
 import aloof.ledger.Stored;
-import aloof.model.Entry;
 import aloof.model.Refusal;
 import aloof.model.Unavailable;
 import aloof.proto.LedgerCommand;
@@ -14,6 +13,7 @@ import aloof.proto.SnapshotRecord;
 import aloof.solve.coordinator.Outcome;
 import aloof.solve.coordinator.RunKeeper;
 import aloof.solve.coordinator.RunSolver;
+import aloof.solve.plan.MeasuredPlanner;
 import java.lang.System.Logger.Level;
 import java.util.Collection;
 import java.util.List;
@@ -73,10 +73,16 @@ final class RunDriver implements RunKeeper {
   private Outcome solve() {
     while (!stopped()) {
       try {
-        return new RunSolver(run.getQuestion(), banks, this, lead.hintStore, lead.scheduler)
+        return new RunSolver(
+                run.getQuestion(),
+                banks,
+                this,
+                lead.hintStore,
+                new MeasuredPlanner(),
+                lead.scheduler)
             .solve();
       } catch (Unavailable e) {
-        LOG.log(Level.INFO, "Run " + id + " resumes from its last round: " + e.getMessage());
+        LOG.log(Level.INFO, "Run " + id + " starts its rounds again: " + e.getMessage());
         lead.scheduler.sleep(LeaderTerm.RETRY);
       }
     }
@@ -217,30 +223,14 @@ final class RunDriver implements RunKeeper {
   }
 
   @Override
-  public List<Entry> saved() {
-    return lead.ledger.saved(id).best();
-  }
-
-  @Override
-  public void save(int round, List<Entry> scored) {
-    // Scores behind the best `top` can never matter, and a command's size is limited.
-    List<Entry> best = scored.stream().sorted().limit(run.getQuestion().getTop()).toList();
-    LedgerCommand.Builder save =
+  public void save(int round) {
+    // Until then a later leader could get another pin, from a bank that was restored meanwhile.
+    awaitSnapshot();
+    var save =
         LeaderTerm.command()
-            .setSave(
-                LedgerCommand.Save.newBuilder()
-                    .setRun(id)
-                    .setRound(round)
-                    .setScored(Stored.pack(best))
-                    .setTally(tally()));
-    if (best.isEmpty()) {
-      // Only counts would be lost with this write, so the next round need not wait for it.
-      var _ = lead.scheduler.fork("save counts", () -> lead.write(save));
-    } else {
-      // Until then a later leader could get another pin, from a bank that was restored meanwhile.
-      awaitSnapshot();
-      lead.write(save);
-    }
+            .setSave(LedgerCommand.Save.newBuilder().setRun(id).setRound(round).setTally(tally()));
+    // Only counts would be lost with this write, so the next round need not wait for it.
+    var _ = lead.scheduler.fork("save counts", () -> lead.write(save));
   }
 
   @Override

@@ -21,6 +21,19 @@ public final class Squares {
     return merged;
   }
 
+  /**
+   * The better of two lists of upper bounds, place by place. They may be about the same records:
+   * each bounds the j-th nearest distance on its own.
+   */
+  public static double[] least(double[] a, double[] b) {
+    double[] shorter = a.length < b.length ? a : b;
+    double[] least = (a.length < b.length ? b : a).clone();
+    for (int i = 0; i < shorter.length; i++) {
+      least[i] = Math.min(least[i], shorter[i]);
+    }
+    return least;
+  }
+
   /** The square beyond which no neighbor matters: the k-th, if the list has that many. */
   public static double radius(double[] list, int k) {
     return list.length < k ? Double.POSITIVE_INFINITY : list[k - 1];

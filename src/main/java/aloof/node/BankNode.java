@@ -12,6 +12,7 @@ import aloof.rpc.Endpoint;
 import aloof.rpc.Network;
 import aloof.solve.node.Holdings;
 import aloof.solve.node.NodeSolver;
+import aloof.solve.plan.MeasuredPlanner;
 import aloof.storage.catalog.Bank;
 import aloof.storage.catalog.BankCaller;
 import aloof.storage.catalog.BankCalls;
@@ -105,7 +106,17 @@ public final class BankNode {
         new IndexFeed(
             name, config.schema(), store, slices, follower, copies, holdings, pace, scheduler);
     indexer = new Indexer(indexDisk, memory, feed, scheduler);
-    var solver = new NodeSolver(config.schema(), holdings, indexer.store(), scheduler);
+    var solver =
+        new NodeSolver(
+            new NodeSolver.Parts(
+                name,
+                config.schema(),
+                holdings,
+                indexer.store(),
+                (node, request) ->
+                    BankCalls.solve(network, follower.view().placement(), node, request),
+                MeasuredPlanner::new),
+            scheduler);
 
     new RecordService(config.schema(), holdings).serve(endpoint);
     new Undoer(config.schema(), follower, copies, peers, scheduler).serve(endpoint);

@@ -59,7 +59,8 @@ record HomeFloor(long floor, long allowed, long disclosed) {
   /** The records of a bank whose score at home is at least this. */
   static List<Isolated> isolated(int bank, Index index, int k, double least) {
     List<double[]> points = new ArrayList<>();
-    for (var climber = new Climber(index, k, SCHEDULER); climber.rest() >= least; ) {
+    for (var climber = new Climber(index, k, Climber.Plan.EVERY_PROBE, SCHEDULER);
+        climber.rest() >= least; ) {
       for (long item : climber.climb(least, least, 1 << 16)) {
         Arrays.stream(index.refs(Ranked.number(item))).mapToObj(index::point).forEach(points::add);
       }

@@ -120,7 +120,7 @@ class IndexPropertiesTest {
   /** Without a cut-off, every record leaves from the top with the lowest of all its bounds. */
   private static Map<RecordId, Double> climbAll(Index index, int k) {
     Map<RecordId, Double> bounds = new LinkedHashMap<>();
-    Climber climber = new Climber(index, k, SCHEDULER);
+    Climber climber = new Climber(index, k, Climber.Plan.EVERY_PROBE, SCHEDULER);
     while (climber.rest() >= 0) {
       for (long item : climber.climb(0, 0, 4096)) {
         for (int ref : index.refs(Ranked.number(item))) {

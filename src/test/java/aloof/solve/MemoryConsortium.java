@@ -22,6 +22,8 @@ import aloof.solve.gateway.BankSolver;
 import aloof.solve.gateway.DisclosureLog;
 import aloof.solve.gateway.Machines;
 import aloof.solve.node.NodeSolver;
+import aloof.solve.plan.MeasuredPlanner;
+import aloof.solve.plan.Planner;
 import aloof.synthetic.Generator;
 import aloof.task.Scheduler;
 import java.time.Duration;
@@ -37,6 +39,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
 import java.util.function.ObjLongConsumer;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -65,8 +69,10 @@ final class MemoryConsortium implements Banks {
   /** The numbers of the nodes that are dead in every bank. */
   final Set<String> down = ConcurrentHashMap.newKeySet();
 
-  /** The banks whose gateways are too old to know {@code Survey.floor}. */
-  final Set<String> floorless = ConcurrentHashMap.newKeySet();
+  Supplier<Planner> planners = MeasuredPlanner::new;
+
+  /** May change each request to a node. */
+  UnaryOperator<ShardRequest> meddler = request -> request;
 
   /** Sees the number of records disclosed so far after each round. */
   ObjLongConsumer<Progress> afterRound = (_, _) -> {};
@@ -91,23 +97,22 @@ final class MemoryConsortium implements Banks {
       List<List<LiveRows>> bank =
           Stream.<List<LiveRows>>generate(ArrayList::new).limit(nodes).toList();
       data.add(bank);
-      List<NodeSolver> solvers =
-          Stream.generate(
-                  () ->
-                      new NodeSolver(
-                          schema,
-                          (_, partitions) -> List.copyOf(bank.get(partitions.getFirst())),
-                          IndexStore.inMemory(scheduler),
-                          scheduler))
-              .limit(nodes)
-              .toList();
+      List<NodeSolver> solvers = new ArrayList<>();
+      Machines machines = machines(b, solvers);
+      for (int n = 0; n < nodes; n++) {
+        var parts =
+            new NodeSolver.Parts(
+                Integer.toString(n),
+                schema,
+                (_, partitions) -> List.copyOf(bank.get(partitions.getFirst())),
+                IndexStore.inMemory(scheduler),
+                machines,
+                () -> planners.get());
+        solvers.add(new NodeSolver(parts, scheduler));
+      }
       gateways.add(
           new BankSolver(
-              Generator.bankName(b),
-              schema,
-              machines(b, solvers),
-              log(Generator.bankName(b)),
-              scheduler));
+              Generator.bankName(b), schema, machines, log(Generator.bankName(b)), scheduler));
     }
   }
 
@@ -144,7 +149,7 @@ final class MemoryConsortium implements Banks {
         return scheduler.fork(
             "node",
             () -> {
-              ShardReply reply = solvers.get(Integer.parseInt(node)).handle(request);
+              ShardReply reply = solvers.get(Integer.parseInt(node)).handle(meddler.apply(request));
               nodeCalls.increment();
               nodeBytes.add(request.getSerializedSize() + reply.getSerializedSize());
               return reply;
@@ -204,11 +209,7 @@ final class MemoryConsortium implements Banks {
     return scheduler.fork(
         "bank",
         () -> {
-          var heard = request.toBuilder();
-          if (request.hasSurvey() && floorless.contains(bank)) {
-            heard.getSurveyBuilder().clearFloor();
-          }
-          BankReply reply = gateways.get(names().indexOf(bank)).handle(heard.build(), allowed);
+          BankReply reply = gateways.get(names().indexOf(bank)).handle(request, allowed);
           bytes.add(request.getSerializedSize() + reply.getSerializedSize());
           return reply;
         });
@@ -253,12 +254,7 @@ final class MemoryConsortium implements Banks {
     RunKeeper keeper =
         new RunKeeper() {
           @Override
-          public List<Entry> saved() {
-            return List.of();
-          }
-
-          @Override
-          public void save(int round, List<Entry> scored) {
+          public void save(int round) {
             afterRound.accept(last[0], disclosed.values().stream().mapToLong(Set::size).sum());
           }
 
@@ -284,6 +280,7 @@ final class MemoryConsortium implements Banks {
                   this,
                   keeper,
                   hindsight,
+                  planners.get(),
                   scheduler)
               .solve();
       return new Result(

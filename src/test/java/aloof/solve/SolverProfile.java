@@ -6,23 +6,43 @@ import aloof.proto.Progress;
 import aloof.proto.Question;
 import aloof.proto.RungCount;
 import aloof.solve.coordinator.Outcome;
+import aloof.solve.protocol.RunScheduler;
 import aloof.synthetic.Generator;
 import aloof.synthetic.Workload;
 import aloof.task.ThreadScheduler;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.concurrent.Semaphore;
+import java.util.function.IntConsumer;
+import java.util.logging.ConsoleHandler;
+import java.util.logging.Handler;
+import java.util.logging.Level;
+import java.util.logging.Logger;
+import java.util.logging.SimpleFormatter;
 import java.util.stream.IntStream;
 
 /**
  * Times the solver alone in one JVM, for profiling. Arguments: workload, banks, nodes, records a
  * node, then any of the steps ladder, classic, warm and night. With -Drounds=true it prints each
- * round.
+ * round, with -Dpasses=true each of the first bank's passes, and with -Dcpu=true the rungs' times
+ * are CPU times.
  */
 public final class SolverProfile {
+  private static final Logger SOLVER_LOG = Logger.getLogger("aloof.solve");
+
   private SolverProfile() {}
 
   public static void main(String[] args) {
+    if (Boolean.getBoolean("passes")) {
+      Handler printer = new ConsoleHandler();
+      printer.setLevel(Level.FINE);
+      printer.setFilter(record -> record.getMessage().startsWith(Generator.bankName(0)));
+      System.setProperty("java.util.logging.SimpleFormatter.format", "    %5$s%n");
+      printer.setFormatter(new SimpleFormatter());
+      SOLVER_LOG.setLevel(Level.FINE);
+      SOLVER_LOG.addHandler(printer);
+    }
     int banks = Integer.parseInt(args[1]);
     int nodes = Integer.parseInt(args[2]);
     long records = Long.parseLong(args[3]) * banks * nodes;
@@ -30,7 +50,12 @@ public final class SolverProfile {
         new Generator(Workload.named(args[0]), Long.getLong("seed", 1), records, banks, false);
     MemoryConsortium consortium =
         new MemoryConsortium(
-            Generator.SCHEMA, banks, nodes, new ThreadScheduler(Integer.getInteger("threads", 1)));
+            Generator.SCHEMA,
+            banks,
+            nodes,
+            Boolean.getBoolean("cpu")
+                ? new CpuClock()
+                : new ThreadScheduler(Integer.getInteger("threads", 1)));
     consortium.cap = Long.getLong("cap", -1);
     consortium.generate(generator, false);
     for (String step : Arrays.copyOfRange(args, 4, args.length)) {
@@ -57,6 +82,41 @@ public final class SolverProfile {
               .setMethod(step.equals("classic") ? Question.Method.CLASSIC : Question.Method.LADDER)
               .setBatch(Integer.getInteger("m", 0)),
           records);
+    }
+  }
+
+  /**
+   * Lets few tasks compute at once and reads each thread's CPU clock, so that a busy machine
+   * distorts the rungs' times less.
+   */
+  private static final class CpuClock extends RunScheduler {
+    private final Semaphore permits =
+        new Semaphore(Runtime.getRuntime().availableProcessors() * 3 / 4 + 1);
+    private final ThreadLocal<Boolean> inside = ThreadLocal.withInitial(() -> false);
+
+    CpuClock() {
+      super(new ThreadScheduler(1));
+    }
+
+    @Override
+    public long nanos() {
+      return java.lang.management.ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+    }
+
+    @Override
+    public void parallel(int count, IntConsumer task) {
+      if (inside.get()) {
+        super.parallel(count, task);
+        return;
+      }
+      permits.acquireUninterruptibly();
+      inside.set(true);
+      try {
+        super.parallel(count, task);
+      } finally {
+        inside.set(false);
+        permits.release();
+      }
     }
   }
 

@@ -15,6 +15,15 @@ public final class Climber {
   /** A rung's name, its records so far, and the time spent on reaching it. */
   public record Tally(String name, long settled, long open, long nanos) {}
 
+  /** Says which records are worth a probe. Probe 0 is of the near cells, and 1 of many more. */
+  public interface Plan {
+    Plan EVERY_PROBE = (_, _, _) -> true;
+
+    boolean takes(int probe, double bound, double floor);
+
+    default void observe(int probe, double before, double after, double floor) {}
+  }
+
   /** Gives new bounds to some items from the rung below, which are in slot order. */
   private interface Step {
     List<Ranking> run(long[] items, double floor);
@@ -73,6 +82,7 @@ public final class Climber {
 
   private final Index index;
   private final int k;
+  private final Plan plan;
   private final Scheduler scheduler;
   private final ProbeBounds probes;
   private final int nodeCells;
@@ -85,19 +95,20 @@ public final class Climber {
   /** The least bound that left the top in the last climb, or else its floor. */
   private double level;
 
-  public Climber(Index index, int k, Scheduler scheduler) {
+  public Climber(Index index, int k, Plan plan, Scheduler scheduler) {
+    this.plan = plan;
     this.index = index;
     this.k = k;
     this.scheduler = scheduler;
     probes = new ProbeBounds(index, k, scheduler);
     int times = breadth(k);
-    nodeCells = 32 * times;
+    nodeCells = probeCells(1, k);
     reach = new Rung("cell reach", 0, (_, _) -> List.of());
     moments = new Rung("cell moments", 512.0 / WIDTH, byCell(CellBounds::byMoments));
     Rung inner = new Rung("inner rows", 128, byPool(256 * times, 0));
     Rung own = new Rung("own cell", 48, byPool(1536 * times, LENDERS));
-    near = new Rung("near cells", 12, byProbe(4 * times));
-    top = new Rung("own node", 3, byProbe(nodeCells));
+    near = new Rung("near cells", 12, byProbe(0));
+    top = new Rung("own node", 3, byProbe(1));
     rungs = List.of(reach, moments, inner, own, near, top);
     long start = scheduler.nanos();
     CellBounds bounds = new CellBounds(index, k);
@@ -105,6 +116,11 @@ public final class Climber {
       bounds.byReach(cell, reach.waiting);
     }
     reach.nanos = scheduler.nanos() - start;
+  }
+
+  /** The cells that one of the two probes looks at. */
+  public static int probeCells(int probe, int k) {
+    return (probe == 0 ? 4 : 32) * breadth(k);
   }
 
   /** A larger k needs this many times the rows to choose its neighbors from. */
@@ -122,22 +138,28 @@ public final class Climber {
       double bar = Math.max(floor, top.waiting.boundAt(beam));
       for (int r = 1; r < rungs.size(); r++) {
         long most = (long) Math.ceil(width * beam * rungs.get(r).share);
-        lift(rungs.get(r - 1), rungs.get(r), cutoff, bar, most);
+        // Nor does anything under what the next rung up already holds for its own next step.
+        Rung rung = rungs.get(r);
+        long held = rung == top ? 0 : (long) Math.ceil(beam * rungs.get(r + 1).share);
+        lift(
+            rungs.get(r - 1),
+            rung,
+            cutoff,
+            floor,
+            rung == top ? bar : Math.max(bar, rung.waiting.roughly(held)),
+            most);
       }
     }
     rungs.forEach(rung -> rung.settle(rung.waiting, cutoff));
     long[] best = top.waiting.take(floor, beam);
     level = Arrays.stream(best).mapToDouble(Ranked::bound).min().orElse(floor);
-    for (long item : best) {
-      probes.fileByValues(Ranked.number(item));
-    }
     return best;
   }
 
-  /** Moves about this many of the best items at or over the floor to the next rung. */
-  private void lift(Rung below, Rung rung, double cutoff, double floor, long most) {
+  /** Moves about this many of the best items at or over the bar to the next rung. */
+  private void lift(Rung below, Rung rung, double cutoff, double floor, double bar, long most) {
     long start = scheduler.nanos();
-    long[] items = below.waiting.take(floor, most);
+    long[] items = below.waiting.take(bar, most);
     Ranked.sortByNumber(items);
     if (below == moments) {
       // Every higher rung costs more than looking a record up.
@@ -188,8 +210,26 @@ public final class Climber {
     return rungs.stream().map(Rung::tally).toList();
   }
 
-  private Step byProbe(int cells) {
-    return (items, floor) -> List.of(probes.probe(items, cells, floor, cells == nodeCells));
+  private Step byProbe(int probe) {
+    return (items, floor) -> {
+      Ranking result = new Ranking();
+      long[] chosen = new long[items.length];
+      int count = 0;
+      for (long item : items) {
+        if (plan.takes(probe, Ranked.bound(item), floor)) {
+          chosen[count++] = item;
+        } else {
+          result.add(Ranked.bound(item), Ranked.number(item));
+        }
+      }
+      double[] bounds =
+          probes.probe(Arrays.copyOf(chosen, count), probeCells(probe, k), floor, probe == 1);
+      for (int i = 0; i < count; i++) {
+        plan.observe(probe, Ranked.bound(chosen[i]), bounds[i], floor);
+        result.add(Math.min(Ranked.bound(chosen[i]), bounds[i]), Ranked.number(chosen[i]));
+      }
+      return List.of(result);
+    };
   }
 
   private Step byPool(int rows, int lenders) {

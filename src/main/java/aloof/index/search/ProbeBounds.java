@@ -30,12 +30,12 @@ final class ProbeBounds {
   }
 
   /**
-   * Gives new bounds to some {@link Ranked} items that number slots.
+   * Bounds for some {@link Ranked} items that number slots.
    *
    * @param last whether a near miss of the floor is worth reading its neighbors, which costs a
-   *     tenth of what the gateway would do next
+   *     tenth of what its region would do next
    */
-  Ranking probe(long[] items, int cells, double floor, boolean last) {
+  double[] probe(long[] items, int cells, double floor, boolean last) {
     List<Integer> refs =
         Arrays.stream(items).mapToObj(item -> index.ref(Ranked.number(item))).toList();
     refs.forEach(index.pieces::expect);
@@ -57,26 +57,13 @@ final class ProbeBounds {
                   .add(new NeighborCache.Ref(refs.get(q)), near, k + 1, cells, live)
                   .score(k);
         });
-    Ranking into = new Ranking();
-    for (int q = 0; q < items.length; q++) {
-      into.add(Math.min(Ranked.bound(items[q]), bounds[q]), Ranked.number(items[q]));
-    }
-    return into;
+    return bounds;
   }
 
   /** Null unless an earlier run probed the slot's record. */
   @Nullable Recalled recall(int slot) {
     NeighborCache.Entry known = inherited ? entry(slot) : null;
     return known == null ? null : new Recalled(known.witnesses().score(k), known.cells());
-  }
-
-  /** Files a record's neighbors under its values too, which is how the gateway will ask. */
-  void fileByValues(int slot) {
-    NeighborCache.Entry known = entry(slot);
-    NeighborCache.Key key = new NeighborCache.Point(index.point(index.ref(slot)));
-    if (known != null && index.memory.recall(key, k + 1, known.cells(), live) == null) {
-      var _ = index.memory.add(key, known.witnesses(), k + 1, known.cells(), live);
-    }
   }
 
   private NeighborCache.@Nullable Entry entry(int slot) {

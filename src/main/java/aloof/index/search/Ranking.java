@@ -70,6 +70,20 @@ public final class Ranking {
     return bound(sorted[size - place]);
   }
 
+  /** About the bound in this place from the top, or -1 if there are too few. */
+  double roughly(long place) {
+    return size <= place ? -1 : bound(quantile(0, place));
+  }
+
+  /** A sample's quantile will do, since the order of work is only a matter of speed. */
+  private long quantile(int first, long place) {
+    int step = (int) Math.max(1, place / 64);
+    long[] sample =
+        IntStream.range(0, (size - first) / step).mapToLong(i -> items[first + i * step]).toArray();
+    Arrays.sort(sample);
+    return sample[(int) Math.max(0, sample.length - Math.max(1, place / step))];
+  }
+
   /**
    * Removes and returns the highest items at or over the floor: all, or roughly {@code most} of
    * them.
@@ -77,15 +91,7 @@ public final class Ranking {
   public long[] take(double floor, long most) {
     int start = moveToEnd(0, item -> bound(item) >= floor);
     if (size - start > most) {
-      // A sample's quantile will do, since the order of work is only a matter of speed.
-      int step = (int) Math.max(1, most / 64);
-      int first = start;
-      long[] sample =
-          IntStream.range(0, (size - start) / step)
-              .mapToLong(i -> items[first + i * step])
-              .toArray();
-      Arrays.sort(sample);
-      long least = sample[(int) Math.max(0, sample.length - Math.max(1, most / step))];
+      long least = quantile(start, most);
       start = moveToEnd(start, item -> item >= least);
     }
     long[] taken = Arrays.copyOfRange(items, start, size);

@@ -103,7 +103,7 @@ final class WarmUp {
 
   /** Returns the most isolated records. */
   private List<Search.Query> climb(Index index) {
-    Climber climber = new Climber(index, K, scheduler);
+    Climber climber = new Climber(index, K, Climber.Plan.EVERY_PROBE, scheduler);
     List<Search.Query> queries = new ArrayList<>();
     double cutoff = 0;
     for (int step = 0; step < CLIMBS; step++) {

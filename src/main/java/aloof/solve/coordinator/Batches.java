@@ -1,80 +1,49 @@
 package aloof.solve.coordinator;
 
-import aloof.model.Entry;
 import aloof.proto.Question;
 import aloof.proto.SurveyReply;
+import aloof.solve.protocol.Offer;
 import java.util.Arrays;
-import java.util.Collection;
-import java.util.Comparator;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /**
  * Decides how many records each bank offers and discloses in a round. Larger batches save rounds,
  * but a record whose bound ends up behind the final cut-off has left its bank for nothing.
  */
 final class Batches {
-
   /** Lower bounds yield fewer high scores, so the last batch's yield is an overestimate. */
   private static final double YIELD = 0.7;
 
+  /** A kind of offer that makes up less than one in this many gets no special treatment. */
+  private static final int FEW = 8;
+
   private final Question question;
+  private final Standings standings;
   private final int[] least;
   private double[] lastVerdicts = {};
+  private boolean unordered;
 
-  private Hints precedent;
+  private boolean groupsFirst;
 
-  Batches(Question question, int banks, Hints precedent) {
-    this.precedent = precedent;
+  Batches(Question question, int banks, Standings standings) {
     this.question = question;
+    this.standings = standings;
     least = new int[banks];
   }
 
   /**
    * The most that the next batch may hold. Past 1.25 top it grows only with the records already
-   * scored, so that an outage can't become a mass disclosure.
+   * scored, so that an outage can't become a mass disclosure. Groups' nominees all have to leave,
+   * so their batches grow as fast as that allows.
    */
-  int size(Collection<Entry> best, int scored, int limit) {
+  int size(int scored, int limit) {
     int top = question.getTop();
-    int listed = best.size();
-    int full = top + top / 4;
+    int listed = standings.best().size();
     int size =
         question.getMethod() == Question.Method.CLASSIC
             ? (question.getBatch() > 0 ? question.getBatch() : Math.clamp(top, 100, 1000))
-            : Math.max(top - listed, 4 + Math.clamp(top, scored / 5, scored / 2));
-    if (expects(best)) {
-      size = Math.max(size, full);
-    }
-    return Math.min(limit, listed < top ? Math.min(size, full - listed) : size);
-  }
-
-  /** Whether the cut-off is likely to rise to the last run's, and hasn't yet. */
-  private boolean expects(Collection<Entry> best) {
-    return precedent.cutoff() > 0
-        && best.stream().filter(entry -> entry.score() >= precedent.cutoff()).count()
-            < question.getTop();
-  }
-
-  /** Banks may leave bounds under this for later. */
-  double floor() {
-    return precedent.floor();
-  }
-
-  /**
-   * Leaves an offer's bounds under the floor for later. An older gateway offers them, and would
-   * have to fill the list alone while the other banks hold theirs back.
-   */
-  SurveyReply atFloor(SurveyReply offer) {
-    List<Double> kept =
-        offer.getBoundsList().stream().takeWhile(bound -> bound >= floor()).toList();
-    return kept.size() == offer.getBoundsCount()
-        ? offer
-        : offer.toBuilder().clearBounds().addAllBounds(kept).setMore(true).build();
-  }
-
-  /** For when the banks have nothing more to offer at the floor. */
-  void expectNothing() {
-    precedent = Hints.NONE;
+            : Math.max(top - listed, 4 + Math.clamp(top, scored / (unordered ? 2 : 5), scored / 2));
+    return Math.min(limit, listed < top ? Math.min(size, top + top / 4 - listed) : size);
   }
 
   /**
@@ -85,42 +54,72 @@ final class Batches {
     return Math.min(size, Math.max(least[bank], 2 * size / least.length + 4));
   }
 
-  void scored(List<Double> verdicts) {
-    lastVerdicts = verdicts.stream().mapToDouble(verdict -> verdict).sorted().toArray();
+  void scored(List<Pending> batch) {
+    if (!unordered) {
+      lastVerdicts = batch.stream().mapToDouble(pending -> pending.bound).sorted().toArray();
+    }
+    List<Pending> groups = batch.stream().filter(pending -> pending.group).toList();
+    long ordinary =
+        groups.stream().filter(pending -> pending.bound < pending.homeBound / 2).count();
+    groupsFirst |= 2 * ordinary > groups.size() && FEW * ordinary > batch.size();
+  }
+
+  /** Whether the last batch, taken in the order of the bounds, hardly changed the list. */
+  boolean steady() {
+    return standings.full()
+        && !unordered
+        && 2 * lastVerdicts.length >= question.getTop()
+        && FEW * above(lastVerdicts, standings.score()) < question.getTop();
+  }
+
+  /** See {@code Survey.groups_first}. */
+  boolean groupsFirst() {
+    return groupsFirst;
+  }
+
+  /**
+   * A candidate under this needs no exact score now. While groups fill the batches, the cut-off is
+   * far from final, and most that would enter the list would only be pushed off it again.
+   */
+  double worthScoring(List<SurveyReply> surveys) {
+    return unordered && standings.full()
+        ? surveys.stream()
+            .mapToDouble(SurveyReply::getFloor)
+            .filter(floor -> floor > 0)
+            .min()
+            .orElse(0)
+        : 0;
   }
 
   /**
    * How many of each bank's offers are among the best of all. Ties are dealt in turn. Nothing new
    * is dealt while any bank's earlier disclosures lack a verdict, so failovers add no batch.
    */
-  int[] deal(List<SurveyReply> surveys, int size, Collection<Entry> best) {
-    double[] scores = best.stream().mapToDouble(Entry::score).sorted().toArray();
-    boolean thrifty =
-        question.getMethod() == Question.Method.LADDER && scores.length == question.getTop();
+  int[] deal(List<SurveyReply> surveys, int size) {
+    double[] scores =
+        standings.best().reversed().stream().mapToDouble(Standings.Scored::score).toArray();
+    boolean thrifty = question.getMethod() == Question.Method.LADDER;
     int[] counts = new int[least.length];
     boolean again = surveys.stream().anyMatch(SurveyReply::getAgain);
+    // Until many groups' verdicts are in, nobody knows what their members' bounds are worth.
+    unordered =
+        FEW
+                * surveys.stream()
+                    .flatMap(survey -> survey.getBoundsList().stream())
+                    .filter(Offer::isUnordered)
+                    .count()
+            > size;
     boolean cutShort = false;
-    boolean expecting = expects(best);
     for (int dealt = 0; dealt < size; dealt++) {
-      int bank =
-          IntStream.range(0, counts.length)
-              .filter(b -> surveys.get(b).getAgain() == again)
-              .filter(b -> counts[b] < surveys.get(b).getBoundsCount())
-              .boxed()
-              .min(
-                  Comparator.<Integer>comparingDouble(b -> -surveys.get(b).getBounds(counts[b]))
-                      .thenComparingInt(b -> counts[b]))
-              .orElse(-1);
-      if (bank < 0) {
-        break;
-      }
-      double bound = surveys.get(bank).getBounds(counts[bank]);
-      if (dealt == 0) {
-        expecting &= bound >= precedent.cutoff();
-      }
-      if (expecting
-          ? bound < precedent.cutoff()
-          : thrifty && dealt > size / 8 && (cutShort || overtaken(bound, dealt, scores))) {
+      int bank = next(surveys, counts, again);
+      double bound = bank < 0 ? 0 : surveys.get(bank).getBounds(counts[bank]);
+      if (bank < 0
+          || !standings.isOpen(bound)
+          || (unordered && !again
+              ? bound < Double.POSITIVE_INFINITY && !Offer.isUnordered(bound)
+              : thrifty
+                  && dealt > size / FEW
+                  && ((cutShort && standings.full()) || overtaken(bound, dealt, scores)))) {
         break;
       }
       counts[bank]++;
@@ -129,16 +128,43 @@ final class Batches {
           counts[bank] == wanted(bank, size) && surveys.get(bank).getMore() && dealt > size / 2;
     }
     for (int b = 0; b < counts.length; b++) {
-      least[b] = (counts[b] == surveys.get(b).getBoundsCount() ? 3 : 2) * counts[b];
+      least[b] = unordered ? 0 : (counts[b] == surveys.get(b).getBoundsCount() ? 3 : 2) * counts[b];
     }
     return counts;
   }
 
+  /** The bank with the best offer left, or -1. */
+  private static int next(List<SurveyReply> surveys, int[] counts, boolean again) {
+    int best = -1;
+    double highest = -1;
+    for (int b = 0; b < counts.length; b++) {
+      SurveyReply survey = surveys.get(b);
+      double bound =
+          survey.getAgain() == again && counts[b] < survey.getBoundsCount()
+              ? survey.getBounds(counts[b])
+              : -1;
+      if (bound > highest || (bound == highest && best >= 0 && counts[b] < counts[best])) {
+        best = b;
+        highest = bound;
+      }
+    }
+    return best;
+  }
+
+  /**
+   * Whether the banks should disclose in turn, so that each can hold back the groups that another
+   * has sent.
+   */
+  static boolean inTurn(List<SurveyReply> surveys) {
+    return FEW * surveys.stream().mapToLong(SurveyReply::getAccompanied).sum()
+        > surveys.stream().mapToLong(SurveyReply::getBoundsCount).sum();
+  }
+
   /** Whether the records dealt so far will likely lift the cut-off past this bound. */
   private boolean overtaken(double bound, int dealt, double[] scores) {
-    return above(scores, bound)
-            + YIELD * dealt * above(lastVerdicts, bound) / Math.max(1, lastVerdicts.length)
-        >= question.getTop();
+    double share =
+        lastVerdicts.length == 0 ? 1 : YIELD * above(lastVerdicts, bound) / lastVerdicts.length;
+    return above(scores, bound) + share * dealt >= question.getTop();
   }
 
   private static int above(double[] rising, double bound) {

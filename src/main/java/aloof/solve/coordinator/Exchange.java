@@ -6,16 +6,16 @@ import aloof.proto.BankReply;
 import aloof.proto.BankRequest;
 import aloof.proto.News;
 import aloof.proto.Question;
-import aloof.solve.protocol.Candidate;
+import aloof.solve.protocol.CandidateLog;
 import aloof.solve.protocol.Codec;
 import aloof.task.Scheduler;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,27 +24,26 @@ import org.jspecify.annotations.Nullable;
  * bank.
  */
 final class Exchange {
-  /** The keeper said to stop. */
+  /** The keeper said to stop, or a bank can't go on. */
   static final class Stop extends RuntimeException {
-    final List<String> awaited;
+    final Outcome outcome;
 
-    Stop(List<String> awaited) {
+    Stop(Outcome outcome) {
       super("stopped", null, false, false);
-      this.awaited = awaited;
+      this.outcome = outcome;
     }
   }
 
   private static final Duration POLL = Duration.ofMillis(200);
 
-  final List<Candidate> candidates = new ArrayList<>();
-  final List<Double> verdicts = new ArrayList<>();
+  final CandidateLog log;
 
   private final Question question;
   private final Banks banks;
   private final RunKeeper keeper;
   private final Scheduler scheduler;
   private final Consumer<List<String>> onWait;
-  private final long attempt;
+
   private final List<Line> lines;
   private long serial;
   private volatile CompletableFuture<Boolean> news = new CompletableFuture<>();
@@ -60,8 +59,8 @@ final class Exchange {
     this.keeper = keeper;
     this.scheduler = scheduler;
     this.onWait = onWait;
-    attempt = scheduler.randomLong();
-    lines = banks.names().stream().map(Line::new).toList();
+    log = new CandidateLog(scheduler.randomLong());
+    lines = IntStream.range(0, banks.names().size()).mapToObj(Line::new).toList();
   }
 
   /**
@@ -69,7 +68,7 @@ final class Exchange {
    */
   int batchLimit() {
     return Codec.batchLimit(
-        candidates.isEmpty() ? Limits.MAX_FEATURES : candidates.getFirst().point().length,
+        log.end().candidates() == 0 ? Limits.MAX_FEATURES : log.get(0).point().length,
         question.getNeighbors());
   }
 
@@ -92,23 +91,24 @@ final class Exchange {
       }
       onWait.accept(awaited);
       if (keeper.stopped()) {
-        throw new Stop(awaited);
+        throw new Stop(new Outcome.Stopped(awaited));
       }
       scheduler.await(wake, POLL);
     }
   }
 
   private final class Line {
+    final int number;
     final String bank;
     @Nullable BankReply answer;
     private BankRequest step = BankRequest.getDefaultInstance();
     private @Nullable CompletableFuture<BankReply> call;
     private long notBefore;
-    private int hasCandidates;
-    private int hasVerdicts;
+    private CandidateLog.Cursor has = CandidateLog.Cursor.START;
 
-    Line(String bank) {
-      this.bank = bank;
+    Line(int number) {
+      this.number = number;
+      bank = banks.names().get(number);
     }
 
     void begin(BankRequest.Builder next) {
@@ -139,29 +139,23 @@ final class Exchange {
 
     private void receive(BankReply reply) {
       if (!reply.getBank().equals(bank)
-          || reply.getAttempt() != attempt
+          || reply.getAttempt() != log.attempt()
           || reply.getSerial() != serial) {
         throw new Unavailable("The reply is to another request.");
       }
-      hasCandidates = reply.getCandidates();
-      hasVerdicts = reply.getVerdicts();
+      if (!reply.getHopeless().isEmpty()) {
+        throw new Stop(new Outcome.OutOfReach(reply.getHopeless()));
+      }
+      has = new CandidateLog.Cursor(reply.getCandidates(), reply.getVerdicts());
       answer = reply.getStepCase() == BankReply.StepCase.STEP_NOT_SET ? null : reply;
     }
 
     /** A bank that has lost a long log gets it in parts before its step. */
     private void send() {
-      int end = Math.min(candidates.size(), hasCandidates + batchLimit());
-      var request = end == candidates.size() ? step.toBuilder() : BankRequest.newBuilder();
-      request
-          .setQuestion(question)
-          .setSerial(serial)
-          .setNews(
-              News.newBuilder()
-                  .setAttempt(attempt)
-                  .setFirstCandidate(hasCandidates)
-                  .setCandidates(Candidate.toMessage(candidates.subList(hasCandidates, end)))
-                  .setFirstVerdict(hasVerdicts)
-                  .addAllVerdicts(verdicts.subList(hasVerdicts, Math.min(end, verdicts.size()))));
+      News part = log.since(has, number, batchLimit());
+      var request =
+          CandidateLog.reaches(part, log.end()) ? step.toBuilder() : BankRequest.newBuilder();
+      request.setQuestion(question).setSerial(serial).setNews(part);
       CompletableFuture<BankReply> reply = banks.call(bank, request.build());
       call = reply;
       var _ = reply.whenComplete((_, _) -> news.complete(true));

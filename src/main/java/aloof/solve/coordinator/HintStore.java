@@ -24,13 +24,12 @@ public final class HintStore {
   }
 
   synchronized Hints recall(Question question) {
+    if (question.getMethod() == Question.Method.AUDIT) {
+      return Hints.ofAudit(question);
+    }
     return question.getCold()
         ? Hints.NONE
         : precedents.getOrDefault(new Kind(question), Hints.NONE);
-  }
-
-  synchronized void forget(Question question) {
-    precedents.remove(new Kind(question));
   }
 
   synchronized void keep(Question question, Hints precedent) {

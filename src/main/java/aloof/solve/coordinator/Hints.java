@@ -1,26 +1,42 @@
 package aloof.solve.coordinator;
 
 import aloof.model.Entry;
+import aloof.proto.EntryMessage;
+import aloof.proto.Question;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Ordering;
 import java.util.List;
 import java.util.Map;
 
 /**
  * What the last run of a question suggests for the next. These are guesses, and only order the
- * work: a wrong one costs time and some disclosures.
+ * work: a wrong one costs time.
  *
- * @param cutoff the list's last score
- * @param floor a little lower, and likely under the next cut-off
+ * @param floor a little under the list's last score, and likely under the next cut-off
  * @param squares by a candidate's salt, a squared radius that likely holds its k neighbors
  */
-record Hints(double cutoff, double floor, Map<Long, Double> squares) {
-  static final Hints NONE = new Hints(0, 0, Map.of());
+record Hints(double floor, Map<Long, Double> squares) {
+  static final Hints NONE = new Hints(0, Map.of());
 
   /** When 2% of a list of 1,000 change, its cut-off moves by about six places. This allows 20. */
   private static final int ENTRIES_A_PLACE = 50;
 
+  /**
+   * An audit expects the list that it checks. Without this floor, its random sample would fill the
+   * first batch before there is a cut-off.
+   */
+  static Hints ofAudit(Question question) {
+    List<Double> scores =
+        Ordering.<Double>natural()
+            .greatestOf(
+                Lists.transform(question.getAudit().getSuspectsList(), EntryMessage::getScore),
+                question.getTop());
+    return new Hints(scores.size() < question.getTop() ? 0 : scores.getLast(), Map.of());
+  }
+
   static Hints of(List<Entry> list, Map<Long, Double> squares) {
     double cutoff = list.getLast().score();
     double higher = list.get(list.size() - 1 - list.size() / ENTRIES_A_PLACE).score();
-    return new Hints(cutoff, Math.max(0, cutoff - (higher - cutoff)), squares);
+    return new Hints(Math.max(0, cutoff - (higher - cutoff)), squares);
   }
 }

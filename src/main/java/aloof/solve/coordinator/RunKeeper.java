@@ -1,16 +1,14 @@
 package aloof.solve.coordinator;
 
-import aloof.model.Entry;
 import aloof.proto.Progress;
-import java.util.List;
 
 /** What a {@link RunSolver} needs from the coordinator that hosts it. */
 public interface RunKeeper {
-  /** The best {@code top} of all entries saved for this run, in list order. */
-  List<Entry> saved();
-
-  /** Durably adds one round's exact scores. Blocks, and throws if this coordinator was deposed. */
-  void save(int round, List<Entry> scored);
+  /**
+   * Has the counts and the progress so far saved, for a successor. It returns once the snapshot can
+   * no longer change, and only then may banks hear verdicts.
+   */
+  void save(int round);
 
   /** The last round saved, or 0. */
   int round();

@@ -1,6 +1,7 @@
 package aloof.solve.coordinator;
 
 import aloof.model.Entry;
+import aloof.model.RecordId;
 import aloof.model.Refusal;
 import aloof.proto.BankReply;
 import aloof.proto.BankRequest;
@@ -8,155 +9,138 @@ import aloof.proto.Certify;
 import aloof.proto.CertifyReply;
 import aloof.proto.Disclose;
 import aloof.proto.DiscloseReply;
-import aloof.proto.PhaseTime;
+import aloof.proto.Identify;
 import aloof.proto.Progress;
 import aloof.proto.Question;
 import aloof.proto.RungCount;
 import aloof.proto.Survey;
 import aloof.proto.SurveyReply;
-import aloof.solve.gateway.Depths;
-import aloof.solve.protocol.Candidate;
-import aloof.solve.protocol.Cutoff;
+import aloof.solve.plan.Planner;
+import aloof.solve.protocol.CandidateLog;
+import aloof.solve.protocol.Codec;
 import aloof.solve.protocol.Tallies;
 import aloof.task.Scheduler;
 import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.TreeSet;
-import java.util.function.Supplier;
-import java.util.stream.Stream;
 
 /**
  * The coordinator's side of a run: the rounds of the distributed solving set (Angiulli, Basta, Lodi
  * and Sartori, IEEE TKDE 25(7), 2013). Unlike the paper, banks report bounds before they disclose,
  * a record is not its own neighbor, and the run ends only when every bank has certified the list.
+ * It stores nothing: a successor gets the same candidates from the banks' disclosure logs.
  */
 public final class RunSolver {
+  private record Token(int bank, ByteString token) {}
+
   private final Question question;
   private final List<String> names;
   private final RunKeeper keeper;
   private final HintStore hintStore;
-  private final Hints precedent;
-  private final Scheduler scheduler;
+  private final Hints hints;
   private final Exchange exchange;
   private final Scorer scorer;
+  private final Standings standings;
   private final Batches batches;
-  private final TreeSet<Entry> best = new TreeSet<>();
-
-  /** Includes the saved entries, so that a new leader's batches don't start small again. */
-  private final Set<Candidate.Key> judged = new HashSet<>();
-
-  private final Cutoff cutoff = new Cutoff();
+  private final Phases phases;
+  private final CandidateLadder ladder;
   private final Progress.Builder progress = Progress.newBuilder();
-  private final Map<String, Long> phaseNanos = new LinkedHashMap<>();
+  private final Map<Token, Integer> places = new HashMap<>();
+  private final BitSet senders = new BitSet();
   private int surveys;
-  private long scoredExactly;
+
+  /**
+   * Includes what the banks heard from earlier leaders, so that batches don't start small again.
+   */
+  private int judged;
+
+  /** Banks may leave bounds under this for later. */
+  private double floor;
 
   /** For the next {@link Hints}. */
   private final Map<Long, Double> squares = new HashMap<>();
 
   public RunSolver(
-      Question question, Banks banks, RunKeeper keeper, HintStore hintStore, Scheduler scheduler) {
-    this.hintStore = hintStore;
-    precedent = hintStore.recall(question);
-
+      Question question,
+      Banks banks,
+      RunKeeper keeper,
+      HintStore hintStore,
+      Planner planner,
+      Scheduler scheduler) {
     this.question = question;
     this.keeper = keeper;
-    this.scheduler = scheduler;
+    this.hintStore = hintStore;
+    hints = hintStore.recall(question);
+    floor = hints.floor();
     names = banks.names();
     exchange = new Exchange(question, banks, keeper, scheduler, this::report);
     scorer = new Scorer(exchange, names.size(), question.getNeighbors());
-    batches = new Batches(question, names.size(), precedent);
+    standings = new Standings(question.getTop(), names, this::identify);
+    batches = new Batches(question, names.size(), standings);
+    phases = new Phases(scheduler);
+    ladder = new CandidateLadder(scorer, standings, planner, phases);
   }
 
   /** Blocks until the run ends. Throws a refusal if there are too few records. */
   public Outcome solve() {
     progress.setRound(keeper.round());
-    admit(keeper.saved());
-    best.forEach(entry -> judged.add(new Candidate.Key(entry.bank(), entry.id())));
     try {
       Optional<Outcome> outcome = Optional.empty();
       while (outcome.isEmpty()) {
         outcome = keeper.stopped() ? Optional.of(new Outcome.Stopped(names)) : round();
       }
-      if (outcome.get() instanceof Outcome.OutOfReach) {
-        hintStore.forget(question);
-      }
       report(List.of());
       return outcome.get();
     } catch (Exchange.Stop stop) {
-      return new Outcome.Stopped(stop.awaited);
+      return stop.outcome;
     }
   }
 
   private Optional<Outcome> round() {
-    int size = batches.size(best, judged.size(), exchange.batchLimit());
+    int size = batches.size(judged, exchange.batchLimit());
     List<SurveyReply> offers =
-        timed(surveys == 0 ? "index and first bounds" : "bounds at home", () -> survey(size));
-    Optional<Outcome> hopeless = hopeless(offers.stream().map(SurveyReply::getHopeless));
-    if (hopeless.isPresent()) {
-      return hopeless;
-    }
+        phases.timed(
+            surveys == 0 ? "index and first bounds" : "bounds at home", () -> survey(size));
     if (offers.stream().allMatch(offer -> offer.getBoundsCount() == 0)) {
-      batches.expectNothing();
+      floor = 0;
       return offers.stream().anyMatch(SurveyReply::getMore)
           ? Optional.empty()
-          : timed("certificates", this::certify);
+          : phases.timed("certificates", this::certify);
     }
-    int[] counts = batches.deal(offers, size, best);
-    List<DiscloseReply> sent =
-        timed(
-            "disclosure",
-            () ->
-                Lists.transform(
-                    exchange.ask(
-                        b ->
-                            counts[b] == 0
-                                ? BankRequest.newBuilder()
-                                : BankRequest.newBuilder()
-                                    .setDisclose(
-                                        Disclose.newBuilder()
-                                            .setRound(surveys)
-                                            .setCount(counts[b]))),
-                    BankReply::getDisclose));
-    hopeless = hopeless(sent.stream().map(DiscloseReply::getHopeless));
-    if (hopeless.isEmpty()) {
-      score(log(sent));
+    int[] counts = batches.deal(offers, size);
+    if (Arrays.stream(counts).sum() == 0) {
+      standings.breakTies();
+    } else {
+      score(phases.timed("disclosure", () -> disclose(counts, Batches.inTurn(offers))), offers);
     }
-    return hopeless;
-  }
-
-  private static Optional<Outcome> hopeless(Stream<String> reasons) {
-    return reasons.filter(reason -> !reason.isEmpty()).findFirst().map(Outcome.OutOfReach::new);
+    return Optional.empty();
   }
 
   private List<SurveyReply> survey(int size) {
     surveys++;
     List<SurveyReply> offers =
-        exchange
-            .ask(
+        Lists.transform(
+            exchange.ask(
                 b ->
                     BankRequest.newBuilder()
                         .setSurvey(
                             Survey.newBuilder()
                                 .setRound(surveys)
-                                .setCutoff(cutoff.toMessage())
+                                .setCutoff(standings.cutoff())
                                 .setWanted(batches.wanted(b, size))
-                                .setFloor(batches.floor())
-                                .addAllListed(
-                                    best.stream()
-                                        .filter(entry -> entry.bank().equals(names.get(b)))
-                                        .map(Entry::toMessage)
-                                        .toList())))
-            .stream()
-            .map(reply -> batches.atFloor(reply.getSurvey()))
-            .toList();
+                                .setFloor(floor)
+                                .setSteady(batches.steady())
+                                .setGroupsFirst(batches.groupsFirst())
+                                .setSenders(senders.cardinality())
+                                .addAllListed(tokens(standings.best(), b)))),
+            BankReply::getSurvey);
     long records = offers.stream().mapToLong(SurveyReply::getRecords).sum();
     if (records <= question.getNeighbors()) {
       throw new Refusal(
@@ -168,110 +152,111 @@ public final class RunSolver {
               + (question.getNeighbors() + 1)
               + ".");
     }
+    judged = offers.stream().mapToInt(SurveyReply::getJudged).reduce(judged, Math::max);
     progress.setRecords(records);
     tally(Lists.transform(offers, SurveyReply::getRungsList));
     return offers;
   }
 
-  private List<Scorer.Pending> log(List<DiscloseReply> sent) {
-    List<Scorer.Pending> batch = new ArrayList<>();
-    for (DiscloseReply reply : sent) {
-      List<Candidate> candidates = Candidate.from(reply.getCandidates());
-      for (int c = 0; c < candidates.size(); c++) {
-        batch.add(
-            new Scorer.Pending(
-                exchange.candidates.size(),
-                candidates.get(c).key(),
-                question.getMethod() == Question.Method.LADDER
-                    ? hintStore.salts.of(candidates.get(c).point())
-                    : 0,
-                reply.getSquares(c),
-                reply.getBounds(c)));
-        exchange.candidates.add(candidates.get(c));
+  private static List<ByteString> tokens(List<Standings.Scored> scored, int bank) {
+    return scored.stream().filter(one -> one.bank() == bank).map(Standings.Scored::token).toList();
+  }
+
+  /**
+   * In turn, each bank hears of the earlier ones' candidates first. The first to go changes each
+   * round.
+   */
+  private List<Pending> disclose(int[] counts, boolean inTurn) {
+    List<Pending> batch = new ArrayList<>();
+    for (int turn = 0; turn < (inTurn ? counts.length : 1); turn++) {
+      int only = (turn + surveys) % counts.length;
+      List<BankReply> replies =
+          exchange.ask(
+              b ->
+                  counts[b] == 0 || (inTurn && b != only)
+                      ? BankRequest.newBuilder()
+                      : BankRequest.newBuilder()
+                          .setDisclose(
+                              Disclose.newBuilder().setRound(surveys).setCount(counts[b])));
+      for (int b = 0; b < counts.length; b++) {
+        log(b, replies.get(b).getDisclose(), batch);
       }
     }
     return batch;
   }
 
-  private void score(List<Scorer.Pending> batch) {
-    if (question.getMethod() == Question.Method.CLASSIC) {
-      timed("exact scores", () -> scorer.scoreLazily(batch));
-    } else if (question.getMethod() == Question.Method.LADDER) {
-      climb(batch);
-    } else {
-      timed("exact scores", () -> scorer.scoreExactly(open(batch)));
+  private void log(int bank, DiscloseReply reply, List<Pending> batch) {
+    List<double[]> points = Codec.points(reply.getPoints(), reply.getTokensCount());
+    List<double[]> neighbors = Codec.lists(reply.getNeighbors(), points.size(), false);
+    for (int c = 0; c < points.size(); c++) {
+      double[] point = points.get(c);
+      long salt = question.getMethod() == Question.Method.LADDER ? hintStore.salts.of(point) : 0;
+      var candidate = new CandidateLog.Candidate(point, salt, bank, reply.getTokens(c));
+      int place =
+          places.computeIfAbsent(
+              new Token(bank, candidate.name()), _ -> exchange.log.add(candidate));
+      Pending pending =
+          new Pending(
+              place,
+              candidate,
+              reply.getGroups(c),
+              names.size(),
+              reply.getSquares(c),
+              reply.getBounds(c));
+      pending.lists[bank] = neighbors.get(c);
+      pending.probed.set(bank, neighbors.get(c).length > 0);
+      pending.guess = hints.squares().getOrDefault(salt, Double.POSITIVE_INFINITY);
+      batch.add(pending);
+      senders.set(bank);
     }
-    List<Entry> entered =
-        batch.stream()
-            .filter(pending -> pending.exact)
-            .map(Scorer.Pending::entry)
-            .filter(entry -> !cutoff.settles(entry) && !best.contains(entry))
-            .toList();
+  }
+
+  private void score(List<Pending> batch, List<SurveyReply> offers) {
+    switch (question.getMethod()) {
+      case CLASSIC -> phases.timed("exact scores", () -> scorer.scoreLazily(batch));
+      case LADDER -> ladder.climb(batch, offers, batches.worthScoring(offers));
+      default ->
+          phases.timed(
+              "exact scores",
+              () ->
+                  scorer.scoreExactly(
+                      batch.stream().filter(pending -> standings.isOpen(pending.bound)).toList()));
+    }
+    List<Pending> exact = batch.stream().filter(pending -> pending.exact).toList();
+    standings.admit(Lists.transform(exact, Pending::scored));
+    if (standings.full()) {
+      progress.addCutoffs(standings.score());
+    }
+    exact.stream()
+        .filter(Pending::guessed)
+        .forEach(pending -> squares.put(pending.candidate.salt(), pending.guess));
+    batch.forEach(pending -> exchange.log.judge(pending.place, pending.bound));
+    judged = Math.max(judged, places.size());
+    batches.scored(batch);
     progress.setRound(progress.getRound() + 1);
-    // Banks never offer a judged record again, so its score must be in the ledger before they hear
-    // of it.
-    timed("ledger", () -> keeper.save(progress.getRound(), entered));
-    admit(entered);
-    List<Double> verdicts = batch.stream().map(pending -> pending.bound).toList();
-    exchange.verdicts.addAll(verdicts);
-    batch.forEach(pending -> judged.add(pending.key));
-    batches.scored(verdicts);
+    report(List.of());
+    keeper.save(progress.getRound());
   }
 
-  /** A candidate with a likely radius needs no probe to find one, unless that guess fails. */
-  private void climb(List<Scorer.Pending> batch) {
-    batch.forEach(
-        pending ->
-            pending.guess =
-                precedent.squares().getOrDefault(pending.salt, Double.POSITIVE_INFINITY));
-    for (List<Scorer.Pending> left = batch; !left.isEmpty(); left = open(left)) {
-      List<Scorer.Pending> all = left;
-      timed("probes", () -> probe(all));
-      timed("exact scores", () -> scorer.scoreExactly(open(all)));
-    }
-    for (Scorer.Pending pending : batch) {
-      scoredExactly += pending.exact ? 1 : 0;
-      if (pending.exact && pending.guessed()) {
-        squares.put(pending.salt, pending.guess);
-      }
-    }
-  }
-
-  /** Once exact scores mostly miss the list, deeper probes settle the near misses for less. */
-  private void probe(List<Scorer.Pending> batch) {
-    for (int depth = 0; depth <= Depths.DEEPEST; depth++) {
-      List<Scorer.Pending> open = open(batch);
-      List<Scorer.Pending> unguessed = open.stream().filter(pending -> !pending.guessed()).toList();
-      // Searching for so few costs less than waiting for all banks once more.
-      if (unguessed.size() <= question.getTop() / 20
-          || (depth == 1
-              && (cutoff.score() == 0 || scoredExactly + open.size() <= 2L * question.getTop()))) {
-        return;
-      }
-      scorer.probe(unguessed, depth);
-    }
-  }
-
-  private List<Scorer.Pending> open(List<Scorer.Pending> batch) {
-    return batch.stream()
-        .filter(pending -> !pending.exact && !cutoff.settles(pending.entry()))
-        .toList();
-  }
-
-  private void admit(List<Entry> scored) {
-    best.addAll(scored);
-    while (best.size() > question.getTop()) {
-      best.pollLast();
-    }
-    if (best.size() == question.getTop()) {
-      cutoff.raise(best.last());
-      progress.addCutoffs(cutoff.score());
-    }
+  private List<RecordId> identify(List<Standings.Scored> scored) {
+    List<Iterator<ByteString>> ids =
+        exchange
+            .ask(
+                b ->
+                    tokens(scored, b).isEmpty()
+                        ? BankRequest.newBuilder()
+                        : BankRequest.newBuilder()
+                            .setIdentify(Identify.newBuilder().addAllTokens(tokens(scored, b))))
+            .stream()
+            .map(reply -> reply.getIdentify().getIdsList().iterator())
+            .toList();
+    return scored.stream().map(one -> new RecordId(ids.get(one.bank()).next())).toList();
   }
 
   private Optional<Outcome> certify() {
+    List<Entry> list = standings.list();
     Certify certify =
-        Certify.newBuilder().addAllList(best.stream().map(Entry::toMessage).toList()).build();
+        Certify.newBuilder().addAllList(Lists.transform(list, Entry::toMessage)).build();
     List<CertifyReply> replies =
         Lists.transform(
             exchange.ask(_ -> BankRequest.newBuilder().setCertify(certify)), BankReply::getCertify);
@@ -280,11 +265,10 @@ public final class RunSolver {
     }
     tally(Lists.transform(replies, CertifyReply::getRungsList));
     if (question.getMethod() == Question.Method.LADDER) {
-      hintStore.keep(question, Hints.of(List.copyOf(best), squares));
+      hintStore.keep(question, Hints.of(list, squares));
     }
     return Optional.of(
-        new Outcome.Proposal(
-            List.copyOf(best), replies.stream().map(CertifyReply::getCertificate).toList()));
+        new Outcome.Proposal(list, replies.stream().map(CertifyReply::getCertificate).toList()));
   }
 
   private void tally(List<List<RungCount>> byBank) {
@@ -293,27 +277,13 @@ public final class RunSolver {
     progress.clearRungs().addAllRungs(all.list());
   }
 
-  private void timed(String phase, Runnable work) {
-    timed(
-        phase,
-        () -> {
-          work.run();
-          return true;
-        });
-  }
-
-  private <T> T timed(String phase, Supplier<T> work) {
-    long start = scheduler.nanos();
-    T result = work.get();
-    phaseNanos.merge(phase, scheduler.nanos() - start, Long::sum);
-    return result;
-  }
-
   private void report(List<String> awaited) {
-    progress.clearAwaited().addAllAwaited(awaited).clearPhases();
-    phaseNanos.forEach(
-        (name, nanos) ->
-            progress.addPhases(PhaseTime.newBuilder().setName(name).setSeconds(nanos / 1e9)));
-    keeper.report(progress.build());
+    keeper.report(
+        progress
+            .clearAwaited()
+            .addAllAwaited(awaited)
+            .clearPhases()
+            .addAllPhases(phases.list())
+            .build());
   }
 }

@@ -1,61 +1,19 @@
 package aloof.solve.coordinator;
 
 import aloof.index.search.Revisits;
-import aloof.model.Entry;
 import aloof.model.Score;
 import aloof.model.Squares;
 import aloof.proto.BankReply;
 import aloof.proto.BankRequest;
 import aloof.proto.Measure;
-import aloof.solve.protocol.Candidate;
 import aloof.solve.protocol.Codec;
-import com.google.common.collect.Lists;
+import java.util.Iterator;
 import java.util.List;
-import java.util.function.IntFunction;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 
-/** Turns a batch of disclosed candidates into verdicts, from every bank's distances to them. */
+/** Turns a batch of disclosed candidates into verdicts, from the banks' distances to them. */
 final class Scorer {
-  /** A candidate being scored. */
-  static final class Pending {
-    /** Its place in the coordinator's log. */
-    final int place;
-
-    final Candidate.Key key;
-
-    /** From {@link Salts}, or 0 if nodes are to remember nothing. */
-    final long salt;
-
-    /** It has k neighbors at or under this squared distance. */
-    double square;
-
-    /** An upper bound on its score, and the score itself once exact. */
-    double bound;
-
-    boolean exact;
-
-    /**
-     * A squared radius that likely holds k neighbors, now or, once it is exact, in the next run.
-     */
-    double guess = Double.POSITIVE_INFINITY;
-
-    Pending(int place, Candidate.Key key, long salt, double square, double bound) {
-      this.salt = salt;
-      this.place = place;
-      this.key = key;
-      this.square = square;
-      this.bound = bound;
-    }
-
-    boolean guessed() {
-      return guess < Double.POSITIVE_INFINITY;
-    }
-
-    Entry entry() {
-      return new Entry(key.bank(), key.id(), bound);
-    }
-  }
-
   private static final double LEAST_ROOM = 1.01;
 
   private final Exchange exchange;
@@ -68,14 +26,21 @@ final class Scorer {
     this.k = k;
   }
 
-  /** Tightens bounds and radii from each bank's nearest cells. Most false candidates end here. */
-  void probe(List<Pending> batch, int depth) {
-    List<List<double[]>> answers =
-        measure(_ -> batch, Measure.newBuilder().setLimit(k).setDepth(depth).build());
-    for (int c = 0; c < batch.size(); c++) {
-      double[] list = merge(answers, c);
-      batch.get(c).square = Math.min(batch.get(c).square, Squares.radius(list, k));
-      batch.get(c).bound = Math.min(batch.get(c).bound, Score.of(list, k));
+  /** Which banks to ask about a candidate. */
+  interface Whom {
+    boolean asks(Pending pending, int bank);
+  }
+
+  /** Tightens bounds and radii from some banks' nearest cells. Most false candidates end here. */
+  void probe(List<Pending> batch, int depth, Whom whom, ToDoubleFunction<Pending> square) {
+    measure(batch, whom, square, Measure.newBuilder().setLimit(k).setDepth(depth));
+    for (Pending pending : batch) {
+      double[] list = pending.merged(k);
+      pending.square = Math.min(pending.square, Squares.radius(list, k));
+      pending.bound = Math.min(pending.bound, Score.of(list, k));
+      pending.twinned = pending.group && Squares.radius(list, Math.ceilDiv(k, 4)) == 0;
+      // No score is lower.
+      pending.exact = pending.bound == 0;
     }
   }
 
@@ -84,10 +49,10 @@ final class Scorer {
    * nearest.
    */
   void scoreExactly(List<Pending> batch) {
-    List<List<double[]>> answers = measure(_ -> batch, exhaustive(k));
-    for (int c = 0; c < batch.size(); c++) {
-      Pending pending = batch.get(c);
-      double[] list = merge(answers, c);
+    measure(
+        batch, (_, _) -> true, pending -> Math.min(pending.square, pending.guess), exhaustive(k));
+    for (Pending pending : batch) {
+      double[] list = pending.merged(k);
       if (pending.guess >= pending.square || list.length == k) {
         finish(pending, list);
       }
@@ -105,32 +70,14 @@ final class Scorer {
    */
   void scoreLazily(List<Pending> batch) {
     int share = Math.min(k, Math.ceilDiv(k, banks) + 1);
-    List<List<double[]>> answers = measure(_ -> batch, exhaustive(share));
-    for (int c = 0; c < batch.size(); c++) {
-      batch.get(c).square = Squares.radius(merge(answers, c), k);
-    }
-    List<List<Integer>> again =
-        answers.stream()
-            .map(
-                lists ->
-                    IntStream.range(0, batch.size())
-                        .filter(
-                            c ->
-                                share < k
-                                    && Squares.radius(lists.get(c), share) < batch.get(c).square)
-                        .boxed()
-                        .toList())
-            .toList();
-    List<List<double[]>> fuller =
-        measure(b -> Lists.transform(again.get(b), batch::get), exhaustive(k));
-    for (int b = 0; b < banks; b++) {
-      for (int i = 0; i < again.get(b).size(); i++) {
-        answers.get(b).set(again.get(b).get(i), fuller.get(b).get(i));
-      }
-    }
-    for (int c = 0; c < batch.size(); c++) {
-      finish(batch.get(c), merge(answers, c));
-    }
+    measure(batch, (_, _) -> true, pending -> pending.square, exhaustive(share));
+    batch.forEach(pending -> pending.square = Squares.radius(pending.merged(k), k));
+    measure(
+        batch,
+        (pending, bank) -> share < k && Squares.radius(pending.lists[bank], share) < pending.square,
+        pending -> pending.square,
+        exhaustive(k));
+    batch.forEach(pending -> finish(pending, pending.merged(k)));
   }
 
   private void finish(Pending pending, double[] list) {
@@ -142,41 +89,40 @@ final class Scorer {
     pending.exact = true;
   }
 
-  /** There is one answer for each bank, so no record counts twice. */
-  private double[] merge(List<List<double[]>> answers, int c) {
-    double[] list = Squares.NONE;
-    for (List<double[]> bank : answers) {
-      list = Squares.merge(list, bank.get(c), k);
-    }
-    return list;
+  private static Measure.Builder exhaustive(int limit) {
+    return Measure.newBuilder().setExhaustive(true).setLimit(limit);
   }
 
-  private static Measure exhaustive(int limit) {
-    return Measure.newBuilder().setExhaustive(true).setLimit(limit).build();
-  }
-
-  private List<List<double[]>> measure(IntFunction<List<Pending>> batches, Measure kind) {
+  /** An exhaustive answer replaces its bank's list, and a probe's improves it. */
+  private void measure(
+      List<Pending> batch, Whom whom, ToDoubleFunction<Pending> square, Measure.Builder kind) {
+    List<List<Pending>> asked =
+        IntStream.range(0, banks)
+            .mapToObj(b -> batch.stream().filter(pending -> whom.asks(pending, b)).toList())
+            .toList();
     List<BankReply> replies =
         exchange.ask(
             b -> {
-              var measure = kind.toBuilder();
-              for (Pending pending : batches.apply(b)) {
-                measure
-                    .addCandidates(pending.place)
-                    .addSquares(Math.min(pending.square, pending.guess));
-                if (pending.salt != 0) {
-                  measure.addSalts(pending.salt);
-                }
-              }
-              return measure.getCandidatesCount() == 0
+              var measure =
+                  kind.clone()
+                      .addAllCandidates(
+                          Codec.differences(
+                              asked.get(b).stream().mapToInt(pending -> pending.place).toArray()));
+              asked
+                  .get(b)
+                  .forEach(pending -> measure.addRadii(Codec.upper(square.applyAsDouble(pending))));
+              return asked.get(b).isEmpty()
                   ? BankRequest.newBuilder()
                   : BankRequest.newBuilder().setMeasure(measure);
             });
-    return IntStream.range(0, banks)
-        .mapToObj(
-            b ->
-                Codec.lists(
-                    replies.get(b).getMeasure(), batches.apply(b).size(), kind.getExhaustive()))
-        .toList();
+    for (int b = 0; b < banks; b++) {
+      Iterator<double[]> lists =
+          Codec.lists(replies.get(b).getMeasure(), asked.get(b).size(), kind.getExhaustive())
+              .iterator();
+      for (Pending pending : asked.get(b)) {
+        pending.lists[b] =
+            kind.getExhaustive() ? lists.next() : Squares.least(pending.lists[b], lists.next());
+      }
+    }
   }
 }

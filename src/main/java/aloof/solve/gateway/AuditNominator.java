@@ -7,13 +7,12 @@ import aloof.model.Squares;
 import aloof.proto.AuditPlan;
 import aloof.proto.EntryMessage;
 import aloof.proto.Measure;
-import aloof.proto.ShardFetch;
+import aloof.proto.Survey;
 import aloof.solve.protocol.Bounded;
-import aloof.solve.protocol.Candidate;
 import aloof.solve.protocol.Codec;
+import aloof.solve.protocol.Offer;
 import aloof.solve.protocol.Tallies;
 import com.google.common.collect.Lists;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,12 +21,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * An audit at a gateway. It looks only at the named records and a random sample, scores them inside
- * the bank by a {@link PlainScan}, and offers those whose own-bank score reaches the cut-off.
+ * the bank by a plain scan, and offers those whose own-bank score reaches the cut-off.
  */
 final class AuditNominator implements Nominator {
   private final BankView view;
   private final AuditPlan plan;
-  private @Nullable List<Nominee> scored;
+  private @Nullable List<Offer> scored;
 
   AuditNominator(BankView view, AuditPlan plan) {
     this.view = view;
@@ -35,73 +34,72 @@ final class AuditNominator implements Nominator {
   }
 
   @Override
-  public Nominees nominate(int wanted, double least) {
+  public Nominees nominate(Survey survey) {
     if (scored == null) {
       scored = scoreAtHome();
     }
-    List<Nominee> open =
-        scored.stream()
-            .filter(nominee -> !view.settled(nominee.record().id(), nominee.record().bound()))
+    List<Offer> open =
+        scored.stream().filter(offer -> !view.settled(offer.id(), offer.priority())).toList();
+    List<Offer> best =
+        open.stream()
+            .takeWhile(offer -> offer.priority() >= survey.getFloor())
+            .limit(survey.getWanted())
             .toList();
-    return new Nominees(open.subList(0, Math.min(wanted, open.size())), open.size() > wanted);
+    return new Nominees(best, open.size() > best.size(), 0);
   }
 
-  private List<Nominee> scoreAtHome() {
-    List<EntryMessage> named =
-        plan.getSuspectsList().stream()
-            .filter(entry -> entry.getBank().equals(view.bank()))
-            .toList();
+  private List<Offer> scoreAtHome() {
     Map<RecordId, Bounded> chosen = new LinkedHashMap<>();
-    view.search()
-        .sample(plan.getSample(), plan.getSeed())
+    view.sample(plan.getSample(), plan.getSeed())
         .forEach(record -> chosen.put(record.id(), record));
-    for (List<EntryMessage> part :
-        Lists.partition(named, Codec.batchLimit(view.schema().size(), 0))) {
-      view.search()
-          .fetch(ShardFetch.newBuilder().addAllIds(Lists.transform(part, EntryMessage::getId)))
-          .forEach(record -> chosen.put(record.id(), record));
-    }
+    view.fetch(
+            plan.getSuspectsList().stream()
+                .filter(entry -> entry.getBank().equals(view.bank()))
+                .map(EntryMessage::getId)
+                .toList())
+        .forEach(record -> chosen.put(record.id(), record));
     List<Bounded> records = List.copyOf(chosen.values());
     List<double[]> lists =
         view.search()
-            .exact(
+            .search(
                 Lists.transform(
                     records, record -> new Search.Query(record.point(), Double.POSITIVE_INFINITY)),
-                view.k() + 1);
+                view.search().exhaustive());
     return IntStream.range(0, records.size())
         .mapToObj(
             r -> {
               double[] list = Squares.withoutSelf(lists.get(r));
-              return new Nominee(
+              return Offer.of(
                   new Bounded(
                       records.get(r).id(), records.get(r).point(), Score.of(list, view.k())),
-                  Squares.radius(list, view.k()));
+                  list,
+                  view.k());
             })
-        .sorted(Comparator.comparing(Nominee::record, Bounded.BEST_FIRST))
+        .sorted(Offer.BEST_FIRST)
         .toList();
   }
 
   @Override
-  public List<double[]> measure(List<Candidate> candidates, Measure measure) {
-    List<double[]> lists =
-        view.search()
-            .exact(
-                IntStream.range(0, candidates.size())
-                    .mapToObj(
-                        c -> new Search.Query(candidates.get(c).point(), measure.getSquares(c)))
-                    .toList(),
-                view.k() + 1);
-    return IntStream.range(0, lists.size())
-        .mapToObj(c -> view.others(candidates.get(c), lists.get(c)))
-        .toList();
+  public List<double[]> measure(Measure measure) {
+    int[] places = Codec.places(measure.getCandidatesList());
+    return view.search()
+        .search(
+            IntStream.range(0, places.length)
+                .mapToObj(
+                    c ->
+                        new Search.Query(
+                            view.log().get(places[c]).point(), Codec.square(measure, c)))
+                .toList(),
+            view.search().exhaustive());
   }
 
   @Override
-  public void tally(Tallies tallies) {
-    tallies.add(
-        "own bank, plain scan",
-        0,
-        scored == null ? 0 : scored.size() - view.judged().own.size(),
-        0);
+  public Tallies tallies() {
+    return new Tallies()
+        .add(
+            "own bank, plain scan",
+            0,
+            scored == null ? 0 : scored.size() - view.verdicts().own().size(),
+            0);
   }
 }

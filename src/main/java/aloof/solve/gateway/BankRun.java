@@ -13,76 +13,94 @@ import aloof.proto.CertifyReply;
 import aloof.proto.Disclose;
 import aloof.proto.DiscloseReply;
 import aloof.proto.Distances;
+import aloof.proto.EntryMessage;
 import aloof.proto.Measure;
 import aloof.proto.News;
 import aloof.proto.Question;
 import aloof.proto.RungCount;
-import aloof.proto.ShardFetch;
 import aloof.proto.Survey;
 import aloof.proto.SurveyReply;
-import aloof.solve.protocol.Candidate;
+import aloof.solve.protocol.Bounded;
 import aloof.solve.protocol.Codec;
-import aloof.solve.protocol.Cutoff;
-import aloof.solve.protocol.Tallies;
+import aloof.solve.protocol.Offer;
 import aloof.task.SerialQueue;
+import com.google.common.base.Preconditions;
+import com.google.common.collect.Comparators;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
-import com.google.protobuf.ByteString;
+import com.google.common.collect.Ordering;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
  * One run at one gateway. All of it can be lost: the coordinator and the nodes then tell it again.
+ * The nominator answers for the records that haven't left. This class answers for those in the
+ * disclosure log: each is in the coordinator's list, has a verdict behind the cut-off, or is
+ * offered again.
  */
 final class BankRun {
-  /** One coordinator's log as far as it has arrived, and what that coordinator was last offered. */
-  private static final class Attempt {
-    final List<Candidate> candidates = new ArrayList<>();
-    int verdicts;
-    long serial;
-    int round;
-    List<Nominator.Nominee> offered = List.of();
-  }
+  /** The Raft term in which this gateway leads. */
+  final long term;
 
   private final Question question;
   private final BankView view;
   private final DisclosureLog log;
+  private final RunTokens tokens;
   private final Nominator nominator;
   private final Forecast forecast;
   private final SerialQueue turns;
-  private final Map<Long, Attempt> attempts = new HashMap<>();
+  private Attempt attempt;
 
-  BankRun(Question question, BankView view, DisclosureLog log, Duration allowed) {
+  BankRun(Question question, BankView view, long term, DisclosureLog log, Duration allowed) {
     this.question = question;
     this.view = view;
+    this.term = term;
     this.log = log;
+    tokens = new RunTokens(log, question.getRun());
     forecast = new Forecast(view, this::room, allowed);
     nominator =
         switch (question.getMethod()) {
-          case LADDER -> new LadderNominator(view, forecast, question.getTop());
+          case LADDER -> new LadderNominator(view, term, forecast);
           case CLASSIC -> new ClassicNominator(view);
           case AUDIT -> new AuditNominator(view, question.getAudit());
           case SCORE, UNRECOGNIZED -> throw new Refusal("This bank doesn't know the run's method.");
         };
     turns = new SerialQueue(view.scheduler());
+    attempt = new Attempt(0, view.log());
   }
 
   BankReply handle(BankRequest request) {
     return turns.take(() -> forecast.timed(() -> answer(request)));
   }
 
+  /** Stops this gateway's work. The nodes keep theirs for its successor. */
+  void abandon() {
+    view.scheduler().end();
+  }
+
   void close() {
+    abandon();
     view.shards().close();
+  }
+
+  private DisclosureLog.Room room() {
+    return log.room(question.getRun(), view.records());
   }
 
   private BankReply answer(BankRequest request) {
     News news = request.getNews();
-    Attempt attempt = attempts.computeIfAbsent(news.getAttempt(), _ -> new Attempt());
+    if (news.getAttempt() != attempt.number()) {
+      attempt = new Attempt(news.getAttempt(), view.log());
+    }
     if (request.getSerial() < attempt.serial) {
       throw new Unavailable("The request is out of date.");
     }
@@ -92,144 +110,152 @@ final class BankRun {
             .setBank(view.bank())
             .setAttempt(news.getAttempt())
             .setSerial(request.getSerial());
-    if (news.getFirstCandidate() <= attempt.candidates.size()
-        && news.getFirstVerdict() <= attempt.verdicts) {
-      read(news, attempt);
+    if (attempt.read(news, tokens::id)) {
+      view.verdicts().catchUp();
       switch (request.getStepCase()) {
-        case SURVEY -> reply.setSurvey(survey(request.getSurvey(), attempt));
-        case DISCLOSE -> reply.setDisclose(disclose(request.getDisclose(), attempt));
-        case MEASURE -> reply.setMeasure(measure(request.getMeasure(), attempt));
+        case SURVEY -> reply.setSurvey(survey(request.getSurvey(), reply::setHopeless));
+        case DISCLOSE -> reply.setDisclose(disclose(request.getDisclose(), reply::setHopeless));
+        case MEASURE ->
+            log.chargePoints(question.getRun(), attempt.foreign())
+                .ifPresentOrElse(
+                    limit -> reply.setHopeless(reached(limit)),
+                    () -> reply.setMeasure(measure(request.getMeasure())));
+        case IDENTIFY ->
+            reply
+                .getIdentifyBuilder()
+                .addAllIds(
+                    Lists.transform(
+                        request.getIdentify().getTokensList(), token -> tokens.id(token).bytes()));
         case CERTIFY -> reply.setCertify(certify(request.getCertify()));
         case STEP_NOT_SET -> {}
       }
     }
-    return reply.setCandidates(attempt.candidates.size()).setVerdicts(attempt.verdicts).build();
+    return reply
+        .setCandidates(attempt.end().candidates())
+        .setVerdicts(attempt.end().verdicts())
+        .build();
   }
 
-  private void read(News news, Attempt attempt) {
-    Candidate.from(news.getCandidates()).stream()
-        .skip(attempt.candidates.size() - news.getFirstCandidate())
-        .forEach(attempt.candidates::add);
-    for (;
-        attempt.verdicts < news.getFirstVerdict() + news.getVerdictsCount();
-        attempt.verdicts++) {
-      view.judged()
-          .add(
-              attempt.candidates.get(attempt.verdicts),
-              news.getVerdicts(attempt.verdicts - news.getFirstVerdict()));
-    }
+  private String reached(String limit) {
+    return view.bank() + " has reached " + limit + ".";
   }
 
-  private DisclosureLog.Room room() {
-    return log.room(question.getRun(), view.shards().records());
-  }
-
-  private SurveyReply survey(Survey survey, Attempt attempt) {
+  private SurveyReply survey(Survey survey, Consumer<String> hopeless) {
     view.cutoff().raise(survey.getCutoff());
-    survey.getListedList().stream()
-        .map(Entry::from)
-        .forEach(entry -> view.judged().own.put(entry.id(), entry.score()));
-    List<Nominator.Nominee> unjudged = unjudged(survey.getWanted());
-    boolean again = !unjudged.isEmpty();
-    Nominator.Nominees nominees = again ? new Nominator.Nominees(unjudged, true) : nominate(survey);
+    int wanted = survey.getWanted();
+    List<Offer> logged =
+        openInLog(
+            survey.getListedList().stream().map(tokens::id).collect(Collectors.toSet()), wanted);
+    // Only a failover leaves a logged record without a verdict.
+    List<Offer> offers =
+        logged.stream().filter(offer -> offer.priority() == Double.POSITIVE_INFINITY).toList();
+    var reply = SurveyReply.newBuilder().setAgain(!offers.isEmpty()).setMore(true);
+    if (offers.isEmpty()) {
+      Nominator.Nominees nominees = nominator.nominate(survey);
+      reply.setFloor(nominees.floor());
+      offers =
+          Ordering.from(Offer.BEST_FIRST)
+              .leastOf(Iterables.concat(logged, nominees.best()), wanted);
+      reply.setMore(nominees.more() || offers.size() < logged.size() + nominees.best().size());
+      // The classic method settles most records late and all at once, so its early pace says
+      // nothing.
+      // Nor does the cut-off while tight groups fill the batches.
+      if (nominees.more()
+          && nominator instanceof LadderNominator
+          && offers.stream().noneMatch(offer -> Offer.isUnordered(offer.priority()))) {
+        forecast.check(survey.getSenders()).ifPresent(hopeless);
+        offers = forecast.withSpotCheck(offers, wanted);
+      }
+    }
     attempt.round = survey.getRound();
-    attempt.offered = nominees.best();
-
-    var reply =
-        SurveyReply.newBuilder()
-            .setRecords(view.shards().records())
-            .setMore(nominees.more())
-            .setAgain(again)
-            .addAllRungs(tallies());
-    // The classic method settles most records late and all at once, so its early pace says nothing.
-    if (!again && nominees.more() && nominator instanceof LadderNominator) {
-      forecast.check().ifPresent(reply::setHopeless);
-      attempt.offered = forecast.withSpotCheck(attempt.offered, survey.getWanted());
-    }
-    attempt.offered.forEach(nominee -> reply.addBounds(nominee.record().bound()));
-    return reply.build();
+    attempt.offered = offers;
+    var _ = room();
+    return reply
+        .setRecords(view.records())
+        .addAllBounds(Lists.transform(offers, Offer::priority))
+        .setAccompanied((int) offers.stream().filter(Offer::accompanied).count())
+        .addAllCosts(nominator.costs())
+        .setJudged(view.verdicts().candidates())
+        .addAllRungs(tallies())
+        .build();
   }
 
-  /**
-   * Batches that rest on a guessed cut-off may disclose more than is needed, so they get only half
-   * of the cap. The coordinator drops its guess once no bank offers anything.
-   */
-  private Nominator.Nominees nominate(Survey survey) {
-    Nominator.Nominees all = nominator.nominate(survey.getWanted(), survey.getFloor());
-    long room = Math.max(0, room().most() / 2 - log.count(question.getRun()));
-    return survey.getFloor() <= view.cutoff().score() || all.best().size() <= room
-        ? all
-        : new Nominator.Nominees(all.best().subList(0, (int) room), true);
-  }
-
-  /**
-   * Records that were cleared to leave in a round that a failover cut short. The log outlives this
-   * gateway but holds no bounds, so they are offered without one.
-   */
-  private List<Nominator.Nominee> unjudged(int wanted) {
-    List<ByteString> ids =
-        log.ids(question.getRun()).stream()
-            .filter(id -> !view.judged().own.containsKey(id))
-            .limit(wanted)
-            .map(RecordId::bytes)
+  /** The best records in the disclosure log that are neither listed nor behind the cut-off. */
+  private List<Offer> openInLog(Set<RecordId> listed, int most) {
+    Map<RecordId, Double> verdicts = view.verdicts().own();
+    ToDoubleFunction<RecordId> bound = id -> verdicts.getOrDefault(id, Double.POSITIVE_INFINITY);
+    List<RecordId> open =
+        tokens.logged().stream()
+            .filter(id -> !listed.contains(id))
+            .map(id -> new Entry(view.bank(), id, bound.applyAsDouble(id)))
+            .filter(entry -> !view.cutoff().settles(entry))
+            .collect(Comparators.least(most, Comparator.<Entry>naturalOrder()))
+            .stream()
+            .map(Entry::id)
             .toList();
-    if (ids.isEmpty()) {
-      return List.of();
-    }
-    return view.search().fetch(ShardFetch.newBuilder().addAllIds(ids)).stream()
-        .map(record -> new Nominator.Nominee(record, Double.POSITIVE_INFINITY))
+    Map<RecordId, double[]> points = new HashMap<>();
+    open.forEach(id -> attempt.point(id).ifPresent(point -> points.put(id, point)));
+    view.fetch(open.stream().filter(id -> !points.containsKey(id)).map(RecordId::bytes).toList())
+        .forEach(record -> points.put(record.id(), record.point()));
+    return open.stream()
+        .map(
+            id ->
+                Offer.of(
+                    new Bounded(
+                        id, Objects.requireNonNull(points.get(id)), bound.applyAsDouble(id)),
+                    Squares.NONE,
+                    view.k()))
         .toList();
   }
 
   private List<RungCount> tallies() {
-    Tallies tallies = view.shards().tallies();
-    nominator.tally(tallies);
-    return tallies.add("disclosed", view.judged().own.size(), 0, 0).list();
+    return nominator.tallies().add("disclosed", view.verdicts().own().size(), 0, 0).list();
   }
 
   /** A gateway that has taken over since the survey has offered nothing, and sends nothing. */
-  private DiscloseReply disclose(Disclose disclose, Attempt attempt) {
+  private DiscloseReply disclose(Disclose disclose, Consumer<String> hopeless) {
     var reply = DiscloseReply.newBuilder();
     if (disclose.getRound() != attempt.round) {
       return reply.build();
     }
-    List<Nominator.Nominee> asked =
-        attempt.offered.subList(0, Math.min(disclose.getCount(), attempt.offered.size()));
-    List<RecordId> ids = asked.stream().map(nominee -> nominee.record().id()).toList();
-    if (log.record(question.getRun(), ids, view.shards().records()) < asked.size()) {
-      return reply.setHopeless(view.bank() + " has reached " + room().limit() + ".").build();
+    List<Offer> chosen = Shadows.choose(attempt.offered, disclose.getCount(), attempt.unjudged());
+    if (log.record(question.getRun(), Lists.transform(chosen, Offer::id), view.records())
+        < chosen.size()) {
+      hopeless.accept(reached(room().limit()));
+      return reply.build();
     }
-    asked.forEach(
-        nominee -> reply.addSquares(nominee.square()).addBounds(nominee.record().bound()));
+    nominator.disclosed(disclose.getCount());
+    chosen.forEach(
+        offer ->
+            reply
+                .addTokens(tokens.of(offer.id()))
+                .addBounds(offer.record().bound())
+                .addSquares(offer.square())
+                .addGroups(offer.group()));
     return reply
-        .setCandidates(
-            Candidate.toMessage(
-                asked.stream()
-                    .map(
-                        nominee ->
-                            new Candidate(
-                                new Candidate.Key(view.bank(), nominee.record().id()),
-                                nominee.record().point()))
-                    .toList()))
+        .setPoints(Codec.points(Lists.transform(chosen, offer -> offer.record().point())))
+        .setNeighbors(
+            Codec.distances(
+                Lists.transform(
+                    chosen, offer -> Squares.within(offer.neighbors(), offer.square(), view.k())),
+                false))
         .build();
   }
 
-  private Distances measure(Measure measure, Attempt attempt) {
-    long foreign =
-        attempt.candidates.stream()
-            .filter(other -> !other.key().bank().equals(view.bank()))
-            .count();
-    log.chargePoints(question.getRun(), foreign)
-        .ifPresent(
-            limit -> {
-              throw new Unavailable(view.bank() + " has reached " + limit + ".");
-            });
-    List<double[]> lists =
-        nominator.measure(
-            measure.getCandidatesList().stream().map(attempt.candidates::get).toList(), measure);
+  private Distances measure(Measure request) {
+    Measure measure = attempt.translate(request);
+    int[] places = Codec.places(measure.getCandidatesList());
+    List<double[]> lists = nominator.measure(measure);
     return Codec.distances(
-        IntStream.range(0, lists.size())
-            .mapToObj(c -> Squares.within(lists.get(c), measure.getSquares(c), measure.getLimit()))
+        IntStream.range(0, places.length)
+            .mapToObj(
+                c ->
+                    Squares.within(
+                        view.log().get(places[c]).own()
+                            ? Squares.withoutSelf(lists.get(c))
+                            : lists.get(c),
+                        Codec.square(measure, c),
+                        measure.getLimit()))
             .toList(),
         measure.getExhaustive());
   }
@@ -240,29 +266,25 @@ final class BankRun {
    */
   private CertifyReply certify(Certify certify) {
     List<Entry> list = certify.getListList().stream().map(Entry::from).toList();
-    Set<Entry> own =
-        list.stream().filter(entry -> entry.bank().equals(view.bank())).collect(Collectors.toSet());
-    Cutoff last = new Cutoff();
-    if (list.size() == question.getTop()) {
-      last.raise(list.getLast());
-      view.cutoff().raise(list.getLast());
-    }
-    list.stream()
-        .filter(own::contains)
-        .forEach(entry -> view.judged().own.putIfAbsent(entry.id(), entry.score()));
-    Nominator.Nominees open = nominator.nominate(1, 0);
-    if (!open.best().isEmpty() || open.more()) {
+    EntryMessage last =
+        list.size() == question.getTop()
+            ? list.getLast().toMessage()
+            : EntryMessage.getDefaultInstance();
+    view.cutoff().raise(last);
+    List<Entry> own = list.stream().filter(entry -> entry.bank().equals(view.bank())).toList();
+    Nominator.Nominees open = nominator.nominate(Survey.newBuilder().setWanted(1).build());
+    if (!open.best().isEmpty()
+        || open.more()
+        || !openInLog(own.stream().map(Entry::id).collect(Collectors.toSet()), 1).isEmpty()) {
       return CertifyReply.getDefaultInstance();
     }
-    boolean covered =
-        last.toMessage().equals(view.cutoff().toMessage())
-            && view.judged().own.entrySet().stream()
-                .map(verdict -> new Entry(view.bank(), verdict.getKey(), verdict.getValue()))
-                .allMatch(entry -> own.contains(entry) || last.settles(entry));
-    if (!covered) {
-      throw new IllegalStateException(
-          "the list leaves out a record that was scored ahead of its last entry");
-    }
+    Preconditions.checkState(
+        last.equals(view.cutoff().toMessage()), "the list ends behind an earlier cut-off");
+    Preconditions.checkState(
+        own.stream()
+            .allMatch(
+                entry -> Objects.equals(view.verdicts().own().get(entry.id()), entry.score())),
+        "a listed score is not its record's verdict");
     return CertifyReply.newBuilder()
         .setCertificate(
             Certificate.newBuilder()
@@ -270,7 +292,7 @@ final class BankRun {
                 .setRun(question.getRun())
                 .setSnapshot(question.getSnapshot())
                 .setDigest(Entry.digest(list))
-                .setRecords(view.shards().records()))
+                .setRecords(view.records()))
         .addAllRungs(
             Lists.transform(
                 tallies(),

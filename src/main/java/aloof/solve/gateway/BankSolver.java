@@ -6,8 +6,8 @@ import aloof.proto.BankReply;
 import aloof.proto.BankRequest;
 import aloof.proto.Explanation;
 import aloof.proto.Question;
-import aloof.solve.protocol.Cutoff;
 import aloof.solve.protocol.EndedRuns;
+import aloof.solve.protocol.RunScheduler;
 import aloof.task.Scheduler;
 import java.time.Duration;
 import java.util.HashMap;
@@ -36,32 +36,29 @@ public final class BankSolver {
   /** Blocks until the answer is ready. Safe to repeat. The run has {@code allowed} time in all. */
   public BankReply handle(BankRequest request, Duration allowed) {
     Question question = request.getQuestion();
+    long term = machines.term();
     BankRun run;
     synchronized (this) {
       run = runs.get(question.getRun());
     }
-    if (run == null) {
-      BankRun fresh = new BankRun(question, view(question), log, allowed);
+    // The nodes follow only the latest term's gateway, so an earlier term's state is of no use.
+    if (run == null || run.term < term) {
+      BankRun fresh = new BankRun(question, view(question), term, log, allowed);
       synchronized (this) {
         ended.check(question.getRun());
-        run = runs.computeIfAbsent(question.getRun(), _ -> fresh);
+        BankRun old = runs.get(question.getRun());
+        run = old != null && old.term >= term ? old : fresh;
+        if (old != null && old.term < term) {
+          old.abandon();
+        }
+        runs.put(question.getRun(), run);
       }
     }
     return run.handle(request);
   }
 
   private BankView view(Question question) {
-    Cutoff cutoff = new Cutoff();
-    Shards shards = new Shards(question, machines, cutoff, scheduler);
-    return new BankView(
-        bank,
-        schema,
-        question.getNeighbors(),
-        shards,
-        new BankSearch(shards, schema.size()),
-        cutoff,
-        new Judged(bank),
-        scheduler);
+    return BankView.of(bank, schema, question, machines, new RunScheduler(scheduler));
   }
 
   /**

@@ -3,33 +3,81 @@ package aloof.solve.gateway;
 import aloof.model.Entry;
 import aloof.model.RecordId;
 import aloof.model.Schema;
-import aloof.model.Squares;
-import aloof.solve.protocol.Candidate;
+import aloof.proto.Question;
+import aloof.proto.ShardFetch;
+import aloof.proto.ShardRequest;
+import aloof.solve.protocol.Bounded;
+import aloof.solve.protocol.CandidateLog;
+import aloof.solve.protocol.Codec;
 import aloof.solve.protocol.Cutoff;
-import aloof.task.Scheduler;
+import aloof.solve.protocol.RunScheduler;
+import aloof.solve.region.BankSearch;
+import aloof.solve.region.JudgedCandidates;
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
+import java.util.List;
 
 /** What all of a gateway's parts know about one run. */
 record BankView(
     String bank,
     Schema schema,
     int k,
+    Machines machines,
     Shards shards,
     BankSearch search,
     Cutoff cutoff,
-    Judged judged,
-    Scheduler scheduler) {
-  boolean owns(Candidate candidate) {
-    return candidate.key().bank().equals(bank);
+    CandidateLog log,
+    JudgedCandidates verdicts,
+    RunScheduler scheduler) {
+  static BankView of(
+      String bank, Schema schema, Question question, Machines machines, RunScheduler scheduler) {
+    int k = question.getNeighbors();
+    Cutoff cutoff = new Cutoff();
+    Shards shards = new Shards(question, machines, cutoff, scheduler);
+    CandidateLog log = new CandidateLog(scheduler.randomLong());
+    return new BankView(
+        bank,
+        schema,
+        k,
+        machines,
+        shards,
+        new BankSearch(shards, schema.size(), k),
+        cutoff,
+        log,
+        new JudgedCandidates(log, k, scheduler),
+        scheduler);
   }
 
-  /** Whether a record needs no more work. */
+  /** Whether a record is behind the cut-off, or has left and got its verdict. */
   boolean settled(RecordId id, double bound) {
-    return cutoff.settles(new Entry(bank, id, bound)) || judged.own.containsKey(id);
+    return cutoff.settles(new Entry(bank, id, bound)) || verdicts.own().containsKey(id);
   }
 
-  /** From a search for k + 1 neighbors, the k that count for this candidate. */
-  double[] others(Candidate candidate, double[] list) {
-    return Squares.within(
-        owns(candidate) ? Squares.withoutSelf(list) : list, Double.POSITIVE_INFINITY, k);
+  /** The bank's records. A gateway that has just taken over must ask, and any answer tells. */
+  long records() {
+    if (!shards.counted()) {
+      var _ = fetch(ShardFetch.newBuilder());
+    }
+    return shards.records();
+  }
+
+  List<Bounded> fetch(ShardFetch.Builder fetch) {
+    return shards.askAll(ShardRequest.newBuilder().setFetch(fetch)).stream()
+        .flatMap(reply -> Bounded.from(reply.getItems()).stream())
+        .toList();
+  }
+
+  /** Those of the records that the snapshot has, without bounds. */
+  List<Bounded> fetch(List<ByteString> ids) {
+    return Lists.partition(ids, Codec.batchLimit(schema.size(), 0)).stream()
+        .flatMap(part -> fetch(ShardFetch.newBuilder().addAllIds(part)).stream())
+        .toList();
+  }
+
+  /** About this many random records, or as many as fit a message. */
+  List<Bounded> sample(int count, long seed) {
+    double share =
+        (double) Math.min(count, Codec.batchLimit(schema.size(), 0)) / Math.max(1, records());
+    return fetch(ShardFetch.newBuilder().setSeed(seed).setShare(Math.min(1, share)));
   }
 }

@@ -2,18 +2,28 @@ package aloof.solve.gateway;
 
 import aloof.index.search.Search;
 import aloof.model.RecordId;
+import aloof.model.Squares;
 import aloof.proto.Measure;
+import aloof.proto.SearchKind;
+import aloof.proto.ShardAbsorb;
 import aloof.proto.ShardPeek;
 import aloof.proto.ShardReply;
 import aloof.proto.ShardRequest;
+import aloof.proto.Survey;
 import aloof.solve.protocol.Bounded;
-import aloof.solve.protocol.Candidate;
+import aloof.solve.protocol.CandidateLog;
+import aloof.solve.protocol.Codec;
+import aloof.solve.protocol.Offer;
 import aloof.solve.protocol.Tallies;
 import com.google.common.collect.Lists;
+import com.google.common.primitives.Ints;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.IntStream;
 
 /**
  * The lazy distributed solving set at a gateway: nominate by the bounds that candidates have given.
@@ -25,74 +35,86 @@ final class ClassicNominator implements Nominator {
    * The last batch's full lists, since the lazy exchange asks for a few distances and then for
    * more.
    */
-  private final Map<Candidate.Key, double[]> lists = new HashMap<>();
+  private final Map<Integer, double[]> lists = new HashMap<>();
 
   ClassicNominator(BankView view) {
     this.view = view;
   }
 
   @Override
-  public Nominees nominate(int wanted, double least) {
+  public Nominees nominate(Survey survey) {
+    int wanted = survey.getWanted();
     List<ShardReply> replies = peek(wanted);
-    List<Candidate> all = view.judged().candidates;
-    if (replies.stream().anyMatch(reply -> reply.getAbsorbed() < all.size())) {
+    int all = view.log().end().candidates();
+    if (replies.stream().anyMatch(reply -> reply.getAbsorbed() < all)) {
       // A restarted node or a stand-in has no bounds yet, and would nominate at random.
-      view.search()
-          .absorb(
-              Lists.transform(all, candidate -> new Search.Query(candidate.point(), 0)), 1, all);
+      var _ = absorb(IntStream.range(0, all).boxed().toList(), 0, 1);
       replies = peek(wanted);
     }
-    List<Bounded> open =
+    List<Offer> open =
         replies.stream()
             .flatMap(reply -> Bounded.from(reply.getItems()).stream())
             .filter(item -> !view.settled(item.id(), item.bound()))
-            .sorted(Bounded.BEST_FIRST)
+            .map(item -> Offer.of(item, Squares.NONE, view.k()))
+            .sorted(Offer.BEST_FIRST)
             .toList();
     boolean more = open.size() > wanted || replies.stream().anyMatch(reply -> reply.getRest() >= 0);
-    return new Nominees(
-        open.stream()
-            .limit(wanted)
-            .map(item -> new Nominee(item, Double.POSITIVE_INFINITY))
-            .toList(),
-        more);
+    return new Nominees(open.subList(0, Math.min(wanted, open.size())), more, 0);
   }
 
   private List<ShardReply> peek(int wanted) {
     // Each node shows twice its even share, and two so that a tie with the cut-off can't block it.
     int each = Math.max(2, Math.min(wanted, 2 * wanted / view.shards().groups() + 8));
-    ShardPeek peek =
+    var peek =
         ShardPeek.newBuilder()
             .setWanted(each)
-            .setBank(view.bank())
-            .addAllJudged(view.judged().own.keySet().stream().map(RecordId::bytes).toList())
-            .build();
+            .setAttempt(view.log().attempt())
+            .addAllJudged(
+                view.verdicts().own().keySet().stream().sorted().map(RecordId::bytes).toList());
     return view.shards().askAll(ShardRequest.newBuilder().setPeek(peek));
   }
 
   @Override
-  public List<double[]> measure(List<Candidate> candidates, Measure measure) {
-    if (!candidates.stream().allMatch(candidate -> lists.containsKey(candidate.key()))) {
+  public List<double[]> measure(Measure measure) {
+    List<Integer> places = Ints.asList(Codec.places(measure.getCandidatesList()));
+    if (!lists.keySet().containsAll(places)) {
       lists.clear();
-      List<double[]> found =
-          view.search()
-              .absorb(
-                  Lists.transform(
-                      candidates,
-                      candidate -> new Search.Query(candidate.point(), Double.POSITIVE_INFINITY)),
-                  view.k() + 1,
-                  candidates);
-      for (int c = 0; c < found.size(); c++) {
-        lists.put(candidates.get(c).key(), view.others(candidates.get(c), found.get(c)));
-      }
+      Iterator<double[]> found = absorb(places, Double.POSITIVE_INFINITY, view.k() + 1).iterator();
+      places.forEach(place -> lists.put(place, found.next()));
     }
-    return candidates.stream()
-        .map(candidate -> Objects.requireNonNull(lists.get(candidate.key())))
-        .toList();
+    return places.stream().map(place -> Objects.requireNonNull(lists.get(place))).toList();
+  }
+
+  /** Searches exactly for some candidates, and has them tighten all records' bounds. */
+  private List<double[]> absorb(List<Integer> places, double square, int neighbors) {
+    SearchKind kind = SearchKind.newBuilder().setNeighbors(neighbors).build();
+    List<double[]> found = new ArrayList<>();
+    for (List<Integer> part :
+        Lists.partition(places, Codec.batchLimit(view.schema().size(), neighbors))) {
+      List<CandidateLog.Candidate> candidates = Lists.transform(part, view.log()::get);
+      var names = ShardAbsorb.newBuilder().setAttempt(view.log().attempt()).addAllPlaces(part);
+      candidates.stream()
+          .filter(CandidateLog.Candidate::own)
+          .forEach(own -> names.addOwn(own.name()));
+      var search =
+          Codec.search(
+                  Lists.transform(
+                      candidates, candidate -> new Search.Query(candidate.point(), square)),
+                  kind)
+              .setAbsorb(names);
+      found.addAll(
+          Codec.merge(
+              view.shards().askAll(ShardRequest.newBuilder().setSearch(search)),
+              part.size(),
+              kind));
+    }
+    return found;
   }
 
   @Override
-  public void tally(Tallies tallies) {
-    tallies.add(
-        "candidates as neighbors", 0, view.shards().records() - view.judged().own.size(), 0);
+  public Tallies tallies() {
+    return view.shards()
+        .tallies()
+        .add("candidates as neighbors", 0, view.records() - view.verdicts().own().size(), 0);
   }
 }

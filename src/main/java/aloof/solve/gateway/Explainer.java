@@ -3,6 +3,7 @@ package aloof.solve.gateway;
 import aloof.index.search.Search;
 import aloof.model.RecordId;
 import aloof.model.Score;
+import aloof.model.Squares;
 import aloof.proto.Explanation;
 import aloof.proto.ShardFetch;
 import aloof.proto.ShardReply;
@@ -23,6 +24,9 @@ import java.util.stream.Stream;
 final class Explainer {
   private record Neighbor(double square, double[] point) {}
 
+  /** On each node, for a radius that keeps the exact search short. */
+  private static final int PROBED_CELLS = 8;
+
   private final BankView view;
   private final double[] scales;
 
@@ -40,25 +44,28 @@ final class Explainer {
 
   private List<Explanation> explainBatch(List<RecordId> ids) {
     List<Bounded> records =
-        view.search()
-            .fetch(
-                ShardFetch.newBuilder()
-                    .addAllIds(Lists.transform(ids, RecordId::bytes))
-                    .setUnscaled(true));
-    List<BankSearch.Hunt> hunts =
+        view.fetch(
+            ShardFetch.newBuilder()
+                .addAllIds(Lists.transform(ids, RecordId::bytes))
+                .setUnscaled(true));
+    List<Search.Query> queries =
         records.stream()
-            .map(record -> new BankSearch.Hunt(scaled(record.point()), Double.POSITIVE_INFINITY, 0))
+            .map(record -> new Search.Query(scaled(record.point()), Double.POSITIVE_INFINITY))
             .toList();
-    view.search().probe(hunts, view.k() + 1, view.shards().groups(), 8);
-    var look =
-        Codec.look(
-                Lists.transform(hunts, hunt -> new Search.Query(hunt.point, hunt.square)),
-                view.k() + 1,
-                0)
+    List<double[]> near = view.search().search(queries, view.search().probing(PROBED_CELLS));
+    var search =
+        Codec.search(
+                IntStream.range(0, queries.size())
+                    .mapToObj(
+                        q ->
+                            new Search.Query(
+                                queries.get(q).point(), Squares.radius(near.get(q), view.k() + 1)))
+                    .toList(),
+                view.search().exhaustive().build())
             .setWithNeighbors(true);
     List<List<Neighbor>> found =
         Stream.<List<Neighbor>>generate(ArrayList::new).limit(records.size()).toList();
-    for (ShardReply reply : view.shards().askAll(ShardRequest.newBuilder().setLook(look))) {
+    for (ShardReply reply : view.shards().askAll(ShardRequest.newBuilder().setSearch(search))) {
       Iterator<double[]> points =
           Codec.points(reply.getNeighbors(), reply.getDistances().getSquaresCount()).iterator();
       List<double[]> lists = Codec.lists(reply.getDistances(), records.size(), true);

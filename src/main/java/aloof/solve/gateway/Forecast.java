@@ -3,7 +3,8 @@ package aloof.solve.gateway;
 import aloof.model.Limits;
 import aloof.model.RecordId;
 import aloof.model.Schema;
-import com.google.common.collect.Lists;
+import aloof.solve.protocol.Offer;
+import aloof.solve.region.OpenRecord;
 import com.google.common.math.Stats;
 import com.google.common.primitives.Doubles;
 import java.time.Duration;
@@ -27,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Forecast {
   private static final int SAMPLE = 3000;
+  private static final int PROBED_CELLS = 8;
 
   /** The most that a bank discloses before it draws the sample. */
   private static final int ORDINARY = 2500;
@@ -34,7 +36,7 @@ final class Forecast {
   private final BankView view;
   private final Supplier<DisclosureLog.Room> room;
   private final Duration allowed;
-  private final List<Suspect> sample = new ArrayList<>();
+  private final List<OpenRecord> sample = new ArrayList<>();
   private final Pace pace = new Pace();
   private Projection.@Nullable Start start;
   private @Nullable SpotCheck spotCheck;
@@ -69,8 +71,8 @@ final class Forecast {
   }
 
   /** The reason to give up, if there is one. Called once a round. */
-  Optional<String> check() {
-    pace.observe(view.judged().candidates.size(), busyNanos / 1e9);
+  Optional<String> check(int senders) {
+    pace.observe(view.verdicts().size(), busyNanos / 1e9);
     // An operator may raise the cap in mid-run, and a forecast for the old one is then void.
     long cap = room.get().most();
     if (cap != lastCap) {
@@ -84,16 +86,16 @@ final class Forecast {
       spotCheck = null;
     }
     if (spotCheck == null) {
-      lookAhead(cap);
+      lookAhead(cap, senders);
     }
     return Optional.empty();
   }
 
   /** Starts a spot check if the cap or the deadline looks out of reach. */
-  private void lookAhead(long cap) {
+  private void lookAhead(long cap, int senders) {
     long records = view.shards().records();
-    long disclosed = view.judged().own.size();
-    int judged = view.judged().candidates.size();
+    long disclosed = view.verdicts().own().size();
+    int judged = view.verdicts().size();
     // An ordinary run ends before this, and so never pays for the sample.
     boolean early = disclosed < Math.min(ORDINARY, cap < records ? cap / 16 : ORDINARY);
     Projection.Start last = start;
@@ -102,18 +104,18 @@ final class Forecast {
         || (last != null && 2L * judged <= 3L * last.judged())) {
       return;
     }
-    List<Suspect> open = open();
+    List<OpenRecord> open = open();
     start =
         new Projection.Start(
             open.stream()
-                .map(one -> new Projection.Open(one.point, one.bound, one.neighbors(view.k())))
+                .map(one -> new Projection.Open(one.point, one.bound(), one.neighbors(view.k())))
                 .toList(),
             (double) records / Math.max(1, sample.size()),
             judged);
     if (last == null || open.isEmpty()) {
       return;
     }
-    Projection projection = new Projection(last, view);
+    Projection projection = new Projection(last, view, senders);
     // All of the run's time counts as still to come, so that an outage can't tip the balance.
     // An early pace is not trusted, since much of the work at home comes first.
     double inTime = disclosed * (1 + pace.mostIn(allowed.toMillis() / 1e3) / judged);
@@ -141,13 +143,13 @@ final class Forecast {
   }
 
   /** Puts the records of a spot check, if one is under way, ahead of a survey's offers. */
-  List<Nominator.Nominee> withSpotCheck(List<Nominator.Nominee> offers, int wanted) {
+  List<Offer> withSpotCheck(List<Offer> offers, int wanted) {
     if (spotCheck == null) {
       return offers;
     }
     Set<RecordId> seen = new HashSet<>();
     return Stream.concat(spotCheck.nominees().stream(), offers.stream())
-        .filter(nominee -> seen.add(nominee.record().id()))
+        .filter(nominee -> seen.add(nominee.id()))
         .limit(wanted)
         .toList();
   }
@@ -162,7 +164,7 @@ final class Forecast {
                 f ->
                     sample.isEmpty()
                         ? 0
-                        : Stats.of(sample.stream().mapToDouble(suspect -> suspect.point[f]))
+                        : Stats.of(sample.stream().mapToDouble(record -> record.point[f]))
                             .populationVariance())
             .toArray();
     double most = Doubles.max(spreads);
@@ -188,24 +190,21 @@ final class Forecast {
     if (!sample.isEmpty()) {
       return;
     }
-    List<Suspect> drawn =
-        view.search().sample(SAMPLE, 0).stream().map(record -> new Suspect(record, 0)).toList();
+    List<OpenRecord> drawn = view.sample(SAMPLE, 0).stream().map(OpenRecord::new).toList();
+    view.search().widen(drawn, 0, view.shards().groups(), PROBED_CELLS);
     view.search()
-        .probe(
-            Lists.transform(drawn, suspect -> suspect.home),
-            view.k() + 1,
-            view.shards().groups(),
-            8);
-    drawn.forEach(suspect -> suspect.rescore(view.k()));
-    Suspect.searchExactly(
-        drawn.stream().filter(suspect -> !view.settled(suspect.id, suspect.bound)).toList(), view);
+        .deepen(
+            drawn.stream().filter(record -> !view.settled(record.id, record.bound())).toList(),
+            view.search().exhaustive());
     sample.addAll(drawn);
   }
 
-  private List<Suspect> open() {
+  private List<OpenRecord> open() {
     draw();
-    Suspect.learn(
-        sample.stream().filter(suspect -> !view.settled(suspect.id, suspect.bound)).toList(), view);
-    return sample.stream().filter(suspect -> !view.settled(suspect.id, suspect.bound)).toList();
+    view.verdicts()
+        .meet(
+            sample.stream().filter(record -> !view.settled(record.id, record.bound())).toList(),
+            view.cutoff().score());
+    return sample.stream().filter(record -> !view.settled(record.id, record.bound())).toList();
   }
 }

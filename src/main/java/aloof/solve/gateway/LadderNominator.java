@@ -1,302 +1,233 @@
 package aloof.solve.gateway;
 
-import aloof.model.RecordId;
-import aloof.model.Squares;
 import aloof.proto.Measure;
+import aloof.proto.NodeMeasure;
+import aloof.proto.Refine;
+import aloof.proto.RegionReport;
 import aloof.proto.ShardReply;
-import aloof.proto.ShardRequest;
-import aloof.proto.ShardTake;
-import aloof.solve.protocol.Bounded;
-import aloof.solve.protocol.Candidate;
+import aloof.proto.Survey;
+import aloof.solve.plan.Beam;
+import aloof.solve.plan.SearchCosts;
+import aloof.solve.protocol.Offer;
 import aloof.solve.protocol.Tallies;
-import com.google.common.collect.EnumMultiset;
-import com.google.common.collect.Lists;
-import com.google.common.collect.Multiset;
-import com.google.common.collect.Ordering;
-import com.google.common.primitives.Ints;
-import java.util.ArrayList;
-import java.util.Collection;
-import java.util.HashMap;
-import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.function.Predicate;
-import java.util.stream.Stream;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.stream.IntStream;
 
 /**
- * The bound ladder at a gateway. It works best bound first: only on records that could still be
- * among the bank's {@code wanted} best, with a beam that widens until none is left. So the cut-off
- * rises before the bulk of the records is touched.
+ * The bound ladder at a gateway, which only sets the pace. The nodes work best bound first: on the
+ * records that could still be among the bank's {@code wanted} best, in passes that widen until none
+ * is left. So the cut-off rises before the bulk of the records is touched.
  */
 final class LadderNominator implements Nominator {
-  /** Past this many waiting records, disclosure must make room before more are taken. */
-  private static final int MAX_SUSPECT_VALUES = 16 << 20;
+  private static final System.Logger LOG = System.getLogger("aloof.solve");
 
-  private static final int MAX_BEAM = 1 << 16;
+  /** A region of this many values takes no more until disclosures have made room. */
+  private static final long MAX_REGION_VALUES = 48 << 20;
 
-  private static final long FIRST_EFFORT = 16;
+  /** Past groups, one pass goes down at most to the shards' highest bound divided by this. */
+  private static final int STRIDE = 3;
 
-  /** Groups that a record is first probed in. */
-  private static final int FIRST_WAVE = 4;
-
-  /** This many probes cost less than waiting for the nodes once more. */
-  private static final int SMALL_WAVE = 20_000;
-
-  /** With a candidate for this many of a bank's records, learning costs as much as deep probes. */
-  private static final int MANY_CANDIDATES = 25;
-
-  /** What a group last said of the records that it still holds. */
-  private static final class Source {
-    double rest = Double.POSITIVE_INFINITY;
-    long beyondReach;
-    final Map<Shards.Shard, ShardTake> cursors = new HashMap<>();
-  }
+  /** Regions gather tight groups once one probed record in this many lies in one. */
+  private static final int RARE = 8;
 
   private final BankView view;
-  private final int k;
-  private final int top;
   private final Forecast forecast;
-  private final Depths depths;
-  private final Measurer measurer;
-  private final List<Source> sources;
-  private final Map<RecordId, Suspect> suspects = new LinkedHashMap<>();
-  private final Tallies settled = new Tallies();
+  private final NodeTree tree;
 
-  /**
-   * How wide a survey's beam may grow, as a multiple of its first, once it has something to show.
-   */
-  private long effort = FIRST_EFFORT;
+  // From the last pass.
+  private ShardReply last = ShardReply.getDefaultInstance();
+  private List<Offer> offers = List.of();
+  private boolean truncated;
 
-  private long searchedExactly;
+  /** See {@code RegionReport.bounds}. Those of records that have left since are taken out. */
+  private List<Double> bounds = List.of();
 
-  LadderNominator(BankView view, Forecast forecast, int top) {
-    this.top = top;
-    this.forecast = forecast;
+  /** The floor of the last pass, if the shards hold nothing over it. */
+  private double reached;
+
+  /** How wide a survey's beam may grow once it has something to show. */
+  private int effort = Beam.ORDINARY;
+
+  private boolean groupsFirst;
+  private boolean exhausted;
+
+  LadderNominator(BankView view, long term, Forecast forecast) {
     this.view = view;
-    k = view.k();
-    depths = new Depths(view);
-    measurer = new Measurer(view, depths, suspects::get);
-    sources = Stream.generate(Source::new).limit(view.shards().groups()).toList();
+    this.forecast = forecast;
+    tree = new NodeTree(view, term);
   }
 
   @Override
-  public Nominees nominate(int wanted, double least) {
-    boolean early = learnsEarly();
-    Suspect.learn(
-        suspects.values().stream()
-            .filter(suspect -> early ? suspect.home.probed > 0 : suspect.ripe())
-            .toList(),
-        view);
-    // Each pass waits for the bank's slowest node, so a large bank starts wide.
-    int firstBeam =
-        Math.max(Math.clamp(sources.size(), 4, 64), Math.ceilDiv(2 * wanted, sources.size()));
-    for (long width = 1; ; width = Math.min(4 * width, 4L * MAX_BEAM)) {
-      int beam = (int) Math.min(MAX_BEAM, firstBeam * width);
-      List<Suspect> best = best(sweep(), suspect -> suspect.bound >= least, wanted);
-      List<Suspect> leading =
-          defersSearches(least) ? best(suspects.values(), Suspect::ripe, wanted) : best;
-      Suspect bar = leading.size() == wanted ? leading.getLast() : null;
-      double floor = Math.max(view.cutoff().score(), bar == null ? least : bar.bound);
-      Predicate<Suspect> unfinished =
-          suspect ->
-              !suspect.exact
-                  && suspect.bound >= least
-                  && (bar == null || Suspect.BEST_FIRST.compare(suspect, bar) <= 0)
-                  && !view.settled(suspect.id, suspect.bound);
-      boolean roomy = (long) suspects.size() * (view.schema().size() + 2 * k) < MAX_SUSPECT_VALUES;
-      boolean taking = roomy && sources.stream().anyMatch(source -> source.rest >= floor);
-      boolean finished = !taking && suspects.values().stream().noneMatch(unfinished);
-      if (finished || (width > effort && !best.isEmpty())) {
-        if (!finished && !forecast.crowded()) {
-          effort = Math.min(MAX_BEAM, 4 * effort);
-        }
-        boolean more =
-            suspects.size() > best.size()
-                || sources.stream().anyMatch(source -> source.rest >= view.cutoff().score());
-        return new Nominees(
-            best.stream()
-                .map(
-                    s ->
-                        new Nominee(
-                            new Bounded(s.id, s.point, s.bound), Squares.radius(s.neighbors(k), k)))
-                .toList(),
-            more);
-      }
-      // A likely cut-off limits the work by itself, so the cheaper steps can be wide at once.
-      long wide = least > view.cutoff().score() ? Math.max(width, FIRST_EFFORT) : width;
-      if (taking) {
-        // Peers settle more of a large take, and for less than a probe of many nodes.
-        int firstTake = Math.max(firstBeam, 4 * Math.min(sources.size(), 64));
-        take(floor, (int) Math.min(MAX_BEAM, firstTake * wide));
-      }
-      long budget = (long) beam * sources.size();
-      Predicate<Suspect> probed = suspect -> view.search().finished(suspect.home);
-      List<Suspect> open = suspects.values().stream().filter(unfinished).toList();
-      probe(
-          best(open, probed.negate(), 2 * Math.min(MAX_BEAM, firstBeam * wide) * sources.size()),
-          unfinished,
-          floor > 0 ? Integer.MAX_VALUE : 2 * wanted);
-      List<Suspect> chosen = best(open, probed.and(unfinished), Math.max(wanted, budget / 4));
-      boolean deferring = defersSearches(least);
-      // Where far more records get this high than are wanted, most are near misses.
-      if (deferring || (searchedExactly + chosen.size() > 4L * wanted && deepProbesPay())) {
-        probeDeeply(chosen, unfinished);
-      }
-      Suspect.learn(chosen.stream().filter(unfinished).toList(), view);
-      if (!deferring || !taking || width >= effort) {
-        List<Suspect> due = best(chosen, unfinished, deferring ? wanted : chosen.size());
-        searchedExactly += due.size();
-        Suspect.searchExactly(due, view);
+  public Nominees nominate(Survey survey) {
+    if (exhausted) {
+      return new Nominees(List.of(), false, 0);
+    }
+    if (groupsFirst != survey.getGroupsFirst()) {
+      groupsFirst = survey.getGroupsFirst();
+      reached = 0;
+    }
+    Beam beam =
+        new Beam(
+            survey.getWanted(),
+            view.shards().groups(),
+            survey.getFloor() > view.cutoff().score() || survey.getSteady());
+    while (true) {
+      Optional<Nominees> nominees = pass(survey, beam);
+      if (nominees.isPresent()) {
+        return nominees.get();
       }
     }
   }
 
-  /**
-   * Whether records take in the candidates after their first probe. Otherwise that waits until deep
-   * probes, which then cost less, have failed to settle them.
-   */
-  private boolean learnsEarly() {
-    return !view.shards().counted()
-        || view.judged().candidates.size() <= view.shards().records() / MANY_CANDIDATES
-        || !deepProbesPay();
-  }
-
-  /**
-   * Whether exact searches wait until the nodes have nothing more over the bar, which deep probes
-   * set meanwhile. That takes further passes, and pays only while the cut-off is far from final.
-   */
-  private boolean defersSearches(double least) {
-    return least == 0
-        && view.judged().candidates.size() <= 2L * top
-        && view.shards().counted()
-        && deepProbesPay()
-        && depths.large();
-  }
-
-  private boolean deepProbesPay() {
-    return depths.pay(sources.stream().mapToLong(source -> source.beyondReach).sum());
-  }
-
-  private static List<Suspect> best(
-      Collection<Suspect> among, Predicate<Suspect> chosen, long most) {
-    return Ordering.from(Suspect.BEST_FIRST)
-        .leastOf(among.stream().filter(chosen).toList(), Ints.saturatedCast(most));
-  }
-
-  /** Drops the records that are settled, and returns those left that were searched exactly. */
-  private List<Suspect> sweep() {
-    List<Suspect> exact = new ArrayList<>();
-    for (Iterator<Suspect> each = suspects.values().iterator(); each.hasNext(); ) {
-      Suspect suspect = each.next();
-      if (view.settled(suspect.id, suspect.bound)) {
-        settled.add(suspect.rung.label, view.judged().own.containsKey(suspect.id) ? 0 : 1, 0, 0);
-        each.remove();
-      } else if (suspect.exact) {
-        exact.add(suspect);
-      }
+  /** The shards climb and then the regions refine. Empty if another pass is needed. */
+  private Optional<Nominees> pass(Survey survey, Beam beam) {
+    double lowest = Math.max(view.cutoff().score(), survey.getFloor());
+    double goal = Math.max(lowest, bar(survey, beam.place()));
+    // A wide beam that runs out of groups would drag all the ordinary records up the ladder.
+    double floor =
+        groupsFirst && tree.rest() < Double.POSITIVE_INFINITY
+            ? Math.max(goal, tree.rest() / STRIDE)
+            : goal;
+    boolean roomy = report().getFullest() * view.schema().size() < MAX_REGION_VALUES;
+    boolean climbing = roomy && tree.rest() >= floor;
+    if (climbing) {
+      climb(floor, beam.climb());
     }
-    return exact;
+    // Records that join groups cost next to nothing, however many they are.
+    boolean absorbed = groupsFirst && 2 * report().getJoined() > report().getReceived();
+    boolean spent = !roomy || (beam.width() > effort && !absorbed);
+    // Dear steps wait until the shards hold nothing better, or most would go to records that are
+    // overtaken.
+    boolean readying = spent || tree.rest() < goal;
+    double rest =
+        refine(
+            Refine.newBuilder()
+                .setFloor(spent ? lowest : floor)
+                .setBreadth(beam.breadth(spent))
+                .setDepth(readying ? beam.depth() : 0)
+                .setWanted(survey.getWanted()));
+    reached = readying && !spent ? floor : 0;
+
+    double frontier = Math.max(rest, report().getFrontier());
+    if (frontier < lowest
+        || (offers.size() == survey.getWanted() && offers.getLast().priority() >= frontier)
+        || (spent && !offers.isEmpty())) {
+      return Optional.of(finish(rest, spent));
+    }
+    if (readying) {
+      beam.deepen();
+    }
+    if (rest >= floor || (!climbing && report().getFrontier() >= floor)) {
+      beam.widen();
+    } else if (floor > goal) {
+      beam.narrow();
+    }
+    return Optional.empty();
   }
 
-  private void take(double floor, int beam) {
-    List<List<Shards.Reply>> replies =
-        view.shards()
-            .ask(
-                group -> sources.get(group).rest >= floor,
-                (group, shard) ->
-                    ShardRequest.newBuilder()
-                        .setTake(
-                            sources
-                                .get(group)
-                                .cursors
-                                .getOrDefault(shard, ShardTake.getDefaultInstance())
-                                .toBuilder()
-                                .setFloor(floor)
-                                .setBeam(beam)));
-    List<Suspect> fresh = new ArrayList<>();
-    for (int group = 0; group < replies.size(); group++) {
-      Source source = sources.get(group);
-      for (Shards.Reply reply : replies.get(group)) {
-        ShardReply message = reply.message();
-        for (Bounded record : Bounded.from(message.getItems())) {
-          Suspect suspect = new Suspect(record, group);
-          if (suspects.putIfAbsent(record.id(), suspect) == null) {
-            fresh.add(suspect);
-          }
-        }
-        source.cursors.put(
-            reply.shard(),
-            ShardTake.newBuilder()
-                .setIncarnation(message.getIncarnation())
-                .setReceived(message.getHanded())
-                .build());
-      }
-      // An earlier answer for the group stays true, whoever gave it.
-      replies.get(group).stream()
-          .mapToDouble(reply -> reply.message().getRest())
-          .max()
-          .ifPresent(rest -> source.rest = Math.min(source.rest, rest));
-      if (!replies.get(group).isEmpty()) {
-        source.beyondReach =
-            replies.get(group).stream().mapToLong(reply -> reply.message().getBeyondReach()).sum();
-      }
-    }
-    if (sources.size() > FIRST_WAVE) {
-      PeerBounds.bound(fresh, view);
-    }
+  private RegionReport report() {
+    return last.getReport();
   }
 
-  /** A deep probe settles a near miss for a fraction of an exact search. */
-  private void probeDeeply(List<Suspect> chosen, Predicate<Suspect> unfinished) {
-    for (int depth = 1; depth <= Depths.DEEPEST; depth++) {
-      int level = depth;
-      List<Suspect> open =
-          chosen.stream().filter(suspect -> suspect.depth < level).filter(unfinished).toList();
-      view.search()
-          .probeAgain(Lists.transform(open, suspect -> suspect.home), k + 1, depths.home(depth));
-      for (Suspect suspect : open) {
-        suspect.depth = depth;
-        suspect.rescore(k);
-      }
+  /** The bound that this survey's offers are likely to stay above, or 0. */
+  private double bar(Survey survey, int place) {
+    if (reached > 0 && Offer.isUnordered(report().getFrontier())) {
+      // The waiting groups fill the batch.
+      return reached;
     }
+    if (survey.getSteady() || bounds.isEmpty()) {
+      return 0;
+    }
+    return place < bounds.size() ? bounds.get(place) : truncated ? bounds.getLast() : 0;
   }
 
-  /** While there is no floor to stop any, only a wave's best quarter, or {@code kept}, go on. */
-  private void probe(List<Suspect> chosen, Predicate<Suspect> unfinished, int kept) {
-    for (List<Suspect> open = chosen; !open.isEmpty(); ) {
-      view.search()
-          .probe(
-              Lists.transform(open, suspect -> suspect.home),
-              k + 1,
-              Math.max(FIRST_WAVE, SMALL_WAVE / open.size()),
-              depths.home(0));
-      open.forEach(suspect -> suspect.rescore(k));
-      if (learnsEarly()) {
-        Suspect.learn(open.stream().filter(unfinished).toList(), view);
-      }
-      open =
-          open.stream()
-              .filter(unfinished)
-              .filter(suspect -> !view.search().finished(suspect.home))
-              .sorted(Suspect.BEST_FIRST)
-              .limit(Math.max(kept, open.size() / 4))
-              .toList();
+  /** Records move to other nodes, and wait for each other, only where there are tight groups. */
+  private boolean gathers() {
+    return groupsFirst || RARE * report().getTight() > report().getProbed();
+  }
+
+  private void climb(double floor, int beam) {
+    if (view.shards().groups() > 1 && gathers()) {
+      tree.divide(floor);
     }
+    tree.climb(floor, beam);
+  }
+
+  /** Returns the highest bound that was still on a shard. */
+  private double refine(Refine.Builder order) {
+    NodeTree.Standing standing =
+        tree.refine(order.setGroupsFirst(groupsFirst).setGather(gathers()).build());
+    last = standing.reply();
+    offers = Offer.places(Offer.from(report().getOffers()), order.getWanted());
+    bounds = report().getBoundsList();
+    truncated = bounds.size() == Offer.boundsFor(order.getWanted());
+    LOG.log(
+        System.Logger.Level.DEBUG,
+        () ->
+            String.format(
+                Locale.ROOT,
+                "%s: floor %.4g, breadth %d, depth %d, rest %.4g, frontier %.4g, offers %d of %d, open %d of %d, probed %d, tight %d",
+                view.bank(),
+                order.getFloor(),
+                order.getBreadth(),
+                order.getDepth(),
+                standing.rest(),
+                report().getFrontier(),
+                offers.size(),
+                order.getWanted(),
+                report().getOpen(),
+                report().getReceived(),
+                report().getProbed(),
+                report().getTight()));
+    return standing.rest();
+  }
+
+  private Nominees finish(double rest, boolean spent) {
+    if (spent && view.cutoff().score() > 0 && !forecast.crowded()) {
+      effort = Math.min(Beam.MAX, Beam.WIDENING * effort);
+    }
+    boolean onShards = rest >= view.cutoff().score();
+    exhausted = report().getOpen() == 0 && !onShards;
+    return new Nominees(
+        offers, onShards || report().getOpen() > offers.stream().distinct().count(), reached);
   }
 
   @Override
-  public List<double[]> measure(List<Candidate> candidates, Measure measure) {
-    return measurer.measure(candidates, measure);
+  public void disclosed(int count) {
+    long ordered =
+        offers.stream().limit(count).filter(offer -> !(groupsFirst && offer.group())).count();
+    bounds = bounds.subList((int) Math.min(ordered, bounds.size()), bounds.size());
   }
 
   @Override
-  public void tally(Tallies tallies) {
-    Multiset<Suspect.Rung> open = EnumMultiset.create(Suspect.Rung.class);
-    suspects.values().forEach(suspect -> open.add(suspect.rung));
-    for (Suspect.Rung rung : Suspect.Rung.values()) {
-      tallies.add(rung.label, 0, open.count(rung), 0);
-    }
-    tallies.addAll(settled.list());
+  public List<double[]> measure(Measure measure) {
+    SearchCosts costs = tree.costs();
+    int cells = measure.getExhaustive() ? 0 : costs.foreignCells(measure.getDepth());
+    return tree.measure(
+        NodeMeasure.newBuilder()
+            .setKind(view.search().probing(cells).setMeasured(true))
+            .setMeasure(measure)
+            .build());
+  }
+
+  @Override
+  public List<Float> costs() {
+    SearchCosts costs = tree.costs();
+    return IntStream.rangeClosed(0, SearchCosts.DEEPEST + 1)
+        .mapToObj(
+            depth ->
+                (float)
+                    (costs.groups()
+                        * (depth > SearchCosts.DEEPEST
+                            ? costs.exact()
+                            : SearchCosts.probe(costs.foreignCells(depth)))))
+        .toList();
+  }
+
+  @Override
+  public Tallies tallies() {
+    return new Tallies().addAll(last.getRungsList());
   }
 }

@@ -1,12 +1,10 @@
 package aloof.solve.gateway;
 
-import aloof.proto.ShardReply;
-import aloof.proto.ShardRequest;
+import aloof.solve.protocol.Nodes;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 
 /** A bank's nodes, as its gateway's solver sees them. */
-public interface Machines {
+public interface Machines extends Nodes {
   /** How many nodes should hold each partition. */
   int COPIES = 3;
 
@@ -26,11 +24,8 @@ public interface Machines {
   /** False once a node has missed its heartbeats for about three seconds. Never blocks. */
   boolean isUp(String node);
 
-  /** Whether this member is the bank's active gateway. Never blocks. */
-  default boolean leads() {
-    return true;
+  /** The Raft term in which this member is the bank's active gateway, or 0. Never blocks. */
+  default long term() {
+    return 1;
   }
-
-  /** Calls {@link NodeSolver#handle} on a node. The timeout is long: a call may build an index. */
-  CompletableFuture<ShardReply> call(String node, ShardRequest request);
 }

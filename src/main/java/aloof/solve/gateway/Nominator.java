@@ -1,29 +1,38 @@
 package aloof.solve.gateway;
 
 import aloof.proto.Measure;
-import aloof.solve.protocol.Bounded;
-import aloof.solve.protocol.Candidate;
+import aloof.proto.Survey;
+import aloof.solve.protocol.Offer;
 import aloof.solve.protocol.Tallies;
 import java.util.List;
 
-/** The part in which the two methods differ at a gateway. */
+/** The part in which the methods differ at a gateway. */
 interface Nominator {
-  /** A record that may be disclosed, and a squared radius within which it has k neighbors. */
-  record Nominee(Bounded record, double square) {}
+  /**
+   * The best open records that haven't left yet, best first.
+   *
+   * @param more false only if every other record has left or has a bound behind the cut-off
+   * @param floor see {@code SurveyReply.floor}
+   */
+  record Nominees(List<Offer> best, boolean more, double floor) {}
+
+  /** Records with bounds under the survey's floor may be left for a later call. */
+  Nominees nominate(Survey survey);
+
+  /** Says that this many of the last nominees have left. The next call may so be prepared. */
+  default void disclosed(int count) {}
 
   /**
-   * The best open records, best first.
-   *
-   * @param more false only if every other record is judged or has a bound behind the cut-off
+   * For each candidate, its nearest k + 1 squares in this bank within its radius. The places are
+   * those of the gateway's own log.
    */
-  record Nominees(List<Nominee> best, boolean more) {}
+  List<double[]> measure(Measure measure);
 
-  /** Records with bounds under {@code least} may be left for a later call. */
-  Nominees nominate(int wanted, double least);
+  /** See {@code SurveyReply.costs}. */
+  default List<Float> costs() {
+    return List.of();
+  }
 
-  /** For each candidate, its nearest squares in this bank within its radius, itself left out. */
-  List<double[]> measure(List<Candidate> candidates, Measure measure);
-
-  /** Adds the counts of the rungs that the gateway holds. */
-  void tally(Tallies tallies);
+  /** What each rung has settled so far. */
+  Tallies tallies();
 }

@@ -3,6 +3,7 @@ package aloof.solve.gateway;
 import aloof.kernel.FilteredPoints;
 import aloof.model.Score;
 import aloof.model.Squares;
+import aloof.solve.region.JudgedCandidates;
 import com.google.common.collect.Lists;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -30,9 +31,9 @@ final class Projection {
     final Open record;
     final Squares.Smallest nearer = new Squares.Smallest(k, Squares.NONE);
     final Squares.Smallest triangles = new Squares.Smallest(MOST_TRIANGLES, Squares.NONE);
-    private final Judged judged;
+    private final JudgedCandidates judged;
 
-    Helped(Open record, Judged judged) {
+    Helped(Open record, JudgedCandidates judged) {
       this.record = record;
       this.judged = judged;
     }
@@ -50,12 +51,12 @@ final class Projection {
 
     @Override
     public void visit(int place, double square) {
-      if (judged.foreign(place) && square <= Squares.radius(record.neighbors(), k)) {
+      if (judged.isNeighbor(place) && square <= Squares.radius(record.neighbors(), k)) {
         nearer.add(square);
       }
       // A record that was itself disclosed is paid for from the budget.
-      if (judged.foreign(place) || square > 0) {
-        triangles.add(judged.verdict(place) + k * Math.sqrt(square));
+      if (judged.isNeighbor(place) || square > 0) {
+        triangles.add(judged.triangle(place, record.point(), square));
       }
     }
   }
@@ -83,16 +84,17 @@ final class Projection {
   private final long ownBefore;
   private final double windowsPerRecord;
 
-  Projection(Start start, BankView view) {
-    Judged judged = view.judged();
+  /** {@code senders} is how many banks have sent candidates. */
+  Projection(Start start, BankView view, int senders) {
+    JudgedCandidates judged = view.verdicts();
     int from = start.judged();
-    int end = judged.candidates.size();
+    int end = judged.size();
     k = view.k();
     weight = start.weight();
     listed = verdicts(judged, 0, view.cutoff().score());
     recent = verdicts(judged, from, view.cutoff().score());
     ownBefore = own(judged, 0, from);
-    windowsPerRecord = windowsPerRecord(judged, from, end);
+    windowsPerRecord = windowsPerRecord(judged, from, end, senders - 1);
     helped =
         start.open().stream()
             .sorted(Comparator.comparingDouble(Open::bound))
@@ -100,19 +102,19 @@ final class Projection {
             .toList();
     List<List<Helped>> parts = Lists.partition(helped, 64);
     view.scheduler()
-        .parallel(parts.size(), part -> judged.points.within(parts.get(part), from, end));
+        .parallel(parts.size(), part -> judged.points().within(parts.get(part), from, end));
   }
 
-  private static double[] verdicts(Judged judged, int from, double least) {
-    return IntStream.range(from, judged.candidates.size())
-        .mapToDouble(judged::verdict)
+  private static double[] verdicts(JudgedCandidates judged, int from, double least) {
+    return IntStream.range(from, judged.size())
+        .mapToDouble(judged::bound)
         .filter(verdict -> verdict >= least)
         .sorted()
         .toArray();
   }
 
-  private static long own(Judged judged, int from, int end) {
-    return IntStream.range(from, end).filter(place -> !judged.foreign(place)).count();
+  private static long own(JudgedCandidates judged, int from, int end) {
+    return IntStream.range(from, end).filter(place -> !judged.isNeighbor(place)).count();
   }
 
   /**
@@ -120,16 +122,10 @@ final class Projection {
    * that has sent over twice its share, as a small one does at first: the others' records have yet
    * to come, and nothing here tells what they will do.
    */
-  private static double windowsPerRecord(Judged judged, int from, int end) {
-    long others =
-        IntStream.range(0, end)
-            .filter(judged::foreign)
-            .mapToObj(place -> judged.candidates.get(place).key().bank())
-            .distinct()
-            .count();
+  private static double windowsPerRecord(JudgedCandidates judged, int from, int end, int others) {
     long own = own(judged, 0, end);
     long ownRecent = own(judged, from, end);
-    if (others == 0 || ownRecent == 0 || 2 * (end - own) < others * own) {
+    if (others <= 0 || ownRecent == 0 || 2 * (end - own) < others * own) {
       return Double.POSITIVE_INFINITY;
     }
     double foreignPerOwn = Math.max((double) others, (double) (end - own) / own);
@@ -149,8 +145,9 @@ final class Projection {
             .flatMapToDouble(one -> Arrays.stream(one.triangles.list()))
             .filter(bound -> bound <= cutoff)
             .count();
-    // The share that no triangle bound reaches is smallest if they fall evenly.
-    double uncovered = Math.exp(-windows * high(covers) / open.size());
+    // The share that no triangle bound reaches is smallest if no two of them reach the same record,
+    // as when each candidate stands for a tight group of its own.
+    double uncovered = Math.max(0, 1 - windows * high(covers) / open.size());
     return low(stillOpen(open, NEIGHBOR_GROWTH * windows, cutoff)) * uncovered * weight
         > left(budget);
   }

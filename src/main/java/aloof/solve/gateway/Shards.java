@@ -9,8 +9,10 @@ import aloof.proto.ShardReply;
 import aloof.proto.ShardRequest;
 import aloof.solve.node.ShardRun;
 import aloof.solve.protocol.Cutoff;
+import aloof.solve.protocol.Nodes;
+import aloof.solve.protocol.RunScheduler;
 import aloof.solve.protocol.Tallies;
-import aloof.task.Scheduler;
+import aloof.solve.region.Cover;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -21,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -35,16 +38,11 @@ import org.jspecify.annotations.Nullable;
  * <p>Silence and lateness also come from overload, which a new stand-in's index would add to. So a
  * node only becomes a stand-in while it has nothing else to do and the trouble lasts.
  */
-final class Shards {
+final class Shards implements Cover {
   /** Some partitions on one node. */
   record Shard(String node, List<Integer> partitions) {}
 
   record Reply(Shard shard, ShardReply message) {}
-
-  /** Makes the step to send to one of a group's shards. */
-  interface Step {
-    ShardRequest.Builder make(int group, Shard shard);
-  }
 
   private static final Duration POLL = Duration.ofMillis(200);
 
@@ -65,14 +63,14 @@ final class Shards {
 
   private final Question question;
   private final Machines machines;
-  private final Scheduler scheduler;
+  private final RunScheduler scheduler;
   private final long position;
   private final Cutoff cutoff;
   private final List<Group> groups;
-  private volatile boolean closed;
+
   private volatile CompletableFuture<Boolean> news = new CompletableFuture<>();
 
-  Shards(Question question, Machines machines, Cutoff cutoff, Scheduler scheduler) {
+  Shards(Question question, Machines machines, Cutoff cutoff, RunScheduler scheduler) {
     this.question = question.toBuilder().clearAudit().build();
     this.machines = machines;
     this.cutoff = cutoff;
@@ -89,7 +87,8 @@ final class Shards {
     groups = List.copyOf(byNode.values());
   }
 
-  int groups() {
+  @Override
+  public int groups() {
     return groups.size();
   }
 
@@ -112,19 +111,24 @@ final class Shards {
     return all;
   }
 
-  /** Sends every group the same step. The replies cover each partition once. */
-  List<ShardReply> askAll(ShardRequest.Builder step) {
-    return ask(_ -> true, (_, _) -> step.clone()).stream()
+  @Override
+  public List<ShardReply> ask(IntPredicate chosen, ShardRequest.Builder step) {
+    return ask(chosen, _ -> step.clone()).stream()
         .flatMap(List::stream)
         .map(Reply::message)
         .toList();
+  }
+
+  /** The request's parts that are the same for all nodes. */
+  ShardRequest.Builder header(ShardRequest.Builder step) {
+    return step.setQuestion(question).setPosition(position).setCutoff(cutoff.toMessage());
   }
 
   /**
    * Asks the chosen groups at once, for as long as it takes. The others get an empty list of
    * replies.
    */
-  List<List<Reply>> ask(IntPredicate chosen, Step step) {
+  List<List<Reply>> ask(IntPredicate chosen, IntFunction<ShardRequest.Builder> step) {
     long start = scheduler.nanos();
     List<List<Reply>> replies = new ArrayList<>(Collections.nCopies(groups.size(), List.of()));
     List<Asking> open = new ArrayList<>();
@@ -135,14 +139,12 @@ final class Shards {
     int asked = open.size();
     long patience = Long.MAX_VALUE;
     while (true) {
-      if (closed) {
-        throw new Unavailable("Run " + question.getRun() + " has ended.");
-      }
+      scheduler.check();
       CompletableFuture<Boolean> wake = new CompletableFuture<>();
       news = wake;
       // A node whose call has just failed looks idle until its own share is sent again.
       for (boolean dealt : List.of(false, true)) {
-        workload.recruiting = dealt && (question.getRun() == 0 || machines.leads());
+        workload.recruiting = dealt && (question.getRun() == 0 || machines.term() != 0);
         for (Iterator<Asking> each = open.iterator(); each.hasNext(); ) {
           Asking asking = each.next();
           List<Reply> answer = asking.poll(patience);
@@ -192,12 +194,12 @@ final class Shards {
       all.addAll(reply.message.getRungsList());
       cutoff.raise(reply.message.getCutoff());
     }
-    group.tallies = all.list();
+    group.tallies = all.list().isEmpty() ? group.tallies : all.list();
   }
 
-  /** Ends any wait, and tells the nodes that they can drop the run. */
+  /** Tells the nodes that they can drop the run. */
   void close() {
-    closed = true;
+
     ShardRequest forget = ShardRequest.newBuilder().setQuestion(question).setForget(true).build();
     for (String node : machines.holders(0)) {
       var _ = machines.call(node, forget);
@@ -227,12 +229,12 @@ final class Shards {
   private final class Asking {
     final int number;
     final Group group;
-    private final Step step;
+    private final IntFunction<ShardRequest.Builder> step;
     private final Workload workload;
     private final @Nullable Calls whole;
     private final List<Calls> parts = new ArrayList<>();
 
-    Asking(int number, Step step, Workload workload) {
+    Asking(int number, IntFunction<ShardRequest.Builder> step, Workload workload) {
       this.workload = workload;
       this.number = number;
       this.step = step;
@@ -319,7 +321,7 @@ final class Shards {
           Call call = each.next();
           if (call.reply.isDone()) {
             try {
-              return new Reply(call.shard, scheduler.join(call.reply));
+              return new Reply(call.shard, Nodes.reply(call.reply, scheduler));
             } catch (Unavailable e) {
               each.remove();
             }
@@ -373,13 +375,7 @@ final class Shards {
         // After a failure try the next holder, but come back: a node without a copy must fetch one.
         Shard shard =
             new Shard(free.get((sent - calls.size()) % Math.min(COPIES, free.size())), partitions);
-        ShardRequest request =
-            step.make(number, shard)
-                .setQuestion(question)
-                .setPosition(position)
-                .addAllPartitions(partitions)
-                .setCutoff(cutoff.toMessage())
-                .build();
+        ShardRequest request = header(step.apply(number)).addAllPartitions(partitions).build();
         CompletableFuture<ShardReply> reply = machines.call(shard.node, request);
         calls.add(new Call(shard, reply));
         workload.add(shard.node, reply);

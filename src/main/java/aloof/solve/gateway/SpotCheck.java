@@ -2,6 +2,9 @@ package aloof.solve.gateway;
 
 import aloof.model.Squares;
 import aloof.solve.protocol.Bounded;
+import aloof.solve.protocol.Offer;
+import aloof.solve.region.OpenRecord;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -19,34 +22,38 @@ final class SpotCheck {
 
   private final BankView view;
   private final double cutoff;
-  private final List<Suspect> chosen;
+  private final List<OpenRecord> chosen;
 
   /**
    * Chooses evenly among the {@code due} best of the open records, those that the budget would
    * reach. {@code cutoff} is the highest that the forecast allowed for.
    */
-  SpotCheck(BankView view, List<Suspect> open, double due, double cutoff, String reason) {
+  SpotCheck(BankView view, List<OpenRecord> open, double due, double cutoff, String reason) {
     this.view = view;
     this.cutoff = cutoff;
     this.reason = reason;
-    List<Suspect> best =
-        open.stream().sorted(Suspect.BEST_FIRST).limit((long) Math.max(SIZE, due)).toList();
+    List<OpenRecord> best =
+        open.stream()
+            .sorted(Comparator.comparingDouble(OpenRecord::bound).reversed())
+            .limit((long) Math.max(SIZE, due))
+            .toList();
     int size = Math.min(SIZE, best.size());
     chosen = IntStream.range(0, size).mapToObj(i -> best.get(i * best.size() / size)).toList();
   }
 
-  private Stream<Suspect> waiting() {
-    return chosen.stream().filter(suspect -> !view.settled(suspect.id, suspect.bound));
+  private Stream<OpenRecord> waiting() {
+    return chosen.stream().filter(record -> !view.settled(record.id, record.bound()));
   }
 
   /** The records still to be scored. They are offered without a bound, so that they go first. */
-  List<Nominator.Nominee> nominees() {
+  List<Offer> nominees() {
     return waiting()
         .map(
-            suspect ->
-                new Nominator.Nominee(
-                    new Bounded(suspect.id, suspect.point, Double.POSITIVE_INFINITY),
-                    Squares.radius(suspect.neighbors(view.k()), view.k())))
+            record ->
+                Offer.of(
+                    new Bounded(record.id, record.point, Double.POSITIVE_INFINITY),
+                    Squares.NONE,
+                    view.k()))
         .toList();
   }
 
@@ -58,7 +65,7 @@ final class SpotCheck {
   boolean confirms() {
     return view.cutoff().score() <= cutoff
         && chosen.stream()
-                .filter(suspect -> view.judged().own.getOrDefault(suspect.id, 0.0) > cutoff)
+                .filter(record -> view.verdicts().own().getOrDefault(record.id, 0.0) > cutoff)
                 .count()
             <= 1;
   }

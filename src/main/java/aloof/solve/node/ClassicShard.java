@@ -8,12 +8,11 @@ import aloof.index.search.Search;
 import aloof.kernel.ExactPoints;
 import aloof.model.Score;
 import aloof.model.Squares;
-import aloof.proto.Candidates;
 import aloof.proto.Question;
+import aloof.proto.ShardAbsorb;
 import aloof.proto.ShardPeek;
 import aloof.proto.ShardReply;
 import aloof.solve.protocol.Bounded;
-import aloof.solve.protocol.Candidate;
 import aloof.solve.protocol.Cutoff;
 import aloof.task.Scheduler;
 import com.google.protobuf.ByteString;
@@ -26,31 +25,38 @@ import java.util.Set;
 
 /** A shard in the classic method, where only candidates tighten its records' bounds. */
 final class ClassicShard {
+  /** Names the log whose places it counts. */
+  final long attempt;
+
   private final int k;
   private final Index index;
   private final Cutoff cutoff;
   private final CandidateBounds bounds;
-  private final Set<Candidate.Key> absorbed = new HashSet<>();
+  private final BitSet absorbed = new BitSet();
+  private final Set<ByteString> absorbedOwn = new HashSet<>();
   private final ExactPoints points = new ExactPoints();
 
   /** Slots whose records are all judged, or settled by an exact sum. */
   private final BitSet done = new BitSet();
 
-  ClassicShard(Question question, Index index, Cutoff cutoff, Scheduler scheduler) {
+  ClassicShard(Question question, long attempt, Index index, Cutoff cutoff, Scheduler scheduler) {
+    this.attempt = attempt;
     this.k = question.getNeighbors();
     this.index = index;
     this.cutoff = cutoff;
     bounds = new CandidateBounds(index, k, scheduler);
   }
 
-  List<List<Search.Neighbor>> absorb(Candidates names, List<Search.Query> queries, int neighbors) {
+  List<List<Search.Neighbor>> absorb(ShardAbsorb names, List<Search.Query> queries, int neighbors) {
     BitSet fresh = new BitSet();
     for (int q = 0; q < queries.size(); q++) {
-      if (absorbed.add(Candidate.key(names, q))) {
+      if (!absorbed.get(names.getPlaces(q))) {
+        absorbed.set(names.getPlaces(q));
         fresh.set(q);
         points.add(queries.get(q).point());
       }
     }
+    absorbedOwn.addAll(names.getOwnList());
     return bounds.absorb(queries, fresh, neighbors);
   }
 
@@ -58,7 +64,7 @@ final class ClassicShard {
    * Shows the best open records, with their bounds redone as the defining sum so that ties settle
    * by id.
    */
-  void peek(ShardPeek peek, ShardReply.Builder reply) {
+  ShardReply.Builder peek(ShardPeek peek) {
     Set<ByteString> judged = new HashSet<>(peek.getJudgedList());
     Ranking waiting = bounds.open(cutoff.score());
     List<Bounded> open = new ArrayList<>();
@@ -68,7 +74,7 @@ final class ClassicShard {
       for (long item : waiting.take(0, most)) {
         int slot = Ranked.number(item);
         if (!done.get(slot)) {
-          List<Bounded> records = records(slot, peek.getBank(), judged);
+          List<Bounded> records = records(slot, judged);
           open.addAll(records);
           done.set(slot, records.isEmpty());
         }
@@ -76,11 +82,13 @@ final class ClassicShard {
     }
     open.sort(Bounded.BEST_FIRST);
     int shown = Math.min(open.size(), peek.getWanted());
-    reply.setItems(Bounded.toMessage(open.subList(0, shown))).setAbsorbed(absorbed.size());
-    reply.setRest(Math.max(waiting.best(), shown < open.size() ? open.get(shown).bound() : -1));
+    return ShardReply.newBuilder()
+        .setItems(Bounded.toMessage(open.subList(0, shown)))
+        .setAbsorbed(absorbed.cardinality())
+        .setRest(Math.max(waiting.best(), shown < open.size() ? open.get(shown).bound() : -1));
   }
 
-  private List<Bounded> records(int slot, String bank, Set<ByteString> judged) {
+  private List<Bounded> records(int slot, Set<ByteString> judged) {
     int[] refs = index.refs(slot);
     double[] point = index.point(refs[0]);
     Squares.Smallest nearest =
@@ -98,7 +106,7 @@ final class ClassicShard {
                     point,
                     Math.min(
                         Ranking.unbounded(id),
-                        absorbed.contains(new Candidate.Key(bank, id)) ? ifCandidate : ifOutside)))
+                        absorbedOwn.contains(id.bytes()) ? ifCandidate : ifOutside)))
         .filter(item -> !cutoff.settles(item.id(), item.bound()))
         .toList();
   }

@@ -6,90 +6,188 @@ import aloof.index.search.Ranked;
 import aloof.model.RecordId;
 import aloof.proto.Question;
 import aloof.proto.RungCount;
-import aloof.proto.ShardReply;
-import aloof.proto.ShardTake;
+import aloof.proto.ShardClimb;
+import aloof.proto.ShardItems;
+import aloof.proto.ShardPull;
+import aloof.proto.ShardStand;
+import aloof.solve.plan.Planner;
+import aloof.solve.plan.SearchCosts;
+import aloof.solve.plan.Step;
 import aloof.solve.protocol.Bounded;
 import aloof.solve.protocol.Cutoff;
 import aloof.solve.protocol.Tallies;
+import aloof.solve.region.RegionMap;
 import aloof.task.Scheduler;
 import com.google.common.collect.Comparators;
+import com.google.common.collect.Lists;
+import com.google.common.primitives.Ints;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 
 /**
- * Hands a shard's open records to the gateway as they leave the top of its {@link Climber}. They go
- * into a log that only grows, and the gateway says how much of it it has, so a lost reply or a new
- * gateway loses no record.
+ * Sets a shard's open records aside for their regions as they leave the top of its {@link Climber}.
+ * They go into logs that only grow, and each region's owner reads its own from a cursor. So a lost
+ * reply, a lost owner or a new gateway loses no record.
  */
-final class LadderShard {
-  private record Handed(int ref, RecordId id, double bound) {}
+final class LadderShard implements Climber.Plan {
+  private record Handed(int ref, double bound) {}
 
   private final int top;
+  private final int group;
   private final Index index;
   private final Cutoff cutoff;
-  private final int batchLimit;
+  private final Planner planner;
   private final Climber climber;
   private final long incarnation;
-  private final List<Handed> log = new ArrayList<>();
-  private long settledById;
+
+  private final int k;
+
+  /** Of a region's first probe for a record. */
+  private final double waveCost;
+
+  // Guarded by this, since owners read while the shard climbs.
+  private final List<List<Handed>> logs;
+  private ShardStand stand;
   private List<RungCount> tallies = List.of();
 
-  LadderShard(Question question, Index index, Cutoff cutoff, int batchLimit, Scheduler scheduler) {
-    this.top = question.getTop();
+  private long settledById;
+
+  LadderShard(
+      Question question,
+      ShardClimb order,
+      Index index,
+      Cutoff cutoff,
+      Planner planner,
+      Scheduler scheduler) {
     this.index = index;
     this.cutoff = cutoff;
-    this.batchLimit = batchLimit;
-    climber = new Climber(index, question.getNeighbors(), scheduler);
+    this.planner = planner;
+    top = question.getTop();
+    group = order.getGroup();
+    k = question.getNeighbors();
+    climber = new Climber(index, k, this, scheduler);
     incarnation = scheduler.randomLong();
+    logs = Stream.<List<Handed>>generate(ArrayList::new).limit(order.getGroups()).toList();
+    SearchCosts bank = new SearchCosts(index.records() * logs.size(), logs.size(), k, 1);
+    waveCost = (1 + Math.min(SearchCosts.WAVE, logs.size())) * SearchCosts.probe(bank.homeCells(0));
+    stand = note();
   }
 
-  void take(ShardTake take, ShardReply.Builder reply) {
-    int from = take.getIncarnation() == incarnation ? take.getReceived() : 0;
-    if (from == log.size()) {
-      climb(take);
-    }
-    int to = Math.min(log.size(), from + batchLimit);
-    List<Bounded> items =
-        log.subList(from, to).stream()
-            .map(item -> new Bounded(item.id, index.point(item.ref), item.bound))
-            .toList();
-    double rest =
-        log.subList(to, log.size()).stream()
-            .mapToDouble(Handed::bound)
-            .reduce(climber.rest(), Math::max);
-    reply
-        .setItems(Bounded.toMessage(items))
-        .setIncarnation(incarnation)
-        .setHanded(to)
-        .setBeyondReach(climber.beyondReach())
-        .setRest(rest);
+  boolean serves(ShardClimb order) {
+    return order.getGroup() == group && order.getGroups() == logs.size();
   }
 
-  private void climb(ShardTake take) {
-    for (long item :
-        climber.climb(cutoff.score(), Math.max(take.getFloor(), cutoff.score()), take.getBeam())) {
+  @Override
+  public boolean takes(int probe, double bound, double floor) {
+    // A record that joins a group in its region needs no search there.
+    double aside =
+        SearchCosts.scan(0) + (1 - planner.settles(Step.JOIN_GROUP, bound, floor)) * waveCost;
+    double own = SearchCosts.probe(Climber.probeCells(probe, k));
+    return planner.takes(
+        step(probe),
+        bound,
+        floor,
+        probe == 0
+            ? new double[] {own, SearchCosts.probe(Climber.probeCells(1, k)), aside}
+            : new double[] {own, aside});
+  }
+
+  @Override
+  public void observe(int probe, double before, double after, double floor) {
+    planner.observe(step(probe), before, after, floor);
+  }
+
+  private static Step step(int probe) {
+    return probe == 0 ? Step.NEAR_CELLS : Step.OWN_NODE;
+  }
+
+  /** Sets about {@code beam} records aside, and says whether more are at or over the floor. */
+  boolean climb(double floor, int beam, List<double[]> centers) {
+    hand(take(floor, beam), centers);
+    return stand().getRest() >= Math.max(floor, cutoff.score());
+  }
+
+  /** Chooses the regions' centers from its next records: each shard is a sample of its bank. */
+  List<double[]> train(ShardClimb order) {
+    List<Handed> sample = take(order.getFloor(), RegionMap.SAMPLE * logs.size());
+    List<double[]> centers =
+        sample.isEmpty()
+            ? List.of()
+            : RegionMap.train(
+                sample.stream().map(item -> index.point(item.ref)).toList(), logs.size());
+    hand(sample, centers);
+    return centers;
+  }
+
+  private List<Handed> take(double floor, int beam) {
+    List<Handed> taken = new ArrayList<>();
+    for (long item : climber.climb(cutoff.score(), Math.max(floor, cutoff.score()), beam)) {
       double bound = Ranked.bound(item);
       int[] refs = index.refs(Ranked.number(item));
       // Equal records have equal scores, so all but the `top` smallest ids have that many ahead of
       // them.
-      List<Handed> open =
-          Arrays.stream(refs)
-              .mapToObj(ref -> new Handed(ref, index.id(ref), bound))
-              .filter(twin -> !cutoff.settles(twin.id, bound))
-              .collect(Comparators.least(top, Comparator.comparing(Handed::id)));
-      log.addAll(open);
+      List<Integer> open =
+          refs.length <= top
+              ? Ints.asList(refs)
+              : Arrays.stream(refs)
+                  .mapToObj(ref -> Map.entry(index.id(ref), ref))
+                  .collect(Comparators.least(top, Map.Entry.<RecordId, Integer>comparingByKey()))
+                  .stream()
+                  .map(Map.Entry::getValue)
+                  .toList();
+      open.forEach(ref -> taken.add(new Handed(ref, bound)));
       settledById += refs.length - open.size();
     }
+    return taken;
+  }
+
+  private void hand(List<Handed> items, List<double[]> centers) {
+    RegionMap map = new RegionMap(centers);
+    int[] regions =
+        items.stream()
+            .mapToInt(item -> centers.isEmpty() ? group : map.regionOf(index.point(item.ref)))
+            .toArray();
     Tallies all = new Tallies();
     climber
         .tallies()
         .forEach(rung -> all.add(rung.name(), rung.settled(), rung.open(), rung.nanos()));
-    tallies = all.add("equal records", settledById, 0, 0).list();
+    synchronized (this) {
+      for (int i = 0; i < regions.length; i++) {
+        logs.get(regions[i]).add(items.get(i));
+      }
+      stand = note();
+      tallies = all.add("equal records", settledById, 0, 0).list();
+    }
   }
 
-  List<RungCount> tallies() {
+  private ShardStand note() {
+    return ShardStand.newBuilder()
+        .setIncarnation(incarnation)
+        .addAllHanded(Lists.transform(logs, List::size))
+        .setRest(climber.rest())
+        .setBeyondReach(climber.beyondReach())
+        .build();
+  }
+
+  ShardItems read(ShardPull pull) {
+    List<Handed> part;
+    synchronized (this) {
+      part = List.copyOf(logs.get(pull.getRegion()).subList(pull.getFrom(), pull.getTo()));
+    }
+    return Bounded.toMessage(
+        part.stream()
+            .map(item -> new Bounded(index.id(item.ref), index.point(item.ref), item.bound))
+            .toList());
+  }
+
+  synchronized ShardStand stand() {
+    return stand;
+  }
+
+  synchronized List<RungCount> tallies() {
     return tallies;
   }
 }

@@ -1,85 +1,92 @@
 package aloof.solve.node;
 
-import aloof.index.search.Index;
 import aloof.index.store.IndexStore;
-import aloof.index.store.Shard;
-import aloof.model.LiveRows;
+import aloof.model.Refusal;
 import aloof.model.Schema;
-import aloof.proto.Question;
+import aloof.model.Unavailable;
 import aloof.proto.ShardReply;
 import aloof.proto.ShardRequest;
+import aloof.solve.plan.Planner;
 import aloof.solve.protocol.EndedRuns;
+import aloof.solve.protocol.Nodes;
+import aloof.solve.protocol.RunScheduler;
 import aloof.task.Scheduler;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CancellationException;
+import java.util.function.Supplier;
 
 /** A node's side of all runs. */
 public final class NodeSolver {
+  private static final System.Logger LOG = System.getLogger("aloof.solve");
+
   /** A gateway that dies can't say that its run has ended. */
   private static final Duration IDLE_LIMIT = Duration.ofMinutes(30);
 
   /** Another run needs the memory sooner. An idle run that does go on only repeats its work. */
   private static final Duration IDLE_LIMIT_FOR_ROOM = Duration.ofMinutes(2);
 
-  private record Key(long run, long position, List<Integer> partitions) {}
+  /** What a node gives its solver. {@code peers} reaches the bank's other nodes. */
+  public record Parts(
+      String name,
+      Schema schema,
+      Holdings holdings,
+      IndexStore indexes,
+      Nodes peers,
+      Supplier<Planner> planners) {}
 
   private static final class Session {
-    final CompletableFuture<ShardRun> opened = new CompletableFuture<>();
+    final NodeRun run;
     int calls;
     long usedAt;
+
+    Session(NodeRun run) {
+      this.run = run;
+    }
   }
 
-  private final Schema schema;
-  private final Holdings holdings;
-  private final IndexStore indexes;
+  private final Parts parts;
   private final Scheduler scheduler;
-  private final Map<Key, Session> sessions = new LinkedHashMap<>();
+  private final Map<Long, Session> sessions = new LinkedHashMap<>();
   private final EndedRuns ended = new EndedRuns();
   private long lastRun;
 
-  public NodeSolver(Schema schema, Holdings holdings, IndexStore indexes, Scheduler scheduler) {
-    this.schema = schema;
-    this.holdings = holdings;
-    this.indexes = indexes;
+  public NodeSolver(Parts parts, Scheduler scheduler) {
+    this.parts = parts;
     this.scheduler = scheduler;
   }
 
   /** Blocks until the answer is ready. Safe to repeat. */
   public ShardReply handle(ShardRequest request) {
-    Key key =
-        new Key(
-            request.getQuestion().getRun(),
-            request.getPosition(),
-            List.copyOf(request.getPartitionsList()));
+    try {
+      return answer(request);
+    } catch (Unavailable | Refusal | CancellationException | UncheckedIOException e) {
+      throw e;
+    } catch (RuntimeException e) {
+      // Over the network, any exception would look like an outage and be retried.
+      LOG.log(
+          System.Logger.Level.ERROR,
+          "Run " + request.getQuestion().getRun() + " broke an invariant",
+          e);
+      return ShardReply.newBuilder().setBroken(true).build();
+    }
+  }
+
+  private ShardReply answer(ShardRequest request) {
+    long run = request.getQuestion().getRun();
     if (request.getForget()) {
-      forget(key.run);
+      forget(run);
       return ShardReply.getDefaultInstance();
     }
-    if (request.getQuestion().getMethod() == Question.Method.AUDIT) {
-      return PlainScan.handle(
-          request, holdings.read(key.position, key.partitions), schema, scheduler);
-    }
-    if (key.run == 0) {
+    if (run == 0) {
       // Outside a run, such as for an explanation, there is nothing to remember.
-      return open(key, request.getQuestion()).handle(request);
+      return newRun().handle(request);
     }
-    Session fresh = new Session();
-    Session session = enter(key, fresh);
+    Session session = enter(run);
     try {
-      if (session.equals(fresh)) {
-        session.opened.complete(open(key, request.getQuestion()));
-      }
-      return scheduler.join(session.opened).handle(request);
-    } catch (RuntimeException e) {
-      // A read may have failed half way through a step. Bounds are derived, so start again.
-      session.opened.completeExceptionally(e);
-      synchronized (this) {
-        sessions.remove(key, session);
-      }
-      throw e;
+      return session.run.handle(request);
     } finally {
       synchronized (this) {
         session.calls--;
@@ -88,30 +95,32 @@ public final class NodeSolver {
     }
   }
 
-  private synchronized Session enter(Key key, Session fresh) {
-    ended.check(key.run);
+  private NodeRun newRun() {
+    return new NodeRun(
+        parts,
+        (node, request) ->
+            node.equals(parts.name)
+                ? scheduler.fork("own share", () -> handle(request))
+                : parts.peers.call(node, request),
+        new RunScheduler(scheduler));
+  }
+
+  private synchronized Session enter(long run) {
+    ended.check(run);
     long now = scheduler.nanos();
-    Duration limit = key.run > lastRun ? IDLE_LIMIT_FOR_ROOM : IDLE_LIMIT;
-    lastRun = Math.max(lastRun, key.run);
+    Duration limit = run > lastRun ? IDLE_LIMIT_FOR_ROOM : IDLE_LIMIT;
+    lastRun = Math.max(lastRun, run);
     sessions.values().removeIf(old -> now - old.usedAt > limit.toNanos() && old.calls == 0);
-    Session session = sessions.computeIfAbsent(key, _ -> fresh);
+    Session session = sessions.computeIfAbsent(run, _ -> new Session(newRun()));
     session.calls++;
     return session;
   }
 
   private synchronized void forget(long run) {
     ended.add(run);
-    sessions.keySet().removeIf(key -> key.run == run);
-  }
-
-  private ShardRun open(Key key, Question question) {
-    long start = scheduler.nanos();
-    List<LiveRows> pieces = holdings.read(key.position, key.partitions);
-    Index index =
-        indexes.open(
-            new Shard(key.partitions, key.position, pieces, schema.scales()),
-            key.run,
-            question.getCold());
-    return new ShardRun(question, schema, pieces, index, scheduler.nanos() - start, scheduler);
+    Session dropped = sessions.remove(run);
+    if (dropped != null) {
+      dropped.run.end();
+    }
   }
 }

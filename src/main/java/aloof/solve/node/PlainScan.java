@@ -8,7 +8,7 @@ import aloof.model.Squares;
 import aloof.proto.ShardReply;
 import aloof.proto.ShardRequest;
 import aloof.solve.protocol.Codec;
-import aloof.task.Scheduler;
+import aloof.solve.protocol.RunScheduler;
 import com.google.common.collect.Lists;
 import java.util.Arrays;
 import java.util.List;
@@ -22,28 +22,33 @@ final class PlainScan {
   private PlainScan() {}
 
   static ShardReply handle(
-      ShardRequest request, List<LiveRows> pieces, Schema schema, Scheduler scheduler) {
+      ShardRequest request, List<LiveRows> pieces, Schema schema, RunScheduler scheduler) {
     var reply =
         ShardReply.newBuilder().setRecords(pieces.stream().mapToLong(LiveRows::count).sum());
     if (request.hasFetch()) {
       return reply.setItems(Fetcher.fetch(request.getFetch(), pieces, schema)).build();
     }
-    int k = request.getLook().getNeighbors();
-    List<Search.Query> queries = Codec.queries(request.getLook());
+    int k = request.getSearch().getKind().getNeighbors();
+    List<Search.Query> queries = Codec.queries(request.getSearch());
     // Few enough queries to stay in the cache while all records pass by.
     List<List<Search.Query>> parts =
         Lists.partition(
             queries, Math.clamp(Math.ceilDiv(queries.size(), scheduler.cores()), 64, 512));
     double[][][] lists = new double[parts.size()][][];
     scheduler.parallel(
-        parts.size(), part -> lists[part] = scan(parts.get(part), k, pieces, schema.scales()));
+        parts.size(),
+        part -> lists[part] = scan(parts.get(part), k, pieces, schema.scales(), scheduler));
     return reply
         .setDistances(Codec.distances(Arrays.stream(lists).flatMap(Arrays::stream).toList(), true))
         .build();
   }
 
   private static double[][] scan(
-      List<Search.Query> queries, int k, List<LiveRows> pieces, double[] scales) {
+      List<Search.Query> queries,
+      int k,
+      List<LiveRows> pieces,
+      double[] scales,
+      RunScheduler scheduler) {
     ExactPoints points = new ExactPoints();
     queries.forEach(query -> points.add(query.point()));
     List<Squares.Smallest> nearest =
@@ -57,6 +62,7 @@ final class PlainScan {
           }
         };
     for (LiveRows piece : pieces) {
+      scheduler.check();
       for (int row = piece.dead().nextClearBit(0);
           row < piece.rows().count();
           row = piece.dead().nextClearBit(row + 1)) {

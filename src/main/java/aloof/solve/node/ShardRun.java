@@ -1,147 +1,206 @@
 package aloof.solve.node;
 
 import aloof.index.search.Index;
-import aloof.index.search.Revisits;
 import aloof.index.search.Search;
 import aloof.model.LiveRows;
 import aloof.model.Schema;
 import aloof.model.Unavailable;
 import aloof.proto.Question;
-import aloof.proto.ShardLook;
+import aloof.proto.RegionReport;
+import aloof.proto.SearchKind;
+import aloof.proto.ShardClimb;
+import aloof.proto.ShardPull;
 import aloof.proto.ShardReply;
 import aloof.proto.ShardRequest;
+import aloof.proto.ShardSearch;
+import aloof.solve.plan.Planner;
 import aloof.solve.protocol.Codec;
 import aloof.solve.protocol.Cutoff;
+import aloof.solve.protocol.RunScheduler;
 import aloof.solve.protocol.Tallies;
-import aloof.task.Scheduler;
 import aloof.task.SerialQueue;
 import com.google.common.collect.Lists;
-import java.util.Arrays;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** One run's work on one shard. */
+/** One run's work on one shard. Steps that use its index take turns. */
 public final class ShardRun {
-  /** The tally of the index's time. Gateways of every version time their stand-ins by this name. */
+  /** The tally of the index's time, by which gateways time their stand-ins. */
   public static final String INDEX = "index";
+
+  /** Records to set aside in one turn, so that searches needn't wait for a whole climb. */
+  private static final int TURN_BEAM = 4096;
 
   private final Question question;
   private final Schema schema;
   private final List<LiveRows> pieces;
   private final Index index;
-  private final Scheduler scheduler;
-  private final Search search;
+  private final long indexNanos;
+  private final Planner planner;
+  private final RunScheduler scheduler;
   private final SerialQueue turns;
+  private final ShardSearches searches;
   private final Cutoff cutoff = new Cutoff();
-  private final Tallies times = new Tallies();
-  private boolean broken;
-  private @Nullable LadderShard ladder;
+  private volatile boolean failed;
+  private volatile @Nullable LadderShard ladder;
   private @Nullable ClassicShard classic;
 
-  public ShardRun(
+  ShardRun(
       Question question,
       Schema schema,
       List<LiveRows> pieces,
       Index index,
-      long buildNanos,
-      Scheduler scheduler) {
+      long indexNanos,
+      Planner planner,
+      RunScheduler scheduler) {
     this.question = question;
     this.schema = schema;
     this.pieces = pieces;
     this.index = index;
+    this.indexNanos = indexNanos;
+    this.planner = planner;
     this.scheduler = scheduler;
-    search = new Search(index, scheduler);
     turns = new SerialQueue(scheduler);
-    times.add(INDEX, 0, 0, buildNanos);
+    searches = new ShardSearches(index, scheduler);
   }
 
-  public ShardReply handle(ShardRequest request) {
+  /**
+   * Whether a step failed half way. It may have taken records off the ladder without setting them
+   * aside.
+   */
+  boolean failed() {
+    return failed;
+  }
+
+  ShardReply handle(ShardRequest request) {
+    cutoff.raise(request.getCutoff());
+    ShardReply.Builder reply =
+        switch (request.getStepCase()) {
+          case CLIMB -> climb(request.getClimb());
+          case PULL -> pull(request.getPull());
+          case PEEK ->
+              inTurn(
+                  () ->
+                      classic(request.getPeek().getAttempt())
+                          .peek(request.getPeek())
+                          .mergeFrom(tallies().build()));
+          case SEARCH -> search(request.getSearch());
+          case FETCH ->
+              inTurn(() -> tallies().setItems(Fetcher.fetch(request.getFetch(), pieces, schema)));
+          case FORGET, RELAY, STEP_NOT_SET -> throw new IllegalArgumentException("no step");
+        };
+    return reply.setRecords(index.records()).setCutoff(cutoff.toMessage()).build();
+  }
+
+  private <T> T inTurn(Supplier<T> step) {
     return turns.take(
         () -> {
-          // A step that failed half way may have taken records off the ladder without handing them
-          // over.
-          if (broken) {
+          scheduler.check();
+          if (failed) {
             throw new Unavailable("An earlier step on this shard failed.");
           }
-          broken = true;
-          ShardReply reply = answer(request);
-          broken = false;
-          return reply;
+          try {
+            return step.get();
+          } catch (RuntimeException e) {
+            failed = true;
+            throw e;
+          }
         });
   }
 
-  private ShardReply answer(ShardRequest request) {
-    cutoff.raise(request.getCutoff());
-    var reply = ShardReply.newBuilder().setRecords(index.records()).setCutoff(cutoff.toMessage());
-    switch (request.getStepCase()) {
-      case TAKE -> ladder().take(request.getTake(), reply);
-      case PEEK -> classic().peek(request.getPeek(), reply);
-      case LOOK -> look(request.getLook(), reply);
-      case FETCH -> reply.setItems(Fetcher.fetch(request.getFetch(), pieces, schema));
-      case FORGET, STEP_NOT_SET -> throw new IllegalArgumentException("no step");
+  private ShardReply.Builder climb(ShardClimb order) {
+    LadderShard shard = inTurn(() -> ladder(order));
+    List<double[]> centers =
+        order.getTrain()
+            ? inTurn(() -> shard.train(order))
+            : Codec.points(
+                order.getCenters(),
+                order.getCenters().getSerializedSize() == 0 ? 0 : order.getGroups());
+    boolean more = true;
+    for (int left = order.getBeam(); left > 0 && more; left -= TURN_BEAM) {
+      int beam = Math.min(left, TURN_BEAM);
+      more = inTurn(() -> shard.climb(order.getFloor(), beam, centers));
     }
-    Tallies all = new Tallies().addAll(times.list().subList(0, 1));
-    all.addAll(ladder == null ? List.of() : ladder.tallies())
-        .addAll(times.list().subList(1, times.list().size()));
-    return reply.addAllRungs(all.list()).build();
+    return tallies()
+        .setStand(shard.stand())
+        .setCenters(Codec.points(order.getTrain() ? centers : List.of()));
   }
 
-  private LadderShard ladder() {
-    if (ladder == null) {
-      ladder =
-          new LadderShard(question, index, cutoff, Codec.batchLimit(schema.size(), 0), scheduler);
+  /** A new gateway may have other groups, and then other regions. */
+  private LadderShard ladder(ShardClimb order) {
+    LadderShard current = ladder;
+    if (current == null || !current.serves(order)) {
+      current = new LadderShard(question, order, index, cutoff, planner, scheduler);
+      ladder = current;
     }
-    return ladder;
+    return current;
   }
 
-  private ClassicShard classic() {
-    if (classic == null) {
-      classic = new ClassicShard(question, index, cutoff, scheduler);
+  private ShardReply.Builder pull(ShardPull pull) {
+    LadderShard current = ladder;
+    if (current == null || current.stand().getIncarnation() != pull.getIncarnation()) {
+      throw new Unavailable("The shard has started again.");
+    }
+    return ShardReply.newBuilder().setItems(current.read(pull));
+  }
+
+  private ClassicShard classic(long attempt) {
+    if (classic == null || classic.attempt != attempt) {
+      classic = new ClassicShard(question, attempt, index, cutoff, scheduler);
     }
     return classic;
   }
 
-  private void look(ShardLook look, ShardReply.Builder reply) {
-    long start = scheduler.nanos();
-    List<Search.Query> queries = Codec.queries(look);
-    boolean probing = look.getCells() > 0;
-    if (probing && look.getSaltsCount() == 0) {
-      reply.setDistances(
-          Codec.distances(
-              Arrays.asList(
-                  search.probe(
-                      queries,
-                      look.getNeighbors(),
-                      new Search.Probe(look.getCells(), look.getMeasured(), look.getOwn()))),
-              false));
-      times.add("probes", 0, 0, scheduler.nanos() - start);
-      return;
+  private ShardReply.Builder search(ShardSearch request) {
+    List<Search.Query> queries = Codec.queries(request);
+    int neighbors = request.getKind().getNeighbors();
+    if (request.hasAbsorb()) {
+      return inTurn(
+          () ->
+              exactly(
+                  classic(request.getAbsorb().getAttempt())
+                      .absorb(request.getAbsorb(), queries, neighbors)));
     }
-    List<List<Search.Neighbor>> found = neighbors(look, queries);
-    if (look.getOwn()) {
-      search.remember(queries, look.getNeighbors(), found);
+    if (request.getWithNeighbors()) {
+      return inTurn(
+          () -> {
+            List<List<Search.Neighbor>> found =
+                new Search(index, scheduler).exact(queries, neighbors);
+            return exactly(found)
+                .setNeighbors(
+                    Codec.points(
+                        found.stream()
+                            .flatMap(List::stream)
+                            .map(near -> index.point(near.ref()))
+                            .toList()));
+          });
     }
-    reply.setDistances(Codec.distances(Lists.transform(found, Search.Neighbor::squares), !probing));
-    if (look.getWithNeighbors()) {
-      reply.setNeighbors(
-          Codec.points(
-              found.stream()
-                  .flatMap(List::stream)
-                  .map(neighbor -> index.point(neighbor.ref()))
-                  .toList()));
-    }
-    times.add(probing ? "probes" : "exact searches", 0, 0, scheduler.nanos() - start);
+    return search(request.getKind(), queries);
   }
 
-  private List<List<Search.Neighbor>> neighbors(ShardLook look, List<Search.Query> queries) {
-    int k = look.getNeighbors();
-    if (look.hasAbsorb()) {
-      return classic().absorb(look.getAbsorb(), queries, k);
-    }
-    if (!look.getOwn() && look.getSaltsCount() == 0) {
-      return search.exact(queries, k);
-    }
-    Revisits revisits = new Revisits(index, queries, k, scheduler);
-    return look.getCells() > 0 ? revisits.probe(look.getCells()) : revisits.exact();
+  private static ShardReply.Builder exactly(List<List<Search.Neighbor>> found) {
+    return ShardReply.newBuilder()
+        .setDistances(Codec.distances(Lists.transform(found, Search.Neighbor::squares), true));
+  }
+
+  ShardReply.Builder search(SearchKind kind, List<Search.Query> queries) {
+    Supplier<List<double[]>> search = searches.submit(kind, queries);
+    return ShardReply.newBuilder()
+        .setRecords(index.records())
+        .setDistances(Codec.distances(inTurn(search), kind.getCells() == 0));
+  }
+
+  /** A reply with what its rungs have settled, and their times. */
+  ShardReply.Builder tallies() {
+    LadderShard current = ladder;
+    return ShardReply.newBuilder()
+        .setReport(RegionReport.newBuilder().setFrontier(-1))
+        .addAllRungs(
+            new Tallies()
+                .add(INDEX, 0, 0, indexNanos)
+                .addAll(current == null ? List.of() : current.tallies())
+                .addAll(searches.times.list())
+                .list());
   }
 }

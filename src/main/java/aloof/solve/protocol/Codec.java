@@ -3,10 +3,14 @@ package aloof.solve.protocol;
 import aloof.index.search.Search;
 import aloof.model.Squares;
 import aloof.proto.Distances;
+import aloof.proto.Measure;
 import aloof.proto.Points;
-import aloof.proto.ShardLook;
+import aloof.proto.SearchKind;
+import aloof.proto.ShardReply;
+import aloof.proto.ShardSearch;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -15,7 +19,7 @@ public final class Codec {
   /** A batch's points and answers stay under this many bytes, well within one message. */
   private static final int BATCH_BYTES = 16 << 20;
 
-  private static final int MAX_BATCH = 8192;
+  private static final int MAX_BATCH = 32_768;
 
   private Codec() {}
 
@@ -78,7 +82,8 @@ public final class Codec {
     return message.build();
   }
 
-  private static float upper(double square) {
+  /** A float32 distance whose square is no smaller. */
+  public static float upper(double square) {
     float distance = (float) Math.sqrt(square);
     return (double) distance * distance < square ? Math.nextUp(distance) : distance;
   }
@@ -103,28 +108,48 @@ public final class Codec {
     return lists;
   }
 
-  public static ShardLook.Builder look(List<Search.Query> queries, int neighbors, int cells) {
-    var look =
-        ShardLook.newBuilder()
-            .setPoints(points(Lists.transform(queries, Search.Query::point)))
-            .setNeighbors(neighbors)
-            .setCells(cells);
-    queries.forEach(query -> look.addSquares(query.square()));
-    if (queries.stream().allMatch(query -> query.salt() != 0)) {
-      queries.forEach(query -> look.addSalts(query.salt()));
-    }
-    return look;
+  public static ShardSearch.Builder search(List<Search.Query> queries, SearchKind kind) {
+    var search =
+        ShardSearch.newBuilder()
+            .setKind(kind)
+            .setPoints(points(Lists.transform(queries, Search.Query::point)));
+    queries.forEach(query -> search.addSquares(query.square()));
+    return search;
   }
 
-  public static List<Search.Query> queries(ShardLook look) {
-    List<double[]> points = points(look.getPoints(), look.getSquaresCount());
+  public static List<Search.Query> queries(ShardSearch search) {
+    List<double[]> points = points(search.getPoints(), search.getSquaresCount());
     return IntStream.range(0, points.size())
-        .mapToObj(
-            q ->
-                new Search.Query(
-                    points.get(q),
-                    look.getSquares(q),
-                    look.getSaltsCount() == 0 ? 0 : look.getSalts(q)))
+        .mapToObj(q -> new Search.Query(points.get(q), search.getSquares(q)))
         .toList();
+  }
+
+  /** Merges answers about different records into each query's nearest squares. */
+  public static List<double[]> merge(List<ShardReply> replies, int queries, SearchKind kind) {
+    double[][] lists = new double[queries][];
+    Arrays.fill(lists, Squares.NONE);
+    for (ShardReply reply : replies) {
+      List<double[]> found = lists(reply.getDistances(), queries, kind.getCells() == 0);
+      Arrays.setAll(lists, q -> Squares.merge(lists[q], found.get(q), kind.getNeighbors()));
+    }
+    return Arrays.asList(lists);
+  }
+
+  /** Places in a log mostly follow each other, so their differences take a byte each. */
+  public static List<Integer> differences(int[] places) {
+    return IntStream.range(0, places.length)
+        .mapToObj(i -> places[i] - (i == 0 ? 0 : places[i - 1]))
+        .toList();
+  }
+
+  public static int[] places(List<Integer> differences) {
+    int[] places = new int[differences.size()];
+    Arrays.setAll(places, i -> differences.get(i) + (i == 0 ? 0 : places[i - 1]));
+    return places;
+  }
+
+  /** The squared radius for one of a request's candidates. Squaring a float32 is exact. */
+  public static double square(Measure measure, int candidate) {
+    return (double) measure.getRadii(candidate) * measure.getRadii(candidate);
   }
 }

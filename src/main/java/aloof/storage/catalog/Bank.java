@@ -25,13 +25,11 @@ import com.google.common.collect.Iterables;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** The whole bank, as one member of its catalog sees it. The member need not lead. */
 public final class Bank implements Machines {
   static final Duration RAFT_TIMEOUT = Duration.ofSeconds(5);
-  private static final Duration SOLVE_TIMEOUT = Duration.ofHours(6);
 
   private final BankConfig config;
   private final Catalog catalog;
@@ -161,16 +159,13 @@ public final class Bank implements Machines {
   }
 
   @Override
-  public boolean leads() {
-    return log.leaderTerm() != 0;
+  public long term() {
+    return log.leaderTerm();
   }
 
   @Override
   public CompletableFuture<ShardReply> call(String node, ShardRequest request) {
-    Optional<BankMachine> machine = placement().machine(node);
-    return machine.isEmpty()
-        ? CompletableFuture.failedFuture(new Unavailable("The machine " + node + " is unknown."))
-        : network.call(machine.get().getAddress(), BankCalls.SOLVE, request, SOLVE_TIMEOUT);
+    return BankCalls.solve(network, placement(), node, request);
   }
 
   synchronized Placement placement() {

@@ -1,5 +1,6 @@
 package aloof.storage.catalog;
 
+import aloof.model.Unavailable;
 import aloof.proto.BankHealth;
 import aloof.proto.BankVoid;
 import aloof.proto.BundleSlices;
@@ -34,10 +35,12 @@ import aloof.proto.SliceQuery;
 import aloof.proto.UndoReply;
 import aloof.proto.UndoRequest;
 import aloof.rpc.Method;
+import aloof.rpc.Network;
 import aloof.rpc.Role;
 import com.google.protobuf.Message;
 import java.time.Duration;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 
 /** Every call made inside a bank for storage, and who may make it. */
 public final class BankCalls {
@@ -107,9 +110,23 @@ public final class BankCalls {
           "Solve",
           ShardRequest.getDefaultInstance(),
           ShardReply.getDefaultInstance(),
-          Set.of(Role.GATEWAY));
+          Set.of(Role.GATEWAY, Role.NODE));
+
+  private static final Duration SOLVE_TIMEOUT = Duration.ofHours(6);
 
   private BankCalls() {}
+
+  /** Calls the solver on one of a bank's machines. */
+  public static CompletableFuture<ShardReply> solve(
+      Network network, Placement placement, String node, ShardRequest request) {
+    return placement
+        .machine(node)
+        .map(machine -> network.call(machine.getAddress(), SOLVE, request, SOLVE_TIMEOUT))
+        .orElseGet(
+            () ->
+                CompletableFuture.failedFuture(
+                    new Unavailable("The machine " + node + " is unknown.")));
+  }
 
   private static <Q extends Message, R extends Message> Method<Q, R> method(
       String name, Q request, R reply, Set<Role> callers) {

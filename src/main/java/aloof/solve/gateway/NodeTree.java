@@ -1,0 +1,212 @@
+package aloof.solve.gateway;
+
+import aloof.model.Unavailable;
+import aloof.proto.NodeMeasure;
+import aloof.proto.NodeRelay;
+import aloof.proto.Points;
+import aloof.proto.Refine;
+import aloof.proto.ShardClimb;
+import aloof.proto.ShardReply;
+import aloof.proto.ShardRequest;
+import aloof.proto.ShardRoster;
+import aloof.solve.plan.SearchCosts;
+import aloof.solve.protocol.Codec;
+import aloof.solve.protocol.FanOut;
+import aloof.solve.protocol.Nodes;
+import aloof.solve.region.Peers;
+import aloof.task.SerialQueue;
+import com.google.common.base.Preconditions;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
+
+/**
+ * A ladder run's nodes: how far each shard has climbed, and the tree that takes steps to all of
+ * them. Only climbs choose stand-ins, through {@link Shards}. When a step in the tree fails, a
+ * climb of no records finds out who answers now, and the step is repeated. Safe for many threads.
+ */
+final class NodeTree {
+  private static final Duration POLL = Duration.ofMillis(200);
+
+  private final BankView view;
+  private final long term;
+  private final FanOut fanOut;
+
+  /** Guards {@link Shards}, and what follows. */
+  private final SerialQueue turns;
+
+  private final List<List<Shards.Reply>> answers;
+  private Points centers = Points.getDefaultInstance();
+  private volatile ShardRoster roster = ShardRoster.getDefaultInstance();
+
+  NodeTree(BankView view, long term) {
+    this.view = view;
+    this.term = term;
+    fanOut =
+        new FanOut(
+            view.machines(),
+            view.log(),
+            Codec.batchLimit(view.schema().size(), view.k()),
+            view.scheduler());
+    turns = new SerialQueue(view.scheduler());
+    answers = new ArrayList<>(Collections.nCopies(view.shards().groups(), List.of()));
+  }
+
+  /** No record that is still on a shard has a higher bound. */
+  double rest() {
+    return rest(roster);
+  }
+
+  private static double rest(ShardRoster roster) {
+    return roster.getMembersList().stream()
+        .mapToDouble(member -> member.getStand().getRest())
+        .max()
+        .orElse(Double.POSITIVE_INFINITY);
+  }
+
+  SearchCosts costs() {
+    if (roster.getMembersCount() == 0) {
+      repair(roster);
+    }
+    return Peers.costs(roster, view.k());
+  }
+
+  /** Has each shard with bounds at or over the floor set about {@code beam} more records aside. */
+  void climb(double floor, int beam) {
+    turns.take(
+        () ->
+            ask(
+                group ->
+                    answers.get(group).isEmpty()
+                        || answers.get(group).stream()
+                            .anyMatch(reply -> reply.message().getStand().getRest() >= floor),
+                ShardClimb.newBuilder().setFloor(floor).setBeam(beam)));
+  }
+
+  /** From now on, records go to the region that they lie in. */
+  void divide(double floor) {
+    turns.take(
+        () ->
+            centers.getSerializedSize() > 0
+                ? roster
+                : ask(group -> group == 0, ShardClimb.newBuilder().setFloor(floor).setTrain(true)));
+  }
+
+  private ShardRoster ask(IntPredicate chosen, ShardClimb.Builder order) {
+    order.setGroups(answers.size()).setCenters(centers);
+    List<List<Shards.Reply>> replies =
+        view.shards()
+            .ask(
+                chosen,
+                (int group) -> ShardRequest.newBuilder().setClimb(order.clone().setGroup(group)));
+    var next = ShardRoster.newBuilder();
+    for (int group = 0; group < answers.size(); group++) {
+      if (!replies.get(group).isEmpty()) {
+        answers.set(group, replies.get(group));
+        centers = order.getTrain() ? replies.get(group).getFirst().message().getCenters() : centers;
+      }
+      for (Shards.Reply reply : answers.get(group)) {
+        next.addMembersBuilder()
+            .setGroup(group)
+            .setNode(reply.shard().node())
+            .addAllPartitions(reply.shard().partitions())
+            .setRecords(reply.message().getRecords())
+            .setStand(reply.message().getStand());
+      }
+    }
+    roster = next.build();
+    return roster;
+  }
+
+  private void repair(ShardRoster failed) {
+    turns.take(() -> roster.equals(failed) ? ask(_ -> true, ShardClimb.newBuilder()) : roster);
+  }
+
+  /** The regions' report, and the shards' highest bound as of that same roster. */
+  record Standing(ShardReply reply, double rest) {}
+
+  Standing refine(Refine order) {
+    while (true) {
+      ShardRoster used = roster;
+      Optional<ShardReply> reply = send(used, NodeRelay.newBuilder().setRefine(order));
+      if (reply.isPresent()) {
+        long handed =
+            used.getMembersList().stream()
+                .flatMap(member -> member.getStand().getHandedList().stream())
+                .mapToLong(count -> count)
+                .sum();
+        Preconditions.checkState(
+            reply.get().getReport().getReceived() == handed,
+            "a record is lost between its shard and its region");
+        view.cutoff().raise(reply.get().getCutoff());
+        return new Standing(reply.get(), rest(used));
+      }
+    }
+  }
+
+  List<double[]> measure(NodeMeasure measure) {
+    while (true) {
+      ShardRoster used = roster;
+      Optional<ShardReply> reply = send(used, NodeRelay.newBuilder().setMeasure(measure));
+      if (reply.isPresent()) {
+        Preconditions.checkState(
+            reply.get().getRecords() == Peers.costs(used, view.k()).records(),
+            "an answer doesn't cover the bank");
+        return Codec.lists(
+            reply.get().getDistances(),
+            measure.getMeasure().getCandidatesCount(),
+            measure.getKind().getCells() == 0);
+      }
+    }
+  }
+
+  /** Empty if a node failed, and then the roster has been renewed. */
+  private Optional<ShardReply> send(ShardRoster used, NodeRelay.Builder relay) {
+    view.scheduler().check();
+    if (view.machines().term() != term) {
+      throw new Unavailable("This member no longer leads the bank.");
+    }
+    // The catalog's members hold the first partitions. Last in a branch, they relay least.
+    List<String> nodes =
+        used.getMembersList().stream()
+            .map(ShardRoster.Member::getNode)
+            .distinct()
+            .sorted(Comparator.reverseOrder())
+            .toList();
+    ShardRequest request =
+        view.shards()
+            .header(ShardRequest.newBuilder().setRelay(relay.setTerm(term).setRoster(used)))
+            .build();
+    CompletableFuture<List<ShardReply>> replies =
+        view.scheduler()
+            .fork("step", () -> Nodes.replies(fanOut.send(request, nodes), view.scheduler()));
+    while (!view.scheduler().await(replies, POLL)) {
+      view.scheduler().check();
+      // A node that has missed its heartbeats may be only busy, so the step goes on meanwhile.
+      if (!nodes.stream().allMatch(view.machines()::isUp)) {
+        repair(roster);
+        if (!nodes.stream()
+            .allMatch(
+                node ->
+                    roster.getMembersList().stream()
+                        .anyMatch(member -> member.getNode().equals(node)))) {
+          return Optional.empty();
+        }
+      }
+    }
+    try {
+      return Optional.of(FanOut.merge(request.getRelay(), view.scheduler().join(replies)).build());
+    } catch (Unavailable e) {
+      repair(used);
+      if (roster.equals(used)) {
+        view.scheduler().sleep(POLL);
+      }
+      return Optional.empty();
+    }
+  }
+}

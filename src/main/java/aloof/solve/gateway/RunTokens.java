@@ -1,0 +1,54 @@
+package aloof.solve.gateway;
+
+import aloof.model.RecordId;
+import aloof.model.Unavailable;
+import com.google.common.primitives.Ints;
+import com.google.protobuf.ByteString;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The names under which a bank's records travel in one run. A token is the record's place in the
+ * run's part of the disclosure log. So it says nothing about the record, it is the same after any
+ * failover, and no record has one before it is logged.
+ */
+final class RunTokens {
+  private final DisclosureLog log;
+  private final long run;
+  private List<RecordId> ids = List.of();
+  private final Map<RecordId, Integer> places = new HashMap<>();
+
+  RunTokens(DisclosureLog log, long run) {
+    this.log = log;
+    this.run = run;
+  }
+
+  /** All that the run has logged. */
+  List<RecordId> logged() {
+    if (log.count(run) > ids.size()) {
+      ids = log.ids(run);
+      for (int place = places.size(); place < ids.size(); place++) {
+        places.put(ids.get(place), place);
+      }
+    }
+    return ids;
+  }
+
+  ByteString of(RecordId id) {
+    var _ = logged();
+    Integer place = places.get(id);
+    if (place == null) {
+      throw new Unavailable("This member's copy of the disclosure log is behind.");
+    }
+    return ByteString.copyFrom(Ints.toByteArray(place));
+  }
+
+  RecordId id(ByteString token) {
+    int place = Ints.fromByteArray(token.toByteArray());
+    if (place >= ids.size() && place >= logged().size()) {
+      throw new Unavailable("This member's copy of the disclosure log is behind.");
+    }
+    return ids.get(place);
+  }
+}

@@ -1,0 +1,197 @@
+package aloof.solve.node;
+
+import aloof.index.search.Index;
+import aloof.index.search.Search;
+import aloof.index.store.Shard;
+import aloof.model.LiveRows;
+import aloof.model.Unavailable;
+import aloof.proto.Measure;
+import aloof.proto.NodeRelay;
+import aloof.proto.Question;
+import aloof.proto.ShardReply;
+import aloof.proto.ShardRequest;
+import aloof.proto.ShardRoster;
+import aloof.solve.plan.Planner;
+import aloof.solve.protocol.CandidateLog;
+import aloof.solve.protocol.Codec;
+import aloof.solve.protocol.FanOut;
+import aloof.solve.protocol.Nodes;
+import aloof.solve.protocol.RunScheduler;
+import aloof.solve.region.Region;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One run on one node: the shards that it answers for, the regions that it owns, and its part of
+ * the tree.
+ */
+final class NodeRun {
+  /** What belongs to one gateway. */
+  private record Session(long term, CandidateLog log, FanOut fanOut) {}
+
+  private final NodeSolver.Parts parts;
+  private final Nodes nodes;
+  private final Planner planner;
+  private final RunScheduler scheduler;
+  private final Map<List<Integer>, CompletableFuture<ShardRun>> shards = new HashMap<>();
+
+  /** By the bank's groups of partitions, on which a region's lists depend, and then by number. */
+  private final Map<List<Integer>, Map<Integer, Region>> regions = new HashMap<>();
+
+  private @Nullable Session session;
+
+  NodeRun(NodeSolver.Parts parts, Nodes nodes, RunScheduler scheduler) {
+    this.parts = parts;
+    this.nodes = nodes;
+    planner = parts.planners().get();
+    this.scheduler = scheduler;
+  }
+
+  void end() {
+    scheduler.end();
+  }
+
+  ShardReply handle(ShardRequest request) {
+    if (request.hasRelay()) {
+      return relay(request);
+    }
+    if (request.getQuestion().getMethod() == Question.Method.AUDIT) {
+      return PlainScan.handle(
+          request,
+          parts.holdings().read(request.getPosition(), request.getPartitionsList()),
+          parts.schema(),
+          scheduler);
+    }
+    return onShard(request, request.getPartitionsList(), shard -> shard.handle(request));
+  }
+
+  private ShardReply onShard(
+      ShardRequest request, List<Integer> partitions, Function<ShardRun, ShardReply> step) {
+    List<Integer> key = List.copyOf(partitions);
+    CompletableFuture<ShardRun> fresh = new CompletableFuture<>();
+    CompletableFuture<ShardRun> shard;
+    synchronized (this) {
+      shard = shards.computeIfAbsent(key, _ -> fresh);
+    }
+    try {
+      if (shard.equals(fresh)) {
+        shard.complete(open(request, key));
+      }
+      return step.apply(scheduler.join(shard));
+    } catch (RuntimeException e) {
+      shard.completeExceptionally(e);
+      if (shard.isCompletedExceptionally() || shard.resultNow().failed()) {
+        // Bounds are derived, so start again.
+        synchronized (this) {
+          shards.remove(key, shard);
+        }
+      }
+      throw e;
+    }
+  }
+
+  private ShardRun open(ShardRequest request, List<Integer> partitions) {
+    long start = scheduler.nanos();
+    Question question = request.getQuestion();
+    List<LiveRows> pieces = parts.holdings().read(request.getPosition(), partitions);
+    Index index =
+        parts
+            .indexes()
+            .open(
+                new Shard(partitions, request.getPosition(), pieces, parts.schema().scales()),
+                question.getRun(),
+                question.getCold());
+    return new ShardRun(
+        question, parts.schema(), pieces, index, scheduler.nanos() - start, planner, scheduler);
+  }
+
+  private ShardReply relay(ShardRequest request) {
+    NodeRelay relay = request.getRelay();
+    Session current = session(request);
+    var reply = ShardReply.newBuilder();
+    if (current.log.append(relay.getNews())
+        && relay.getStepCase() != NodeRelay.StepCase.STEP_NOT_SET) {
+      List<CompletableFuture<ShardReply>> calls =
+          new ArrayList<>(
+              current.fanOut.send(request, relay.getNodesList().subList(1, relay.getNodesCount())));
+      calls.add(scheduler.fork("own step", () -> ownStep(request, current.log)));
+      reply = FanOut.merge(relay, Nodes.replies(calls, scheduler)).setStepped(true);
+    }
+    CandidateLog.Cursor end = current.log.end();
+    return reply.setCandidates(end.candidates()).setVerdicts(end.verdicts()).build();
+  }
+
+  private synchronized Session session(ShardRequest request) {
+    NodeRelay relay = request.getRelay();
+    if (session != null && relay.getTerm() < session.term) {
+      throw new Unavailable("That gateway has been replaced.");
+    }
+    if (session == null || session.log.attempt() != relay.getNews().getAttempt()) {
+      CandidateLog log = new CandidateLog(relay.getNews().getAttempt());
+      int limit = Codec.batchLimit(parts.schema().size(), request.getQuestion().getNeighbors());
+      session = new Session(relay.getTerm(), log, new FanOut(nodes, log, limit, scheduler));
+    }
+    return session;
+  }
+
+  private ShardReply ownStep(ShardRequest request, CandidateLog log) {
+    NodeRelay relay = request.getRelay();
+    List<Search.Query> queries = queries(relay.getMeasure().getMeasure(), log);
+    List<ShardReply> replies = new ArrayList<>();
+    int group = -1;
+    for (ShardRoster.Member member : relay.getRoster().getMembersList()) {
+      if (member.getNode().equals(parts.name())) {
+        if (relay.hasRefine() && member.getGroup() != group) {
+          replies.add(region(request, member.getGroup()).refine(request, nodes, log));
+        }
+        replies.add(
+            onShard(
+                request,
+                member.getPartitionsList(),
+                shard ->
+                    relay.hasRefine()
+                        ? shard.tallies().build()
+                        : shard.search(relay.getMeasure().getKind(), queries).build()));
+      }
+      group = member.getGroup();
+    }
+    return FanOut.merge(relay, replies).build();
+  }
+
+  private static List<Search.Query> queries(Measure measure, CandidateLog log) {
+    int[] places = Codec.places(measure.getCandidatesList());
+    return IntStream.range(0, places.length)
+        .mapToObj(
+            c ->
+                new Search.Query(
+                    log.get(places[c]).point(),
+                    Codec.square(measure, c),
+                    log.get(places[c]).salt()))
+        .toList();
+  }
+
+  private synchronized Region region(ShardRequest request, int number) {
+    Map<Integer, Integer> groupOf = new TreeMap<>();
+    for (ShardRoster.Member member : request.getRelay().getRoster().getMembersList()) {
+      member.getPartitionsList().forEach(partition -> groupOf.put(partition, member.getGroup()));
+    }
+    return regions
+        .computeIfAbsent(List.copyOf(groupOf.values()), _ -> new HashMap<>())
+        .computeIfAbsent(
+            number,
+            _ ->
+                new Region(
+                    number,
+                    parts.schema().size(),
+                    request.getQuestion().getNeighbors(),
+                    planner,
+                    scheduler));
+  }
+}

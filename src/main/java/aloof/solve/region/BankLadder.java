@@ -1,0 +1,161 @@
+package aloof.solve.region;
+
+import aloof.solve.plan.Planner;
+import aloof.solve.plan.SearchCosts;
+import aloof.solve.plan.Step;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.DoubleStream;
+import java.util.stream.IntStream;
+
+/** The rungs that need a bank's other nodes or the candidates, for one step of one region. */
+final class BankLadder {
+  private static final List<Step> WAVES = List.of(Step.FEW_NODES, Step.MORE_NODES);
+  private static final List<Step> DEPTHS =
+      List.of(Step.DEEP_PROBE, Step.DEEPER_PROBE, Step.EXACT_AT_HOME);
+
+  private final int region;
+  private final BankSearch search;
+  private final SearchCosts costs;
+  private final JudgedCandidates verdicts;
+  private final Planner planner;
+  private final double floor;
+  private final Predicate<OpenRecord> open;
+
+  /** {@code open} says whether a record is still over the floor and not settled. */
+  BankLadder(
+      int region,
+      BankSearch search,
+      SearchCosts costs,
+      JudgedCandidates verdicts,
+      Planner planner,
+      double floor,
+      Predicate<OpenRecord> open) {
+    this.region = region;
+    this.search = search;
+    this.costs = costs;
+    this.verdicts = verdicts;
+    this.planner = planner;
+    this.floor = floor;
+    this.open = open;
+  }
+
+  /** Puts records into groups, where that pays. */
+  void group(List<OpenRecord> records, TightGroups groups) {
+    double[] prices = {SearchCosts.scan(groups.size()), wave(SearchCosts.WAVE, records.size())};
+    List<OpenRecord> chosen =
+        records.stream()
+            .filter(record -> planner.takes(Step.JOIN_GROUP, record.bound, floor, prices))
+            .toList();
+    records.forEach(record -> record.placed = true);
+    groups.join(chosen);
+    chosen.forEach(
+        record ->
+            planner.observe(Step.JOIN_GROUP, record.bound, record.held ? 0 : record.bound, floor));
+  }
+
+  /** Probes the bank in widening waves, until a record is under the floor or has had all groups. */
+  void probe(List<OpenRecord> records) {
+    int all = costs.groups();
+    int until = SearchCosts.WAVE;
+    for (int w = 0; w < WAVES.size() && until < all; w++, until *= SearchCosts.WAVE) {
+      int end = until;
+      List<OpenRecord> left =
+          records.stream().filter(open).filter(record -> record.probed < end).toList();
+      // What a wave has probed, the next needn't. So one that fails has cost only its calls.
+      double[] prices = {
+        Math.min(end, all) * SearchCosts.call(left.size()), wave(all - end, left.size())
+      };
+      take(
+          WAVES.get(w),
+          left,
+          wave(end, left.size()),
+          prices,
+          chosen -> search.widen(chosen, region, end, costs.homeCells(0)));
+    }
+    List<OpenRecord> left =
+        records.stream().filter(open).filter(record -> record.probed < all).toList();
+    search.widen(meetIfCheaper(left, wave(all, left.size())), region, all, costs.homeCells(0));
+  }
+
+  /** Does all that is worth doing before these records leave. They must have been probed for. */
+  void ready(List<OpenRecord> records) {
+    for (int d = 0; d < DEPTHS.size(); d++) {
+      int depth = d + 1;
+      List<OpenRecord> left =
+          records.stream().filter(open).filter(record -> record.depth < depth).toList();
+      double[] prices =
+          DoubleStream.concat(
+                  IntStream.rangeClosed(depth, DEPTHS.size())
+                      .mapToDouble(later -> deep(later, left.size())),
+                  DoubleStream.of(costs.disclosure()))
+              .toArray();
+      take(
+          DEPTHS.get(d),
+          left,
+          prices[0],
+          prices,
+          chosen -> {
+            search.deepen(
+                chosen,
+                depth > SearchCosts.DEEPEST
+                    ? search.exhaustive()
+                    : search.probing(costs.homeCells(depth)).setMeasured(true));
+            chosen.forEach(record -> record.depth = depth);
+          });
+    }
+    List<OpenRecord> behind =
+        records.stream().filter(open).filter(record -> record.seen < verdicts.size()).toList();
+    observed(Step.MEET_CANDIDATES, behind, chosen -> verdicts.meet(chosen, floor));
+  }
+
+  private void take(
+      Step step,
+      List<OpenRecord> records,
+      double cost,
+      double[] prices,
+      Consumer<List<OpenRecord>> work) {
+    List<OpenRecord> chosen =
+        records.stream()
+            .filter(record -> planner.takes(step, record.bound, floor, prices))
+            .toList();
+    observed(step, meetIfCheaper(chosen, cost), work);
+  }
+
+  /** Returns those that still need a search of this cost. */
+  private List<OpenRecord> meetIfCheaper(List<OpenRecord> records, double cost) {
+    List<OpenRecord> chosen =
+        records.stream()
+            .filter(record -> record.seen < verdicts.size())
+            .filter(
+                record ->
+                    planner.takes(
+                        Step.MEET_CANDIDATES,
+                        record.bound,
+                        floor,
+                        new double[] {SearchCosts.scan(verdicts.size() - record.seen), cost}))
+            .toList();
+    observed(Step.MEET_CANDIDATES, chosen, met -> verdicts.meet(met, floor));
+    return records.stream().filter(open).toList();
+  }
+
+  private void observed(Step step, List<OpenRecord> records, Consumer<List<OpenRecord>> work) {
+    double[] before = records.stream().mapToDouble(OpenRecord::bound).toArray();
+    work.accept(records);
+    for (int r = 0; r < before.length; r++) {
+      planner.observe(step, before[r], records.get(r).bound, floor);
+    }
+  }
+
+  private double wave(int groups, int queries) {
+    return Math.min(groups, costs.groups())
+        * (SearchCosts.probe(costs.homeCells(0)) + SearchCosts.call(queries));
+  }
+
+  private double deep(int depth, int queries) {
+    double each =
+        depth > SearchCosts.DEEPEST ? costs.exact() : SearchCosts.probe(costs.homeCells(depth));
+    return costs.groups() * (each + SearchCosts.call(queries));
+  }
+}

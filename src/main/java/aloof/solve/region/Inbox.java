@@ -1,0 +1,80 @@
+package aloof.solve.region;
+
+import aloof.model.RecordId;
+import aloof.proto.ShardPull;
+import aloof.proto.ShardReply;
+import aloof.proto.ShardRequest;
+import aloof.proto.ShardRoster;
+import aloof.solve.protocol.Bounded;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.ToIntFunction;
+
+/** Pulls what the shards have set aside for one region, each record once. */
+final class Inbox {
+  private final int region;
+  private final int batchLimit;
+
+  /** How far each incarnation of a shard has been read. */
+  private final Map<Long, Integer> cursors = new HashMap<>();
+
+  /** A shard that starts again, or its stand-ins, set the same records aside once more. */
+  private final Set<RecordId> known = new HashSet<>();
+
+  Inbox(int region, int batchLimit) {
+    this.region = region;
+    this.batchLimit = batchLimit;
+  }
+
+  void pull(Peers peers, Consumer<Bounded> receiver) {
+    while (true) {
+      List<ShardRoster.Member> behind =
+          peers.roster().getMembersList().stream()
+              .filter(member -> cursor(member) < handed(member))
+              .toList();
+      if (behind.isEmpty()) {
+        return;
+      }
+      // All the replies wait in memory together.
+      int each = Math.max(1, batchLimit / Math.ceilDiv(behind.size(), 8));
+      ToIntFunction<ShardRoster.Member> end =
+          member -> Math.min(handed(member), cursor(member) + each);
+      List<ShardReply> replies =
+          peers.ask(
+              behind,
+              member ->
+                  ShardRequest.newBuilder()
+                      .setPull(
+                          ShardPull.newBuilder()
+                              .setIncarnation(member.getStand().getIncarnation())
+                              .setRegion(region)
+                              .setFrom(cursor(member))
+                              .setTo(end.applyAsInt(member))));
+      for (int m = 0; m < behind.size(); m++) {
+        Bounded.from(replies.get(m).getItems()).stream()
+            .filter(record -> known.add(record.id()))
+            .forEach(receiver);
+        cursors.put(behind.get(m).getStand().getIncarnation(), end.applyAsInt(behind.get(m)));
+      }
+    }
+  }
+
+  /** How many of the records that a roster's shards have set aside for it have been read. */
+  long received(ShardRoster roster) {
+    return roster.getMembersList().stream()
+        .mapToLong(member -> Math.min(cursor(member), handed(member)))
+        .sum();
+  }
+
+  private int cursor(ShardRoster.Member member) {
+    return cursors.getOrDefault(member.getStand().getIncarnation(), 0);
+  }
+
+  private int handed(ShardRoster.Member member) {
+    return member.getStand().getHanded(region);
+  }
+}

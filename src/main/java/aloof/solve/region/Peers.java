@@ -1,0 +1,93 @@
+package aloof.solve.region;
+
+import aloof.proto.ShardReply;
+import aloof.proto.ShardRequest;
+import aloof.proto.ShardRoster;
+import aloof.solve.plan.SearchCosts;
+import aloof.solve.protocol.Cutoff;
+import aloof.solve.protocol.Nodes;
+import aloof.task.Scheduler;
+import com.google.common.base.Preconditions;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.IntPredicate;
+
+/**
+ * The shards of the gateway's roster, as a region's owner calls them. It doesn't retry: a failure
+ * ends its step, and the gateway alone decides who stands in for whom.
+ */
+public final class Peers implements Cover {
+  private final ShardRequest order;
+  private final Nodes nodes;
+  private final Cutoff cutoff;
+  private final Scheduler scheduler;
+
+  /** {@code order} is the gateway's request, which has the roster. */
+  public Peers(ShardRequest order, Nodes nodes, Cutoff cutoff, Scheduler scheduler) {
+    this.order = order;
+    this.nodes = nodes;
+    this.cutoff = cutoff;
+    this.scheduler = scheduler;
+  }
+
+  /** What the searches of a roster's bank cost. */
+  public static SearchCosts costs(ShardRoster roster, int k) {
+    long records = 0;
+    long beyondReach = 0;
+    for (ShardRoster.Member member : roster.getMembersList()) {
+      records += member.getRecords();
+      beyondReach += member.getStand().getBeyondReach();
+    }
+    return new SearchCosts(records, groups(roster), k, (double) beyondReach / Math.max(1, records));
+  }
+
+  private static int groups(ShardRoster roster) {
+    return roster.getMembersList().getLast().getGroup() + 1;
+  }
+
+  ShardRoster roster() {
+    return order.getRelay().getRoster();
+  }
+
+  @Override
+  public int groups() {
+    return groups(roster());
+  }
+
+  @Override
+  public List<ShardReply> ask(IntPredicate chosen, ShardRequest.Builder step) {
+    return ask(
+        roster().getMembersList().stream()
+            .filter(member -> chosen.test(member.getGroup()))
+            .toList(),
+        _ -> step);
+  }
+
+  List<ShardReply> ask(
+      List<ShardRoster.Member> members, Function<ShardRoster.Member, ShardRequest.Builder> steps) {
+    List<ShardReply> replies =
+        Nodes.replies(
+            members.stream()
+                .map(
+                    member ->
+                        nodes.call(
+                            member.getNode(),
+                            steps
+                                .apply(member)
+                                .clone()
+                                .setQuestion(order.getQuestion())
+                                .setPosition(order.getPosition())
+                                .addAllPartitions(member.getPartitionsList())
+                                .setCutoff(cutoff.toMessage())
+                                .build()))
+                .toList(),
+            scheduler);
+    for (int m = 0; m < members.size(); m++) {
+      Preconditions.checkState(
+          replies.get(m).getRecords() == members.get(m).getRecords(),
+          "two nodes count the same partitions differently");
+      cutoff.raise(replies.get(m).getCutoff());
+    }
+    return replies;
+  }
+}
