@@ -52,19 +52,18 @@ public final class TrafficRecord implements Consumer<Crossing> {
   }
 
   /**
-   * Goes by types, so that it holds for any message: it drops all {@link Points}, the columns that
-   * stand beside them, such as ids, and the salts, which would tie a node's notes to a candidate.
+   * Goes by types, so that it holds for any message: it drops all {@link Points}, and the salts,
+   * which would tie a node's notes to a candidate.
    */
   private static Message withoutCandidates(Message message) {
-    boolean hasPoints = message.getAllFields().keySet().stream().anyMatch(TrafficRecord::isPoints);
+
     Message.Builder kept = message.newBuilderForType();
     message
         .getAllFields()
         .forEach(
             (field, value) -> {
-              if (isPoints(field)
-                  || (hasPoints && field.isRepeated())
-                  || field.getName().equals("salts")) {
+              if (isPoints(field) || field.getName().equals("salts")) {
+
                 return;
               }
               if (value instanceof List<?> list) {

@@ -171,11 +171,11 @@ public final class CandidateBounds {
 
   /**
    * A bound above any possible score that puts unbounded rows in the random order that the first
-   * batch needs. It comes from the id, so a stand-in or a restarted node doesn't disclose other
+   * batch needs. It comes from the values, so a stand-in or a restarted node doesn't disclose other
    * records.
    */
   private double shuffled(int slot) {
-    return Ranking.unbounded(index.id(index.ref(slot)));
+    return Ranking.unbounded(index.point(index.ref(slot)));
   }
 
   private double bound(int cell, Block block, State state, int row) {

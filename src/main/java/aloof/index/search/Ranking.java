@@ -2,7 +2,7 @@ package aloof.index.search;
 
 import static aloof.index.search.Ranked.bound;
 
-import aloof.model.RecordId;
+import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import java.util.Arrays;
 import java.util.function.LongConsumer;
@@ -16,14 +16,25 @@ public final class Ranking {
 
   private int size;
 
-  /**
-   * A bound above any possible score (at most 6.4e34), in an order that looks random and depends
-   * only on the id.
-   */
-  public static double unbounded(RecordId id) {
-    int hash = Hashing.murmur3_32_fixed().hashBytes(id.bytes().asReadOnlyByteBuffer()).asInt();
+  /** Above any possible score, which is at most 6.4e34. */
+  public static final double NO_BOUND = 0x1p118;
+
+  /** A bound from {@link #NO_BOUND} up, in an order that looks random. */
+  public static double unbounded(double[] point) {
     // Eight powers of two, in the steps that an item can hold.
-    return Ranked.bound(Ranked.item(0x1p118, 0) + ((long) (hash >>> 9) << 32));
+    return Ranked.bound(Ranked.item(NO_BOUND, 0) + ((long) (shuffled(point, 0) >>> 9) << 32));
+  }
+
+  /**
+   * A record's place in a random order that is the same in every run. It ignores the id, of which
+   * the order of disclosures would otherwise tell.
+   */
+  public static int shuffled(double[] point, int seed) {
+    Hasher hasher = Hashing.murmur3_32_fixed(seed).newHasher();
+    for (double value : point) {
+      hasher.putDouble(value);
+    }
+    return hasher.hash().asInt();
   }
 
   void add(double bound, int number) {

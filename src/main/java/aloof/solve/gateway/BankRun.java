@@ -172,7 +172,7 @@ final class BankRun {
     var _ = room();
     return reply
         .setRecords(view.records())
-        .addAllBounds(Lists.transform(offers, Offer::priority))
+        .addAllBounds(Lists.transform(offers, offer -> Offer.blurred(offer.priority())))
         .setAccompanied((int) offers.stream().filter(Offer::accompanied).count())
         .addAllCosts(nominator.costs())
         .setJudged(view.verdicts().candidates())
@@ -229,7 +229,7 @@ final class BankRun {
         offer ->
             reply
                 .addTokens(tokens.of(offer.id()))
-                .addBounds(offer.record().bound())
+                .addBounds(Offer.blurred(offer.record().bound()))
                 .addSquares(offer.square())
                 .addGroups(offer.group()));
     return reply

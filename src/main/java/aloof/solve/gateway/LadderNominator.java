@@ -158,7 +158,12 @@ final class LadderNominator implements Nominator {
   /** Returns the highest bound that was still on a shard. */
   private double refine(Refine.Builder order) {
     NodeTree.Standing standing =
-        tree.refine(order.setGroupsFirst(groupsFirst).setGather(gathers()).build());
+        tree.refine(
+            order
+                .setGroupsFirst(groupsFirst)
+                .setGather(gathers())
+                .setSeed(view.bank().hashCode())
+                .build());
     last = standing.reply();
     offers = Offer.places(Offer.from(report().getOffers()), order.getWanted());
     bounds = report().getBoundsList();

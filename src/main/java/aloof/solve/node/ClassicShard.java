@@ -105,7 +105,7 @@ final class ClassicShard {
                     id,
                     point,
                     Math.min(
-                        Ranking.unbounded(id),
+                        Ranking.unbounded(point),
                         absorbedOwn.contains(id.bytes()) ? ifCandidate : ifOutside)))
         .filter(item -> !cutoff.settles(item.id(), item.bound()))
         .toList();

@@ -145,11 +145,12 @@ final class NodeRun {
     NodeRelay relay = request.getRelay();
     List<Search.Query> queries = queries(relay.getMeasure().getMeasure(), log);
     List<ShardReply> replies = new ArrayList<>();
+    List<ShardReply> regionReplies = new ArrayList<>();
     int group = -1;
     for (ShardRoster.Member member : relay.getRoster().getMembersList()) {
       if (member.getNode().equals(parts.name())) {
         if (relay.hasRefine() && member.getGroup() != group) {
-          replies.add(region(request, member.getGroup()).refine(request, nodes, log));
+          regionReplies.add(region(request, member.getGroup()).refine(request, nodes, log));
         }
         replies.add(
             onShard(
@@ -162,6 +163,8 @@ final class NodeRun {
       }
       group = member.getGroup();
     }
+    // Rungs are listed in order of first mention.
+    replies.addAll(regionReplies);
     return FanOut.merge(relay, replies).build();
   }
 

@@ -67,7 +67,7 @@ public final class ShardRun {
 
   /**
    * Whether a step failed half way. It may have taken records off the ladder without setting them
-   * aside.
+   * aside, or have met a damaged piece.
    */
   boolean failed() {
     return failed;
@@ -94,19 +94,20 @@ public final class ShardRun {
   }
 
   private <T> T inTurn(Supplier<T> step) {
-    return turns.take(
-        () -> {
-          scheduler.check();
-          if (failed) {
-            throw new Unavailable("An earlier step on this shard failed.");
-          }
-          try {
-            return step.get();
-          } catch (RuntimeException e) {
-            failed = true;
-            throw e;
-          }
-        });
+    return turns.take(() -> unlessFailed(step));
+  }
+
+  private <T> T unlessFailed(Supplier<T> step) {
+    scheduler.check();
+    if (failed) {
+      throw new Unavailable("An earlier step on this shard failed.");
+    }
+    try {
+      return step.get();
+    } catch (RuntimeException e) {
+      failed = true;
+      throw e;
+    }
   }
 
   private ShardReply.Builder climb(ShardClimb order) {
@@ -142,7 +143,7 @@ public final class ShardRun {
     if (current == null || current.stand().getIncarnation() != pull.getIncarnation()) {
       throw new Unavailable("The shard has started again.");
     }
-    return ShardReply.newBuilder().setItems(current.read(pull));
+    return ShardReply.newBuilder().setItems(unlessFailed(() -> current.read(pull)));
   }
 
   private ClassicShard classic(long attempt) {

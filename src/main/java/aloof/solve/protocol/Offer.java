@@ -1,10 +1,10 @@
 package aloof.solve.protocol;
 
+import aloof.index.search.Ranking;
 import aloof.model.RecordId;
 import aloof.model.Squares;
 import aloof.proto.Offers;
 import com.google.common.collect.Lists;
-import com.google.common.hash.Hashing;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -43,15 +43,24 @@ public record Offer(
   }
 
   /**
-   * A priority ahead of all bounds, in an order that depends only on the id. Each bank's members of
-   * one group have like bounds, so by bounds all banks would offer the same groups at once. Records
-   * with a twin go first: one whose pooled score is 0 settles its surroundings without a margin.
+   * A priority ahead of all bounds, in an order that each bank shuffles by its own seed. Each
+   * bank's members of one group have like bounds, so by bounds all banks would offer the same
+   * groups at once. Records with a twin go first: one whose pooled score is 0 settles its
+   * surroundings without a margin.
    */
-  public static double unordered(RecordId id, boolean twinned) {
-    return UNORDERED
-        * ((twinned ? 3 : 2)
-            + Hashing.murmur3_32_fixed().hashBytes(id.bytes().asReadOnlyByteBuffer()).asInt()
-                * 0x1p-32);
+  public static double unordered(double[] point, int seed, boolean twinned) {
+    return UNORDERED * ((twinned ? 3 : 2) + Ranking.shuffled(point, seed) * 0x1p-32);
+  }
+
+  /**
+   * A bound or priority as other sites may see it. The digits of a shuffled one are a fingerprint
+   * of its record, so it keeps only its kind.
+   */
+  public static double blurred(double priority) {
+    if (isUnordered(priority)) {
+      return UNORDERED * (priority < 2.5 * UNORDERED ? 2 : 3);
+    }
+    return priority == Double.POSITIVE_INFINITY ? priority : Math.min(priority, Ranking.NO_BOUND);
   }
 
   public static boolean isUnordered(double priority) {

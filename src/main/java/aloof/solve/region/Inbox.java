@@ -25,6 +25,8 @@ final class Inbox {
   /** A shard that starts again, or its stand-ins, set the same records aside once more. */
   private final Set<RecordId> known = new HashSet<>();
 
+  private long repeated;
+
   Inbox(int region, int batchLimit) {
     this.region = region;
     this.batchLimit = batchLimit;
@@ -55,19 +57,28 @@ final class Inbox {
                               .setFrom(cursor(member))
                               .setTo(end.applyAsInt(member))));
       for (int m = 0; m < behind.size(); m++) {
-        Bounded.from(replies.get(m).getItems()).stream()
-            .filter(record -> known.add(record.id()))
-            .forEach(receiver);
+        for (Bounded record : Bounded.from(replies.get(m).getItems())) {
+          if (known.add(record.id())) {
+            receiver.accept(record);
+          } else {
+            repeated++;
+          }
+        }
         cursors.put(behind.get(m).getStand().getIncarnation(), end.applyAsInt(behind.get(m)));
       }
     }
   }
 
-  /** How many of the records that a roster's shards have set aside for it have been read. */
-  long received(ShardRoster roster) {
+  /**
+   * How many of the records that a roster's shards have set aside for it have arrived. The region
+   * accounts for {@code kept} records, and any other that was asked for counts as lost.
+   */
+  long received(ShardRoster roster, long kept) {
+    long lost = cursors.values().stream().mapToLong(cursor -> cursor).sum() - repeated - kept;
     return roster.getMembersList().stream()
-        .mapToLong(member -> Math.min(cursor(member), handed(member)))
-        .sum();
+            .mapToLong(member -> Math.min(cursor(member), handed(member)))
+            .sum()
+        - lost;
   }
 
   private int cursor(ShardRoster.Member member) {

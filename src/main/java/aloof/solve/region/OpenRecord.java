@@ -117,6 +117,13 @@ public final class OpenRecord {
         Squares.withoutSelf(home),
         reach(k),
         tight(k),
-        groupsFirst ? 0 : members.size());
+        keptPlaces(groupsFirst));
+  }
+
+  /**
+   * The places that it keeps in a batch for its members, unless groups mostly turn out ordinary.
+   */
+  int keptPlaces(boolean groupsFirst) {
+    return groupsFirst ? 0 : members.size();
   }
 }

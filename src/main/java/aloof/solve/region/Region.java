@@ -54,9 +54,11 @@ public final class Region {
   private final Set<RecordId> left = new HashSet<>();
 
   private boolean groupsFirst;
+  private int seed;
   private int candidates;
   private long probed;
   private long tight;
+  private long swept;
 
   public Region(int number, int features, int k, Planner planner, Scheduler scheduler) {
     this.number = number;
@@ -86,6 +88,7 @@ public final class Region {
     double floor = Math.max(order.getFloor(), cutoff.score());
     int all = peers.groups();
     groupsFirst = order.getGroupsFirst();
+    seed = order.getSeed();
     Predicate<OpenRecord> open = record -> record.bound >= floor && isFree(record);
     Predicate<OpenRecord> done =
         record -> isSettled(record) || verdicts.own().containsKey(record.id);
@@ -172,7 +175,8 @@ public final class Region {
     boolean unordered = groupsFirst && record.bound > UNORDERED_RATIO * floor && record.tight(k);
     record.priority =
         unordered
-            ? Offer.unordered(record.id, record.twinned || Squares.radius(record.home, 2) == 0)
+            ? Offer.unordered(
+                record.point, seed, record.twinned || Squares.radius(record.home, 2) == 0)
             : record.bound;
     return record;
   }
@@ -182,6 +186,7 @@ public final class Region {
         record -> {
           boolean gone = isSettled(record);
           settled.add(record.rung, gone && !left.contains(record.id) ? 1 : 0);
+          swept += gone ? 1 : 0;
           return gone;
         });
   }
@@ -197,7 +202,8 @@ public final class Region {
         double priority = ranked(record, floor).priority;
         frontier = offered.contains(record) ? frontier : Math.max(frontier, priority);
         if (record.probed == peers.groups() && !(groupsFirst && record.tight(k))) {
-          bounds.addAll(Collections.nCopies(1 + record.members.size(), record.bound));
+          // As many as its offer would take, or the gateway would wait for offers that never come.
+          bounds.addAll(Collections.nCopies(1 + record.keptPlaces(groupsFirst), record.bound));
         }
       }
     }
@@ -220,7 +226,7 @@ public final class Region {
                     Ordering.<Double>natural().greatestOf(bounds, Offer.boundsFor(wanted)))
                 .setOpen(open.size())
                 .setFullest(records.size())
-                .setReceived(inbox.received(peers.roster()))
+                .setReceived(inbox.received(peers.roster(), records.size() + swept))
                 .setProbed(probed)
                 .setTight(tight)
                 .setJoined(groups.joined()))
