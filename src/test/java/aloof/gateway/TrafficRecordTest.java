@@ -3,7 +3,6 @@ package aloof.gateway;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import aloof.proto.BankRequest;
-import aloof.proto.Candidates;
 import aloof.proto.Crossing;
 import aloof.proto.Points;
 import com.google.protobuf.ByteString;
@@ -18,23 +17,21 @@ import org.junit.jupiter.api.io.TempDir;
 class TrafficRecordTest {
   @Test
   void keepsOwnValuesAndNoneThatItReceives(@TempDir Path dir) throws IOException {
-    var candidates =
-        Candidates.newBuilder()
-            .addBanks("a")
-            .addIds(ByteString.copyFromUtf8("id"))
-            .setPoints(Points.newBuilder().addWide(1.5));
+    var points = Points.newBuilder().addWide(1.5);
     Crossing.Builder sent = Crossing.newBuilder();
-    sent.getSentBuilder().getSolvedBuilder().getDiscloseBuilder().setCandidates(candidates);
+    sent.getSentBuilder()
+        .getSolvedBuilder()
+        .getDiscloseBuilder()
+        .addTokens(ByteString.copyFromUtf8("1"))
+        .setPoints(points);
     Crossing.Builder received = Crossing.newBuilder();
     BankRequest.Builder request = received.getReceivedBuilder().getSolveBuilder();
-    request.getNewsBuilder().setCandidates(candidates).addVerdicts(7);
-    request.getMeasureBuilder().addSalts(9).setLimit(3);
+    request.getNewsBuilder().setPoints(points).addSalts(9).addJudged(0).addVerdicts(7);
+    request.getMeasureBuilder().setLimit(3);
     var record = new TrafficRecord(dir.resolve("log"));
     record.accept(sent.build());
     record.accept(received.build());
-
-    request.getNewsBuilder().setCandidates(Candidates.getDefaultInstance());
-    request.getMeasureBuilder().clearSalts();
+    request.getNewsBuilder().clearPoints().clearSalts();
     assertEquals(List.of(sent.build(), received.build()), TrafficRecord.read(dir.resolve("log")));
   }
 

@@ -22,7 +22,8 @@ final class AllowedFields {
           "BankReport mark lacking safeguards",
           "Safeguards policy_change policy revoked_tokens",
           "BankPolicy cap budget points scores member_runs",
-          "BankReply bank attempt serial candidates verdicts survey disclose measure certify",
+          "BankReply bank attempt serial candidates verdicts hopeless survey disclose measure"
+              + " certify identify",
           "RungCount name settled open seconds",
           // What a bank's staff may ask of the coordinators.
           "LeaderRequest start watch_run result cancel runs running cut watch_snapshot snapshots"
@@ -31,14 +32,15 @@ final class AllowedFields {
           "Question run snapshot top neighbors method cold batch",
           "CutSnapshot key deadline_millis",
           // Bounds, distances without ids, and digests.
-          "SurveyReply records bounds more rungs hopeless again",
+          "SurveyReply records bounds more rungs again accompanied costs judged floor",
           "Distances counts squares uppers",
           "CertifyReply certificate rungs",
           "Certificate bank run snapshot digest records",
-          // Candidates: the only ids and values.
-          "DiscloseReply candidates squares hopeless bounds",
-          "Candidates banks ids points",
-          "Points narrow wide");
+          // Candidates: the only values.
+          "DiscloseReply tokens points bounds squares neighbors groups",
+          "Points narrow wide",
+          // The only ids.
+          "IdentifyReply ids");
 
   private static final Set<String> ALLOWED = new TreeSet<>();
 

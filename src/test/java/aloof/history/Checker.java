@@ -35,9 +35,9 @@ final class Checker {
   static Findings check(History history, List<Crossing> traffic) {
     Findings findings = new Findings();
     OrderRules.check(history, findings);
-    ListRules.check(history, findings);
+    var rankings = ListRules.check(history, findings);
     RunRules.check(history, findings);
-    TrafficRules.check(history, traffic, findings);
+    TrafficRules.check(history, traffic, rankings, findings);
     ByteRules.check(history, findings);
     traffic.forEach(crossing -> countPaths(crossing, findings));
     history.all(Event.Note.class).forEach(note -> findings.count(note.kind(), 1));
@@ -54,8 +54,8 @@ final class Checker {
     if (crossing.getReceived().getSolve().getMeasure().getDepth() > 0) {
       findings.count("deep probes", 1);
     }
-    if (!reply.getSurvey().getHopeless().isEmpty()) {
-      findings.count("forecasts that ended a run", 1);
+    if (!reply.getHopeless().isEmpty()) {
+      findings.count("runs that a bank gave up", 1);
     }
     reply.getCertify().getRungsList().stream()
         .filter(rung -> rung.getSettled() > 0)

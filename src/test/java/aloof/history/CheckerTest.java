@@ -13,6 +13,9 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import aloof.model.RecordId;
 import aloof.proto.BankReply;
 import aloof.proto.Crossing;
+import com.google.common.collect.Lists;
+import com.google.common.primitives.Ints;
+import com.google.protobuf.ByteString;
 import com.google.protobuf.UnknownFieldSet;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -232,22 +235,23 @@ class CheckerTest {
   void moreCandidatesThanTheCapFailAlsoInARunWithoutAList() {
     acknowledge(load("b", 2, 4), 2, 0);
     Event.Ask ask = ask(1);
-    disclose(ask.key(), 1, 3);
+    disclose(ask.key(), 0, 3);
     clock += ask.deadlineMillis();
     show(ask, incomplete(ask, null));
     events.add(new Event.Capped(0, 0, clock, clock, "b", 1));
     assertPasses();
-    disclose(ask.key(), 2, 4);
+    disclose(ask.key(), 1, 4);
     assertBreaks(DISCLOSURE);
   }
 
   @Test
   void runsThatPassTheCapOnlyTogetherFail() {
     acknowledge(load("b", 2, 4), 2, 0);
-    for (int id : List.of(3, 3, 4)) {
+    for (int id : List.of(1, 1, 2)) {
       assertPasses();
       Event.Ask ask = ask(1);
-      disclose(ask.key(), 1, id);
+      disclose(ask.key(), 0, 2 + id);
+      events.add(new Event.Logged(clock, "b", ask.key(), List.of("" + id)));
       clock += ask.deadlineMillis();
       show(ask, incomplete(ask, null));
       events.add(new Event.Capped(0, 0, clock, clock, "b", 1));
@@ -264,24 +268,24 @@ class CheckerTest {
   @Test
   void candidatesMustBeRecordsThatAreReportedAndLogged() {
     String run = run(1, 2, HONEST);
-    disclose(run, 1, 3);
+    disclose(run, 0, 3);
     events.add(new Event.Logged(++clock, "b", run, List.of("1")));
     assertPasses();
     events.set(events.size() - 1, new Event.Logged(clock, "b", run, List.of("2")));
     assertBreaks(DISCLOSURE);
     events.removeLast();
     acknowledge(load("b", 2, 4), 2, 0);
-    disclose(run, 2, 4);
+    disclose(run, 1, 4);
     assertBreaks(DISCLOSURE);
     traffic.removeLast();
-    disclose(run, 1, 3.5);
+    disclose(run, 0, 3.5);
     assertBreaks(DISCLOSURE);
   }
 
   @Test
   void aLogMayPassTheReportOnlyByWhatAStalledGatewayWasAskedFor() {
     String run = run(1, 2, HONEST);
-    disclose(run, 1, 3);
+    disclose(run, 0, 3);
     events.add(new Event.Logged(++clock, "b", run, List.of("1", "2")));
     assertBreaks(DISCLOSURE);
     Crossing.Builder stalled = traffic.getFirst().toBuilder();
@@ -295,6 +299,41 @@ class CheckerTest {
     answer.getSentBuilder().setCall(7);
     traffic.add(answer.build());
     assertBreaks(DISCLOSURE);
+  }
+
+  @Test
+  void anIdMayLeaveOnlyForTheListOrATieWithTheCutoff() {
+    acknowledge(load("b", 2, 5), 2, 0);
+    var ask = new Event.Ask(++clock, "" + clock, 0, 1, 1, "ladder", false, 60_000);
+    events.add(ask);
+    events.add(new Event.Pinned(++clock, ask.key(), 1, Map.of("a", 2L, "b", 2L)));
+    List<Run.Bank> banks =
+        Lists.transform(SETUP.banks(), bank -> new Run.Bank(bank, 2, 10_000, 10_000, 2));
+    show(
+        ask,
+        new Run(
+            ask.key(),
+            "committed",
+            1,
+            4,
+            1,
+            1,
+            "ladder",
+            "digest",
+            50_000,
+            4,
+            banks,
+            outliers("b/1:2"),
+            null,
+            null));
+    reply(ask.key(), reply -> reply.getIdentifyBuilder().addIds(RecordId.of(1).bytes()));
+    assertPasses();
+    reply(ask.key(), reply -> reply.getIdentifyBuilder().addIds(RecordId.of(2).bytes()));
+    assertBreaks(DISCLOSURE);
+    Crossing.Builder survey = traffic.getFirst().toBuilder();
+    survey.getReceivedBuilder().getSolveBuilder().getSurveyBuilder().getCutoffBuilder().setScore(2);
+    traffic.add(survey.build());
+    assertPasses();
   }
 
   @Test
@@ -448,14 +487,13 @@ class CheckerTest {
     return new Event.Bytes(Map.of("a", each, "b", each), Map.of("a", each, "b", each), each);
   }
 
-  private void disclose(String run, long id, double value) {
+  private void disclose(String run, int token, double value) {
     reply(
         run,
         reply ->
             reply
                 .getDiscloseBuilder()
-                .getCandidatesBuilder()
-                .addIds(RecordId.of(id).bytes())
+                .addTokens(ByteString.copyFrom(Ints.toByteArray(token)))
                 .getPointsBuilder()
                 .addWide(value));
   }

@@ -18,6 +18,7 @@ final class ListRules {
   private final Map<String, BankModel> banks = new TreeMap<>();
   private final Map<List<Run.Outlier>, String> digests = new HashMap<>();
   private final Map<String, List<Run.Outlier>> lists = new HashMap<>();
+  private final Map<Run, List<Run.Outlier>> ranked = new HashMap<>();
 
   private ListRules(History history, Findings findings) {
     this.findings = findings;
@@ -25,7 +26,8 @@ final class ListRules {
     setup.banks().forEach(bank -> banks.put(bank, new BankModel(history, bank, findings)));
   }
 
-  static void check(History history, Findings findings) {
+  /** Returns all records in their true order, for each committed run. */
+  static Map<Run, List<Run.Outlier>> check(History history, Findings findings) {
     ListRules rules = new ListRules(history, findings);
     Map<Long, Event.Pinned> pinned = history.firstBy(Event.Pinned.class, Event.Pinned::snapshot);
     history
@@ -42,6 +44,7 @@ final class ListRules {
               }
             });
     rules.banks.values().forEach(bank -> bank.advanceTo(Long.MAX_VALUE));
+    return rules.ranked;
   }
 
   private void checkSnapshot(Event.Pinned snapshot, List<Run> runs) {
@@ -68,6 +71,7 @@ final class ListRules {
           sizes);
       List<Run.Outlier> ranking =
           rankings.computeIfAbsent(run.neighbors(), k -> BruteForce.rank(pool, k, setup));
+      ranked.put(run, ranking);
       checkList(run, ranking.subList(0, Math.min(run.top(), ranking.size())));
     }
   }

@@ -4,8 +4,8 @@ import static aloof.history.Findings.Rule.DISCLOSURE;
 
 import aloof.proto.BankReply;
 import aloof.proto.BankRequest;
-import aloof.proto.Candidates;
 import aloof.proto.Crossing;
+import aloof.proto.DiscloseReply;
 import aloof.proto.FromBank;
 import aloof.proto.Points;
 import aloof.proto.Question;
@@ -39,6 +39,19 @@ final class TrafficRules {
   private final Fingerprints values;
   private final Set<Stored> everLoaded = new HashSet<>();
   private final Map<Call, Question> questions = new HashMap<>();
+
+  /** The values of all that was ever loaded, without ids. */
+  private final Set<Stored> anonymous = new HashSet<>();
+
+  /** The disclosure logs that were read. A token is a place in one. */
+  private final Map<Part, List<String>> logs = new HashMap<>();
+
+  /** The ids that left, and the cut-offs that their banks were told. */
+  private final SetMultimap<Part, String> identified = HashMultimap.create();
+
+  private final SetMultimap<Part, Double> cutoffs = HashMultimap.create();
+
+  /** The candidates, by their ids where the log was read. */
   private final SetMultimap<Part, String> left = HashMultimap.create();
 
   /** The requests for candidates that got no reply, by their bank and their number on the link. */
@@ -53,12 +66,23 @@ final class TrafficRules {
       for (int i = 0; i < write.ids().size(); i++) {
         List<Double> scaled = Doubles.asList(BruteForce.scale(write.rows()[i], history.setup()));
         everLoaded.add(new Stored(write.bank(), write.ids().get(i), scaled));
+        anonymous.add(new Stored(write.bank(), "", scaled));
       }
     }
+    history
+        .all(Event.Logged.class)
+        .forEach(log -> logs.put(new Part(log.bank(), log.run()), log.ids()));
   }
 
-  /** Each gateway's messages must be in their order. With none, only the accounts are compared. */
-  static void check(History history, List<Crossing> traffic, Findings findings) {
+  /**
+   * Each gateway's messages must be in their order. With none, only the accounts are compared.
+   * {@code rankings} has all records in their true order, for each committed run.
+   */
+  static void check(
+      History history,
+      List<Crossing> traffic,
+      Map<Run, List<Run.Outlier>> rankings,
+      Findings findings) {
     TrafficRules rules = new TrafficRules(history, findings);
     for (Crossing crossing : traffic) {
       if (crossing.hasSent()) {
@@ -73,12 +97,18 @@ final class TrafficRules {
         rules.questions.put(
             new Call(crossing.getBank(), request.getNews().getAttempt(), request.getSerial()),
             request.getQuestion());
+        if (request.hasSurvey()) {
+          rules.cutoffs.put(
+              new Part(crossing.getBank(), Long.toString(request.getQuestion().getRun())),
+              request.getSurvey().getCutoff().getScore());
+        }
         if (request.hasDisclose()) {
           rules.unanswered.put(crossing.getBank(), crossing.getReceived().getCall(), request);
         }
       }
     }
     rules.checkAccounts(!traffic.isEmpty());
+    rankings.forEach(rules::checkIds);
     history.all(Event.Capped.class).forEach(rules::checkCap);
   }
 
@@ -88,7 +118,7 @@ final class TrafficRules {
     findings.require(strangers.isEmpty(), DISCLOSURE, "%s sent the fields %s", bank, strangers);
     FromBank.Builder rest = message.toBuilder();
     if (message.getSolved().hasDisclose()) {
-      rest.getSolvedBuilder().getDiscloseBuilder().clearCandidates();
+      rest.getSolvedBuilder().getDiscloseBuilder().clearPoints();
     }
     findings.require(
         values.ownersIn(rest.build().toByteArray()).isEmpty(),
@@ -109,30 +139,61 @@ final class TrafficRules {
       return;
     }
     findings.require(
-        reply.getMeasure().getCountsList().stream().allMatch(n -> n <= question.getNeighbors()),
+        Stream.of(reply.getMeasure(), reply.getDisclose().getNeighbors())
+            .flatMap(distances -> distances.getCountsList().stream())
+            .allMatch(n -> n <= question.getNeighbors()),
         DISCLOSURE,
         "%s sent more than k distances for a candidate in run %d",
         bank,
         question.getRun());
-    Candidates candidates = reply.getDisclose().getCandidates();
+    Part part = new Part(bank, Long.toString(question.getRun()));
+    checkCandidates(part, reply.getDisclose());
+    reply.getIdentify().getIdsList().forEach(id -> identified.put(part, id(id)));
+  }
+
+  private void checkCandidates(Part part, DiscloseReply candidates) {
     List<Double> points = doubles(candidates.getPoints());
     int features = history.setup().scales().length;
-    boolean whole = points.size() == features * candidates.getIdsCount();
-    findings.require(
-        whole, DISCLOSURE, "%s sent values without ids in run %d", bank, question.getRun());
-    for (int i = 0; whole && i < candidates.getIdsCount(); i++) {
-      String id = id(candidates.getIds(i));
-      left.put(new Part(bank, Long.toString(question.getRun())), id);
+    boolean whole =
+        points.size() == features * candidates.getTokensCount()
+            && candidates.getTokensList().stream().allMatch(token -> token.size() == Integer.BYTES);
+    findings.require(whole, DISCLOSURE, "%s sent values without tokens", part);
+    List<String> log = logs.getOrDefault(part, List.of());
+    for (int i = 0; whole && i < candidates.getTokensCount(); i++) {
+      int token = candidates.getTokens(i).asReadOnlyByteBuffer().getInt();
+      boolean named = token >= 0 && token < log.size();
+      String id = named ? log.get(token) : "token " + token + " of run " + part.run();
+      List<Double> scaled = points.subList(i * features, (i + 1) * features);
+      left.put(part, id);
       findings.require(
-          everLoaded.contains(
-              new Stored(bank, id, points.subList(i * features, (i + 1) * features))),
+          named
+              ? everLoaded.contains(new Stored(part.bank(), id, scaled))
+              : anonymous.contains(new Stored(part.bank(), "", scaled)),
           DISCLOSURE,
-          "the candidate %s of %s in run %d is no record of that bank",
+          "the candidate %s of %s is not that record of the bank",
           id,
-          bank,
-          question.getRun());
+          part);
     }
-    findings.count("candidates compared", candidates.getIdsCount());
+    findings.count("candidates compared", candidates.getTokensCount());
+  }
+
+  /** An id may leave only for the list, or because its record's score is that of a cut-off. */
+  private void checkIds(Run run, List<Run.Outlier> ranking) {
+    for (Run.Bank bank : run.banks()) {
+      Part part = new Part(bank.bank(), run.run());
+      Set<String> needed =
+          ranking.stream()
+              .filter(record -> record.bank().equals(part.bank()))
+              .filter(
+                  record ->
+                      record.rank() <= run.top() || cutoffs.containsEntry(part, record.score()))
+              .map(Run.Outlier::id)
+              .collect(Collectors.toSet());
+      Set<String> needless = Sets.difference(identified.get(part), needed);
+      findings.require(
+          needless.isEmpty(), DISCLOSURE, "%s sent the ids %s without need", part, needless);
+      findings.count("ids compared", identified.get(part).size());
+    }
   }
 
   /**

@@ -7,7 +7,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 
@@ -15,7 +14,6 @@ import java.util.Random;
 final class Workload implements AutoCloseable {
   private static final int LOADERS_PER_BANK = 2;
   private static final int RUNNERS = 2;
-  private static final int RUNS_WITH_LOGS_READ = 40;
 
   private final Session session;
   private final Random random;
@@ -109,26 +107,22 @@ final class Workload implements AutoCloseable {
     collect();
   }
 
-  /** Reads every run and snapshot again, those of dead clients too, and some disclosure logs. */
+  /** Reads every run and snapshot again, those of dead clients too, and the disclosure logs. */
   private void collect() {
-    List<String> committed = new ArrayList<>();
+    List<String> runs = new ArrayList<>();
     session.insist(
         "reading all runs",
         () -> {
           session.ledger.snapshots(Session.MOST_LISTED).forEach(session::pinned);
-          committed.clear();
+          runs.clear();
           for (RunRecord listed : Lists.reverse(session.ledger.runs(Session.MOST_LISTED))) {
             if (listed.getQuestion().getSnapshot() > session.setup.earlierSnapshots()) {
               var result = session.ledger.result(listed.getQuestion().getRun());
-              Run run = session.show(listed.getKey(), result);
-              if (run.committed()) {
-                committed.add(run.run());
-              }
+              runs.add(session.show(listed.getKey(), result).run());
             }
           }
         });
-    Collections.shuffle(committed, random);
-    for (String run : committed.subList(0, Math.min(committed.size(), RUNS_WITH_LOGS_READ))) {
+    for (String run : runs) {
       for (Writes writes : banks) {
         session.insist("reading a disclosure log", () -> web.readLog(writes.bank, run, random));
       }

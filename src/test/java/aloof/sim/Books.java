@@ -190,6 +190,11 @@ final class Books {
     return rows(pinned, position);
   }
 
+  /** What the bank pinned for a snapshot, which the ledger may not have heard yet. */
+  Map<RecordId, Row> pinnedRows(long snapshot) {
+    return rows(pinnedSteps.get(snapshot), Long.MAX_VALUE);
+  }
+
   private static Map<RecordId, Row> rows(List<Step> steps, long position) {
     Map<RecordId, Row> rows = new LinkedHashMap<>();
     steps.stream()

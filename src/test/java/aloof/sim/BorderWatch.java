@@ -1,17 +1,22 @@
 package aloof.sim;
 
+import aloof.model.Entry;
 import aloof.model.Limits;
 import aloof.model.RecordId;
-import aloof.proto.Candidates;
+import aloof.proto.BankReply;
 import aloof.proto.FromBank;
 import aloof.proto.LedgerCommand;
 import aloof.proto.News;
 import aloof.proto.Question;
 import aloof.proto.RunRecord;
 import aloof.proto.ToBank;
+import aloof.sim.Change.Row;
 import aloof.sim.World.Site;
+import aloof.solve.protocol.Codec;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -19,15 +24,18 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * Watches records leave their banks. Each must be in its bank's log first, within the cap over all
- * runs and counted in the run's report, and only completed rounds may let more out.
+ * runs and counted in the run's report, and only completed rounds may let more out. An id may leave
+ * only for the list or a tie with the cut-off.
  */
 final class BorderWatch implements World.Tap {
   private static final class Run {
     final Map<String, Set<RecordId>> left = new HashMap<>();
     final Map<String, Set<ByteString>> arrived = new HashMap<>();
+    final Set<Double> cutoffs = new HashSet<>();
     int savedRound;
     boolean roundCompleted;
     int leftByLastRound;
@@ -48,11 +56,13 @@ final class BorderWatch implements World.Tap {
 
   private final Simulation sim;
   private final World world;
+  private final Referee referee;
   private final Map<Long, Question> questionOfAttempt = new HashMap<>();
   private final Map<Long, Integer> verdictsOfAttempt = new HashMap<>();
   private final Map<Long, Run> runs = new HashMap<>();
 
-  BorderWatch(World world) {
+  BorderWatch(World world, Referee referee) {
+    this.referee = referee;
     this.sim = world.sim;
     this.world = world;
     world.taps.add(this);
@@ -89,7 +99,11 @@ final class BorderWatch implements World.Tap {
       Question question = message.getSolve().getQuestion();
       Run run = run(question.getRun());
       questionOfAttempt.put(news.getAttempt(), question);
-      // A round that changes no entry is saved later or never, but shows in its verdicts.
+      if (message.getSolve().hasSurvey()) {
+        run.cutoffs.add(message.getSolve().getSurvey().getCutoff().getScore());
+      }
+      // A round is saved later or never, but shows in its verdicts.
+
       int verdicts = news.getFirstVerdict() + news.getVerdictsCount();
       if (verdicts > verdictsOfAttempt.getOrDefault(news.getAttempt(), 0)) {
         verdictsOfAttempt.put(news.getAttempt(), verdicts);
@@ -100,22 +114,86 @@ final class BorderWatch implements World.Tap {
 
   @Override
   public void leaving(Site site, FromBank message) {
-    Candidates candidates = message.getSolved().getDisclose().getCandidates();
-    if (candidates.getIdsCount() == 0) {
-      return;
+    BankReply reply = message.getSolved();
+    Question question = questionOfAttempt.get(reply.getAttempt());
+    if (reply.hasIdentify()) {
+      checkIds(site, question, reply.getIdentify().getIdsList());
     }
-    Question question = questionOfAttempt.get(message.getSolved().getAttempt());
+    checkStandIns(reply.getSurvey().getBoundsList());
+    checkStandIns(reply.getDisclose().getBoundsList());
+    if (reply.getDisclose().getTokensCount() > 0) {
+      checkCandidates(site, question, reply);
+    }
+  }
+
+  /** A number that only orders records could tell of their ids or values, so all must be alike. */
+  private void checkStandIns(List<Double> bounds) {
+    sim.check(
+        bounds.stream()
+                .filter(bound -> bound > 1e35 && bound < Double.POSITIVE_INFINITY)
+                .distinct()
+                .count()
+            <= 2,
+        "Bounds that are fingerprints: %s",
+        bounds);
+  }
+
+  private void checkIds(Site site, Question question, List<ByteString> ids) {
+    List<Entry> ranking = referee.ranking(question);
+    Set<ByteString> needed =
+        IntStream.range(0, ranking.size())
+            .filter(
+                rank ->
+                    rank < question.getTop()
+                        || run(question.getRun()).cutoffs.contains(ranking.get(rank).score()))
+            .mapToObj(ranking::get)
+            .filter(entry -> entry.bank().equals(site.name))
+            .map(entry -> entry.id().bytes())
+            .collect(Collectors.toSet());
+    sim.check(
+        needed.containsAll(ids),
+        "An id left %s without need in run %d",
+        site.name,
+        question.getRun());
+    sim.mark("ids checked");
+  }
+
+  /** The records that a reply's tokens stand for: each is a place in the run's disclosure log. */
+  List<RecordId> records(Site site, BankReply reply) {
+    long run = questionOfAttempt.get(reply.getAttempt()).getRun();
+    List<RecordId> logged =
+        site.gateways.values().stream()
+            .map(gateway -> gateway.privacy().limits().ids(run))
+            .max(Comparator.comparingInt(List::size))
+            .orElseThrow();
+    List<RecordId> ids = new ArrayList<>();
+    for (ByteString token : reply.getDisclose().getTokensList()) {
+      int place = token.asReadOnlyByteBuffer().getInt();
+      sim.check(
+          token.size() == Integer.BYTES && place < logged.size(),
+          "A record left %s before it was logged",
+          site.name);
+      ids.add(logged.get(place));
+    }
+    return ids;
+  }
+
+  private void checkCandidates(Site site, Question question, BankReply reply) {
     Run run = run(question.getRun());
     Set<RecordId> left = run.left(site.name);
-    Set<RecordId> logged =
-        site.gateways.values().stream()
-            .flatMap(gateway -> gateway.privacy().limits().ids(question.getRun()).stream())
-            .collect(Collectors.toSet());
-    for (ByteString bytes : candidates.getIdsList()) {
-      RecordId id = new RecordId(bytes);
-      sim.check(logged.contains(id), "A record left %s before it was logged", site.name);
-      left.add(id);
+    List<RecordId> ids = records(site, reply);
+    Map<RecordId, Row> rows = referee.books(site).pinnedRows(question.getSnapshot());
+    double[] scales = world.plan.schema().scales();
+    List<double[]> points = Codec.points(reply.getDisclose().getPoints(), ids.size());
+    for (int c = 0; c < ids.size(); c++) {
+      double[] values = rows.get(ids.get(c)).values();
+      double[] sent = points.get(c);
+      sim.check(
+          IntStream.range(0, scales.length).allMatch(f -> sent[f] == values[f] / scales[f]),
+          "%s sent another record than it logged",
+          site.name);
     }
+    left.addAll(ids);
     // No trial lasts a day, so the cap holds for all its runs together.
     long distinct =
         runs.values().stream().flatMap(any -> any.left(site.name).stream()).distinct().count();
@@ -142,7 +220,7 @@ final class BorderWatch implements World.Tap {
       run(questionOfAttempt.get(message.getSolved().getAttempt()).getRun())
           .arrived
           .computeIfAbsent(site.name, _ -> new HashSet<>())
-          .addAll(message.getSolved().getDisclose().getCandidates().getIdsList());
+          .addAll(message.getSolved().getDisclose().getTokensList());
     }
     coordinator.accept(message);
   }

@@ -12,6 +12,13 @@ import java.util.Optional;
  * sources, and seeds run until one fails: {@code PlantedBugs SEEDS THREADS [PART_OF_A_NAME]}.
  */
 public final class PlantedBugs {
+  /** The first record that each shard sets aside for another node's region. */
+  private static final Edit LOST_RECORD =
+      new Edit(
+          "solve/node/LadderShard.java",
+          "part.stream()",
+          "part.stream().skip(pull.getFrom() == 0 && pull.getRegion() != group ? 1 : 0)");
+
   static final List<Variant> BUGS =
       List.of(
           new Variant(
@@ -19,11 +26,18 @@ public final class PlantedBugs {
               new Edit("rpc/OpenCalls.java", "scheduler.randomLong() >>> 16", "0"),
               new Edit(
                   "solve/coordinator/Exchange.java",
-                  "|| reply.getAttempt() != attempt || reply.getSerial() != serial",
+                  "|| reply.getAttempt() != log.attempt() || reply.getSerial() != serial",
                   "")),
           new Variant(
               "a reply counted twice: a candidate that arrives again is a neighbor again",
-              new Edit("solve/gateway/Judged.java", "keys.add(candidate.key())", "true")),
+              new Edit("solve/gateway/Attempt.java", "same == null || same.isEmpty()", "true")),
+          new Variant(
+              "a reply counted twice: a second verdict brings a second neighbor",
+              new Edit(
+                  "solve/region/JudgedCandidates.java", "&& !judged.get(verdict.place())", "")),
+          new Variant(
+              "a reply counted twice: a new gateway's candidates are neighbors again",
+              new Edit("solve/region/Region.java", "record.foreign = Squares.NONE;", "")),
           new Variant(
               "a reply counted twice: a node's answer is merged with its stand-ins'",
               new Edit(
@@ -137,7 +151,56 @@ List<Piece> pieces = open(view, refs);
               new Edit("index/build/Margins.java", "0x1p-22 * norm + TINY", "0")),
           new Variant(
               "a bound without its margin: for the triangle bound",
-              new Edit("solve/gateway/Suspect.java", "* (1 + 1e-12) + 1e-150", "")),
+              new Edit("solve/region/Triangle.java", "* (1 + 1e-12) + 1e-150", "")),
+          new Variant(
+              "a bound without its margin: for a probe's distances in float32",
+              new Edit(
+                  "solve/protocol/Codec.java",
+                  "< square ? Math.nextUp(distance) : distance",
+                  "< square ? distance : distance")),
+          new Variant(
+              "a bound without its margin: a distance of 0 passes for equality",
+              new Edit("solve/region/Triangle.java", "&& Arrays.equals(p, q)", "")),
+          new Variant(
+              "a bound without its margin: a score of 0 passes for equal neighbors",
+              new Edit("solve/region/Triangle.java", "&& asFarAsItsTwins(p, q)", "")),
+          new Variant(
+              "a group's member is its own witness",
+              new Edit(
+                  "solve/region/TightGroups.java", "other -> !other.equals(record)", "_ -> true")),
+          new Variant(
+              "a group's member takes its nominee's bound",
+              new Edit(
+                  "solve/region/TightGroups.java",
+                  "Triangle.bound(member.point, nominee.point, square, nominee.bound, k)",
+                  "nominee.bound")),
+          new Variant(
+              "a bank's own candidate is a neighbor beside its own bank's list",
+              new Edit("solve/region/JudgedCandidates.java", "!candidate.own() &&", "")),
+          new Variant(
+              "a cut-off without an id settles ties",
+              new Edit(
+                  "solve/protocol/Cutoff.java",
+                  "named(cutoff) && bound.compareTo",
+                  "bound.compareTo")),
+          new Variant("a record lost between its shard and its region", LOST_RECORD),
+          new Variant(
+              "a record lost between its shard and its region, and nobody counts",
+              LOST_RECORD,
+              new Edit(
+                  "solve/gateway/NodeTree.java", "getReceived() == handed", "getReceived() >= 0")),
+          new Variant(
+              "a record lost by a shard that starts again under its old name",
+              new Edit(
+                  "solve/node/LadderShard.java",
+                  "incarnation = scheduler.randomLong()",
+                  "incarnation = 31L * index.records() + group")),
+          new Variant(
+              "an id that leaves without need",
+              new Edit(
+                  "solve/coordinator/Standings.java",
+                  "best = List.copyOf(all.subList",
+                  "best = inOrder(all.subList")),
           new Variant(
               "a deleted record kept as a remembered neighbor",
               new Edit(
@@ -166,11 +229,11 @@ List<Piece> pieces = open(view, refs);
                   "pending.guess >= pending.square || list.length == k",
                   "true")),
           new Variant(
-              "exact scores that are not saved in the ledger",
+              "lost progress: a gateway doesn't offer a scored record again",
               new Edit(
-                  "solve/coordinator/RunSolver.java",
-                  "keeper.save(progress.getRound(), entered)",
-                  "keeper.save(progress.getRound(), List.of())")));
+                  "solve/gateway/BankRun.java",
+                  "entry -> !view.cutoff().settles(entry)",
+                  "entry -> entry.score() == Double.POSITIVE_INFINITY")));
 
   private PlantedBugs() {}
 

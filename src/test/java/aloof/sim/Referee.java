@@ -21,6 +21,8 @@ import java.util.stream.Collectors;
  * compared with brute force at the moment it first appears.
  */
 final class Referee {
+  private record Scoring(long snapshot, int neighbors) {}
+
   private final Simulation sim;
   private final World world;
   private final List<Books> books;
@@ -28,6 +30,7 @@ final class Referee {
   private final NavigableMap<Long, Map<String, Long>> positions = new TreeMap<>();
   private final Map<Long, RunResult> ended = new HashMap<>();
   private final Map<String, Long> runOfKey = new HashMap<>();
+  private final Map<Scoring, List<Entry>> rankings = new HashMap<>();
 
   /** For each snapshot, the positions that had been acknowledged when it was asked for. */
   private final Map<Long, Map<String, Long>> owed = new HashMap<>();
@@ -158,7 +161,7 @@ final class Referee {
         "Run %d names other banks than its snapshot",
         question.getRun());
     Pool pool = pool(question.getSnapshot());
-    List<Entry> expected = pool.list(question.getTop(), question.getNeighbors());
+    List<Entry> expected = ranking(question).subList(0, Math.min(question.getTop(), pool.size()));
     for (int rank = 0; rank < Math.max(list.size(), expected.size()); rank++) {
       sim.check(
           rank < list.size() && rank < expected.size() && list.get(rank).equals(expected.get(rank)),
@@ -196,6 +199,13 @@ final class Referee {
   /** Whether the snapshot has been seen ready. */
   boolean knows(long snapshot) {
     return positions.containsKey(snapshot);
+  }
+
+  /** All the records of a question's snapshot in their true order. */
+  List<Entry> ranking(Question question) {
+    return rankings.computeIfAbsent(
+        new Scoring(question.getSnapshot(), question.getNeighbors()),
+        key -> pool(key.snapshot).list(Integer.MAX_VALUE, key.neighbors));
   }
 
   Pool pool(long snapshot) {

@@ -77,13 +77,9 @@ class ScenarioTest {
     }
   }
 
-  private static boolean disclosesFirstRecord(FromBank message) {
-    return message
-        .getSolved()
-        .getDisclose()
-        .getCandidates()
-        .getIdsList()
-        .contains(RecordId.of(0).bytes());
+  private static boolean disclosesFirstRecord(Line line, FromBank message) {
+    return message.getSolved().getBank().equals(line.bank().name)
+        && line.trial.border.records(line.bank(), message.getSolved()).contains(RecordId.of(0));
   }
 
   @ParameterizedTest
@@ -114,7 +110,7 @@ class ScenarioTest {
   @EnumSource(names = {"LADDER", "CLASSIC"})
   void aRecordIsListedThoughTheCoordinatorDiesAfterItsNomination(Question.Method method) {
     Line line = new Line(3, method);
-    Ambush death = new Ambush(line, ScenarioTest::disclosesFirstRecord, line::killCoordinator);
+    Ambush death = new Ambush(line, m -> disclosesFirstRecord(line, m), line::killCoordinator);
     assertEquals(Line.LEADERS, line.list());
     assertTrue(death.sprung);
   }

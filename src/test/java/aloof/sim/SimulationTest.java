@@ -78,9 +78,9 @@ class SimulationTest {
     List<Variant.Edit> edits = new ArrayList<>(SmallWaves.VARIANT.edits());
     edits.add(
         new Variant.Edit(
-            "solve/gateway/BankSearch.java",
-            "for (; hunt.probed < end;",
-            "for (hunt.probed = Math.max(0, hunt.probed - 1); hunt.probed < end;"));
+            "solve/region/BankSearch.java",
+            "Range.closedOpen(from, until)",
+            "Range.closedOpen(Math.max(0, from - 1), until)"));
     String report = report(new Variant("a wave that asks a node again", edits), 40);
     assertTrue(report.contains(Sweep.FAILED), report);
   }

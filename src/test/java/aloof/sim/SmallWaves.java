@@ -4,18 +4,23 @@ import aloof.sim.Variant.Edit;
 import java.io.IOException;
 
 /**
- * A {@link Sweep} in which gateways work as only large runs make them: they probe their nodes in
- * waves, bound suspects by each other, and take in candidates a part at a time. {@code SmallWaves
- * FIRST COUNT THREADS}.
+ * A {@link Sweep} in which banks work as only large ones do: steps pass through a deep tree,
+ * regions probe the nodes in waves, and records and candidates move a few at a time. {@code
+ * SmallWaves FIRST COUNT THREADS}.
  */
 public final class SmallWaves {
   static final Variant VARIANT =
       new Variant(
           "small waves",
-          new Edit("solve/gateway/LadderNominator.java", "FIRST_WAVE = 4", "FIRST_WAVE = 1"),
-          new Edit("solve/gateway/LadderNominator.java", "SMALL_WAVE = 20_000", "SMALL_WAVE = 0"),
-          new Edit("solve/gateway/Measurer.java", "k + 1, 16, how", "k + 1, 1, how"),
-          new Edit("solve/gateway/Suspect.java", "LESSON = 8192", "LESSON = 7"));
+          new Edit("solve/plan/SearchCosts.java", "WAVE = 4", "WAVE = 2"),
+          new Edit("solve/plan/SearchCosts.java", "PER_CALL = 400", "PER_CALL = 1"),
+          new Edit("solve/protocol/FanOut.java", "WAYS = 4", "WAYS = 1"),
+          new Edit(
+              "solve/protocol/FanOut.java", "this.batchLimit = batchLimit", "this.batchLimit = 50"),
+          new Edit(
+              "solve/region/Inbox.java", "this.batchLimit = batchLimit", "this.batchLimit = 20"),
+          new Edit("solve/node/ShardRun.java", "TURN_BEAM = 4096", "TURN_BEAM = 5"),
+          new Edit("solve/region/JudgedCandidates.java", "PORTION = 8192", "PORTION = 7"));
 
   private SmallWaves() {}
 

@@ -35,7 +35,7 @@ final class Trial {
     world = new World(sim, plan, founders);
     referee = new Referee(world);
     analyst = new Analyst(world, referee);
-    border = new BorderWatch(world);
+    border = new BorderWatch(world, referee);
     nemesis = new Nemesis(world);
     driver = sim.process("driver");
     loaders =

@@ -88,7 +88,7 @@ class ExtremeValuesTest {
   /** The bounds of the records that a cut-off leaves open, by their references. */
   private Map<Integer, Double> open(Index index, double cutoff) {
     Map<Integer, Double> bounds = new HashMap<>();
-    Climber climber = new Climber(index, K, scheduler);
+    Climber climber = new Climber(index, K, Climber.Plan.EVERY_PROBE, scheduler);
     while (climber.rest() >= cutoff) {
       for (long item : climber.climb(cutoff, cutoff, 4096)) {
         Arrays.stream(index.refs(Ranked.number(item)))

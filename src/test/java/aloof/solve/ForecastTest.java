@@ -59,7 +59,7 @@ class ForecastTest {
   @ValueSource(strings = {"uniform", "timestamp"})
   void givesUpBeforeHalfTheCapHasLeft(String workload) {
     MemoryConsortium consortium = generated(workload, 60_000, false);
-    consortium.cap = workload.equals("uniform") ? 600 : 1200;
+    consortium.cap = 600;
     var result = run(consortium);
     assertTrue(reason(result).contains("can't settle them"), reason(result));
     assertTrue(result.disclosed() < BANKS * consortium.cap / 2, "disclosed " + result.disclosed());

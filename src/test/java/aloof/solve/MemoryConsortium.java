@@ -66,6 +66,9 @@ final class MemoryConsortium implements Banks {
   /** Sees each request to a node, with the number of its bank. */
   BiConsumer<Integer, ShardRequest> watcher = (_, _) -> {};
 
+  /** Sees each of the coordinator's requests, and the bank's reply. */
+  BiConsumer<BankRequest, BankReply> listener = (_, _) -> {};
+
   /** The numbers of the nodes that are dead in every bank. */
   final Set<String> down = ConcurrentHashMap.newKeySet();
 
@@ -211,6 +214,7 @@ final class MemoryConsortium implements Banks {
         () -> {
           BankReply reply = gateways.get(names().indexOf(bank)).handle(request, allowed);
           bytes.add(request.getSerializedSize() + reply.getSerializedSize());
+          listener.accept(request, reply);
           return reply;
         });
   }

@@ -2,24 +2,18 @@ package aloof.solve;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
-import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import aloof.index.search.Index;
 import aloof.model.Entry;
 import aloof.model.LiveRows;
 import aloof.model.RecordId;
-import aloof.model.Rows;
-import aloof.model.Schema;
-import aloof.model.Unavailable;
 import aloof.proto.AuditPlan;
 import aloof.proto.Explanation;
+import aloof.proto.NodeMeasure;
 import aloof.proto.Question;
 import aloof.proto.RungCount;
 import aloof.proto.ShardRequest;
-import aloof.proto.ShardTake;
 import aloof.solve.coordinator.Outcome;
-import aloof.solve.node.ShardRun;
 import aloof.synthetic.Generator;
 import aloof.synthetic.Workload;
 import aloof.task.Scheduler;
@@ -30,11 +24,9 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.SplittableRandom;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -134,19 +126,25 @@ class SolverCasesTest {
     large.generate(generator, false);
     small.generate(generator, false);
     LongAdder searched = new LongAdder();
-    large.watcher =
-        (_, request) ->
-            searched.add(
-                request.getLook().getCells() == 0 ? request.getLook().getSquaresCount() : 0);
+    large.watcher = (_, request) -> searched.add(exactSearches(request));
     var result = large.run(question(100));
     assertEquals(small.run(question(100)).list(), result.list());
     // Searching for each pass's leaders at once takes 360.
     assertTrue(searched.sum() < 250, searched + " exact searches");
   }
 
+  /** Those of a region's owner and those for candidates. */
+  private static int exactSearches(ShardRequest request) {
+    NodeMeasure measure = request.getRelay().getMeasure();
+    return (request.getSearch().getKind().getCells() == 0
+            ? request.getSearch().getSquaresCount()
+            : 0)
+        + (measure.getKind().getCells() == 0 ? measure.getMeasure().getCandidatesCount() : 0);
+  }
+
   @Test
   void endsAHopelessRunEarlyAndNamesTheFeature() {
-    MemoryConsortium consortium = generated("timestamp", 200_000, 4);
+    MemoryConsortium consortium = generated("timestamp", 700_000, 4);
     consortium.cap = 2000;
     var result = consortium.run(question(200));
     assertTrue(
@@ -175,48 +173,12 @@ class SolverCasesTest {
                 new BitSet()));
     var result = consortium.run(question(100));
     assertTrue(result.list().stream().allMatch(entry -> entry.id().asLong() % 101 == 0));
-    long atGateway =
+    long inRegions =
         result.progress().getRungsList().stream()
             .filter(rung -> rung.getName().startsWith("own bank"))
             .mapToLong(RungCount::getSettled)
             .sum();
-    assertTrue(atGateway < 1000, atGateway + " of the 10,000 coded records needed the gateway");
-  }
-
-  @Test
-  void aRequestQueuedBehindAFailedStepIsNotAnswered() {
-    Rows rows =
-        MemoryRows.of(
-            "all",
-            1,
-            LongStream.range(0, 500).toArray(),
-            IntStream.range(0, 500).mapToDouble(i -> i == 7 ? 1e6 : i).toArray());
-    AtomicInteger reads = new AtomicInteger();
-    Rows flaky =
-        (Rows)
-            java.lang.reflect.Proxy.newProxyInstance(
-                Rows.class.getClassLoader(),
-                new Class<?>[] {Rows.class},
-                (_, method, args) -> {
-                  if (method.getName().equals("id") && reads.getAndIncrement() == 0) {
-                    throw new Unavailable("A piece is damaged.");
-                  }
-                  return method.invoke(rows, args);
-                });
-    Schema schema = Schema.numbered(1, false);
-    List<LiveRows> pieces = List.of(new LiveRows(flaky, new BitSet()));
-    ShardRun run =
-        new ShardRun(
-            question(3).build(),
-            schema,
-            pieces,
-            Index.build(schema.scales(), pieces, SCHEDULER),
-            0,
-            SCHEDULER);
-    ShardRequest take =
-        ShardRequest.newBuilder().setTake(ShardTake.newBuilder().setBeam(4)).build();
-    assertThrows(Unavailable.class, () -> run.handle(take));
-    assertThrows(Unavailable.class, () -> run.handle(take));
+    assertTrue(inRegions < 1000, inRegions + " of the 10,000 coded records needed their region");
   }
 
   @Test

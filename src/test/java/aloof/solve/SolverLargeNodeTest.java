@@ -8,7 +8,7 @@ import aloof.model.Schema;
 import aloof.model.Score;
 import aloof.model.Squares;
 import aloof.proto.Question;
-import aloof.solve.protocol.Candidate;
+import aloof.solve.SolverPropertiesTest.Stored;
 import aloof.task.ThreadScheduler;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -44,11 +44,11 @@ class SolverLargeNodeTest {
             .run(
                 Question.newBuilder().setMethod(Question.Method.LADDER).setTop(top).setNeighbors(k))
             .list();
-    List<Candidate> all = SolverPropertiesTest.records(consortium, consortium.schema);
+    List<Stored> all = SolverPropertiesTest.records(consortium, consortium.schema);
     double cutoff = list.getLast().score();
     assertEquals(
         all.parallelStream()
-            .map(own -> new Entry(own.key().bank(), own.key().id(), score(own, all, k, cutoff)))
+            .map(own -> new Entry(own.bank(), own.id(), score(own, all, k, cutoff)))
             .filter(entry -> entry.score() >= cutoff)
             .sorted()
             .limit(top)
@@ -57,7 +57,7 @@ class SolverLargeNodeTest {
   }
 
   /** By brute force, which stops with a bound once that is under the cut-off. */
-  private static double score(Candidate own, List<Candidate> all, int k, double cutoff) {
+  private static double score(Stored own, List<Stored> all, int k, double cutoff) {
     var nearest = new Squares.Smallest(k + 1, Squares.NONE);
     double bound = Double.POSITIVE_INFINITY;
     for (int i = 0; i < all.size() && bound >= cutoff; i++) {

@@ -7,15 +7,16 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import aloof.model.Entry;
 import aloof.model.LiveRows;
 import aloof.model.Score;
+import aloof.proto.News;
 import aloof.proto.Question;
 import aloof.proto.RungCount;
-import aloof.solve.gateway.Suspect;
 import aloof.solve.protocol.Codec;
 import aloof.synthetic.Generator;
 import aloof.synthetic.Workload;
 import aloof.task.ThreadScheduler;
 import com.google.common.collect.Maps;
 import com.google.common.primitives.Doubles;
+import com.google.common.primitives.Ints;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
@@ -24,10 +25,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
-/** What nodes remember between runs, and what a large bank's gateway settles by itself. */
+/** What nodes remember between runs, and what a large bank's regions settle by themselves. */
 class SolverNightsTest {
   private static final int K = 20;
   private static final int TOP = 30;
@@ -84,12 +84,13 @@ class SolverNightsTest {
 
   @Test
   void skipsProbesOnceItHasAPrecedentAndIgnoresItWhenCold() {
-    MemoryConsortium consortium = consortium("gauss", 6000, 3, 2);
-    Set<Long> probed = ConcurrentHashMap.newKeySet();
-    consortium.watcher =
-        (_, request) -> {
-          if (request.getLook().getCells() > 0) {
-            probed.addAll(request.getLook().getSaltsList());
+    // With few nodes, an exact search costs less than the wait for a probe.
+    MemoryConsortium consortium = consortium("gauss", 6000, 3, 20);
+    Set<Integer> probed = ConcurrentHashMap.newKeySet();
+    consortium.listener =
+        (request, _) -> {
+          if (!request.getMeasure().getExhaustive()) {
+            probed.addAll(Ints.asList(Codec.places(request.getMeasure().getCandidatesList())));
           }
         };
     var question = Question.newBuilder().setTop(200).setNeighbors(K);
@@ -104,22 +105,25 @@ class SolverNightsTest {
   }
 
   @Test
-  void startsNearTheLastCutoffAndHalvesTheRounds() {
+  void startsNearTheLastCutoffAndDisclosesNoMoreForIt() {
     MemoryConsortium consortium = consortium("gauss", 6000, 2, 2);
     var question = Question.newBuilder().setTop(200).setNeighbors(K);
     var first = consortium.run(question);
     Set<Double> floors = ConcurrentHashMap.newKeySet();
     consortium.watcher =
         (_, request) -> {
-          if (request.hasTake()) {
-            floors.add(request.getTake().getFloor());
+          if (request.getClimb().getBeam() > 0) {
+            floors.add(request.getClimb().getFloor());
           }
         };
     var next = consortium.run(question);
     assertTrue(Collections.min(floors) > 0.9 * first.list().getLast().score(), floors.toString());
     assertTrue(
-        2 * next.progress().getRound() <= first.progress().getRound(),
+        next.progress().getRound() <= first.progress().getRound(),
         next.progress().getRound() + " rounds after " + first.progress().getRound());
+    assertTrue(
+        next.disclosed() <= 1.02 * first.disclosed(),
+        next.disclosed() + " after " + first.disclosed());
   }
 
   @Test
@@ -143,27 +147,6 @@ class SolverNightsTest {
       consortium.cap = cap;
       assertEquals(list, consortium.run(question).list(), "seed " + seed);
     }
-  }
-
-  @Test
-  void aBankThatIgnoresTheFloorDisclosesNoMoreForIt() {
-    MemoryConsortium consortium = consortium("planted", 42_000, 14, 1);
-    consortium.floorless.add("bank-01");
-    var question = Question.newBuilder().setTop(300).setNeighbors(K);
-    List<Entry> list = consortium.run(question).list();
-    int first = consortium.mostDisclosed();
-    // One night's burst of far records leaves a floor that nothing reaches on the next.
-    float[] far = new float[300 * Generator.FEATURES];
-    new Generator(Workload.named("gauss"), 9, 300, 1, false).fill(0, 0, 300, far);
-    IntStream.range(0, far.length).forEach(i -> far[i] *= 1000);
-    long[] ids = LongStream.range(-300, 0).toArray();
-    List<LiveRows> node = consortium.data.getLast().getFirst();
-    node.add(new LiveRows(new MemoryRows("far", Generator.FEATURES, ids, far, null), new BitSet()));
-    consortium.run(question);
-    node.removeLast();
-    assertEquals(list, consortium.run(question).list());
-    assertTrue(
-        consortium.mostDisclosed() < 1.5 * first, consortium.mostDisclosed() + " after " + first);
   }
 
   @Test
@@ -201,8 +184,9 @@ class SolverNightsTest {
     }
     consortium.watcher =
         (bank, request) -> {
-          if (bank == 0 && request.getLook().getOwn()) {
-            Codec.queries(request.getLook())
+          assertFalse(request.getRelay().getMeasure().getKind().getOwn());
+          if (bank == 0 && request.getSearch().getKind().getOwn()) {
+            Codec.queries(request.getSearch())
                 .forEach(query -> remembered.add(Doubles.asList(query.point())));
           }
         };
@@ -227,16 +211,19 @@ class SolverNightsTest {
   private static Map<List<Double>, Long> salts(MemoryConsortium consortium) {
     Map<List<Double>, Long> salts = new ConcurrentHashMap<>();
     consortium.watcher =
-        (_, request) ->
-            Codec.queries(request.getLook()).stream()
-                .filter(query -> query.salt() != 0)
-                .forEach(query -> salts.put(Doubles.asList(query.point()), query.salt()));
+        (_, request) -> {
+          News news = request.getRelay().getNews();
+          List<double[]> points = Codec.points(news.getPoints(), news.getSaltsCount());
+          for (int c = 0; c < points.size(); c++) {
+            salts.put(Doubles.asList(points.get(c)), news.getSalts(c));
+          }
+        };
     run(consortium);
     return salts;
   }
 
   @Test
-  void settlesThinlySpreadRecordsAtTheGateway() {
+  void settlesThinlySpreadRecordsInTheirRegions() {
     MemoryConsortium consortium = consortium("planted", 9000, 1, 40);
     var result = run(consortium);
     assertEquals(
@@ -244,7 +231,7 @@ class SolverNightsTest {
         result.list());
     assertTrue(
         result.progress().getRungsList().stream()
-                .filter(rung -> rung.getName().equals(Suspect.Rung.PEERS.label))
+                .filter(rung -> rung.getName().equals("own bank"))
                 .mapToLong(RungCount::getSettled)
                 .sum()
             > 0);

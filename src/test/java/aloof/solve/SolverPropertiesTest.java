@@ -5,12 +5,12 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import aloof.model.Entry;
 import aloof.model.LiveRows;
+import aloof.model.RecordId;
 import aloof.model.Refusal;
 import aloof.model.Schema;
 import aloof.model.Score;
 import aloof.proto.Question;
 import aloof.proto.RungCount;
-import aloof.solve.protocol.Candidate;
 import aloof.synthetic.Generator;
 import aloof.task.Scheduler;
 import aloof.task.ThreadScheduler;
@@ -30,6 +30,8 @@ import net.jqwik.api.ShrinkingMode;
 /** Both methods against pooled brute force, bit for bit, on awkward data. */
 class SolverPropertiesTest {
   private static final Scheduler SCHEDULER = new ThreadScheduler(3);
+
+  record Stored(String bank, RecordId id, double[] point) {}
 
   @Property(tries = 250, seed = "20270105", shrinking = ShrinkingMode.OFF)
   void equalsThePooledListOnEveryNight(@ForAll long seed) {
@@ -151,16 +153,17 @@ class SolverPropertiesTest {
     };
   }
 
-  static List<Candidate> records(MemoryConsortium consortium, Schema schema) {
-    List<Candidate> all = new ArrayList<>();
+  static List<Stored> records(MemoryConsortium consortium, Schema schema) {
+    List<Stored> all = new ArrayList<>();
     for (int b = 0; b < consortium.data.size(); b++) {
       for (LiveRows piece : consortium.data.get(b).stream().flatMap(List::stream).toList()) {
         for (int row = piece.dead().nextClearBit(0);
             row < piece.rows().count();
             row = piece.dead().nextClearBit(row + 1)) {
           all.add(
-              new Candidate(
-                  new Candidate.Key(Generator.bankName(b), piece.rows().id(row)),
+              new Stored(
+                  Generator.bankName(b),
+                  piece.rows().id(row),
                   piece.rows().scaled(row, schema.scales())));
         }
       }
@@ -169,7 +172,7 @@ class SolverPropertiesTest {
   }
 
   static List<Entry> pooled(MemoryConsortium consortium, Schema schema, int k) {
-    List<Candidate> all = records(consortium, schema);
+    List<Stored> all = records(consortium, schema);
     return IntStream.range(0, all.size())
         .parallel()
         .mapToObj(
@@ -181,8 +184,7 @@ class SolverPropertiesTest {
                           j -> Score.squaredDistance(all.get(i).point(), all.get(j).point()))
                       .toArray();
               Arrays.sort(squares);
-              return new Entry(
-                  all.get(i).key().bank(), all.get(i).key().id(), Score.of(squares, k));
+              return new Entry(all.get(i).bank(), all.get(i).id(), Score.of(squares, k));
             })
         .sorted()
         .toList();

@@ -5,7 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import aloof.index.search.Search;
 import aloof.model.Entry;
 import aloof.proto.Question;
-import aloof.proto.ShardLook;
+import aloof.proto.ShardSearch;
 import aloof.solve.protocol.Codec;
 import aloof.synthetic.Generator;
 import aloof.synthetic.Workload;
@@ -31,10 +31,12 @@ class WavesTest {
     Map<List<Double>, Double> firstRadii = new HashMap<>();
     consortium.watcher =
         (_, request) -> {
-          if (laterWave(request.getLook(), firstRadii)
-              && consortium.down.size() < 4
-              && request.getPartitions(0) % 5 == 0) {
-            consortium.down.add(Integer.toString(request.getPartitions(0)));
+          synchronized (firstRadii) {
+            if (laterWave(request.getSearch(), firstRadii)
+                && consortium.down.size() < 4
+                && request.getPartitions(0) % 5 == 0) {
+              consortium.down.add(Integer.toString(request.getPartitions(0)));
+            }
           }
         };
     assertEquals(truth, consortium.run(question).list());
@@ -42,10 +44,10 @@ class WavesTest {
   }
 
   /** All nodes of one wave get the same radius for a record, and the next wave a smaller one. */
-  private static boolean laterWave(ShardLook look, Map<List<Double>, Double> firstRadii) {
+  private static boolean laterWave(ShardSearch search, Map<List<Double>, Double> firstRadii) {
     boolean later = false;
-    if (look.getOwn() && look.getCells() > 0 && !look.getMeasured()) {
-      for (Search.Query query : Codec.queries(look)) {
+    if (search.getKind().getCells() > 0 && !search.getKind().getMeasured()) {
+      for (Search.Query query : Codec.queries(search)) {
         later |=
             query.square()
                 < firstRadii.computeIfAbsent(Doubles.asList(query.point()), _ -> query.square());

@@ -174,7 +174,10 @@ public final class NightProfile implements IndexedNode {
     double cutoff =
         K * Math.sqrt(Quantiles.median().compute(Lists.transform(queries, Search.Query::square)));
     Index index = time("open", () -> indexer.store().open(shard(), ++run, cold));
-    Climber climber = time("first climb", () -> climb(new Climber(index, K, scheduler), 0, 1));
+    Climber climber =
+        time(
+            "first climb",
+            () -> climb(new Climber(index, K, Climber.Plan.EVERY_PROBE, scheduler), 0, 1));
     for (List<Search.Query> batch : Lists.partition(queries, CANDIDATES / 2)) {
       time("probes", () -> new Revisits(index, batch, K + 1, scheduler).probe(8));
       time("exact", () -> new Revisits(index, batch, K + 1, scheduler).exact());

@@ -140,7 +140,7 @@ final class TestNode implements IndexedNode {
                       piece.rows().scaled(row, Doubles.toArray(shard.scales()))));
     }
     Map<RecordId, Double> bounds = new HashMap<>();
-    Climber climber = new Climber(index, K - 1, scheduler);
+    Climber climber = new Climber(index, K - 1, Climber.Plan.EVERY_PROBE, scheduler);
     while (climber.rest() >= 0) {
       for (long item : climber.climb(0, 0, 4096)) {
         for (int ref : index.refs(Ranked.number(item))) {

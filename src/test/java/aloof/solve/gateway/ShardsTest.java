@@ -11,6 +11,7 @@ import aloof.proto.ShardRequest;
 import aloof.sim.SimProcess;
 import aloof.sim.Simulation;
 import aloof.solve.protocol.Cutoff;
+import aloof.solve.protocol.RunScheduler;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -65,8 +66,8 @@ class ShardsTest {
     }
 
     @Override
-    public boolean leads() {
-      return leads;
+    public long term() {
+      return leads ? 1 : 0;
     }
 
     @Override
@@ -76,7 +77,7 @@ class ShardsTest {
         standIns.add(new Shards.Shard(node, request.getPartitionsList()));
       }
       long work = partitions * A_PARTITION.toNanos();
-      // As released nodes report it, since a bank is upgraded one machine at a time.
+
       ShardReply answer =
           ShardReply.newBuilder()
               .setRecords(partitions)
@@ -97,7 +98,11 @@ class ShardsTest {
   private void assertAnsweredWithin(int seconds) {
     SimProcess gateway = sim.process("gateway");
     var shards =
-        new Shards(Question.getDefaultInstance(), new SlowMachines(), new Cutoff(), gateway);
+        new Shards(
+            Question.newBuilder().setRun(1).build(),
+            new SlowMachines(),
+            new Cutoff(),
+            new RunScheduler(gateway));
     var replies = gateway.fork("ask", () -> shards.askAll(ShardRequest.newBuilder()));
     assertTrue(sim.runUntil(replies::isDone, ofSeconds(seconds)), "stand-ins: " + standIns);
     assertEquals(PARTITIONS, shards.records());
