@@ -115,7 +115,7 @@ final class Batches {
       double bound = bank < 0 ? 0 : surveys.get(bank).getBounds(counts[bank]);
       if (bank < 0
           || !standings.isOpen(bound)
-          || (unordered && !again
+          || ((unordered && !again)
               ? bound < Double.POSITIVE_INFINITY && !Offer.isUnordered(bound)
               : thrifty
                   && dealt > size / FEW

@@ -108,7 +108,7 @@ final class Attempt {
 
   /** How many other banks' candidates have arrived, in all attempts. */
   long foreign() {
-    return log.end().candidates() - own.size();
+    return (long) log.end().candidates() - own.size();
   }
 
   /** The points of the candidates that came after the last one with a verdict. */

@@ -75,13 +75,14 @@ final class NodeRun {
   private ShardReply onShard(
       ShardRequest request, List<Integer> partitions, Function<ShardRun, ShardReply> step) {
     List<Integer> key = List.copyOf(partitions);
-    CompletableFuture<ShardRun> fresh = new CompletableFuture<>();
     CompletableFuture<ShardRun> shard;
+    boolean fresh;
     synchronized (this) {
-      shard = shards.computeIfAbsent(key, _ -> fresh);
+      fresh = !shards.containsKey(key);
+      shard = shards.computeIfAbsent(key, _ -> new CompletableFuture<>());
     }
     try {
-      if (shard.equals(fresh)) {
+      if (fresh) {
         shard.complete(open(request, key));
       }
       return step.apply(scheduler.join(shard));

@@ -7,6 +7,7 @@ import java.util.Arrays;
  * that would be taken. The share that it settles is measured in this run, separately for each
  * distance of a bound from the floor, since that tells near misses from hopeless cases.
  */
+@SuppressWarnings("EnumOrdinal") // A step is followed by the stronger ones.
 public final class MeasuredPlanner implements Planner {
   /** One for each doubling of log(bound / floor), from a thousandth to four. */
   private static final int CLASSES = 13;
