@@ -3,16 +3,13 @@ package aloof.cli;
 import aloof.ingest.Receipt;
 import aloof.ledger.RunJson;
 import aloof.model.Refusal;
+import aloof.model.TimeWindows;
 import aloof.proto.BankHealth;
 import aloof.proto.LoadReceipt;
 import aloof.storage.load.BankClient;
 import com.google.common.collect.ImmutableMap;
 import java.time.Duration;
 import java.time.Instant;
-import java.time.LocalDate;
-import java.time.OffsetDateTime;
-import java.time.ZoneOffset;
-import java.time.format.DateTimeParseException;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -154,7 +151,7 @@ final class StoreCommands {
       if ((before != null ? 1 : 0) + (keep != null ? 1 : 0) + (off ? 1 : 0) > 1) {
         throw new Refusal("Give only one of --before, --keep and --off.");
       }
-      if (before != null && parse(before).isAfter(Instant.now())) {
+      if (before != null && TimeWindows.parse(before).isAfter(Instant.now())) {
         throw new Refusal("The time " + before + " is in the future.");
       }
     }
@@ -162,7 +159,7 @@ final class StoreCommands {
     @Override
     void call(BankClient client) {
       if (before != null) {
-        Instant time = parse(before);
+        Instant time = TimeWindows.parse(before);
         System.out.println(
             "Records from before "
                 + time
@@ -181,19 +178,6 @@ final class StoreCommands {
               : "Each snapshot first expires records older than "
                   + Span.format(age.toMillis())
                   + ".");
-    }
-
-    private static Instant parse(String time) {
-      try {
-        return time.contains("T")
-            ? OffsetDateTime.parse(time).toInstant()
-            : LocalDate.parse(time).atStartOfDay(ZoneOffset.UTC).toInstant();
-      } catch (DateTimeParseException e) {
-        throw new Refusal(
-            "'"
-                + time
-                + "' is not a date such as 2027-01-05 or a time such as 2027-01-05T06:00:00Z.");
-      }
     }
   }
 

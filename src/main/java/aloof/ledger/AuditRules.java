@@ -39,9 +39,8 @@ public final class AuditRules {
             .orElseThrow(() -> new Refusal("Run " + plan.getRun() + " has no committed list."))
             .getQuestion();
     if (audited.getSnapshot() != question.getSnapshot()
-        || audited.getTop() != question.getTop()
-        || audited.getNeighbors() != question.getNeighbors()) {
-      throw new Refusal("An audit must have the snapshot, top and neighbors of the audited run.");
+        || !StandingQuestions.of(audited).equals(StandingQuestions.of(question))) {
+      throw new Refusal("An audit must have the snapshot and the question of the audited run.");
     }
     if (plan.getSample() < 0 || plan.getSample() > MAX_SAMPLE) {
       throw new Refusal("sample must be between 0 and 8,000, not " + plan.getSample() + ".");

@@ -24,6 +24,7 @@ final class CommitRules {
     require(snapshot.getReason().isEmpty(), "a bank of its snapshot has left");
     String digest = Entry.digest(list);
     long records = 0;
+    long listable = 0;
     for (String bank : snapshot.getBanksList()) {
       List<Certificate> own = certificates.stream().filter(c -> c.getBank().equals(bank)).toList();
       require(own.size() == 1, bank + " has not certified it exactly once");
@@ -31,17 +32,20 @@ final class CommitRules {
       require(
           certificate.getRun() == question.getRun()
               && certificate.getSnapshot() == question.getSnapshot()
+              && certificate.getWindow().equals(question.getWindow())
               && certificate.getDigest().equals(digest),
-          bank + " certified another list, run or snapshot");
+          bank + " certified another list, run, snapshot or window");
+      long mayList =
+          question.hasWindow() ? certificate.getRecordsInWindow() : certificate.getRecords();
       require(
-          list.stream().filter(entry -> entry.bank().equals(bank)).count()
-              <= certificate.getRecords(),
+          list.stream().filter(entry -> entry.bank().equals(bank)).count() <= mayList,
           "it names more records of " + bank + " than that bank has");
       records += certificate.getRecords();
+      listable += mayList;
     }
     require(certificates.size() == snapshot.getBanksCount(), "a stranger certified it");
     require(records > question.getNeighbors(), "there are too few records");
-    require(list.size() == Math.min(question.getTop(), records), "its length is wrong");
+    require(list.size() == Math.min(question.getTop(), listable), "its length is wrong");
     require(
         Comparators.isInStrictOrder(list, Comparator.<Entry>naturalOrder()), "it is out of order");
     require(

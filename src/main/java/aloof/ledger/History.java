@@ -144,7 +144,9 @@ public final class History {
         .filter(
             run ->
                 StandingQuestions.of(run.getQuestion()).equals(nightly)
-                    || (mayChange && run.getRequestedBy().equals(Ledger.OPERATOR)))
+                    || (mayChange
+                        && !run.getQuestion().hasWindow()
+                        && run.getRequestedBy().equals(Ledger.OPERATOR)))
         .max(Comparator.comparingLong(RunRecord::getRevision))
         .or(() -> latest);
   }
@@ -367,6 +369,7 @@ public final class History {
     } else if (record instanceof RunRecord run
         && run.getStatus() == RunRecord.Status.COMMITTED
         && run.getRequestedBy().equals(Ledger.OPERATOR)
+        && !run.getQuestion().hasWindow()
         && run.getRevision() > operatorsNewest.getRevision()) {
       operatorsNewest = run;
     }

@@ -4,6 +4,7 @@ import aloof.model.Entry;
 import aloof.model.Limits;
 import aloof.model.Refusal;
 import aloof.model.Schema;
+import aloof.model.TimeWindows;
 import aloof.proto.BankTally;
 import aloof.proto.ChangeSettings;
 import aloof.proto.ConsortiumStatus;
@@ -267,6 +268,7 @@ public final class Ledger implements StateMachine {
   /** Refuses a question that is past a limit. */
   static void check(Question question) {
     Limits.checkQuestion(question.getTop(), question.getNeighbors());
+    TimeWindows.check(question.getWindow());
     if (question.getBatch() < 0 || question.getBatch() > Limits.MAX_TOP) {
       throw new Refusal("batch must be between 1 and 100,000, not " + question.getBatch() + ".");
     }
@@ -365,7 +367,7 @@ public final class Ledger implements StateMachine {
         history.committed(StandingQuestions.of(question), question.getSnapshot()).stream()
             .filter(earlier -> earlier.getQuestion().getSnapshot() == question.getSnapshot())
             .allMatch(earlier -> earlier.getDigest().equals(digest)),
-        "it differs from the committed list for the same snapshot, top and neighbors");
+        "it differs from the committed list for the same snapshot and question");
 
     saved.remove(commit.getRun());
     history.commit(

@@ -1,6 +1,7 @@
 package aloof.ledger;
 
 import aloof.model.Entry;
+import aloof.model.TimeWindows;
 import aloof.proto.BankTally;
 import aloof.proto.Progress;
 import aloof.proto.Question;
@@ -38,6 +39,10 @@ public final class RunJson {
       long records,
       int top,
       int neighbors,
+      @JsonPropertyDescription("Only records with an event time at or after this are listed.")
+          @Nullable Instant since,
+      @JsonPropertyDescription("Only records with an event time before this are listed.")
+          @Nullable Instant until,
       Question.Method method,
       boolean cold,
       @JsonPropertyDescription("From the request to the end.") double seconds,
@@ -119,6 +124,8 @@ public final class RunJson {
         RunResult.records(run),
         question.getTop(),
         question.getNeighbors(),
+        TimeWindows.since(question.getWindow()),
+        TimeWindows.until(question.getWindow()),
         question.getMethod(),
         question.getCold(),
         RunResult.seconds(run),

@@ -9,7 +9,7 @@ import java.util.Locale;
 /**
  * Which questions the consortium asks night after night. They are the schedule's. Without one it is
  * the top 1,000 with 50 neighbors or, until that has a list, the question of the operator's newest
- * committed run. So no bank's run can change them.
+ * committed run without a window. So no bank's run can change them.
  */
 public final class StandingQuestions {
   static final StandingQuestion USUAL =
@@ -19,10 +19,11 @@ public final class StandingQuestions {
 
   /** What decides a run's list, besides its snapshot. The method, batch and timing don't. */
   public static StandingQuestion of(Question question) {
-    return StandingQuestion.newBuilder()
-        .setTop(question.getTop())
-        .setNeighbors(question.getNeighbors())
-        .build();
+    StandingQuestion.Builder asked =
+        StandingQuestion.newBuilder()
+            .setTop(question.getTop())
+            .setNeighbors(question.getNeighbors());
+    return (question.hasWindow() ? asked.setWindow(question.getWindow()) : asked).build();
   }
 
   static List<StandingQuestion> of(LedgerSettings settings, History history) {

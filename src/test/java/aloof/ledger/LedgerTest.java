@@ -248,7 +248,7 @@ class LedgerTest {
     long run = pinnedRun("k");
     refused("no committed list", audit("a", run, 2));
     apply(commit(run, LIST));
-    refused("snapshot, top and neighbors", audit("a", run, 1));
+    refused("snapshot and the question", audit("a", run, 1));
     LedgerCommand.Builder planless = audit("a", run, 2);
     planless.getStartBuilder().getQuestionBuilder().clearAudit();
     refused("aloof audit", planless);

@@ -1,0 +1,91 @@
+package aloof.model;
+
+import aloof.proto.Question;
+import aloof.proto.TimeWindow;
+import java.time.DateTimeException;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.OffsetDateTime;
+import java.time.ZoneOffset;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
+
+/** A question's window of event times. Only records in it are listed; all are neighbors. */
+public final class TimeWindows {
+  private TimeWindows() {}
+
+  /** Gives a question the window between two times as people write them. Either may be absent. */
+  public static Question.Builder set(
+      Question.Builder question, @Nullable String since, @Nullable String until) {
+    if (since != null) {
+      question.getWindowBuilder().setSince(millisAtOrAfter(parse(since)));
+    }
+    if (until != null) {
+      question.getWindowBuilder().setUntil(millisAtOrAfter(parse(until)));
+    }
+    check(question.getWindow());
+    return question;
+  }
+
+  /** ISO 8601: a time with an offset, or a date, which begins at midnight UTC. */
+  public static Instant parse(String time) {
+    try {
+      OffsetDateTime parsed =
+          time.contains("T")
+              ? OffsetDateTime.parse(time)
+              : LocalDate.parse(time).atStartOfDay().atOffset(ZoneOffset.UTC);
+      if (parsed.getYear() >= 1 && parsed.getYear() <= 9999) {
+        return parsed.toInstant();
+      }
+    } catch (DateTimeException _) {
+      // Refused below.
+    }
+    throw new Refusal(
+        "'" + time + "' is not a date such as 2027-01-05 or a time such as 2027-01-05T06:00:00Z.");
+  }
+
+  /** Event times are whole milliseconds, so rounding an edge up moves no record across it. */
+  private static long millisAtOrAfter(Instant time) {
+    return time.plusNanos(999_999).toEpochMilli();
+  }
+
+  public static void check(TimeWindow window) {
+    if (first(window) >= end(window)) {
+      throw new Refusal("since must be before until.");
+    }
+  }
+
+  /** Whether the question can list a record with this event time. */
+  public static boolean lists(Question question, long time) {
+    return !question.hasWindow()
+        || (time >= first(question.getWindow()) && time < end(question.getWindow()));
+  }
+
+  /** The rows of a piece that are in the window. */
+  public static BitSet rows(TimeWindow window, Rows piece) {
+    return piece.between(first(window), end(window));
+  }
+
+  private static long first(TimeWindow window) {
+    return window.hasSince() ? window.getSince() : Long.MIN_VALUE;
+  }
+
+  private static long end(TimeWindow window) {
+    return window.hasUntil() ? window.getUntil() : Rows.NO_TIME;
+  }
+
+  public static @Nullable Instant since(TimeWindow window) {
+    return window.hasSince() ? Instant.ofEpochMilli(window.getSince()) : null;
+  }
+
+  public static @Nullable Instant until(TimeWindow window) {
+    return window.hasUntil() ? Instant.ofEpochMilli(window.getUntil()) : null;
+  }
+
+  /** Such as "since 2027-01-05T00:00:00Z and before 2027-01-06T00:00:00Z". */
+  public static String words(TimeWindow window) {
+    return (window.hasSince() ? "since " + since(window) : "")
+        + (window.hasSince() && window.hasUntil() ? " and " : "")
+        + (window.hasUntil() ? "before " + until(window) : "");
+  }
+}
