@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -121,9 +122,9 @@ final class BankSession {
       List<Long> unpinned = isWhole(fed) ? unpinned() : List.of();
       if (!fed.progress.isChecked()
           || (page.getRevision() == page.getAfter() && unpinned.isEmpty())) {
-        if (hasLeft() && !isInARun()) {
-          InboundLink.dismiss(fed.link, ToBank.newBuilder().setLeft(true), lead.scheduler);
-          return;
+        // It has heard how its last runs ended. Its next hello is told that it has left.
+        if (!lead.ledger.members().names().contains(bank) && !isInARun()) {
+          break;
         }
         lead.scheduler.await(change, LeaderTerm.IDLE);
         continue;
@@ -197,8 +198,13 @@ final class BankSession {
     return open != null && open.progress.isChecked() ? lead.history.behind(bank) : Optional.empty();
   }
 
+  /** A bank that hears this releases its snapshots, so a deposed leader must not say it. */
   boolean hasLeft() {
-    return lead.ledger.members().find(bank).orElseThrow().getLeft();
+    BooleanSupplier left = () -> lead.ledger.members().find(bank).orElseThrow().getLeft();
+    if (left.getAsBoolean()) {
+      lead.catchUp();
+    }
+    return left.getAsBoolean();
   }
 
   private boolean isInARun() {

@@ -66,18 +66,20 @@ final class InboundLink implements Consumer<FromBank> {
       return;
     }
     BankSession line;
+    boolean left;
     try {
       line = check(hello, leader);
+      left = line.hasLeft();
     } catch (Unavailable _) {
       link.close();
       return;
     } catch (Refusal e) {
       LOG.log(Level.WARNING, "Refused " + bank + ": " + e.getMessage());
-      dismiss(link, ToBank.newBuilder().setRefusal(String.valueOf(e.getMessage())), scheduler);
+      dismiss(ToBank.newBuilder().setRefusal(String.valueOf(e.getMessage())));
       return;
     }
-    if (line.hasLeft()) {
-      dismiss(link, ToBank.newBuilder().setLeft(true), scheduler);
+    if (left) {
+      dismiss(ToBank.newBuilder().setLeft(true));
       return;
     }
     BankSession.Session session = new BankSession.Session(link, hello, leader.lead);
@@ -91,7 +93,7 @@ final class InboundLink implements Consumer<FromBank> {
   }
 
   /** Sends a last message, and gives the bank time to read it. */
-  static void dismiss(Link<ToBank> link, ToBank.Builder why, Scheduler scheduler) {
+  private void dismiss(ToBank.Builder why) {
     link.send(why.build());
     scheduler.await(link.closed(), HOLD);
     link.close();

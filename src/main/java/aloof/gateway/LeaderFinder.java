@@ -93,7 +93,7 @@ final class LeaderFinder {
       if (!reply.hasLinkTrouble()) {
         coordinatorHeardAt = scheduler.nanos();
       }
-      String said = reply.hasLinkTrouble() ? reply.getLinkTrouble() : Uplink.NO_LEADER;
+      String said = reply.hasLinkTrouble() ? reply.getLinkTrouble() : LinkTrouble.NO_LEADER;
       if (!said.isEmpty()) {
         trouble = said;
         troubleHeardAt = scheduler.nanos();

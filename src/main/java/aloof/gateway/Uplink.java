@@ -35,12 +35,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Uplink {
   private static final System.Logger LOG = System.getLogger("aloof.gateway");
-  static final String NO_LEADER =
-      "The coordinators have no leader: most of them must be up and reach each other.";
 
-  private static final String DISTRUSTED =
-      "They don't trust its certificate. If it is not a member yet, the operator admits it with aloof banks --add.";
-  private static final String LEFT = "It was removed from the consortium.";
   private static final Duration TERM_CHECK = Duration.ofMillis(100);
   private static final Duration REDIAL = Duration.ofMillis(400);
   private static final Duration REDIAL_AFTER_REFUSAL = Duration.ofSeconds(3);
@@ -56,16 +51,11 @@ final class Uplink {
   private final Scheduler scheduler;
   private final Consumer<Crossing> tap;
   private final Signal changed;
+  private final LinkTrouble trouble;
   private volatile @Nullable Connection current;
-
-  /** How the last try that no coordinator refused has ended, in brackets. */
-  private volatile String failure = "";
 
   /** While this member dials: its latest try at each coordinator. */
   private final Map<String, Connection> tries = new ConcurrentSkipListMap<>();
-
-  /** Why each coordinator turned this bank away, the last time that one of its tries ended. */
-  private final Map<String, String> refusals = new ConcurrentSkipListMap<>();
 
   Uplink(
       Gateway.Config config,
@@ -89,6 +79,7 @@ final class Uplink {
     this.scheduler = scheduler;
     this.tap = tap;
     this.changed = new Signal(scheduler);
+    this.trouble = new LinkTrouble(config.bank());
   }
 
   /** Has the bank's position reported at once. */
@@ -98,7 +89,7 @@ final class Uplink {
 
   /** Whether the coordinators' last word was that the bank has left the consortium. */
   boolean hasLeft() {
-    return refusals.containsValue(LEFT);
+    return trouble.hasLeft();
   }
 
   boolean linked() {
@@ -111,19 +102,9 @@ final class Uplink {
       return "";
     }
     if (log.leaderTerm() == 0) {
-      return log.leader().isPresent()
-          ? ""
-          : "The gateways of %s have no quorum: most of them must be up and reach each other, and after a restart all of them."
-              .formatted(config.bank());
+      return log.leader().isPresent() ? "" : trouble.noQuorum();
     }
-    return refusals.values().stream()
-        .findFirst()
-        .map(reason -> "The coordinators refuse " + config.bank() + ": " + reason)
-        .orElseGet(
-            () ->
-                tries.values().stream().anyMatch(Connection::isHeld)
-                    ? NO_LEADER
-                    : config.bank() + " can reach no coordinator" + failure + ".");
+    return trouble.describe(tries.values().stream().anyMatch(Connection::isHeld));
   }
 
   /** Passes a request of the bank's staff to the leading coordinator. */
@@ -161,8 +142,9 @@ final class Uplink {
           connection.report();
           scheduler.await(change, TERM_CHECK);
         }
-      } catch (Unavailable | UncheckedIOException e) {
+      } catch (Unavailable | Refusal | UncheckedIOException e) {
         LOG.log(Level.INFO, "Could not report to the coordinator: " + e.getMessage());
+        scheduler.sleep(REDIAL);
       }
       current = null;
       connection.link.close();
@@ -183,7 +165,7 @@ final class Uplink {
             return tries.remove(address);
           }
           if (tried != null && tried.isClosed()) {
-            tried.noteEnd();
+            trouble.ended(address, tried.refusal, tried.link.closeReason());
           }
           if (tried == null || (tried.isClosed() && scheduler.nanos() - tried.redialAt >= 0)) {
             Connection fresh = new Connection(address);
@@ -197,8 +179,7 @@ final class Uplink {
     } finally {
       tries.values().forEach(tried -> tried.link.close());
       tries.clear();
-      refusals.clear();
-      failure = "";
+      trouble.clear();
     }
   }
 
@@ -237,24 +218,8 @@ final class Uplink {
       return link.closed().isDone();
     }
 
-    /** Whether a coordinator has the hello, and waits to be elected before it answers. */
     boolean isHeld() {
       return !isClosed() && link.bytesReceived() > 0;
-    }
-
-    void noteEnd() {
-      if (!refusal.isEmpty()) {
-        refusals.put(address, refusal);
-      } else if (Dialer.DISTRUSTED.matcher(link.closeReason()).find()) {
-        if (refusals.put(address, DISTRUSTED) == null) {
-          LOG.log(
-              Level.ERROR, "The coordinator at " + address + " refused this bank: " + DISTRUSTED);
-        }
-      } else {
-        refusals.remove(address);
-        failure =
-            link.closeReason().isEmpty() ? "" : " (%s: %s)".formatted(address, link.closeReason());
-      }
     }
 
     void check() {
@@ -292,6 +257,10 @@ final class Uplink {
 
     private void giveUp(String reason) {
       LOG.log(Level.ERROR, reason);
+      hangUp();
+    }
+
+    private void hangUp() {
       redialAt = scheduler.nanos() + REDIAL_AFTER_REFUSAL.toNanos();
       link.close();
     }
@@ -306,12 +275,12 @@ final class Uplink {
       if (message.hasWelcome()) {
         welcome = message.getWelcome();
         changed.fire();
-      } else if (welcome == null || message.hasLeft()) {
-        refusal = message.hasLeft() ? LEFT : message.getRefusal();
+      } else if (welcome == null) {
+        refusal = message.hasLeft() ? LinkTrouble.LEFT : message.getRefusal();
         if (message.hasLeft()) {
           host.leave();
         }
-        giveUp("The coordinator at " + address + " refused this bank: " + refusal);
+        hangUp();
       } else if (message.hasSync() || message.hasSolve()) {
         accounts.begin(message.getSync().getPage().getRunsList());
         scheduler.start("answer the coordinator", () -> host.answer(message, egress, this::report));
