@@ -26,7 +26,7 @@ export function AccessView() {
   return (
     <div className="view">
       <h1>Who can sign in at {me().bank}</h1>
-      {me().may('operator') && <Issuer />}
+      <Issuer />
       <Tokens />
       {provider && <Sessions provider={provider} />}
     </div>
@@ -38,7 +38,7 @@ function Tokens() {
   const query = useApi('GET /v1/tokens', {});
   const revoke = useAction((token: string) => call('DELETE /v1/tokens/{token}', { path: { token } }), 'GET /v1/tokens');
 
-  function state({ id, name, expiresAt, revokedAt, revokedBy }: Account) {
+  function state({ id, name, roles, expiresAt, revokedAt, revokedBy }: Account) {
     if (revokedAt)
       return (
         <>
@@ -52,7 +52,7 @@ function Tokens() {
     return (
       <>
         <Chip tone="good">Valid</Chip>{' '}
-        {me().may('operator') && (
+        {(me().may('operator') || roles.includes('auditor')) && (
           <button
             type="button"
             id={`revoke-${id}`}

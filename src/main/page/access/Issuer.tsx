@@ -1,5 +1,6 @@
 import { call } from '../api/client';
 import { useAction } from '../api/queries';
+import { me } from '../api/session';
 import { store } from '../api/store';
 import type { Role, Schemas } from '../api/types';
 import { capital } from '../ui/format';
@@ -9,11 +10,12 @@ import { Card, Id, Typed } from '../ui/parts';
 
 const ROLES: Role[] = ['analyst', 'loader', 'operator', 'auditor'];
 
-/** A secret can't be shown again, so it stays, in memory only, until the operator says that she has it. */
+/** A secret can't be shown again, so it stays, in memory only, until the issuer says that she has it. */
 const secrets = store<Schemas['NewToken'][]>([]);
 
 export function Issuer() {
   const shown = secrets.use();
+  const roles = ROLES.filter((role) => me().may(role === 'auditor' ? role : 'operator'));
   const issue = useAction(async (data: FormData) => {
     const body = {
       name: String(data.get('holder')),
@@ -31,9 +33,9 @@ export function Issuer() {
         </Field>
         <fieldset>
           <legend>Roles</legend>
-          {ROLES.map((role) => (
+          {roles.map((role) => (
             <label key={role} className="check">
-              <input type="checkbox" name="role" value={role} defaultChecked={role === 'analyst'} /> {capital(role)}
+              <input type="checkbox" name="role" value={role} defaultChecked={role === roles[0]} /> {capital(role)}
             </label>
           ))}
         </fieldset>

@@ -1,8 +1,11 @@
 package aloof.cli;
 
 import aloof.model.Refusal;
+import aloof.proto.AuditorToken;
+import aloof.proto.AuditorTokenOrder;
 import aloof.server.ClusterFolder;
 import aloof.web.ApiClient;
+import aloof.web.TokenIssuer;
 import aloof.web.Tokens;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -20,6 +23,8 @@ import tools.jackson.databind.JsonNode;
 final class WebCommands {
   static final List<Class<?>> ALL = List.of(Token.class);
 
+  private static final String TOKEN = "ALOOF_TOKEN";
+
   private WebCommands() {}
 
   /** Which bank to ask. The token is never an option, because other users can read those. */
@@ -29,11 +34,21 @@ final class WebCommands {
     @Option(names = "--bank", required = true, paramLabel = "NAME", description = "The bank.")
     String bank = "";
 
+    /** Empty unless the folder has an auditor's key, and no token is named to act with. */
+    Optional<AuditorToken> issueWithKey(AuditorTokenOrder order) {
+      try (ClusterFolder folder = cluster.open()) {
+        return System.getenv(TOKEN) == null && folder.hasAuditorKey(bank)
+            ? Optional.of(
+                folder.askMembers(bank, folder.auditor(bank), TokenIssuer.FOR_AUDITOR, order))
+            : Optional.empty();
+      }
+    }
+
     JsonNode call(String method, String path, Map<String, Object> body) {
       try (ClusterFolder folder = cluster.open()) {
         List<String> origins = folder.apis(bank);
         String token =
-            Optional.ofNullable(System.getenv("ALOOF_TOKEN"))
+            Optional.ofNullable(System.getenv(TOKEN))
                 .or(() -> folder.token(bank))
                 .orElseThrow(() -> new Refusal("Set ALOOF_TOKEN to your token of " + bank + "."));
         try (ApiClient client = new ApiClient(origins, folder.caCertificate(), token.strip())) {
@@ -46,7 +61,8 @@ final class WebCommands {
   @Command(
       name = "token",
       description = "Issues, lists and revokes a bank's personal tokens.",
-      footer = "You act with the token in ALOOF_TOKEN, or else with the one in the cluster folder.")
+      footer =
+          "You act with the token in ALOOF_TOKEN, or else with the one in the cluster folder. An auditor's key in that folder can issue auditors' tokens.")
   static final class Token {
     @Command(name = "create", description = "Issues a token and prints it. It is shown only once.")
     void create(
@@ -63,8 +79,17 @@ final class WebCommands {
         @Option(names = "--days", paramLabel = "N", description = "Makes it expire after N days.")
             @Nullable Integer days) {
       Map<String, Object> body = new LinkedHashMap<>(Map.of("name", name, "roles", roles));
+      AuditorTokenOrder.Builder order = AuditorTokenOrder.newBuilder().setName(name);
       if (days != null) {
         body.put("expiresInDays", days);
+        order.setDays(days);
+      }
+      Optional<AuditorToken> byKey =
+          roles.equals(List.of("auditor")) ? api.issueWithKey(order.build()) : Optional.empty();
+      if (byKey.isPresent()) {
+        System.err.println(byKey.get().getId() + "  " + name + "  auditor");
+        System.out.println(byKey.get().getSecret());
+        return;
       }
       JsonNode issued = api.call("POST", "/v1/tokens", body);
       System.err.println(line(issued.path("account")));

@@ -136,9 +136,13 @@ public final class ClusterFolder implements AutoCloseable {
     return network(known(bank));
   }
 
+  public boolean hasAuditorKey(String bank) {
+    return layout.auditor(bank).exist();
+  }
+
   /** Calls a bank as its auditor or, without that key, as its client, who may only read. */
   public Network auditor(String bank) {
-    return layout.auditor(bank).exist() ? network(layout.auditor(bank), bank) : bank(bank);
+    return hasAuditorKey(bank) ? network(layout.auditor(bank), bank) : bank(bank);
   }
 
   /** Asks the members of a site's Raft group in turn. The request must be safe to repeat. */

@@ -15,6 +15,7 @@ import aloof.storage.catalog.BankConfig;
 import aloof.storage.load.BankClient;
 import aloof.storage.piece.FileDisk;
 import aloof.web.Gateways;
+import aloof.web.TokenIssuer;
 import aloof.web.Web;
 import aloof.web.WebConfig;
 import aloof.web.WebState;
@@ -64,6 +65,7 @@ public final class NodeProcess {
     RatisLog log = context.newLog();
     BankNode node = newNode(log);
     WebState state = new WebState(log, context.scheduler, config.getHttps().getFirstTokenSha256());
+    new TokenIssuer(state, context.scheduler).serve(context.endpoint);
     Gateway gateway = newGateway(log, node, state);
     Gateways gateways = newGateways();
     StatusService.serveGateway(context.endpoint, log, node.bank(), gateway);

@@ -5,21 +5,21 @@ import static aloof.web.StaffRole.OPERATOR;
 
 import aloof.model.Refusal;
 import aloof.proto.AccountsCommand;
-import aloof.proto.StoredToken;
 import aloof.proto.TokenRevocation;
 import aloof.raft.FeatureLevel;
 import aloof.task.Scheduler;
 import com.fasterxml.jackson.annotation.JsonPropertyDescription;
 import io.helidon.http.Status;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Issuing and revoking tokens. */
+/**
+ * Issuing and revoking tokens. Auditors check on the rest of the staff, so only they give out their
+ * own role, and they give out no other.
+ */
 record TokenApi(WebState state, Scheduler scheduler) {
-  private static final int MAX_DAYS = 3650;
 
   record TokenRequest(
       @JsonPropertyDescription("Its holder, in up to 100 characters.") String name,
@@ -35,11 +35,15 @@ record TokenApi(WebState state, Scheduler scheduler) {
     return List.of(
         Route.of("GET /v1/tokens", "Lists all tokens ever issued here.", OPERATOR, AUDITOR)
             .answers(IssuedTokens.class, _ -> tokens()),
-        Route.of("POST /v1/tokens", "Issues a token. Its secret is shown only once.", OPERATOR)
+        Route.of(
+                "POST /v1/tokens",
+                "Issues a token. Its secret is shown only once.",
+                OPERATOR,
+                AUDITOR)
             .body(TokenRequest.class)
             .status(Status.CREATED_201)
             .answers(NewToken.class, this::create),
-        Route.of("DELETE /v1/tokens/{token}", "Revokes a token for good.", OPERATOR)
+        Route.of("DELETE /v1/tokens/{token}", "Revokes a token for good.", OPERATOR, AUDITOR)
             .answers(Account.class, this::revoke));
   }
 
@@ -50,30 +54,25 @@ record TokenApi(WebState state, Scheduler scheduler) {
 
   private NewToken create(Call call) {
     TokenRequest request = call.json(TokenRequest.class);
-    String name = request.name().strip();
-    if (name.isEmpty()
-        || name.length() > HttpLimits.NAME_CHARACTERS
-        || name.chars().anyMatch(Character::isISOControl)) {
-      throw new Refusal("A token needs its holder's name: 1 to 100 printable characters.");
-    }
+
     List<StaffRole> roles = request.roles();
     if (roles.isEmpty() || roles.stream().anyMatch(Objects::isNull)) {
       throw new Refusal("A token needs roles: analyst, loader, operator or auditor.");
     }
-    String secret = Tokens.generate();
-    Instant now = scheduler.now();
-    StoredToken.Builder token =
-        Tokens.stored(secret, name, roles, now).setCreatedBy(call.account().name());
-    Integer days = request.expiresInDays();
-    if (days != null) {
-      if (days < 1 || days > MAX_DAYS) {
-        throw new Refusal("A token can expire in 1 to 3,650 days.");
+    for (StaffRole role : roles) {
+      if (!call.account().roles().contains(role == AUDITOR ? AUDITOR : OPERATOR)) {
+        throw new Problem(
+            Status.FORBIDDEN_403,
+            role == AUDITOR
+                ? "Only an auditor can issue an auditor's token, with a token or an auditor's key."
+                : "Only an operator can issue a token with the role " + role + ".");
       }
-      token.setExpiresMillis(now.plus(Duration.ofDays(days)).toEpochMilli());
     }
-    state.commit(
-        state.accounts, FeatureLevel.FIRST, AccountsCommand.newBuilder().setCreate(token).build());
-    return new NewToken(secret, state.accounts.byHash(token.getHash()).orElseThrow());
+    String secret = Tokens.generate();
+    return new NewToken(
+        secret,
+        new TokenIssuer(state, scheduler)
+            .issue(secret, request.name(), roles, request.expiresInDays(), call.account().name()));
   }
 
   private Account revoke(Call call) {
@@ -81,11 +80,18 @@ record TokenApi(WebState state, Scheduler scheduler) {
     String id = call.path("token");
     String hash =
         state.accounts.hashOf(id).orElseThrow(() -> Problem.notFound("No token has this id."));
+    Account revoked = state.accounts.byHash(hash).orElseThrow();
+    if (!call.account().roles().contains(OPERATOR) && !revoked.roles().contains(AUDITOR)) {
+      throw new Problem(Status.FORBIDDEN_403, "An auditor can revoke only auditors' tokens.");
+    }
     Instant now = scheduler.now();
-    if (state.accounts.all().stream()
-        .noneMatch(
-            other ->
-                !other.id().equals(id) && other.validAt(now) && other.roles().contains(OPERATOR))) {
+    if (revoked.roles().contains(OPERATOR)
+        && state.accounts.all().stream()
+            .noneMatch(
+                other ->
+                    !other.id().equals(id)
+                        && other.validAt(now)
+                        && other.roles().contains(OPERATOR))) {
       throw new Problem(
           Status.CONFLICT_409, "This is the bank's last operator token. Issue another one first.");
     }

@@ -98,8 +98,8 @@ class ApiTest {
           Map.entry("PUT /v1/cap", "auditor"),
           Map.entry("DELETE /v1/cap", "auditor"),
           Map.entry("GET /v1/tokens", "operator auditor"),
-          Map.entry("POST /v1/tokens", "operator"),
-          Map.entry("DELETE /v1/tokens/{token}", "operator"));
+          Map.entry("POST /v1/tokens", "operator auditor"),
+          Map.entry("DELETE /v1/tokens/{token}", "operator auditor"));
 
   @TempDir static Path folder;
   private static TestCluster cluster;

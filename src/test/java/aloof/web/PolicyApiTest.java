@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -193,6 +194,60 @@ class PolicyApiTest {
             .ok()
             .out()
             .contains("ann (key): cap default -> 4000, budget none -> 9000"));
+  }
+
+  private static Map<String, Object> order(String... roles) {
+    return Map.of("name", "Eve", "roles", List.of(roles));
+  }
+
+  @Test
+  void onlyAuditorsMakeAuditorsAndTheFirstNeedsOnlyAKey() {
+    Http operator = careful.issue("Otto", "operator", "loader", "analyst");
+    assertTrue(
+        operator
+            .send("POST", "/v1/tokens", order("auditor"))
+            .error(403)
+            .contains("Only an auditor"));
+    operator.send("POST", "/v1/tokens", order("analyst", "auditor")).is(403);
+    String analyst =
+        operator
+            .send("POST", "/v1/tokens", order("analyst"))
+            .is(201)
+            .json()
+            .at("/account/id")
+            .asString();
+    Function<Path, Result> create =
+        keys ->
+            Aloof.run(
+                "token",
+                "create",
+                "--cluster",
+                keys,
+                "--bank",
+                "bank-02",
+                "--name",
+                "Ida",
+                "--role",
+                "auditor",
+                "--days",
+                30);
+    create.apply(key("loader", "other-feed")).exits(2);
+
+    Http auditor = careful.as(create.apply(key("auditor", "ida")).ok().out().strip());
+    JsonNode account = auditor.get("/v1/me").ok().path("account");
+    assertEquals("ida (key)", account.path("createdBy").asString());
+    assertTrue(account.has("expiresAt"));
+    auditor.send("PATCH", "/v1/policy", Map.of("budget", 90_000)).ok();
+    auditor.send("POST", "/v1/tokens", order("auditor", "loader")).is(403);
+    auditor.send("DELETE", "/v1/tokens/" + analyst, "").is(403);
+    String colleague =
+        auditor
+            .send("POST", "/v1/tokens", order("auditor"))
+            .is(201)
+            .json()
+            .at("/account/id")
+            .asString();
+    auditor.send("DELETE", "/v1/tokens/" + colleague, "").ok();
   }
 
   @Test
