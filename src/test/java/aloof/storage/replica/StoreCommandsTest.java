@@ -4,9 +4,11 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import aloof.server.Launcher;
 import aloof.storage.load.BankClient;
 import aloof.storage.load.Load;
 import aloof.storage.piece.Batch;
+import aloof.testing.Aloof;
 import aloof.testing.Eventually;
 import aloof.testing.Result;
 import aloof.testing.TestCluster;
@@ -129,6 +131,37 @@ class StoreCommandsTest {
               .toString());
       assertTrue(run("counts").ok().out().contains("40 records at position 3"));
       run("counts", "--snapshot", "9").exits(2);
+    }
+  }
+
+  @Test
+  void theLoadThatSavesItsClassesAndTheNextPrintOnlyTheirReceipts(@TempDir Path dir)
+      throws IOException {
+    Path home = Files.createDirectory(dir.resolve("a release"));
+    Files.copy(Launcher.home().resolve("aloof"), home.resolve("aloof"));
+    Files.copy(Launcher.home().resolve("aloof.jar"), home.resolve("aloof.jar"));
+    Files.createSymbolicLink(home.resolve("lib"), Launcher.home().resolve("lib"));
+    Path file = Files.writeString(dir.resolve("rows.csv"), "id,f0\n1,2\n");
+    Path jdk = Path.of(System.getProperty("java.home"));
+    try (TestCluster started = TestCluster.start(dir.resolve("cluster"), 1, 1, "--features", "1")) {
+      for (int position = 1; position <= 2; position++) {
+        var ingest =
+            Launcher.command(
+                List.of(
+                    "ingest",
+                    "--cluster=" + started.dir(),
+                    "--bank=bank-01",
+                    "--json",
+                    file.toString()));
+        ingest.command().set(1, home.resolve("aloof").toString());
+        Result result = Aloof.start(ingest).join().ok();
+        assertEquals(1, result.out().lines().count(), result.out());
+        assertEquals(position, result.json().get("position").asInt());
+        // It builds on the JDK's own archive, which some lack.
+        assertEquals(
+            Files.exists(jdk.resolve("lib/server/classes_coh.jsa")),
+            Files.exists(home.resolve("loader.jsa")));
+      }
     }
   }
 }
