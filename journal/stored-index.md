@@ -97,3 +97,10 @@ On 2 million `gauss` records an exact search does 2.06 billion distances a secon
 
 Neither was kept: it is about 2% of a run, for a second copy of a proof. No single method has over a fifth of a `gauss` run or a quarter of a build,
 so a much faster run needs fewer probes, not faster ones.
+
+## A file cut short under its mapping
+
+The test of this passed alone and failed in the whole suite. Once a read is compiled, the JVM lets it run on and throws
+the `InternalError` at a later safepoint, outside the handler. In a small program 400 of 400 faults in hot code escaped. The
+return from any native method delivers the error: with `Thread.holdsLock` inside the handler none of 400 escaped, with
+either compiler. It adds 14 to 18 ns to a read (17 to 31 ns for 1 KiB, on a busy machine). Pieces had the same flaw.

@@ -76,6 +76,7 @@ final class Parts {
     try {
       MemorySegment.copy(
           mappings.get(part).bytes(), ValueLayout.JAVA_BYTE, at, into, 0, into.length);
+      Paging.checkLastRead();
       return true;
     } catch (InternalError _) {
       return false;

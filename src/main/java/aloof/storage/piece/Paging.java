@@ -39,6 +39,15 @@ public final class Paging {
     return !file.isMapped() || file.asSlice(at, length).isLoaded();
   }
 
+  /**
+   * Throws the InternalError of this thread's last read, if the file was cut short or the disk
+   * failed. Compiled code reads on and gets the error at some later point, outside the handler. The
+   * JVM delivers it on the return from any native method, and this one takes about 15 ns.
+   */
+  public static void checkLastRead() {
+    var _ = Thread.holdsLock(Paging.class);
+  }
+
   /** Advice that is not taken costs only time, so the result is ignored. */
   private static void advise(MemorySegment part, int advice) {
     try {

@@ -64,6 +64,7 @@ final class PieceBytes {
   private void copyTo(byte[] into, long at, int length) {
     try {
       MemorySegment.copy(file(), JAVA_BYTE, at, into, 0, length);
+      Paging.checkLastRead();
     } catch (InternalError | IllegalStateException e) {
       throw failure(e);
     }
@@ -87,7 +88,9 @@ final class PieceBytes {
 
   int intAt(long at) {
     try {
-      return file().get(INT, at);
+      int value = file().get(INT, at);
+      Paging.checkLastRead();
+      return value;
     } catch (InternalError | IllegalStateException e) {
       throw failure(e);
     }
@@ -95,7 +98,9 @@ final class PieceBytes {
 
   long longAt(long at) {
     try {
-      return file().get(LONG, at);
+      long value = file().get(LONG, at);
+      Paging.checkLastRead();
+      return value;
     } catch (InternalError | IllegalStateException e) {
       throw failure(e);
     }

@@ -11,11 +11,16 @@ import aloof.model.Schema;
 import aloof.proto.PieceFile;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.lang.foreign.Arena;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.LongConsumer;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -55,6 +60,28 @@ class PieceStoreTest {
     assertEquals(List.of(name), again.names());
     assertEquals(ROWS - 1, last(again.open(name)));
     assertEquals(List.of(name.file(), "README"), new FileDisk(folder).list());
+  }
+
+  /** Compiled code gets the JVM's error late, unless it asks for it. */
+  @Test
+  void aFileCutShortUnderHotCodeIsDamageAtOnce() throws IOException {
+    try (var channel =
+            FileChannel.open(
+                folder.resolve(name.file()), StandardOpenOption.READ, StandardOpenOption.WRITE);
+        var arena = Arena.ofConfined()) {
+      var bytes =
+          new PieceBytes(
+              name, channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena), _ -> {});
+      long lost = channel.size() - 64;
+      channel.truncate(4096);
+      for (int round = 0; round < 50; round++) {
+        for (LongConsumer read :
+            List.<LongConsumer>of(at -> bytes.copy(at, 64), bytes::intAt, bytes::longAt)) {
+          LongStream.range(0, 20_000).forEach(i -> read.accept(i % 4000));
+          assertThrows(Damage.class, () -> read.accept(lost));
+        }
+      }
+    }
   }
 
   @Test
