@@ -17,6 +17,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  * slash are one bank's, and the banks are numbered in the order of those names.
  */
 final class BenchFiles implements BenchData {
+  /** A benchmark leaves these beside each night's files. */
+  private static final Pattern REPORT = Pattern.compile("step-\\d+\\.json");
+
   private final Path folder;
   private final InputFiles all;
   private final SortedMap<String, List<Path>> banks = new TreeMap<>();
@@ -35,7 +39,14 @@ final class BenchFiles implements BenchData {
       throw new Refusal(folder + " is not a folder.");
     }
     this.folder = folder;
-    all = InputFiles.of(List.of(folder), System.err::println);
+    all =
+        new InputFiles(
+            InputFiles.of(List.of(folder), System.err::println).files().stream()
+                .filter(file -> !REPORT.matcher(folder.relativize(file).toString()).matches())
+                .toList());
+    if (all.files().isEmpty()) {
+      throw new Refusal("The folder " + folder + " holds no Parquet or CSV files.");
+    }
     for (Path file : all.files()) {
       String name = folder.relativize(file).toString().split("[./]", -1)[0];
       banks.computeIfAbsent(name, _ -> new ArrayList<>()).add(file);
