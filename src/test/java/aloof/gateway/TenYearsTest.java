@@ -35,7 +35,6 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
@@ -62,10 +61,8 @@ class TenYearsTest implements Network, Endpoint {
     write(
         LeaderTerm.command()
             .setLead(LedgerCommand.Lead.newBuilder().setLedgerId(1).addAllBanks(BANKS)));
-    LongStream.rangeClosed(1, 365).forEach(this::night);
-    long afterOneYear = liveBytes();
-    LongStream.rangeClosed(366, NIGHTS).forEach(this::night);
-    long growth = liveBytes() - afterOneYear;
+    long afterOneYear = liveBytesAfter(1, 365);
+    long growth = liveBytesAfter(366, NIGHTS) - afterOneYear;
     log.close();
     long snapshotBytes;
     try (Stream<Path> files = Files.walk(folder)) {
@@ -106,6 +103,21 @@ class TenYearsTest implements Network, Endpoint {
     log.register(ledger);
     log.register(copy);
     log.start();
+  }
+
+  /**
+   * Plays these nights. Ratis's cache of log segments fills to 8 MB and empties over and over, so
+   * this is the least heap in the last 100 of them, which a leak raises all the same.
+   */
+  private long liveBytesAfter(int first, int last) {
+    long least = Long.MAX_VALUE;
+    for (int night = first; night <= last; night++) {
+      night(night);
+      if (last - night <= 100 && night % 5 == 0) {
+        least = Math.min(least, liveBytes());
+      }
+    }
+    return least;
   }
 
   private static long liveBytes() {
