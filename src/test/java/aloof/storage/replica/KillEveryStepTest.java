@@ -10,10 +10,12 @@ import aloof.storage.piece.IdKeys;
 import aloof.storage.replica.SimBank.Row;
 import com.google.common.collect.Maps;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -131,15 +133,18 @@ class KillEveryStepTest {
   @ValueSource(booleans = {false, true})
   void mergingManyLoadsLosesNoRowAndNoUndo(boolean everyone) {
     Set<String> struck = new HashSet<>();
+    // One id in each of four partitions, which two machines lead.
+    var rows = bank(3, 3, SCHEMA).rows(0, 100, 0);
+    Set<Integer> free = new HashSet<>(List.of(0, 1, 3, 4));
+    rows.keySet().removeIf(id -> !free.remove(IdKeys.partition(id.asLong(), 12)));
+    // The loads must fall between two of the compactors' turns, so that all merging is still ahead.
+    int delay =
+        IntStream.range(0, 10)
+            .filter(seconds -> !hasBegunToMerge(loaded(rows, seconds)))
+            .findFirst()
+            .orElseThrow();
     for (int step = 1; ; step++) {
-      SimBank bank = bank(3, 3, SCHEMA);
-      // One id in each of four partitions, which two machines lead.
-      var rows = bank.rows(0, 100, 0);
-      Set<Integer> free = new HashSet<>(List.of(0, 1, 3, 4));
-      rows.keySet().removeIf(id -> !free.remove(IdKeys.partition(id.asLong(), 12)));
-      for (int load = 1; load <= SpreadTimer.ENOUGH_BUNDLES; load++) {
-        bank.load(bank.client, "version " + load, version(rows, load));
-      }
+      SimBank bank = loaded(rows, delay);
       strike(bank, step, everyone, bank.sim.process("nobody"));
       bank.sim.runFor(Duration.ofSeconds(20));
       if (!bank.steps.struck()) {
@@ -156,6 +161,22 @@ class KillEveryStepTest {
       assertTrue(bank.copies().keySet().stream().noneMatch(file -> file.endsWith(".bundle")));
     }
     assertTrue(struck.containsAll(STEPS) && struck.contains("delete"), struck::toString);
+  }
+
+  private SimBank loaded(Map<RecordId, Row> rows, int delaySeconds) {
+    SimBank bank = bank(3, 3, SCHEMA);
+    bank.sim.runFor(Duration.ofSeconds(delaySeconds));
+    bank.steps.taken.clear();
+    for (int load = 1; load <= SpreadTimer.ENOUGH_BUNDLES; load++) {
+      bank.load(bank.client, "version " + load, version(rows, load));
+    }
+    return bank;
+  }
+
+  /** Each load takes two commands. */
+  private static boolean hasBegunToMerge(SimBank bank) {
+    return Collections.frequency(bank.steps.taken, "aloof.Bank/Command")
+        > 2 * SpreadTimer.ENOUGH_BUNDLES;
   }
 
   private static Map<RecordId, Row> version(Map<RecordId, Row> rows, double value) {
