@@ -35,6 +35,10 @@ catalog, whose revisions and tickets the new one used again. One receipt had wro
 their copies back. The catalog now names its history, and a node that hears of another drops what it has derived. Then
 200 of 200 passed.
 
+That left a gap of up to one heartbeat. With later timings seed 125 loaded into the new catalog at once, and a node that
+had not yet heard of it counted a row of the lost one as replaced. Checks, undos and questions about stored records now
+name the history with the position, and a node whose view is of another asks the catalog first.
+
 ## Safeguards
 
 Calling a bank behind whenever any of its log was lost would stop the consortium after each restore from a backup that is

@@ -109,6 +109,11 @@ public final class SimRaft {
     rollBack(name, null);
   }
 
+  /** Empties the whole group, whose members are stopped and wiped. */
+  public void loseLog() {
+    restore(Image.EMPTY);
+  }
+
   /** The last state that a member saved, or null. */
   Saved saved(String name) {
     return members.get(name).saved;

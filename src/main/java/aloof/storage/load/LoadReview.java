@@ -58,7 +58,7 @@ public final class LoadReview {
 
   private List<Fanout.Answer<LoadCheckReply>> confirm(
       boolean compare, Map<Integer, String> except) {
-    long position = fanout.target().get().position();
+    Target known = fanout.target().get();
     return fanout.insist(
         pieces.keySet(),
         except,
@@ -67,7 +67,8 @@ public final class LoadReview {
           var request =
               LoadCheckRequest.newBuilder()
                   .setTicket(ticket)
-                  .setMinPosition(position)
+                  .setMinPosition(known.position())
+                  .setHistory(known.history())
                   .setPatient(patient)
                   .setCompare(compare);
           partitions.forEach(p -> request.addAllPieces(pieces.getOrDefault(p, List.of())));

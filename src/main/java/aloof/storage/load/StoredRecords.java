@@ -67,7 +67,12 @@ public final class StoredRecords {
   public Days countByDay(ZoneId zone) {
     for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
       CatalogUpdate state = state();
-      var query = DaysQuery.newBuilder().setPosition(position(state)).setZone(zone.getId()).build();
+      var query =
+          DaysQuery.newBuilder()
+              .setPosition(position(state))
+              .setHistory(state.getHead().getHistory())
+              .setZone(zone.getId())
+              .build();
       List<Integer> all =
           IntStream.range(0, state.getHead().getLayout().getPartitions()).boxed().toList();
       List<DayCounts> parts =
@@ -107,6 +112,7 @@ public final class StoredRecords {
       var query =
           RecordQuery.newBuilder()
               .setPosition(position(state))
+              .setHistory(state.getHead().getHistory())
               .setPartition(partition)
               .setId(id.bytes())
               .build();

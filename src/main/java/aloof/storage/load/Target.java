@@ -12,7 +12,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 
 /** What the catalog last said about where pieces go. */
-public record Target(Placement placement, List<String> down, long position) {
+public record Target(Placement placement, List<String> down, long position, long history) {
   private static final Duration LIFE = Duration.ofSeconds(2);
 
   /** Starts from what the catalog has just said, and asks it again every few seconds. */
@@ -39,7 +39,8 @@ public record Target(Placement placement, List<String> down, long position) {
     return new Target(
         known.update(state.getHead().getLayout()),
         state.getDownList(),
-        state.getHead().getPosition());
+        state.getHead().getPosition(),
+        state.getHead().getHistory());
   }
 
   String address(String machine) {

@@ -123,6 +123,7 @@ final class Undo {
         UndoRequest.newBuilder()
             .setLoad(load.getPosition())
             .setMinPosition(head.getPosition())
+            .setHistory(head.getHistory())
             .setTicket(ticket)
             .build();
     var sum = UndoReply.newBuilder();

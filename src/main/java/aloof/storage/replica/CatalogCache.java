@@ -61,7 +61,8 @@ public final class CatalogCache {
   /** As new as the last heartbeat's answer. */
   Target target() {
     CatalogView known = current(List.of());
-    return new Target(known.placement(), down(), known.head().getPosition());
+    return new Target(
+        known.placement(), down(), known.head().getPosition(), known.head().getHistory());
   }
 
   /** The partitions for which a machine is the first holder that is up. */
@@ -79,7 +80,22 @@ public final class CatalogCache {
    * may have just turned out damaged, or a compaction may have replaced a piece.
    */
   <T> T withView(long position, Collection<Integer> partitions, Function<CatalogView, T> work) {
+    return retrying(reaching(position, partitions), partitions, work);
+  }
+
+  /**
+   * For a caller that has the position from the catalog itself. It may know of a new history before
+   * this node's next heartbeat does, and a lost history's view has passed the same positions.
+   */
+  <T> T withView(
+      long history, long position, Collection<Integer> partitions, Function<CatalogView, T> work) {
     CatalogView known = reaching(position, partitions);
+    return retrying(
+        known.head().getHistory() == history ? known : latest(partitions), partitions, work);
+  }
+
+  private <T> T retrying(
+      CatalogView known, Collection<Integer> partitions, Function<CatalogView, T> work) {
     for (int attempt = 1; ; attempt++) {
       try {
         return work.apply(known);

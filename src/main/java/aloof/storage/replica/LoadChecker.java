@@ -79,6 +79,7 @@ public final class LoadChecker {
     List<BundleSlice> bundled = new ArrayList<>();
     LoadCheckReply own =
         follower.withView(
+            request.getHistory(),
             request.getMinPosition(),
             plain.keySet(),
             view -> {
@@ -118,6 +119,7 @@ public final class LoadChecker {
                 SliceCheckRequest.newBuilder()
                     .addAllSlices(Maps.filterKeys(byPartition, partitions::contains).values())
                     .setMinPosition(request.getMinPosition())
+                    .setHistory(request.getHistory())
                     .setPatient(request.getPatient())
                     .build())
         .stream()
@@ -134,6 +136,7 @@ public final class LoadChecker {
         .getSlicesList()
         .forEach(slice -> fresh.put(partition(slice), List.of(slices.add(slice))));
     return follower.withView(
+        request.getHistory(),
         request.getMinPosition(),
         fresh.keySet(),
         view -> {

@@ -83,8 +83,9 @@ public final class NodeHoldings implements Holdings {
   /**
    * Also for a position that was the newest a moment ago, unless a compaction has merged past it.
    */
-  Optional<List<LiveRows>> readRecent(long position, List<Integer> partitions) {
+  Optional<List<LiveRows>> readRecent(long history, long position, List<Integer> partitions) {
     return follower.withView(
+        history,
         position,
         partitions,
         view ->

@@ -25,14 +25,14 @@ public record RecordService(Schema schema, NodeHoldings holdings) {
         BankCalls.FIND,
         (_, query) ->
             holdings
-                .readRecent(query.getPosition(), List.of(query.getPartition()))
+                .readRecent(query.getHistory(), query.getPosition(), List.of(query.getPartition()))
                 .map(pieces -> find(pieces, new RecordId(query.getId())))
                 .orElseGet(() -> RecordReply.newBuilder().setOutdated(true).build()));
     endpoint.serve(
         BankCalls.DAYS,
         (_, query) ->
             holdings
-                .readRecent(query.getPosition(), query.getPartitionsList())
+                .readRecent(query.getHistory(), query.getPosition(), query.getPartitionsList())
                 .map(pieces -> countByDay(pieces, ZoneId.of(query.getZone()).getRules()))
                 .orElseGet(() -> DayCounts.newBuilder().setOutdated(true).build()));
   }

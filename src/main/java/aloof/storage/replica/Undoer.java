@@ -38,6 +38,7 @@ public final class Undoer {
         BankCalls.UNDO,
         (_, request) ->
             follower.withView(
+                request.getHistory(),
                 request.getMinPosition(),
                 request.getPartitionsList(),
                 view -> undo(view, request)));

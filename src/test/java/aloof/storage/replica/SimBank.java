@@ -158,6 +158,13 @@ final class SimBank {
     }
   }
 
+  /** Gives all members empty disks, so that they found the bank anew. The others run on. */
+  void emptyMembers() {
+    config.members().forEach(member -> replaceDisk(member, Map.of()));
+    group.loseLog();
+    startAll();
+  }
+
   /** Lets much time pass quickly, with all nodes paused. */
   void skip(Duration time) {
     processes.values().forEach(SimProcess::pause);

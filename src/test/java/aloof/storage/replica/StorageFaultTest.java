@@ -82,6 +82,17 @@ class StorageFaultTest {
     bank.copies().forEach((file, count) -> assertTrue(count >= 2 || file.endsWith(".tmp"), file));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4})
+  void nodesThatOutliveTheirCatalogCountNoneOfItsRows(int seed) {
+    SimBank bank = bank(seed, 8, SCHEMA);
+    bank.load(bank.rows(0, 200, 1));
+    bank.assertHolds(bank.rows(0, 200, 1));
+    bank.awaitHealthy();
+    bank.emptyMembers();
+    assertEquals(0, bank.load(bank.rows(0, 200, 2)).getReplaced());
+  }
+
   @Test
   void fullDisksFailALoadCleanly() {
     SimBank bank = bank(2, 3, SCHEMA);
