@@ -9,6 +9,7 @@ import aloof.proto.BankRequest;
 import aloof.proto.BankTally;
 import aloof.proto.FromBank;
 import aloof.proto.HistoryPage;
+import aloof.proto.Invariant;
 import aloof.proto.LinkHello;
 import aloof.proto.PositionMark;
 import aloof.proto.RunAccount;
@@ -18,13 +19,16 @@ import aloof.proto.SyncReply;
 import aloof.proto.SyncRequest;
 import aloof.proto.ToBank;
 import aloof.rpc.Link;
+import aloof.rpc.Network;
 import aloof.rpc.OpenCalls;
+import aloof.solve.protocol.BrokenInvariant;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +61,8 @@ final class BankSession {
     /** What the bank's copy of the history is known to hold. */
     volatile long revision;
 
+    volatile @Nullable BrokenInvariant broken;
+
     Session(Link<ToBank> link, LinkHello hello, LeaderTerm lead) {
       this.calls = new OpenCalls<>(lead.scheduler);
       this.progress = new ProgressKeeper(link.peer().bank(), link, lead);
@@ -70,6 +76,10 @@ final class BankSession {
     }
 
     CompletableFuture<FromBank> call(ToBank.Builder request) {
+      // It would only break the link, each time that it was sent again.
+      BrokenInvariant.check(
+          request.setCall(Long.MAX_VALUE).build().getSerializedSize() <= Network.MAX_MESSAGE_BYTES,
+          Invariant.MESSAGE_TOO_LARGE);
       return calls.make(call -> link.send(request.setCall(call).build()));
     }
   }
@@ -117,34 +127,53 @@ final class BankSession {
 
   private void feed(Session fed) {
     while (fed.isOpen() && lead.holds()) {
-      CompletableFuture<Void> change = lead.changed.next();
-      HistoryPage page = lead.history.page(bank, fed.revision, PAGE_BYTES);
-      List<Long> unpinned = isWhole(fed) ? unpinned() : List.of();
-      if (!fed.progress.isChecked()
-          || (page.getRevision() == page.getAfter() && unpinned.isEmpty())) {
-        // It has heard how its last runs ended. Its next hello is told that it has left.
-        if (!lead.ledger.members().names().contains(bank) && !isInARun()) {
-          break;
-        }
-        lead.scheduler.await(change, LeaderTerm.IDLE);
-        continue;
-      }
-      meter.follow(lead.history);
       try {
-        var sync = SyncRequest.newBuilder().setPage(page).addAllPin(unpinned);
-        SyncReply reply = answer(fed.call(ToBank.newBuilder().setSync(sync))).getSynced();
-        // The bank reports before it answers. No snapshot may hold a load that the ledger hasn't
-        // heard of.
-        if (unpinned.isEmpty() || lead.changed.until(fed.progress.caughtUp(), PROGRESS_WAIT)) {
-          notePins(unpinned, reply.getPinsList());
+        feedOnce(fed);
+        fed.broken = null;
+      } catch (CancellationException e) {
+        throw e;
+      } catch (RuntimeException e) {
+        if (BrokenInvariant.isBug(e) && fed.broken == null) {
+          LOG.log(Level.ERROR, "Failed to bring " + bank + " up to date", e);
+          fed.broken = BrokenInvariant.of(e);
+          lead.changed.fire();
         }
-        fed.revision = reply.getRevision();
-        lead.changed.fire();
-      } catch (Unavailable | Refusal e) {
         lead.scheduler.sleep(LeaderTerm.RETRY);
       }
     }
     fed.link.close();
+  }
+
+  private void feedOnce(Session fed) {
+    CompletableFuture<Void> change = lead.changed.next();
+    HistoryPage page = lead.history.page(bank, fed.revision, PAGE_BYTES);
+    List<Long> unpinned = isWhole(fed) ? unpinned() : List.of();
+    if (!fed.progress.isChecked()
+        || (page.getRevision() == page.getAfter() && unpinned.isEmpty())) {
+      // It has heard how its last runs ended. Its next hello is told that it has left.
+      if (!lead.ledger.members().names().contains(bank) && !isInARun()) {
+        fed.link.close();
+      } else {
+        lead.scheduler.await(change, LeaderTerm.IDLE);
+      }
+      return;
+    }
+    meter.follow(lead.history);
+    var sync = SyncRequest.newBuilder().setPage(page).addAllPin(unpinned);
+    SyncReply reply =
+        answer(fed.call(ToBank.newBuilder().setSync(sync)), FromBank.KindCase.SYNCED).getSynced();
+    // The bank reports before it answers. No snapshot may hold a load that the ledger hasn't heard
+    // of.
+    if (unpinned.isEmpty() || lead.changed.until(fed.progress.caughtUp(), PROGRESS_WAIT)) {
+      notePins(unpinned, reply.getPinsList());
+    }
+    fed.revision = reply.getRevision();
+    lead.changed.fire();
+  }
+
+  /** The bug that keeps the bank from hearing of runs or pinning their snapshots, if any. */
+  Optional<BrokenInvariant> broken() {
+    return Optional.ofNullable(open()).map(open -> open.broken);
   }
 
   /** In version order, which keeps a later snapshot from holding an earlier position. */
@@ -259,13 +288,17 @@ final class BankSession {
           "%s no longer has snapshot %d: it lost data, or was restored from a backup."
               .formatted(bank, snapshot));
     }
-    return answer(call).getSolved();
+    return answer(call, FromBank.KindCase.SOLVED).getSolved();
   }
 
-  private FromBank answer(CompletableFuture<FromBank> call) {
+  private FromBank answer(CompletableFuture<FromBank> call, FromBank.KindCase expected) {
     FromBank answer = lead.scheduler.join(call);
-    if (!answer.hasFault()) {
+    if (answer.getKindCase() == expected) {
       return answer;
+    }
+    if (!answer.hasFault()) {
+      throw BrokenInvariant.at(
+          bank, answer.hasBroken() ? answer.getBroken() : Invariant.ANSWER_MISMATCHED);
     }
     if (answer.getFault() == BankFault.BANK_REFUSED) {
       throw new Refusal(bank + " refused the request; its gateway's log says why.");

@@ -7,6 +7,7 @@ import aloof.proto.BankReply;
 import aloof.proto.BankRequest;
 import aloof.proto.RunRecord;
 import aloof.solve.coordinator.Banks;
+import aloof.solve.protocol.BrokenInvariant;
 import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -58,7 +59,12 @@ final class RunBanks implements Banks {
     boolean answered = false;
     try {
       while (!isClosed() && !mayCall(line)) {
-        lead.changed.until(() -> isClosed() || mayCall(line), LeaderTerm.IDLE);
+        Optional<BrokenInvariant> broken = line.broken();
+        if (broken.isPresent()) {
+          throw broken.get();
+        }
+        lead.changed.until(
+            () -> isClosed() || mayCall(line) || line.broken().isPresent(), LeaderTerm.IDLE);
       }
       if (isClosed() || policyStop().isPresent()) {
         throw new Unavailable("The run has stopped.");

@@ -14,6 +14,7 @@ import aloof.solve.coordinator.Outcome;
 import aloof.solve.coordinator.RunKeeper;
 import aloof.solve.coordinator.RunSolver;
 import aloof.solve.plan.MeasuredPlanner;
+import aloof.solve.protocol.BrokenInvariant;
 import java.lang.System.Logger.Level;
 import java.util.Collection;
 import java.util.List;
@@ -104,7 +105,11 @@ final class RunDriver implements RunKeeper {
       throw e;
     } catch (RuntimeException e) {
       LOG.log(Level.ERROR, "Run " + id + " failed", e);
-      end(Status.FAILED, "The solver failed; the leading coordinator's log says why.", List.of());
+      end(
+          Status.FAILED,
+          "A bug has stopped the run: %s. The log of the process that met it has the details."
+              .formatted(BrokenInvariant.of(e).getMessage()),
+          List.of());
       return;
     }
     switch (outcome) {

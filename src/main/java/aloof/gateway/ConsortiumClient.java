@@ -105,6 +105,7 @@ public final class ConsortiumClient {
         AuditPlan.newBuilder()
             .setRun(asked.getRun())
             .setSample(sample)
+            .setFloor(audited.list().getLast().score())
             .setSeed(scheduler.randomLong());
     Stream.concat(audited.list().stream(), suspects.stream())
         .map(entry -> entry.toMessage().toBuilder().clearScore().build())

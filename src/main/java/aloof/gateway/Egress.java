@@ -4,12 +4,15 @@ import aloof.proto.BankFault;
 import aloof.proto.BankReply;
 import aloof.proto.BankReport;
 import aloof.proto.FromBank;
+import aloof.proto.Invariant;
 import aloof.proto.LeaderRequest;
 import aloof.proto.LinkHello;
 import aloof.proto.RunAccount;
 import aloof.proto.SignedNotes;
 import aloof.proto.SyncReply;
 import aloof.rpc.Link;
+import aloof.rpc.Network;
+import aloof.solve.protocol.BrokenInvariant;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -50,12 +53,18 @@ final class Egress {
    * certificates. Only for a run that the ledger has registered and that has not ended.
    */
   void solved(long call, BankReply reply) {
+
     send(FromBank.newBuilder().setCall(call).setSolved(reply).addAllAccounts(accounts.get()));
   }
 
   /** One of four fixed codes. */
   void fault(long call, BankFault fault) {
     send(FromBank.newBuilder().setCall(call).setFault(fault).addAllAccounts(accounts.get()));
+  }
+
+  /** The code of the check that has found a bug. */
+  void broken(long call, Invariant invariant) {
+    send(FromBank.newBuilder().setCall(call).setBroken(invariant));
   }
 
   /** The wish of the bank's own staff to cut a snapshot, or to start, watch or cancel a run. */
@@ -73,6 +82,9 @@ final class Egress {
       return;
     }
     FromBank message = builder.build();
+    // It would only break the link, each time that it was asked for again.
+    BrokenInvariant.check(
+        message.getSerializedSize() <= Network.MAX_MESSAGE_BYTES, Invariant.MESSAGE_TOO_LARGE);
     try {
       record.accept(message);
     } catch (RuntimeException e) {

@@ -7,6 +7,7 @@ import aloof.model.Unavailable;
 import aloof.proto.BankFault;
 import aloof.proto.BankReply;
 import aloof.proto.BankRequest;
+import aloof.proto.Invariant;
 import aloof.proto.PositionMark;
 import aloof.proto.Question;
 import aloof.proto.RunAccount;
@@ -17,17 +18,20 @@ import aloof.proto.ToBank;
 import aloof.raft.FeatureLevel;
 import aloof.raft.ReplicatedLog;
 import aloof.solve.gateway.BankSolver;
+import aloof.solve.protocol.BrokenInvariant;
 import aloof.storage.catalog.Bank;
 import aloof.task.Scheduler;
 import aloof.task.Signal;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** Does at a bank what the coordinator asks, and cleans up after runs and snapshots that ended. */
 final class RunHost {
@@ -50,6 +54,11 @@ final class RunHost {
 
   /** The runs for which the solver may hold something. Guarded by this. */
   private final Set<Long> held = new TreeSet<>();
+
+  /**
+   * Those that have met a bug. Its report may be lost with the link, and their state is in doubt.
+   */
+  private final Map<Long, Invariant> broken = new ConcurrentHashMap<>();
 
   RunHost(
       ReplicatedLog log,
@@ -94,7 +103,19 @@ final class RunHost {
       egress.fault(call, BankFault.BANK_UNAVAILABLE);
     } catch (RuntimeException e) {
       LOG.log(Level.ERROR, "Failed to answer the coordinator", e);
-      egress.fault(call, BankFault.BANK_UNAVAILABLE);
+      if (BrokenInvariant.isBug(e)) {
+        Invariant invariant = BrokenInvariant.of(e).invariant();
+        noteBroken(message.getSolve().getQuestion().getRun(), invariant);
+        egress.broken(call, invariant);
+      } else {
+        egress.fault(call, BankFault.BANK_UNAVAILABLE);
+      }
+    }
+  }
+
+  private synchronized void noteBroken(long run, Invariant invariant) {
+    if (held.contains(run)) {
+      broken.putIfAbsent(run, invariant);
     }
   }
 
@@ -126,6 +147,11 @@ final class RunHost {
     }
     if (!hasPinned(question.getSnapshot(), pin)) {
       egress.fault(call, BankFault.SNAPSHOT_GONE);
+      return;
+    }
+    Invariant earlier = broken.get(question.getRun());
+    if (earlier != null) {
+      egress.broken(call, earlier);
       return;
     }
     BankReply reply;
@@ -188,6 +214,7 @@ final class RunHost {
     List<Long> ended =
         held.stream().filter(run -> history.run(run).filter(this::isOpen).isEmpty()).toList();
     ended.forEach(held::remove);
+    ended.forEach(broken::remove);
     return ended;
   }
 

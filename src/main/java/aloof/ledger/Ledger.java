@@ -32,7 +32,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 
 /**
  * The consortium's replicated state: the schema, the members, snapshots, runs and committed lists.
@@ -58,9 +57,9 @@ public final class Ledger implements StateMachine {
   static final int MAX_KEY_CHARS = 200;
   private static final int SETTINGS_KEYS_KEPT = 100;
 
-  /** What a new leader resumes a run from. */
-  public record Saved(int round, List<Entry> best, RunTally tally) {
-    static final Saved NOTHING = new Saved(0, List.of(), RunTally.getDefaultInstance());
+  /** The counts that a new leader goes on from. */
+  public record Saved(int round, RunTally tally) {
+    static final Saved NOTHING = new Saved(0, RunTally.getDefaultInstance());
   }
 
   private final History history;
@@ -334,18 +333,9 @@ public final class Ledger implements StateMachine {
     if (run.getStatus() != Status.RUNNING) {
       return;
     }
-    Saved before = saved(save.getRun());
-    List<Entry> best =
-        Stream.concat(before.best().stream(), Stored.unpack(save.getScored()).stream())
-            .sorted()
-            .distinct()
-            .limit(run.getQuestion().getTop())
-            .toList();
-    saved.put(
-        save.getRun(),
-        save.getRound() < before.round()
-            ? new Saved(before.round(), best, before.tally())
-            : new Saved(save.getRound(), best, save.getTally()));
+    if (save.getRound() >= saved(save.getRun()).round()) {
+      saved.put(save.getRun(), new Saved(save.getRound(), save.getTally()));
+    }
   }
 
   private void commit(LedgerCommand.Commit commit, long now) {
@@ -519,12 +509,8 @@ public final class Ledger implements StateMachine {
             .setIndex(history.saveIndex());
     saved.forEach(
         (run, work) ->
-            state
-                .addSavedBuilder()
-                .setRun(run)
-                .setRound(work.round())
-                .setScored(Stored.pack(work.best()))
-                .setTally(work.tally()));
+            state.addSavedBuilder().setRun(run).setRound(work.round()).setTally(work.tally()));
+
     return state.build().toByteString();
   }
 

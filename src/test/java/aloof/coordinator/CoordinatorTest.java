@@ -14,6 +14,7 @@ import aloof.model.Unavailable;
 import aloof.proto.BankReport;
 import aloof.proto.ChangeSettings;
 import aloof.proto.FromBank;
+import aloof.proto.Invariant;
 import aloof.proto.LeaderRequest;
 import aloof.proto.LinkHello;
 import aloof.proto.Question;
@@ -38,6 +39,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -77,6 +79,10 @@ class CoordinatorTest {
       request.getSync().getPinList().forEach(_ -> reply.addPinsBuilder().setPosition(position));
       inbound.accept(FromBank.newBuilder().setCall(request.getCall()).setSynced(reply).build());
       return request.getSync();
+    }
+
+    void answer(Predicate<ToBank> request, FromBank.Builder answer) {
+      inbound.accept(answer.setCall(link.take(sim, request).getCall()).build());
     }
 
     ToBank ask(LeaderRequest.Builder request) {
@@ -201,6 +207,44 @@ class CoordinatorTest {
     assertEquals(List.of("a", "b"), run.getWaitingForList());
     assertEquals(1L << 33, run.getTally().getBanks(1).getBytesSent());
     assertEquals(5, RunResult.disclosedRecords(run));
+  }
+
+  /** The run must end long before its deadline, although bank b is away. */
+  private String failure(RunRecord started) {
+    RunRecord run = operator.await(started, _ -> {}).run();
+    assertEquals(RunRecord.Status.FAILED, run.getStatus());
+    assertTrue(run.getEndedAt() - run.getRequestedAt() < 10_000);
+    return run.getReason();
+  }
+
+  @Test
+  void aBanksBrokenInvariantFailsTheRunAtOnceAndIsNamed() {
+    sim.expectBugs();
+    RunRecord started = startRun();
+    Played a = new Played("a");
+    a.sync(1);
+    a.answer(ToBank::hasSolve, FromBank.newBuilder().setBroken(Invariant.RECORD_LOST));
+    assertTrue(
+        failure(started).contains("a record is lost between its shard and its region at a."));
+  }
+
+  @Test
+  void soDoesOneThatKeepsItFromPinningTheSnapshot() {
+    sim.expectBugs();
+    RunRecord started = startRun();
+    new Played("a")
+        .answer(ToBank::hasSync, FromBank.newBuilder().setBroken(Invariant.UNEXPECTED_ERROR));
+    assertTrue(failure(started).contains("an unexpected error occurred at a."));
+  }
+
+  @Test
+  void soDoesAnAnswerOfTheWrongKind() {
+    sim.expectBugs();
+    RunRecord started = startRun();
+    Played a = new Played("a");
+    a.sync(1);
+    a.answer(ToBank::hasSolve, FromBank.newBuilder().setSynced(SyncReply.getDefaultInstance()));
+    assertTrue(failure(started).contains("an answer doesn't match its question at a."));
   }
 
   @Test

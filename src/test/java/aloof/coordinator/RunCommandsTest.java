@@ -161,6 +161,15 @@ class RunCommandsTest {
   }
 
   @Test
+  void anAuditDisclosesNoOrdinaryRecordWhileOneBankFillsTheList() {
+    line.put(0, 0, id -> 1000.0 * id, LongStream.rangeClosed(101, 130).toArray());
+    line.run("--top", 30, "--neighbors", 2);
+    JsonNode audit = cluster.run("audit", "--json").ok().json();
+    assertEquals(30, audit.at("/banks/0/disclosedRecords").longValue());
+    assertEquals(30, audit.get("disclosedRecords").longValue());
+  }
+
+  @Test
   void anAuditThatFindsAnotherListFails() {
     ConsortiumClient operator = line.operator();
     RunResult run =

@@ -24,6 +24,7 @@ import aloof.proto.BankRequest;
 import aloof.proto.BankTally;
 import aloof.proto.FromBank;
 import aloof.proto.LinkHello;
+import aloof.proto.Measure;
 import aloof.proto.PositionMark;
 import aloof.proto.Question;
 import aloof.proto.RunAccount;
@@ -169,6 +170,20 @@ class GatewayTest {
     ledger.change(run().setStatus(RunRecord.Status.CANCELLED));
     sync();
     assertEquals(BankFault.RUN_NOT_REGISTERED, solve(QUESTION).getFault());
+  }
+
+  @Test
+  void aBugIsReportedAsOneAndAgainForAsLongAsTheRunLasts() {
+    sim.expectBugs();
+    ledger.change(run());
+    sync(1L);
+    // No candidate has arrived, so there is none at this place.
+    var request =
+        BankRequest.newBuilder()
+            .setQuestion(QUESTION)
+            .setMeasure(Measure.newBuilder().addCandidates(5));
+    assertTrue(call(ToBank.newBuilder().setSolve(request).setPin(pin)).hasBroken());
+    assertTrue(solve(QUESTION).hasBroken());
   }
 
   @Test

@@ -13,7 +13,7 @@ final class AllowedFields {
   private static final List<String> BY_MESSAGE =
       List.of(
           // Envelopes, versions and counts.
-          "FromBank call accounts hello synced solved fault request report",
+          "FromBank call accounts hello synced solved fault request report broken",
           "RunAccount run records_in_day disclosed_records bytes_sent bytes_received declined records most_disclosed",
           "LinkHello version term schema ledger_id revision",
           "SchemaMessage names scales text_ids",

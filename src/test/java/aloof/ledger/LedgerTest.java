@@ -17,11 +17,13 @@ import aloof.proto.NightlySchedule;
 import aloof.proto.Question;
 import aloof.proto.RunRecord;
 import aloof.proto.RunRecord.Status;
+import aloof.proto.RunTally;
 import aloof.proto.SnapshotRecord.State;
 import aloof.proto.StartRun;
 import aloof.raft.MemoryFiles;
 import aloof.testing.RandomMessages;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnknownFieldSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
@@ -281,15 +283,18 @@ class LedgerTest {
   }
 
   @Test
-  void savedRoundsKeepTheBestScoresOnce() {
+  void aLateSaveKeepsTheNewerCountsAndScoresInOldEntriesArePassedOver() {
     long run = pinnedRun("k");
     var save = LedgerCommand.Save.newBuilder().setRun(run);
-    apply(
-        LeaderTerm.command().setSave(save.setRound(2).setScored(Stored.pack(LIST.subList(0, 1)))));
-    var late = List.of(entry("a", 5, 1), LIST.get(1), LIST.get(0));
-    apply(LeaderTerm.command().setSave(save.setRound(1).setScored(Stored.pack(late))));
-    assertEquals(LIST, ledger.saved(run).best());
-    assertEquals(2, ledger.saved(run).round());
+    var tally = RunTally.newBuilder().setReplicationBytes(7).build();
+    var scores =
+        UnknownFieldSet.Field.newBuilder()
+            .addLengthDelimited(Stored.pack(LIST).toByteString())
+            .build();
+    save.setUnknownFields(UnknownFieldSet.newBuilder().addField(3, scores).build());
+    apply(LeaderTerm.command().setSave(save.setRound(2).setTally(tally)));
+    apply(LeaderTerm.command().setSave(save.setRound(1).clearTally()));
+    assertEquals(new Ledger.Saved(2, tally), ledger.saved(run));
   }
 
   @Test

@@ -13,7 +13,7 @@ import java.util.Optional;
  */
 public final class PlantedBugs {
   /** The first record that each shard sets aside for another node's region. */
-  private static final Edit LOST_RECORD =
+  static final Edit LOST_RECORD =
       new Edit(
           "solve/node/LadderShard.java",
           "part.stream()",
@@ -249,7 +249,7 @@ List<Piece> pieces = open(view, refs);
     System.exit(allCaught ? 0 : 1);
   }
 
-  private static Optional<String> firstFailure(Variant bug, String seeds, String threads)
+  static Optional<String> firstFailure(Variant bug, String seeds, String threads)
       throws IOException {
     Process sweep = bug.sweep("0", seeds, threads).start();
     try (var output = sweep.inputReader(UTF_8)) {

@@ -180,6 +180,9 @@ final class Referee {
         RunResult.records(run),
         pool.size());
     sim.mark("list checked, " + question.getMethod());
+    run.getTally().getProgress().getRungsList().stream()
+        .filter(rung -> rung.getSettled() > 0)
+        .forEach(rung -> sim.mark("settled by " + rung.getName()));
   }
 
   private String describe(List<Entry> list, int rank) {

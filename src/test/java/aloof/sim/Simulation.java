@@ -55,6 +55,7 @@ public final class Simulation {
   private final ArrayDeque<String> notes = new ArrayDeque<>();
   private final TreeMap<String, Long> marks = new TreeMap<>();
   private long nanos;
+  private boolean bugsExpected;
   private long scheduled;
   private long fingerprint;
   private boolean inEvent;
@@ -170,13 +171,19 @@ public final class Simulation {
   /** Fails the simulation unless the exception is one that faults may cause. */
   void vet(String where, Throwable thrown) {
     Throwable cause = thrown instanceof CompletionException ? thrown.getCause() : thrown;
-    if (!(cause instanceof Refusal
+    if (!(bugsExpected
+        || cause instanceof Refusal
         || cause instanceof Unavailable
         || cause instanceof CancellationException
         || cause instanceof UncheckedIOException
         || cause instanceof IOException)) {
       var _ = fail(where + " threw " + cause, cause);
     }
+  }
+
+  /** For tests of what the product does about its own bugs. */
+  public void expectBugs() {
+    bugsExpected = true;
   }
 
   /** Adds a line to the story that a failure tells. */

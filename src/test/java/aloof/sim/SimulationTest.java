@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Assertions.fail;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -52,6 +53,11 @@ class SimulationTest {
             "run declined",
             "run started at a bank",
             "schedule fired",
+            "settled by foreign candidates",
+            "settled by own bank",
+            "settled by own bank, exact",
+            "settled by own group",
+            "settled by triangle",
             "snapshot covers what was acknowledged",
             "state restored",
             "undo",
@@ -83,6 +89,18 @@ class SimulationTest {
             "Range.closedOpen(Math.max(0, from - 1), until)"));
     String report = report(new Variant("a wave that asks a node again", edits), 40);
     assertTrue(report.contains(Sweep.FAILED), report);
+  }
+
+  /** Also shows that seeds reach regions that pull records from other nodes. */
+  @Test
+  @Tag("long")
+  void aRecordLostBetweenItsShardAndItsRegionIsCaught() throws IOException {
+    Optional<String> failure =
+        PlantedBugs.firstFailure(
+            new Variant("a lost record", PlantedBugs.LOST_RECORD),
+            "600",
+            Integer.toString(THREADS));
+    assertTrue(failure.orElse("").contains("a record is lost"), failure::toString);
   }
 
   private static String report(Variant variant, int seeds) throws IOException {

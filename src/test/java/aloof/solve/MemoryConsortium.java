@@ -36,8 +36,10 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -76,6 +78,21 @@ final class MemoryConsortium implements Banks {
 
   /** May change each request to a node. */
   UnaryOperator<ShardRequest> meddler = request -> request;
+
+  /** Sees each request that a node has answered. */
+  Consumer<ShardRequest> answered = _ -> {};
+
+  /** May change each reply of a node. */
+  UnaryOperator<ShardReply> garbler = reply -> reply;
+
+  /** May change each request to a bank. */
+  UnaryOperator<BankRequest> steerer = request -> request;
+
+  /** Ends the run, as a deadline does. */
+  volatile boolean stopped;
+
+  /** The calls that nodes are working on. */
+  final AtomicInteger openCalls = new AtomicInteger();
 
   /** Sees the number of records disclosed so far after each round. */
   ObjLongConsumer<Progress> afterRound = (_, _) -> {};
@@ -149,13 +166,20 @@ final class MemoryConsortium implements Banks {
         if (!isUp(node)) {
           return CompletableFuture.failedFuture(new Unavailable("The node is down."));
         }
+        openCalls.incrementAndGet();
         return scheduler.fork(
             "node",
             () -> {
-              ShardReply reply = solvers.get(Integer.parseInt(node)).handle(meddler.apply(request));
-              nodeCalls.increment();
-              nodeBytes.add(request.getSerializedSize() + reply.getSerializedSize());
-              return reply;
+              try {
+                ShardReply reply =
+                    solvers.get(Integer.parseInt(node)).handle(meddler.apply(request));
+                nodeCalls.increment();
+                nodeBytes.add(request.getSerializedSize() + reply.getSerializedSize());
+                answered.accept(request);
+                return garbler.apply(reply);
+              } finally {
+                openCalls.decrementAndGet();
+              }
             });
       }
     };
@@ -212,7 +236,8 @@ final class MemoryConsortium implements Banks {
     return scheduler.fork(
         "bank",
         () -> {
-          BankReply reply = gateways.get(names().indexOf(bank)).handle(request, allowed);
+          BankReply reply =
+              gateways.get(names().indexOf(bank)).handle(steerer.apply(request), allowed);
           bytes.add(request.getSerializedSize() + reply.getSerializedSize());
           listener.accept(request, reply);
           return reply;
@@ -274,7 +299,7 @@ final class MemoryConsortium implements Banks {
 
           @Override
           public boolean stopped() {
-            return false;
+            return stopped;
           }
         };
     try {

@@ -81,7 +81,7 @@ class SolverPropertiesTest {
   }
 
   /** Deletes some records and adds a piece to most nodes. Banks share ids, and some stay empty. */
-  private static void change(
+  static void change(
       MemoryConsortium consortium,
       SplittableRandom random,
       int night,
@@ -98,9 +98,11 @@ class SolverPropertiesTest {
                   return new LiveRows(piece.rows(), dead);
                 });
         int count = empty ? 0 : random.nextInt(most);
-        long offset = node + 6L * night;
+        long offset = node + (long) bank.size() * night;
         long[] ids =
-            LongStream.range(0, count).map(i -> (i * 7919 % 10007 - 5000) * 18 + offset).toArray();
+            LongStream.range(0, count)
+                .map(i -> (i * 7919 % 10007 - 5000) * 3 * bank.size() + offset)
+                .toArray();
         double[] values =
             Stream.generate(points).limit(count).flatMapToDouble(Arrays::stream).toArray();
         if (count > 0) {

@@ -1,10 +1,7 @@
 package aloof.solve.coordinator;
 
 import aloof.model.Entry;
-import aloof.proto.EntryMessage;
 import aloof.proto.Question;
-import com.google.common.collect.Lists;
-import com.google.common.collect.Ordering;
 import java.util.List;
 import java.util.Map;
 
@@ -26,12 +23,7 @@ record Hints(double floor, Map<Long, Double> squares) {
    * first batch before there is a cut-off.
    */
   static Hints ofAudit(Question question) {
-    List<Double> scores =
-        Ordering.<Double>natural()
-            .greatestOf(
-                Lists.transform(question.getAudit().getSuspectsList(), EntryMessage::getScore),
-                question.getTop());
-    return new Hints(scores.size() < question.getTop() ? 0 : scores.getLast(), Map.of());
+    return new Hints(question.getAudit().getFloor(), Map.of());
   }
 
   static Hints of(List<Entry> list, Map<Long, Double> squares) {

@@ -5,7 +5,9 @@ import aloof.model.Score;
 import aloof.model.Squares;
 import aloof.proto.BankReply;
 import aloof.proto.BankRequest;
+import aloof.proto.Invariant;
 import aloof.proto.Measure;
+import aloof.solve.protocol.BrokenInvariant;
 import aloof.solve.protocol.Codec;
 import java.util.Iterator;
 import java.util.List;
@@ -83,7 +85,7 @@ final class Scorer {
   private void finish(Pending pending, double[] list) {
     double score = Score.of(list, k);
     if (score > pending.bound || score == Double.POSITIVE_INFINITY) {
-      throw new IllegalStateException("a score exceeds its bound");
+      throw new BrokenInvariant(Invariant.SCORE_OVER_BOUND);
     }
     pending.bound = score;
     pending.exact = true;

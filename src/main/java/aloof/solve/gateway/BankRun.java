@@ -14,6 +14,7 @@ import aloof.proto.Disclose;
 import aloof.proto.DiscloseReply;
 import aloof.proto.Distances;
 import aloof.proto.EntryMessage;
+import aloof.proto.Invariant;
 import aloof.proto.Measure;
 import aloof.proto.News;
 import aloof.proto.Question;
@@ -21,10 +22,10 @@ import aloof.proto.RungCount;
 import aloof.proto.Survey;
 import aloof.proto.SurveyReply;
 import aloof.solve.protocol.Bounded;
+import aloof.solve.protocol.BrokenInvariant;
 import aloof.solve.protocol.Codec;
 import aloof.solve.protocol.Offer;
 import aloof.task.SerialQueue;
-import com.google.common.base.Preconditions;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
@@ -278,13 +279,12 @@ final class BankRun {
         || !openInLog(own.stream().map(Entry::id).collect(Collectors.toSet()), 1).isEmpty()) {
       return CertifyReply.getDefaultInstance();
     }
-    Preconditions.checkState(
-        last.equals(view.cutoff().toMessage()), "the list ends behind an earlier cut-off");
-    Preconditions.checkState(
+    BrokenInvariant.check(last.equals(view.cutoff().toMessage()), Invariant.CUTOFF_FELL);
+    BrokenInvariant.check(
         own.stream()
             .allMatch(
                 entry -> Objects.equals(view.verdicts().own().get(entry.id()), entry.score())),
-        "a listed score is not its record's verdict");
+        Invariant.SCORE_NOT_VERDICT);
     return CertifyReply.newBuilder()
         .setCertificate(
             Certificate.newBuilder()

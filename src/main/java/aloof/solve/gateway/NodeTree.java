@@ -1,6 +1,7 @@
 package aloof.solve.gateway;
 
 import aloof.model.Unavailable;
+import aloof.proto.Invariant;
 import aloof.proto.NodeMeasure;
 import aloof.proto.NodeRelay;
 import aloof.proto.Points;
@@ -10,12 +11,12 @@ import aloof.proto.ShardReply;
 import aloof.proto.ShardRequest;
 import aloof.proto.ShardRoster;
 import aloof.solve.plan.SearchCosts;
+import aloof.solve.protocol.BrokenInvariant;
 import aloof.solve.protocol.Codec;
 import aloof.solve.protocol.FanOut;
 import aloof.solve.protocol.Nodes;
 import aloof.solve.region.Peers;
 import aloof.task.SerialQueue;
-import com.google.common.base.Preconditions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -140,9 +141,8 @@ final class NodeTree {
                 .flatMap(member -> member.getStand().getHandedList().stream())
                 .mapToLong(count -> count)
                 .sum();
-        Preconditions.checkState(
-            reply.get().getReport().getReceived() == handed,
-            "a record is lost between its shard and its region");
+        BrokenInvariant.check(
+            reply.get().getReport().getReceived() == handed, Invariant.RECORD_LOST);
         view.cutoff().raise(reply.get().getCutoff());
         return new Standing(reply.get(), rest(used));
       }
@@ -154,9 +154,9 @@ final class NodeTree {
       ShardRoster used = roster;
       Optional<ShardReply> reply = send(used, NodeRelay.newBuilder().setMeasure(measure));
       if (reply.isPresent()) {
-        Preconditions.checkState(
+        BrokenInvariant.check(
             reply.get().getRecords() == Peers.costs(used, view.k()).records(),
-            "an answer doesn't cover the bank");
+            Invariant.PARTITIONS_MISCOUNTED);
         return Codec.lists(
             reply.get().getDistances(),
             measure.getMeasure().getCandidatesCount(),

@@ -3,11 +3,13 @@ package aloof.solve.gateway;
 import static aloof.solve.gateway.Machines.COPIES;
 
 import aloof.model.Unavailable;
+import aloof.proto.Invariant;
 import aloof.proto.Question;
 import aloof.proto.RungCount;
 import aloof.proto.ShardReply;
 import aloof.proto.ShardRequest;
 import aloof.solve.node.ShardRun;
+import aloof.solve.protocol.BrokenInvariant;
 import aloof.solve.protocol.Cutoff;
 import aloof.solve.protocol.Nodes;
 import aloof.solve.protocol.RunScheduler;
@@ -99,9 +101,7 @@ final class Shards implements Cover {
 
   /** The bank's records, once they are {@link #counted}. */
   long records() {
-    if (!counted()) {
-      throw new IllegalStateException("a partition is not counted");
-    }
+    BrokenInvariant.check(counted(), Invariant.PARTITIONS_MISCOUNTED);
     return groups.stream().mapToLong(group -> group.records).sum();
   }
 
@@ -186,7 +186,7 @@ final class Shards implements Cover {
   private void note(Group group, List<Reply> answer) {
     long records = answer.stream().mapToLong(reply -> reply.message.getRecords()).sum();
     if (group.records >= 0 && group.records != records) {
-      throw new IllegalStateException("two nodes count the same partitions differently");
+      throw new BrokenInvariant(Invariant.PARTITIONS_MISCOUNTED);
     }
     group.records = records;
     Tallies all = new Tallies();

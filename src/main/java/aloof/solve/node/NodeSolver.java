@@ -1,22 +1,22 @@
 package aloof.solve.node;
 
 import aloof.index.store.IndexStore;
-import aloof.model.Refusal;
 import aloof.model.Schema;
-import aloof.model.Unavailable;
+import aloof.proto.Invariant;
 import aloof.proto.ShardReply;
 import aloof.proto.ShardRequest;
 import aloof.solve.plan.Planner;
+import aloof.solve.protocol.BrokenInvariant;
 import aloof.solve.protocol.EndedRuns;
 import aloof.solve.protocol.Nodes;
 import aloof.solve.protocol.RunScheduler;
 import aloof.task.Scheduler;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.concurrent.CancellationException;
+import java.util.Objects;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** A node's side of all runs. */
 public final class NodeSolver {
@@ -42,6 +42,9 @@ public final class NodeSolver {
     int calls;
     long usedAt;
 
+    /** Repeated from then on, since the first reply may be lost or overtaken by a failure. */
+    volatile @Nullable ShardReply broken;
+
     Session(NodeRun run) {
       this.run = run;
     }
@@ -62,16 +65,24 @@ public final class NodeSolver {
   public ShardReply handle(ShardRequest request) {
     try {
       return answer(request);
-    } catch (Unavailable | Refusal | CancellationException | UncheckedIOException e) {
-      throw e;
     } catch (RuntimeException e) {
+      if (!BrokenInvariant.isBug(e)) {
+        throw e;
+      }
       // Over the network, any exception would look like an outage and be retried.
-      LOG.log(
-          System.Logger.Level.ERROR,
-          "Run " + request.getQuestion().getRun() + " broke an invariant",
-          e);
-      return ShardReply.newBuilder().setBroken(true).build();
+      long run = request.getQuestion().getRun();
+      LOG.log(System.Logger.Level.ERROR, "Run " + run + " broke an invariant", e);
+      return noteBroken(run, BrokenInvariant.of(e).invariant());
     }
+  }
+
+  private synchronized ShardReply noteBroken(long run, Invariant invariant) {
+    ShardReply reply = ShardReply.newBuilder().setBroken(invariant).build();
+    Session session = sessions.get(run);
+    if (session != null) {
+      session.broken = reply;
+    }
+    return reply;
   }
 
   private ShardReply answer(ShardRequest request) {
@@ -86,7 +97,7 @@ public final class NodeSolver {
     }
     Session session = enter(run);
     try {
-      return session.run.handle(request);
+      return Objects.requireNonNullElseGet(session.broken, () -> session.run.handle(request));
     } finally {
       synchronized (this) {
         session.calls--;

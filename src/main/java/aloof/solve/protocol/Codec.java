@@ -3,6 +3,7 @@ package aloof.solve.protocol;
 import aloof.index.search.Search;
 import aloof.model.Squares;
 import aloof.proto.Distances;
+import aloof.proto.Invariant;
 import aloof.proto.Measure;
 import aloof.proto.Points;
 import aloof.proto.SearchKind;
@@ -92,7 +93,7 @@ public final class Codec {
   public static List<double[]> lists(Distances message, int queries, boolean exhaustive) {
     if (message.getCountsCount() != queries
         || (exhaustive ? message.getUppersCount() : message.getSquaresCount()) > 0) {
-      throw new IllegalStateException("an answer doesn't match its question");
+      throw new BrokenInvariant(Invariant.ANSWER_MISMATCHED);
     }
     List<double[]> lists = new ArrayList<>(queries);
     for (int q = 0, at = 0; q < queries; q++) {

@@ -3,7 +3,6 @@ package aloof.solve.protocol;
 import aloof.proto.ShardReply;
 import aloof.proto.ShardRequest;
 import aloof.task.Scheduler;
-import com.google.common.base.Preconditions;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -15,7 +14,7 @@ public interface Nodes {
   /** Waits for a call's reply. A node's broken invariant is thrown here too, never retried. */
   static ShardReply reply(CompletableFuture<ShardReply> call, Scheduler scheduler) {
     ShardReply reply = scheduler.join(call);
-    Preconditions.checkState(!reply.getBroken(), "an invariant is broken on a node");
+    BrokenInvariant.check(!reply.hasBroken(), reply.getBroken());
     return reply;
   }
 

@@ -1,13 +1,14 @@
 package aloof.solve.region;
 
+import aloof.proto.Invariant;
 import aloof.proto.ShardReply;
 import aloof.proto.ShardRequest;
 import aloof.proto.ShardRoster;
 import aloof.solve.plan.SearchCosts;
+import aloof.solve.protocol.BrokenInvariant;
 import aloof.solve.protocol.Cutoff;
 import aloof.solve.protocol.Nodes;
 import aloof.task.Scheduler;
-import com.google.common.base.Preconditions;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
@@ -83,9 +84,9 @@ public final class Peers implements Cover {
                 .toList(),
             scheduler);
     for (int m = 0; m < members.size(); m++) {
-      Preconditions.checkState(
+      BrokenInvariant.check(
           replies.get(m).getRecords() == members.get(m).getRecords(),
-          "two nodes count the same partitions differently");
+          Invariant.PARTITIONS_MISCOUNTED);
       cutoff.raise(replies.get(m).getCutoff());
     }
     return replies;

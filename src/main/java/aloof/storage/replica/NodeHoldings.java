@@ -74,7 +74,7 @@ public final class NodeHoldings implements Holdings {
         partitions,
         view -> {
           if (view.nextReadable(position) != position) {
-            throw new Refusal("The snapshot at position " + position + " is retired.");
+            throw new Refusal("The snapshot at position " + position + " is unknown or retired.");
           }
           return read(view, position, partitions);
         });

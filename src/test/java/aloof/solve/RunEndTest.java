@@ -1,0 +1,166 @@
+package aloof.solve;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import aloof.proto.AuditPlan;
+import aloof.proto.Invariant;
+import aloof.proto.Points;
+import aloof.proto.Question;
+import aloof.solve.coordinator.Outcome;
+import aloof.solve.protocol.Bounded;
+import aloof.solve.protocol.BrokenInvariant;
+import aloof.solve.protocol.Codec;
+import aloof.solve.protocol.RunScheduler;
+import aloof.synthetic.Generator;
+import aloof.synthetic.Workload;
+import aloof.task.ThreadScheduler;
+import aloof.testing.Eventually;
+import com.google.common.collect.Sets;
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntConsumer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Runs that end without a list. A bug that is retried, or work that goes on, would time out. */
+@Timeout(300)
+class RunEndTest {
+  private final ThreadScheduler threads = new ThreadScheduler(2);
+
+  /** Called before each portion of computing. Says whether the run has ended by then. */
+  private volatile BooleanSupplier before = () -> false;
+
+  /** The portions that were carried out all the same. */
+  private final AtomicInteger late = new AtomicInteger();
+
+  private final MemoryConsortium consortium =
+      new MemoryConsortium(
+          Generator.SCHEMA,
+          1,
+          2,
+          new RunScheduler(threads) {
+            @Override
+            public void parallel(int count, IntConsumer task) {
+              threads.parallel(
+                  count,
+                  number -> {
+                    boolean ended = before.getAsBoolean();
+
+                    task.accept(number);
+                    late.addAndGet(ended ? 1 : 0);
+                  });
+            }
+          });
+
+  @BeforeEach
+  void load() {
+    consortium.generate(new Generator(Workload.named("gauss"), 5, 6000, 1, false), false);
+    consortium.cap = Long.MAX_VALUE;
+  }
+
+  @AfterEach
+  void stop() {
+    threads.close();
+  }
+
+  private static Question.Builder question() {
+    return Question.newBuilder().setTop(50).setNeighbors(50);
+  }
+
+  private Invariant broken() {
+    return assertThrows(BrokenInvariant.class, () -> consortium.run(question())).invariant();
+  }
+
+  @Test
+  void aRecordThatNeverReachesItsRegionFailsTheRun() {
+    // With equal centers, all records go to the first node's region.
+    Points centers = Codec.points(Collections.nCopies(2, new double[Generator.FEATURES]));
+    consortium.meddler =
+        request ->
+            request.hasClimb()
+                ? request.toBuilder()
+                    .setClimb(request.getClimb().toBuilder().setCenters(centers))
+                    .build()
+                : request;
+    AtomicBoolean lost = new AtomicBoolean();
+    consortium.garbler =
+        reply -> {
+          List<Bounded> items = Bounded.from(reply.getItems());
+          return items.isEmpty() || lost.getAndSet(true)
+              ? reply
+              : reply.toBuilder()
+                  .setItems(Bounded.toMessage(items.subList(1, items.size())))
+                  .build();
+        };
+    assertEquals(Invariant.RECORD_LOST, broken());
+  }
+
+  @Test
+  void aNodesInvariantKeepsItsNameOnTheWayUpTheTree() {
+    consortium.garbler =
+        reply ->
+            reply.hasDistances() && !reply.getStepped()
+                ? reply.toBuilder().setRecords(1).build()
+                : reply;
+    assertEquals(Invariant.PARTITIONS_MISCOUNTED, broken());
+  }
+
+  @Test
+  void anyOtherExceptionOnANodeFailsTheRunToo() {
+    before =
+        () -> {
+          throw new ArithmeticException();
+        };
+    assertEquals(Invariant.UNEXPECTED_ERROR, broken());
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"LADDER", "CLASSIC", "AUDIT"})
+  void noComputingBeginsOnceARunHasEnded(Question.Method method) {
+    var question = question().setMethod(method).setAudit(AuditPlan.newBuilder().setSample(500));
+    assertEquals(0, portionsAfter(1, question));
+    assertEquals(0, portionsAfter(3, question));
+  }
+
+  /** Counts once both shards have their index, whose build is for later runs too. */
+  private int portionsAfter(int end, Question.Builder question) {
+    long run = question.getRun() + 1;
+    Set<Integer> opened = Sets.newConcurrentHashSet();
+    CountDownLatch forgotten = new CountDownLatch(2);
+    consortium.answered =
+        request -> {
+          if (request.getQuestion().getRun() == run) {
+            opened.addAll(request.getPartitionsList());
+            if (request.getForget()) {
+              forgotten.countDown();
+            }
+          }
+        };
+    AtomicInteger begun = new AtomicInteger();
+    before =
+        () -> {
+          if (opened.size() < 2 || begun.incrementAndGet() < end) {
+            return false;
+          }
+          consortium.stopped = true;
+          Uninterruptibles.awaitUninterruptibly(forgotten);
+          return true;
+        };
+    consortium.stopped = false;
+    assertInstanceOf(Outcome.Stopped.class, consortium.run(question).outcome());
+    Eventually.holds("the nodes rest", () -> consortium.openCalls.get() == 0);
+    return late.get();
+  }
+}
