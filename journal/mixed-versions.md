@@ -26,3 +26,13 @@ this only thinned the banks for a night, and changed nothing. It took a burst of
 The coordinator could drop its guess when the best offer is under the floor, but a round with offers on both sides would
 still favor the old bank. So it cuts every offer at the floor, as a new gateway does. An old gateway still doesn't keep
 guessed batches to half of its cap.
+
+## Given up
+
+Rebuilding the solver changed nearly every message: tokens for ids, one log of candidates, and steps for regions. An old bank could
+not have taken part, whatever the defaults of its missing fields. So the link and the calls between processes went to version 2, a
+peer of another version is refused by name, and the upgrade is to stop all, upgrade and start all. Both cases above went with the
+old solver, and no code is kept for older peers. What users have stored still opens, which `UpgradeTest` shows.
+
+The ledger also stopped saving each round's scores. A new leader gets the candidates from the banks' disclosure logs, so nothing read
+them, and they held ids that now stay at home. Old entries replay, with that field passed over.
