@@ -5,6 +5,7 @@ import aloof.ledger.RunJson;
 import aloof.ledger.RunResult;
 import aloof.ledger.StandingQuestions;
 import aloof.model.Refusal;
+import aloof.model.TimeWindows;
 import aloof.model.Unavailable;
 import aloof.proto.ChangeSettings;
 import aloof.proto.LedgerSettings;
@@ -50,6 +51,19 @@ final class RunCommands {
     @Nullable Long snapshot;
 
     @Option(
+        names = "--since",
+        paramLabel = "TIME",
+        description =
+            "List only records with an event time at or after this, such as 2027-01-05 (UTC) or 2027-01-05T06:00:00+01:00. All records are still neighbors.")
+    @Nullable String since;
+
+    @Option(
+        names = "--until",
+        paramLabel = "TIME",
+        description = "List only records with an event time before this.")
+    @Nullable String until;
+
+    @Option(
         names = "--key",
         paramLabel = "TEXT",
         description = "Repeating a key follows the run that it started, and starts no other.")
@@ -68,7 +82,7 @@ final class RunCommands {
 
     @Override
     void check() {
-      asked.question();
+      TimeWindows.set(asked.question(), since, until);
       if (snapshot != null && snapshot < 1) {
         throw new Refusal("There is no snapshot " + snapshot + ".");
       }
@@ -76,7 +90,10 @@ final class RunCommands {
 
     @Override
     int call(ConsortiumClient client) {
-      Question question = asked.question().setSnapshot(snapshot == null ? 0 : snapshot).build();
+      Question question =
+          TimeWindows.set(asked.question(), since, until)
+              .setSnapshot(snapshot == null ? 0 : snapshot)
+              .build();
       RunRecord started =
           client.start(key == null ? client.newKey() : key, question, asked.deadline);
       if (detach) {

@@ -4,6 +4,7 @@ import aloof.ledger.RunJson;
 import aloof.ledger.RunResult;
 import aloof.model.Entry;
 import aloof.model.Refusal;
+import aloof.model.TimeWindows;
 import aloof.proto.BankTally;
 import aloof.proto.Question;
 import aloof.proto.RunRecord;
@@ -104,6 +105,9 @@ final class RunPrinter {
             RunJson.word(question.getMethod()),
             run.getTally().getProgress().getRound(),
             RunResult.seconds(run)));
+    if (question.hasWindow()) {
+      text.append(window(run)).append('\n');
+    }
     if (run.getStatus() == Status.COMMITTED) {
       text.append(format("Digest: %s%n", run.getDigest()));
     } else if (run.getWaitingForCount() > 0) {
@@ -132,6 +136,18 @@ final class RunPrinter {
               bank.getDisclosedRecords()));
     }
     return text.toString();
+  }
+
+  private static String window(RunRecord run) {
+    String window = "Window: event times " + TimeWindows.words(run.getQuestion().getWindow());
+    long records = RunResult.recordsInWindow(run);
+    if (run.getStatus() != Status.COMMITTED) {
+      return window + ".";
+    }
+    return window
+        + (records > 0
+            ? format(", with %,d records.", records)
+            : ". It holds no record. Records loaded without --time-column are in no window.");
   }
 
   static String table(List<RunRecord> runs) {
@@ -165,10 +181,16 @@ final class RunPrinter {
                       format("%,d", RunResult.crossSiteBytes(run)),
                       awaits
                           ? "Waiting for " + String.join(", ", run.getWaitingForList()) + "."
-                          : printable(run.getReason()))
+                          : note(run))
                   .stripTrailing());
     }
     return text.toString();
+  }
+
+  private static String note(RunRecord run) {
+    return run.getReason().isEmpty() && run.getQuestion().hasWindow()
+        ? "Event times " + TimeWindows.words(run.getQuestion().getWindow()) + "."
+        : printable(run.getReason());
   }
 
   static Instant time(long millis) {

@@ -374,7 +374,10 @@ public final class Ledger implements StateMachine {
     for (BankTally.Builder bank : tally.getBanksBuilderList()) {
       commit.getCertificatesList().stream()
           .filter(certificate -> certificate.getBank().equals(bank.getBank()))
-          .forEach(certificate -> bank.setRecords(certificate.getRecords()));
+          .forEach(
+              certificate ->
+                  bank.setRecords(certificate.getRecords())
+                      .setRecordsInWindow(certificate.getRecordsInWindow()));
     }
     return tally.build();
   }

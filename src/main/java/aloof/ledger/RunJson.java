@@ -43,6 +43,8 @@ public final class RunJson {
           @Nullable Instant since,
       @JsonPropertyDescription("Only records with an event time before this are listed.")
           @Nullable Instant until,
+      @JsonPropertyDescription("The records between those times, once the list is committed.")
+          @Nullable Long recordsInWindow,
       Question.Method method,
       boolean cold,
       @JsonPropertyDescription("From the request to the end.") double seconds,
@@ -126,6 +128,7 @@ public final class RunJson {
         question.getNeighbors(),
         TimeWindows.since(question.getWindow()),
         TimeWindows.until(question.getWindow()),
+        committed && question.hasWindow() ? RunResult.recordsInWindow(run) : null,
         question.getMethod(),
         question.getCold(),
         RunResult.seconds(run),

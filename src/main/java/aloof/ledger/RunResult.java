@@ -22,6 +22,11 @@ public record RunResult(RunRecord run, List<Entry> list, boolean textIds) {
     return Math.max(sum(run, BankTally::getRecords), run.getTally().getProgress().getRecords());
   }
 
+  /** Known once a windowed list is committed. */
+  public static long recordsInWindow(RunRecord run) {
+    return sum(run, BankTally::getRecordsInWindow);
+  }
+
   public static long crossSiteBytes(RunRecord run) {
     return sum(run, bank -> bank.getBytesSent() + bank.getBytesReceived())
         + run.getTally().getReplicationBytes();

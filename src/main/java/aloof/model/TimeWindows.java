@@ -55,12 +55,6 @@ public final class TimeWindows {
     }
   }
 
-  /** Whether the question can list a record with this event time. */
-  public static boolean lists(Question question, long time) {
-    return !question.hasWindow()
-        || (time >= first(question.getWindow()) && time < end(question.getWindow()));
-  }
-
   /** The rows of a piece that are in the window. */
   public static BitSet rows(TimeWindow window, Rows piece) {
     return piece.between(first(window), end(window));

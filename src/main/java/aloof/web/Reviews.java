@@ -75,7 +75,7 @@ final class Reviews {
         run,
         previous,
         Comparison.lines(list, previous == null ? null : gateway.history().list(previous)),
-        list.getLast().score());
+        list.isEmpty() ? 0 : list.getLast().score());
   }
 
   Optional<RunRecord> baseline(RunRecord run) {

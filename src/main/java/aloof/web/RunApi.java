@@ -10,6 +10,7 @@ import aloof.ledger.RunJson.Run;
 import aloof.ledger.RunJson.Snapshot;
 import aloof.model.Limits;
 import aloof.model.Refusal;
+import aloof.model.TimeWindows;
 import aloof.model.Unavailable;
 import aloof.proto.Question;
 import aloof.proto.RunRecord;
@@ -33,7 +34,11 @@ record RunApi(Gateway gateway, Runs runs) {
       @JsonPropertyDescription("Up to a week, by default six hours.")
           @Nullable Long deadlineSeconds,
       @JsonPropertyDescription("ladder (the default) or classic.") @Nullable String method,
-      @Nullable Boolean cold) {}
+      @Nullable Boolean cold,
+      @JsonPropertyDescription("List only records with an event time at or after this. ISO 8601.")
+          @Nullable String since,
+      @JsonPropertyDescription("List only records with an event time before this. ISO 8601.")
+          @Nullable String until) {}
 
   record RunList(List<Run> runs) {}
 
@@ -80,16 +85,17 @@ record RunApi(Gateway gateway, Runs runs) {
     if (request.snapshot() != null && request.snapshot() < 1) {
       throw new Refusal("A snapshot's version is a positive number.");
     }
-    Question question =
+    Question.Builder question =
         Question.newBuilder()
             .setSnapshot(requireNonNullElse(request.snapshot(), 0L))
             .setTop(requireNonNullElse(request.top(), 1000))
             .setNeighbors(requireNonNullElse(request.neighbors(), 50))
             .setMethod(Limits.method(requireNonNullElse(request.method(), "ladder")))
-            .setCold(requireNonNullElse(request.cold(), false))
-            .build();
+            .setCold(requireNonNullElse(request.cold(), false));
+    TimeWindows.set(question, request.since(), request.until());
     Limits.checkQuestion(question.getTop(), question.getNeighbors());
-    return copied(gateway.consortium().start(key(call), question, Duration.ofSeconds(seconds)));
+    return copied(
+        gateway.consortium().start(key(call), question.build(), Duration.ofSeconds(seconds)));
   }
 
   private Run cancel(Call call) {

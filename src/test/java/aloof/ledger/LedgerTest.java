@@ -20,6 +20,7 @@ import aloof.proto.RunRecord.Status;
 import aloof.proto.RunTally;
 import aloof.proto.SnapshotRecord.State;
 import aloof.proto.StartRun;
+import aloof.proto.TimeWindow;
 import aloof.raft.MemoryFiles;
 import aloof.testing.RandomMessages;
 import com.google.protobuf.ByteString;
@@ -119,6 +120,26 @@ class LedgerTest {
     LedgerCommand.Builder command = commit(run, LIST);
     damage.accept(command.getCommitBuilder());
     refused(words, command);
+  }
+
+  @Test
+  void aWindowedListNeedsCertificatesForItsWindowAndIsNeverTheLatest() {
+    long full = pinnedRun("full");
+    apply(commit(full, LIST));
+    TimeWindow window = TimeWindow.newBuilder().setSince(5).build();
+    LedgerCommand.Builder start =
+        start("windowed", ledger.run(full).getQuestion().getSnapshot(), 2);
+    start.getStartBuilder().getQuestionBuilder().setWindow(window);
+    long run = apply(start);
+    LedgerCommand.Builder commit = commit(run, LIST.subList(1, 2));
+    refused("or window", commit);
+    var certificates = commit.getCommitBuilder().getCertificatesBuilderList();
+    certificates.forEach(certificate -> certificate.setWindow(window).setRecordsInWindow(1));
+    refused("its length is wrong", commit);
+    certificates.getFirst().setRecordsInWindow(0);
+    apply(commit);
+    assertEquals(Status.COMMITTED, ledger.run(run).getStatus());
+    assertEquals(full, ledger.history().latest().orElseThrow().getQuestion().getRun());
   }
 
   private static LedgerCommand.Builder end(long run, Status status) {

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -41,6 +42,9 @@ final class Analyst {
   private final Set<Long> cancelled = new HashSet<>();
   private final Set<Long> retired = new HashSet<>();
 
+  /** Chance for windows and scores, which only every third trial asks for. */
+  private final SplittableRandom extras;
+
   private boolean brief;
   private Question last;
 
@@ -48,6 +52,7 @@ final class Analyst {
     this.sim = world.sim;
     this.world = world;
     this.referee = referee;
+    this.extras = new SplittableRandom(sim.seed);
     this.process = sim.process("operator");
     this.client = world.operator(process);
     this.membership = new Membership(world, referee, this);
@@ -90,7 +95,21 @@ final class Analyst {
     if (last == null || sim.chance(0.5)) {
       last = newQuestion();
     }
-    return last.toBuilder().setSnapshot(snapshot).setCold(sim.chance(0.3)).build();
+    var question = last.toBuilder().setSnapshot(snapshot).setCold(sim.chance(0.3));
+    if (extra(0.6)) {
+      long since =
+          SimProcess.EPOCH.toEpochMilli()
+              + extras.nextLong(-2 * Loader.SPAN_MILLIS, Loader.SPAN_MILLIS);
+      question.getWindowBuilder().setSince(since);
+      if (extras.nextBoolean()) {
+        question.getWindowBuilder().setUntil(since + extras.nextLong(1, 2 * Loader.SPAN_MILLIS));
+      }
+    }
+    return question.build();
+  }
+
+  private boolean extra(double chance) {
+    return sim.seed % 3 == 1 && extras.nextDouble() < chance;
   }
 
   private Question newQuestion() {
@@ -220,7 +239,7 @@ final class Analyst {
             .setTime(LocalTime.ofInstant(soon, ZoneOffset.UTC).toString())
             .setZone("UTC")
             .setDeadlineMillis(LONG_DEADLINE.toMillis())
-            .setQuestion(question(0));
+            .setQuestion(question(0).toBuilder().clearWindow());
     var change = ChangeSettings.newBuilder().setSchedule(schedule).build();
     // If the request arrives late, the first night is tomorrow's.
     if (persist(() -> client.change(change)).getSettings().getSchedule().getNextAt()

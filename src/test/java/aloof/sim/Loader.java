@@ -23,7 +23,7 @@ import java.util.function.Function;
  */
 final class Loader {
   /** Event times lie within this much of the simulation's start. */
-  private static final long SPAN_MILLIS = 200_000;
+  static final long SPAN_MILLIS = 200_000;
 
   private static final Duration PATIENCE = Duration.ofMinutes(10);
 

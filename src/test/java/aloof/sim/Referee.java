@@ -3,10 +3,13 @@ package aloof.sim;
 import aloof.ledger.History;
 import aloof.ledger.RunResult;
 import aloof.model.Entry;
+import aloof.model.RecordId;
 import aloof.proto.BankTally;
 import aloof.proto.Question;
 import aloof.proto.RunRecord;
 import aloof.proto.SnapshotRecord;
+import aloof.proto.TimeWindow;
+import aloof.storage.piece.Batch;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import java.util.HashMap;
@@ -161,7 +164,7 @@ final class Referee {
         "Run %d names other banks than its snapshot",
         question.getRun());
     Pool pool = pool(question.getSnapshot());
-    List<Entry> expected = ranking(question).subList(0, Math.min(question.getTop(), pool.size()));
+    List<Entry> expected = ranking(question).stream().limit(question.getTop()).toList();
     for (int rank = 0; rank < Math.max(list.size(), expected.size()); rank++) {
       sim.check(
           rank < list.size() && rank < expected.size() && list.get(rank).equals(expected.get(rank)),
@@ -183,6 +186,12 @@ final class Referee {
     run.getTally().getProgress().getRungsList().stream()
         .filter(rung -> rung.getSettled() > 0)
         .forEach(rung -> sim.mark("settled by " + rung.getName()));
+    if (question.hasWindow()) {
+      sim.mark(
+          list.isEmpty()
+              ? "empty window checked"
+              : "windowed list checked, " + question.getMethod());
+    }
   }
 
   private String describe(List<Entry> list, int rank) {
@@ -204,11 +213,30 @@ final class Referee {
     return positions.containsKey(snapshot);
   }
 
-  /** All the records of a question's snapshot in their true order. */
+  /** All the records that a question can list, in their true order. */
   List<Entry> ranking(Question question) {
-    return rankings.computeIfAbsent(
-        new Scoring(question.getSnapshot(), question.getNeighbors()),
-        key -> pool(key.snapshot).list(Integer.MAX_VALUE, key.neighbors));
+    long snapshot = question.getSnapshot();
+    List<Entry> all =
+        rankings.computeIfAbsent(
+            new Scoring(snapshot, question.getNeighbors()),
+            key -> pool(key.snapshot).list(Integer.MAX_VALUE, key.neighbors));
+    if (!question.hasWindow()) {
+      return all;
+    }
+    TimeWindow window = question.getWindow();
+    long until = window.hasUntil() ? window.getUntil() : Batch.NO_TIME;
+    Map<String, Map<RecordId, Change.Row>> rows = new HashMap<>();
+    positions
+        .get(snapshot)
+        .forEach(
+            (bank, position) -> rows.put(bank, books(world.site(bank)).rowsOf(snapshot, position)));
+    return all.stream()
+        .filter(
+            entry -> {
+              long time = rows.get(entry.bank()).get(entry.id()).time();
+              return time >= window.getSince() && time < until;
+            })
+        .toList();
   }
 
   Pool pool(long snapshot) {

@@ -48,7 +48,7 @@ public final class Simulation {
   /** With {@code -Dsim.trace}, every note is printed as it is made. */
   private static final boolean TRACING = System.getProperty("sim.trace") != null;
 
-  private final long seed;
+  final long seed;
   private final RandomGenerator random;
   private final PriorityQueue<Event> events = new PriorityQueue<>();
   private final List<Runnable> rules = new ArrayList<>();

@@ -37,6 +37,7 @@ class SimulationTest {
             "bank rolled back",
             "cap held over several runs",
             "compaction",
+            "empty window checked",
             "expiry",
             "explanation checked",
             "fault in mid-run",
@@ -67,6 +68,8 @@ class SimulationTest {
             "told that a bank has lost acknowledged data",
             "told that a bank no longer has snapshot",
             "unsynced file torn",
+            "windowed list checked, CLASSIC",
+            "windowed list checked, LADDER",
             "write to a full disk"));
   }
 

@@ -5,8 +5,22 @@ import aloof.model.Rows;
 import java.util.stream.IntStream;
 
 /** A piece held in an array. Values are float32 if {@code narrow} is given. */
-public record MemoryRows(String name, int features, long[] ids, float[] narrow, double[] values)
+public record MemoryRows(
+    String name, int features, long[] ids, float[] narrow, double[] values, long[] eventTimes)
     implements Rows {
+  public MemoryRows(String name, int features, long[] ids, float[] narrow, double[] values) {
+    this(name, features, ids, narrow, values, null);
+  }
+
+  MemoryRows at(long[] times) {
+    return new MemoryRows(name, features, ids, narrow, values, times);
+  }
+
+  @Override
+  public long time(int row) {
+    return eventTimes == null ? NO_TIME : eventTimes[row];
+  }
+
   @Override
   public int count() {
     return ids.length;

@@ -7,19 +7,24 @@ import aloof.model.Entry;
 import aloof.model.LiveRows;
 import aloof.model.RecordId;
 import aloof.model.Refusal;
+import aloof.model.Rows;
 import aloof.model.Schema;
 import aloof.model.Score;
 import aloof.proto.Question;
 import aloof.proto.RungCount;
+import aloof.proto.TimeWindow;
 import aloof.synthetic.Generator;
 import aloof.task.Scheduler;
 import aloof.task.ThreadScheduler;
+import com.google.common.hash.Hashing;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -30,11 +35,38 @@ import net.jqwik.api.ShrinkingMode;
 /** Both methods against pooled brute force, bit for bit, on awkward data. */
 class SolverPropertiesTest {
   private static final Scheduler SCHEDULER = new ThreadScheduler(3);
+  private static final int TIMES = 100;
 
-  record Stored(String bank, RecordId id, double[] point) {}
+  record Stored(String bank, RecordId id, double[] point, long time) {}
 
   @Property(tries = 250, seed = "20270105", shrinking = ShrinkingMode.OFF)
   void equalsThePooledListOnEveryNight(@ForAll long seed) {
+    check(seed, () -> Question.newBuilder());
+  }
+
+  /** Also windows that are open at one end, hold fewer records than the list, or hold none. */
+  @Property(tries = 60, seed = "20270106", shrinking = ShrinkingMode.OFF)
+  void aWindowedListEqualsThePooledOne(@ForAll long seed) {
+    SplittableRandom random = new SplittableRandom(~seed);
+    check(
+        seed,
+        () -> {
+          var question = Question.newBuilder();
+          int since = random.nextInt(TIMES + 5);
+          int open = random.nextInt(6);
+          if (open != 0) {
+            question.getWindowBuilder().setSince(since);
+          }
+          if (open != 1) {
+            question
+                .getWindowBuilder()
+                .setUntil(since + new int[] {1, 3, 20, 70}[random.nextInt(4)]);
+          }
+          return question;
+        });
+  }
+
+  private static void check(long seed, Supplier<Question.Builder> windows) {
     SplittableRandom random = new SplittableRandom(seed);
     int features = new int[] {1, 2, 3, 7, 17, 40, 40, 67, 131}[random.nextInt(9)];
     boolean scaled = random.nextInt(5) == 0;
@@ -59,7 +91,8 @@ class SolverPropertiesTest {
       List<Entry> all = pooled(consortium, schema, k);
       for (Question.Method method : List.of(Question.Method.LADDER, Question.Method.CLASSIC)) {
         var question =
-            Question.newBuilder()
+            windows
+                .get()
                 .setTop(top)
                 .setNeighbors(k)
                 .setMethod(method)
@@ -68,8 +101,16 @@ class SolverPropertiesTest {
           assertThrows(Refusal.class, () -> consortium.run(question));
         } else {
           var result = consortium.run(question);
+          Set<Entry> inWindow =
+              records(consortium, schema).stream()
+                  .filter(record -> isIn(question, record.time()))
+                  .map(record -> new Entry(record.bank(), record.id(), 0))
+                  .collect(Collectors.toSet());
           assertEquals(
-              all.subList(0, Math.min(top, all.size())),
+              all.stream()
+                  .filter(entry -> inWindow.contains(new Entry(entry.bank(), entry.id(), 0)))
+                  .limit(top)
+                  .toList(),
               result.list(),
               method + " on night " + night);
           assertEquals(
@@ -78,6 +119,20 @@ class SolverPropertiesTest {
         }
       }
     }
+  }
+
+  private static boolean isIn(Question.Builder question, long time) {
+    TimeWindow window = question.getWindow();
+    return !question.hasWindow()
+        || (time != Rows.NO_TIME
+            && (!window.hasSince() || time >= window.getSince())
+            && (!window.hasUntil() || time < window.getUntil()));
+  }
+
+  /** Some records have no time. */
+  private static long timeOf(long id) {
+    int time = Math.floorMod(Hashing.murmur3_32_fixed().hashLong(id).asInt(), TIMES + 10);
+    return time < TIMES ? time : Rows.NO_TIME;
   }
 
   /** Deletes some records and adds a piece to most nodes. Banks share ids, and some stay empty. */
@@ -109,7 +164,8 @@ class SolverPropertiesTest {
           bank.get(node)
               .add(
                   new LiveRows(
-                      MemoryRows.of("night " + night, values.length / count, ids, values),
+                      MemoryRows.of("night " + night, values.length / count, ids, values)
+                          .at(Arrays.stream(ids).map(SolverPropertiesTest::timeOf).toArray()),
                       new BitSet()));
         }
       }
@@ -166,7 +222,8 @@ class SolverPropertiesTest {
               new Stored(
                   Generator.bankName(b),
                   piece.rows().id(row),
-                  piece.rows().scaled(row, schema.scales())));
+                  piece.rows().scaled(row, schema.scales()),
+                  piece.rows().time(row)));
         }
       }
     }

@@ -70,6 +70,7 @@ public final class RunLimits implements DisclosureLog {
   private final Map<Long, Windows> windows = new ConcurrentHashMap<>();
   private final Map<Long, Size> sizes = new ConcurrentHashMap<>();
 
+  private final Map<Long, Long> listable = new ConcurrentHashMap<>();
   private final Set<Long> outOfPoints = ConcurrentHashMap.newKeySet();
 
   /** One batch at a time, or concurrent runs would keep outdating each other's. */
@@ -109,8 +110,13 @@ public final class RunLimits implements DisclosureLog {
                   limits.stream().min(Comparator.comparingLong(Limit::room)).orElseThrow();
               return new Room(tightest.room(), limits.getFirst().most(), tightest.words());
             });
-    sizes.put(run, new Size(records, room.most()));
+    sizes.put(run, new Size(listable.getOrDefault(run, records), room.most()));
     return room;
+  }
+
+  @Override
+  public void narrow(long run, long count) {
+    listable.put(run, count);
   }
 
   @Override
@@ -201,6 +207,7 @@ public final class RunLimits implements DisclosureLog {
   /** Writes the charges that nothing waited for, and frees what no running run needs. */
   void tidy() {
     sizes.keySet().removeIf(run -> !history.isRunning(run));
+    listable.keySet().removeIf(run -> !history.isRunning(run));
     outOfPoints.removeIf(run -> !history.isRunning(run));
     var _ =
         counting.take(

@@ -7,6 +7,7 @@ import com.google.common.primitives.Ints;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.SortedMap;
+import java.util.function.Function;
 
 /** One snapshot's rows, by their references in a {@link RowNumbering}. Immutable. */
 public final class RowRefs {
@@ -40,6 +41,17 @@ public final class RowRefs {
     rest.or(live);
     rest.andNot(refs);
     return rest;
+  }
+
+  /** The live references among some rows of each piece. */
+  public BitSet liveAmong(Function<Rows, BitSet> chosen) {
+    BitSet refs = new BitSet();
+    for (int piece = 0; piece < rows.length; piece++) {
+      int start = starts[piece];
+      chosen.apply(rows[piece]).stream().forEach(row -> refs.set(start + row));
+    }
+    refs.and(live);
+    return refs;
   }
 
   /** This many of some references, evenly spaced and in order, which a disk serves best. */

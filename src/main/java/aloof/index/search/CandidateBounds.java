@@ -43,13 +43,16 @@ public final class CandidateBounds {
   /** By block. */
   private final @Nullable State[] states;
 
-  public CandidateBounds(Index index, int k, Scheduler scheduler) {
-    this.index = index;
+  /** Only the selected records get bounds. */
+  public CandidateBounds(Selection selection, int k, Scheduler scheduler) {
+    index = selection.index;
     this.k = k;
     this.scheduler = scheduler;
     search = new Search(index, scheduler);
     cells = index.cells;
-    long bytes = (long) cells.blockCount() * WIDTH * (Float.BYTES * (k + 3) + Double.BYTES);
+    long blocks =
+        IntStream.range(0, cells.blockCount()).filter(b -> selection.rows(b) != 0).count();
+    long bytes = blocks * WIDTH * (Float.BYTES * (k + 3) + Double.BYTES);
     if (bytes > Runtime.getRuntime().maxMemory() * 0.8) {
       throw new Refusal(
           "The classic method needs %,d MB of memory on one machine, which has too little. The ladder needs next to none."
@@ -59,12 +62,14 @@ public final class CandidateBounds {
     scheduler.parallel(
         cells.count(),
         cell ->
-            IntStream.range(cells.first(cell), cells.end(cell)).forEach(b -> states[b] = start(b)));
+            IntStream.range(cells.first(cell), cells.end(cell))
+                .filter(b -> selection.rows(b) != 0)
+                .forEach(b -> states[b] = start(b, selection.rows(b))));
   }
 
-  private State start(int block) {
+  private State start(int block, int rows) {
     State state = new State();
-    state.active = cells.live(block);
+    state.active = rows;
     for (int row = 0; row < WIDTH; row++) {
       boolean open = (state.active >>> row & 1) != 0 && cells.copies(block * WIDTH + row) <= k;
       state.limits[row] = open ? Float.POSITIVE_INFINITY : Float.NEGATIVE_INFINITY;

@@ -22,6 +22,7 @@ final class CellBounds {
   private static final float RIM = 0.975f;
 
   private final Index index;
+  private final Selection selection;
   private final BlockLayout layout;
   private final int k;
   private final int stride;
@@ -42,8 +43,9 @@ final class CellBounds {
   /** Keeps the compiler from removing {@link Block#touch}. */
   int touched;
 
-  CellBounds(Index index, int k) {
-    this.index = index;
+  CellBounds(Selection selection, int k) {
+    this.selection = selection;
+    index = selection.index;
     this.k = k;
     layout = index.layout;
     stride = layout.stride();
@@ -59,6 +61,9 @@ final class CellBounds {
   void byReach(int cell, Ranking into) {
     int core = cells.inner(cell, k + 1);
     for (int b = cells.first(cell); b < cells.end(cell); b++) {
+      if (selection.rows(b) == 0) {
+        continue;
+      }
       into.add(
           core < 0
               ? Double.POSITIVE_INFINITY
@@ -89,7 +94,7 @@ final class CellBounds {
         doubt = index.shape.margins().square(block.reach, cells.reach(core));
         factor = slot / WIDTH >= core ? moments.rows() / (moments.rows() - 1.0) : 1;
       }
-      for (int bits = block.live; bits != 0; bits &= bits - 1) {
+      for (int bits = selection.rows(slot / WIDTH); bits != 0; bits &= bits - 1) {
         int row = Integer.numberOfTrailingZeros(bits);
         double bound = Ranked.bound(items[i]);
         if (block.copies(row) > k) {

@@ -218,6 +218,24 @@ final class Cells {
     return new int[] {refs[row]};
   }
 
+  /** A bit for each of a block's live rows that holds one of these records. */
+  int rowsAmong(int block, BitSet chosen) {
+    int address = addresses[block];
+    int[] refs = new int[WIDTH];
+    parts[address & PART].segment.blocks().readRefs(address >>> PART_BITS, refs);
+    int twinRows = twins[address & PART].rows(address >>> PART_BITS);
+    int rows = 0;
+    for (int bits = lives[block]; bits != 0; bits &= bits - 1) {
+      int row = Integer.numberOfTrailingZeros(bits);
+      boolean holds =
+          (twinRows >>> row & 1) == 0
+              ? chosen.get(refs[row])
+              : Arrays.stream(refs(block * WIDTH + row, Integer.MAX_VALUE)).anyMatch(chosen::get);
+      rows |= holds ? 1 << row : 0;
+    }
+    return rows;
+  }
+
   /** Adds the references of all records in a cell. */
   void addRefs(int cell, BitSet refs) {
     Block block = new Block(layout);

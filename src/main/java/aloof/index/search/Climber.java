@@ -53,7 +53,7 @@ public final class Climber {
     /** The lowest rung's items are whole blocks. */
     long records(long item) {
       int slot = Ranked.number(item);
-      return this == reach ? index.cells.records(slot / WIDTH) : index.cells.copies(slot);
+      return this == reach ? selection.records(slot / WIDTH) : selection.copies(slot);
     }
 
     void settle(Ranking items, double cutoff) {
@@ -81,6 +81,7 @@ public final class Climber {
   private static final int LENDERS = 12;
 
   private final Index index;
+  private final Selection selection;
   private final int k;
   private final Plan plan;
   private final Scheduler scheduler;
@@ -96,8 +97,14 @@ public final class Climber {
   private double level;
 
   public Climber(Index index, int k, Plan plan, Scheduler scheduler) {
+    this(Selection.all(index), k, plan, scheduler);
+  }
+
+  /** Only the selected records climb. */
+  public Climber(Selection selection, int k, Plan plan, Scheduler scheduler) {
     this.plan = plan;
-    this.index = index;
+    this.selection = selection;
+    index = selection.index;
     this.k = k;
     this.scheduler = scheduler;
     probes = new ProbeBounds(index, k, scheduler);
@@ -111,7 +118,7 @@ public final class Climber {
     top = new Rung("own node", 3, byProbe(1));
     rungs = List.of(reach, moments, inner, own, near, top);
     long start = scheduler.nanos();
-    CellBounds bounds = new CellBounds(index, k);
+    CellBounds bounds = new CellBounds(selection, k);
     for (int cell = 0; cell < index.cells.count(); cell++) {
       bounds.byReach(cell, reach.waiting);
     }
@@ -196,14 +203,19 @@ public final class Climber {
     return rungs.stream().mapToDouble(rung -> rung.waiting.best()).max().orElseThrow();
   }
 
-  /** How many records their block's reach can't rank behind those that last left the top. */
+  /**
+   * About how many of the index's records their block's reach can't rank behind those that last
+   * left the top. The selected ones stand for all.
+   */
   public long beyondReach() {
-    return index.records()
-        - reach.settled
-        - reach.waiting.stream()
-            .filter(item -> Ranked.bound(item) < level)
-            .map(reach::records)
-            .sum();
+    long selected =
+        selection.records()
+            - reach.settled
+            - reach.waiting.stream()
+                .filter(item -> Ranked.bound(item) < level)
+                .map(reach::records)
+                .sum();
+    return selected * index.records() / Math.max(1, selection.records());
   }
 
   public List<Tally> tallies() {
@@ -246,7 +258,7 @@ public final class Climber {
           results.length,
           part -> {
             results[part] = new Ranking();
-            CellBounds bounds = new CellBounds(index, k);
+            CellBounds bounds = new CellBounds(selection, k);
             int from = cellEdge(items, items.length * part / results.length);
             int end = cellEdge(items, items.length * (part + 1) / results.length);
             for (int to; from < end; from = to) {

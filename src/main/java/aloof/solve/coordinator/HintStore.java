@@ -1,6 +1,7 @@
 package aloof.solve.coordinator;
 
 import aloof.proto.Question;
+import aloof.proto.TimeWindow;
 import aloof.task.Scheduler;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
@@ -10,9 +11,9 @@ public final class HintStore {
   /** So that a few other questions in the day don't push out the nightly one. */
   private static final int QUESTIONS = 8;
 
-  private record Kind(int top, int neighbors, Question.Method method) {
+  private record Kind(int top, int neighbors, Question.Method method, TimeWindow window) {
     Kind(Question question) {
-      this(question.getTop(), question.getNeighbors(), question.getMethod());
+      this(question.getTop(), question.getNeighbors(), question.getMethod(), question.getWindow());
     }
   }
 

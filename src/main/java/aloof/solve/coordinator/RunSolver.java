@@ -264,7 +264,7 @@ public final class RunSolver {
       return Optional.empty();
     }
     tally(Lists.transform(replies, CertifyReply::getRungsList));
-    if (question.getMethod() == Question.Method.LADDER) {
+    if (question.getMethod() == Question.Method.LADDER && !list.isEmpty()) {
       hintStore.keep(question, Hints.of(list, squares));
     }
     return Optional.of(

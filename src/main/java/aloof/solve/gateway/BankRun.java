@@ -25,6 +25,7 @@ import aloof.solve.protocol.Bounded;
 import aloof.solve.protocol.BrokenInvariant;
 import aloof.solve.protocol.Codec;
 import aloof.solve.protocol.Offer;
+import aloof.solve.protocol.Tallies;
 import aloof.task.SerialQueue;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Iterables;
@@ -94,6 +95,7 @@ final class BankRun {
   }
 
   private DisclosureLog.Room room() {
+    log.narrow(question.getRun(), view.listable());
     return log.room(question.getRun(), view.records());
   }
 
@@ -210,7 +212,13 @@ final class BankRun {
   }
 
   private List<RungCount> tallies() {
-    return nominator.tallies().add("disclosed", view.verdicts().own().size(), 0, 0).list();
+    Tallies all = new Tallies();
+    if (question.hasWindow()) {
+      all.add("outside the window", view.records() - view.listable(), 0, 0);
+    }
+    return all.addAll(nominator.tallies().list())
+        .add("disclosed", view.verdicts().own().size(), 0, 0)
+        .list();
   }
 
   /** A gateway that has taken over since the survey has offered nothing, and sends nothing. */
@@ -285,14 +293,18 @@ final class BankRun {
             .allMatch(
                 entry -> Objects.equals(view.verdicts().own().get(entry.id()), entry.score())),
         Invariant.SCORE_NOT_VERDICT);
+    var certificate =
+        Certificate.newBuilder()
+            .setBank(view.bank())
+            .setRun(question.getRun())
+            .setSnapshot(question.getSnapshot())
+            .setDigest(Entry.digest(list))
+            .setRecords(view.records());
+    if (question.hasWindow()) {
+      certificate.setWindow(question.getWindow()).setRecordsInWindow(view.listable());
+    }
     return CertifyReply.newBuilder()
-        .setCertificate(
-            Certificate.newBuilder()
-                .setBank(view.bank())
-                .setRun(question.getRun())
-                .setSnapshot(question.getSnapshot())
-                .setDigest(Entry.digest(list))
-                .setRecords(view.records()))
+        .setCertificate(certificate)
         .addAllRungs(
             Lists.transform(
                 tallies(),

@@ -61,23 +61,29 @@ record BankView(
     return shards.records();
   }
 
+  /** Those of them that are in the question's window, or all if it has none. */
+  long listable() {
+    var _ = records();
+    return shards.listable();
+  }
+
   List<Bounded> fetch(ShardFetch.Builder fetch) {
     return shards.askAll(ShardRequest.newBuilder().setFetch(fetch)).stream()
         .flatMap(reply -> Bounded.from(reply.getItems()).stream())
         .toList();
   }
 
-  /** Those of the records that the snapshot has, without bounds. */
+  /** Those of the records that the snapshot and the window have, without bounds. */
   List<Bounded> fetch(List<ByteString> ids) {
     return Lists.partition(ids, Codec.batchLimit(schema.size(), 0)).stream()
         .flatMap(part -> fetch(ShardFetch.newBuilder().addAllIds(part)).stream())
         .toList();
   }
 
-  /** About this many random records, or as many as fit a message. */
+  /** About this many random listable records, or as many as fit a message. */
   List<Bounded> sample(int count, long seed) {
     double share =
-        (double) Math.min(count, Codec.batchLimit(schema.size(), 0)) / Math.max(1, records());
+        (double) Math.min(count, Codec.batchLimit(schema.size(), 0)) / Math.max(1, listable());
     return fetch(ShardFetch.newBuilder().setSeed(seed).setShare(Math.min(1, share)));
   }
 }

@@ -27,6 +27,9 @@ public interface DisclosureLog {
    */
   Room room(long run, long records);
 
+  /** Says, before {@link #room}, that the run can list only this many of the bank's records. */
+  default void narrow(long run, long listable) {}
+
   /** Whether the limits already count this record, in this run or another. One hash lookup. */
   boolean isFree(long run, RecordId id);
 

@@ -55,7 +55,7 @@ final class Forecast {
    * would then take long and settle few, so the bank should first see what disclosures achieve.
    */
   boolean crowded() {
-    long records = view.shards().records();
+    long records = view.listable();
     long cap = room.get().most();
     return cap < records
         && view.cutoff().score() > 0
@@ -93,7 +93,7 @@ final class Forecast {
 
   /** Starts a spot check if the cap or the deadline looks out of reach. */
   private void lookAhead(long cap, int senders) {
-    long records = view.shards().records();
+    long records = view.listable();
     long disclosed = view.verdicts().own().size();
     int judged = view.verdicts().size();
     // An ordinary run ends before this, and so never pays for the sample.
@@ -172,7 +172,7 @@ final class Forecast {
     if (spreads.length == 1 || most <= 9 * others) {
       long records = view.shards().records();
       // Few enough for the default cap: the limit is at fault, not the data.
-      return open * records <= Limits.defaultDisclosureCap(records) * sample.size()
+      return open * view.listable() <= Limits.defaultDisclosureCap(records) * sample.size()
               && room.get().most() < Limits.defaultDisclosureCap(records)
           ? "The bank's auditors can raise that limit."
           : "The scores have no long tail: use features that set records apart, a smaller top or a higher cap.";

@@ -60,6 +60,7 @@ final class Shards implements Cover {
     final List<Integer> partitions = new ArrayList<>();
     final Map<Integer, String> standIns = new HashMap<>();
     long records = -1;
+    long listable;
     List<RungCount> tallies = List.of();
   }
 
@@ -103,6 +104,11 @@ final class Shards implements Cover {
   long records() {
     BrokenInvariant.check(counted(), Invariant.PARTITIONS_MISCOUNTED);
     return groups.stream().mapToLong(group -> group.records).sum();
+  }
+
+  /** Those of its {@link #records} that the question can list. */
+  long listable() {
+    return groups.stream().mapToLong(group -> group.listable).sum();
   }
 
   Tallies tallies() {
@@ -185,9 +191,11 @@ final class Shards implements Cover {
 
   private void note(Group group, List<Reply> answer) {
     long records = answer.stream().mapToLong(reply -> reply.message.getRecords()).sum();
-    if (group.records >= 0 && group.records != records) {
+    long listable = answer.stream().mapToLong(reply -> reply.message.getListable()).sum();
+    if (group.records >= 0 && (group.records != records || group.listable != listable)) {
       throw new BrokenInvariant(Invariant.PARTITIONS_MISCOUNTED);
     }
+    group.listable = listable;
     group.records = records;
     Tallies all = new Tallies();
     for (Reply reply : answer) {

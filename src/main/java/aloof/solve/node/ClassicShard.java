@@ -5,6 +5,7 @@ import aloof.index.search.Index;
 import aloof.index.search.Ranked;
 import aloof.index.search.Ranking;
 import aloof.index.search.Search;
+import aloof.index.search.Selection;
 import aloof.kernel.ExactPoints;
 import aloof.model.Score;
 import aloof.model.Squares;
@@ -30,6 +31,7 @@ final class ClassicShard {
 
   private final int k;
   private final Index index;
+  private final Selection listable;
   private final Cutoff cutoff;
   private final CandidateBounds bounds;
   private final BitSet absorbed = new BitSet();
@@ -39,12 +41,19 @@ final class ClassicShard {
   /** Slots whose records are all judged, or settled by an exact sum. */
   private final BitSet done = new BitSet();
 
-  ClassicShard(Question question, long attempt, Index index, Cutoff cutoff, Scheduler scheduler) {
+  ClassicShard(
+      Question question,
+      long attempt,
+      Index index,
+      Selection listable,
+      Cutoff cutoff,
+      Scheduler scheduler) {
     this.attempt = attempt;
     this.k = question.getNeighbors();
     this.index = index;
+    this.listable = listable;
     this.cutoff = cutoff;
-    bounds = new CandidateBounds(index, k, scheduler);
+    bounds = new CandidateBounds(listable, k, scheduler);
   }
 
   List<List<Search.Neighbor>> absorb(ShardAbsorb names, List<Search.Query> queries, int neighbors) {
@@ -96,7 +105,7 @@ final class ClassicShard {
     points.within(point, 0, Double.POSITIVE_INFINITY, (_, square) -> nearest.add(square));
     double ifOutside = Score.of(nearest.list(), k);
     double ifCandidate = Score.of(Squares.withoutSelf(nearest.list()), k);
-    return Arrays.stream(refs)
+    return Arrays.stream(listable.refs(slot))
         .mapToObj(index::id)
         .filter(id -> !judged.contains(id.bytes()))
         .map(

@@ -3,6 +3,7 @@ package aloof.solve.node;
 import aloof.index.search.Climber;
 import aloof.index.search.Index;
 import aloof.index.search.Ranked;
+import aloof.index.search.Selection;
 import aloof.model.RecordId;
 import aloof.proto.Question;
 import aloof.proto.RungCount;
@@ -38,6 +39,7 @@ final class LadderShard implements Climber.Plan {
   private final int top;
   private final int group;
   private final Index index;
+  private final Selection listable;
   private final Cutoff cutoff;
   private final Planner planner;
   private final Climber climber;
@@ -59,16 +61,18 @@ final class LadderShard implements Climber.Plan {
       Question question,
       ShardClimb order,
       Index index,
+      Selection listable,
       Cutoff cutoff,
       Planner planner,
       Scheduler scheduler) {
     this.index = index;
+    this.listable = listable;
     this.cutoff = cutoff;
     this.planner = planner;
     top = question.getTop();
     group = order.getGroup();
     k = question.getNeighbors();
-    climber = new Climber(index, k, this, scheduler);
+    climber = new Climber(listable, k, this, scheduler);
     incarnation = scheduler.randomLong();
     logs = Stream.<List<Handed>>generate(ArrayList::new).limit(order.getGroups()).toList();
     SearchCosts bank = new SearchCosts(index.records() * logs.size(), logs.size(), k, 1);
@@ -126,7 +130,7 @@ final class LadderShard implements Climber.Plan {
     List<Handed> taken = new ArrayList<>();
     for (long item : climber.climb(cutoff.score(), Math.max(floor, cutoff.score()), beam)) {
       double bound = Ranked.bound(item);
-      int[] refs = index.refs(Ranked.number(item));
+      int[] refs = listable.refs(Ranked.number(item));
       // Equal records have equal scores, so all but the `top` smallest ids have that many ahead of
       // them.
       List<Integer> open =

@@ -24,9 +24,15 @@ final class PlainScan {
   static ShardReply handle(
       ShardRequest request, List<LiveRows> pieces, Schema schema, RunScheduler scheduler) {
     var reply =
-        ShardReply.newBuilder().setRecords(pieces.stream().mapToLong(LiveRows::count).sum());
+        ShardReply.newBuilder()
+            .setRecords(pieces.stream().mapToLong(LiveRows::count).sum())
+            .setListable(
+                pieces.stream()
+                    .mapToLong(
+                        piece -> Fetcher.listable(request.getQuestion(), piece).cardinality())
+                    .sum());
     if (request.hasFetch()) {
-      return reply.setItems(Fetcher.fetch(request.getFetch(), pieces, schema)).build();
+      return reply.setItems(Fetcher.fetch(request, pieces, schema)).build();
     }
     int k = request.getSearch().getKind().getNeighbors();
     List<Search.Query> queries = Codec.queries(request.getSearch());

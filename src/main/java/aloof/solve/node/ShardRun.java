@@ -2,8 +2,10 @@ package aloof.solve.node;
 
 import aloof.index.search.Index;
 import aloof.index.search.Search;
+import aloof.index.search.Selection;
 import aloof.model.LiveRows;
 import aloof.model.Schema;
+import aloof.model.TimeWindows;
 import aloof.model.Unavailable;
 import aloof.proto.Question;
 import aloof.proto.RegionReport;
@@ -36,6 +38,10 @@ public final class ShardRun {
   private final Schema schema;
   private final List<LiveRows> pieces;
   private final Index index;
+
+  /** The records in the question's window. No other is ever offered. */
+  private final Selection listable;
+
   private final long indexNanos;
   private final Planner planner;
   private final RunScheduler scheduler;
@@ -58,6 +64,10 @@ public final class ShardRun {
     this.schema = schema;
     this.pieces = pieces;
     this.index = index;
+    listable =
+        question.hasWindow()
+            ? Selection.of(index, piece -> TimeWindows.rows(question.getWindow(), piece))
+            : Selection.all(index);
     this.indexNanos = indexNanos;
     this.planner = planner;
     this.scheduler = scheduler;
@@ -86,11 +96,14 @@ public final class ShardRun {
                           .peek(request.getPeek())
                           .mergeFrom(tallies().build()));
           case SEARCH -> search(request.getSearch());
-          case FETCH ->
-              inTurn(() -> tallies().setItems(Fetcher.fetch(request.getFetch(), pieces, schema)));
+          case FETCH -> inTurn(() -> tallies().setItems(Fetcher.fetch(request, pieces, schema)));
           case FORGET, RELAY, STEP_NOT_SET -> throw new IllegalArgumentException("no step");
         };
-    return reply.setRecords(index.records()).setCutoff(cutoff.toMessage()).build();
+    return reply
+        .setRecords(index.records())
+        .setListable(listable.records())
+        .setCutoff(cutoff.toMessage())
+        .build();
   }
 
   private <T> T inTurn(Supplier<T> step) {
@@ -132,7 +145,7 @@ public final class ShardRun {
   private LadderShard ladder(ShardClimb order) {
     LadderShard current = ladder;
     if (current == null || !current.serves(order)) {
-      current = new LadderShard(question, order, index, cutoff, planner, scheduler);
+      current = new LadderShard(question, order, index, listable, cutoff, planner, scheduler);
       ladder = current;
     }
     return current;
@@ -148,7 +161,7 @@ public final class ShardRun {
 
   private ClassicShard classic(long attempt) {
     if (classic == null || classic.attempt != attempt) {
-      classic = new ClassicShard(question, attempt, index, cutoff, scheduler);
+      classic = new ClassicShard(question, attempt, index, listable, cutoff, scheduler);
     }
     return classic;
   }
