@@ -50,7 +50,7 @@ public final class PlantedBugs {
                   """),
               new Edit(
                   "solve/gateway/Shards.java",
-                  "group.records >= 0 && group.records != records",
+                  "group.records >= 0 && (group.records != records || group.listable != listable)",
                   "false")),
           new Variant(
               "a commit without one bank",
