@@ -22,7 +22,7 @@ final class FreePorts {
   private static final String HOST = "127.0.0.1";
   private static final int FIRST = 16384;
   private static final int END = 32768;
-  private static final int BLOCK = 16;
+  static final int BLOCK = 16;
   private static final List<ServerSocket> CLAIMS = new ArrayList<>();
 
   private FreePorts() {}
@@ -61,7 +61,7 @@ final class FreePorts {
     }
   }
 
-  private static ServerSocket listen(int port) throws IOException {
+  static ServerSocket listen(int port) throws IOException {
     return new ServerSocket(port, 1, InetAddress.ofLiteral(HOST));
   }
 }

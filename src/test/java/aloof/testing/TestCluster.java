@@ -3,6 +3,7 @@ package aloof.testing;
 import aloof.server.ClusterFolder;
 import aloof.server.FolderPaths;
 import aloof.server.LocalCluster;
+import aloof.server.PortClaims;
 import com.google.common.collect.ObjectArrays;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
@@ -22,12 +23,14 @@ import tools.jackson.databind.JsonNode;
 public final class TestCluster implements AutoCloseable {
   private final LocalCluster local;
   private final ClusterFolder folder;
+  private final PortClaims ports;
   private final Thread cleaner;
 
   /** Takes charge of a cluster's folder, and stops its processes when closed. */
   public TestCluster(Path dir) {
     local = LocalCluster.open(dir);
     folder = ClusterFolder.open(dir);
+    ports = new PortClaims(local);
     cleaner = new Thread(local::down);
     Runtime.getRuntime().addShutdownHook(cleaner);
   }
@@ -132,6 +135,7 @@ public final class TestCluster implements AutoCloseable {
   public void close() {
     folder.close();
     local.down();
+    ports.close();
     Runtime.getRuntime().removeShutdownHook(cleaner);
   }
 }

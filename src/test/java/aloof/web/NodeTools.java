@@ -1,9 +1,13 @@
 package aloof.web;
 
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
 import aloof.testing.Aloof;
 import aloof.testing.Result;
 import com.google.common.collect.Lists;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
@@ -15,9 +19,15 @@ final class NodeTools {
 
   /** Their folder, after installing them if the lock file is newer than what is there. */
   static synchronized Path folder() throws IOException {
-    long installed = FOLDER.resolve("node_modules/.package-lock.json").toFile().lastModified();
-    if (installed < Files.getLastModifiedTime(FOLDER.resolve("package-lock.json")).toMillis()) {
-      npm("ci").ok();
+    // Tests in other JVMs may be here too.
+    try (var file =
+            FileChannel.open(
+                Files.createDirectories(Path.of("target")).resolve("npm.lock"), CREATE, WRITE);
+        var _ = file.lock()) {
+      long installed = FOLDER.resolve("node_modules/.package-lock.json").toFile().lastModified();
+      if (installed < Files.getLastModifiedTime(FOLDER.resolve("package-lock.json")).toMillis()) {
+        npm("ci").ok();
+      }
     }
     return FOLDER;
   }
