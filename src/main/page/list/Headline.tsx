@@ -2,7 +2,7 @@ import type { Run, Schemas } from '../api/types';
 import { banksOf } from '../runs/tally';
 import { useConnection } from '../shell/connection';
 import { link } from '../shell/place';
-import { age, capital, count, hoursBetween, score, time } from '../ui/format';
+import { age, capital, count, hoursBetween, score, time, windowOf } from '../ui/format';
 import { Chip, Fact, Facts, Notice } from '../ui/parts';
 import type { Question } from './questions';
 
@@ -59,6 +59,11 @@ export function Notices({
           </button>
         </Notice>
       )}
+      {!!shown?.lateFeeds?.length && (
+        <Notice tone="warn" title={`The feed of ${shown.lateFeeds.join(', ')} was late.`}>
+          Records of {shown.feedDay} may be missing, from the list and as neighbors.
+        </Notice>
+      )}
       {moves.length > 0 && (
         <Notice tone="busy" title={`Since the list before, ${moves.join(' and ')}.`}>
           That alone can move records onto the list or off it.
@@ -82,6 +87,7 @@ function title({ latest, lastEnded }: Question, run: Run, sure: boolean) {
 export function Headline({ question, review }: { question: Question; review: Schemas['Review'] }) {
   const { status, current } = useConnection();
   const { run, previous, cutoff } = review;
+  const listable = run.recordsInWindow ?? run.records;
   return (
     <section className="headline" id="headline">
       <div>
@@ -90,7 +96,7 @@ export function Headline({ question, review }: { question: Question; review: Sch
           <Chip tone="good">Final</Chip>
         </div>
         <small>
-          Top {count(Math.min(run.top, run.records))} of {count(run.records)} records
+          Top {count(Math.min(run.top, listable))} of {count(listable)} records {windowOf(run)}
         </small>
       </div>
       <Facts>
@@ -103,7 +109,7 @@ export function Headline({ question, review }: { question: Question; review: Sch
             {time(run.endedAt ?? run.deadline)}
           </a>
         </Fact>
-        <Fact name="Cut-off">{score(cutoff)}</Fact>
+        <Fact name="Cut-off">{listable ? score(cutoff) : '–'}</Fact>
         <Fact name="Compared with">
           {previous ? (
             <span title={time(previous.snapshotAt ?? previous.requestedAt)}>Snapshot {previous.snapshot}</span>

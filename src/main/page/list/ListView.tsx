@@ -17,6 +17,7 @@ import { Pager } from '../ui/Table';
 import { Exports, Filters, filterOf, showAllBanks } from './Filters';
 import { Headline, Notices } from './Headline';
 import { Overview } from './Overview';
+import { QuestionTabs } from './QuestionTabs';
 import { type Question, questionsOf } from './questions';
 import { Rows } from './Rows';
 import { PAGE, useSteps } from './steps';
@@ -31,19 +32,7 @@ export function ListView() {
   useEffect(() => lastFilters.set({ question: name, bank, change, verdict }), [name, bank, change, verdict]);
   return (
     <div className="desk">
-      {questions.length > 1 && (
-        <nav className="tabs" aria-label="Lists">
-          {questions.map((each) => (
-            <a
-              key={each.name}
-              href={link('list', undefined, { question: each.name, bank, change, verdict })}
-              aria-current={each === question ? 'page' : undefined}
-            >
-              {each.name}
-            </a>
-          ))}
-        </nav>
-      )}
+      <QuestionTabs name={name} linkTo={(each) => link('list', undefined, { question: each, bank, change, verdict })} />
       <QuestionList key={question.name} question={question} />
     </div>
   );

@@ -56,12 +56,16 @@ export function Rows({ review, filter, openId, colleaguesOn }: Props) {
         own(row) ? { ...recordRow(row.id, openId), className: filter.bank ? 'opens' : 'opens own' } : {}
       }
       empty={
-        <>
-          No record matches these filters.{' '}
-          <button type="button" className="link" onClick={showAllBanks}>
-            Show the whole list
-          </button>
-        </>
+        review.run.recordsInWindow === 0 ? (
+          'No bank has a record with an event time in this window.'
+        ) : (
+          <>
+            No record matches these filters.{' '}
+            <button type="button" className="link" onClick={showAllBanks}>
+              Show the whole list
+            </button>
+          </>
+        )
       }
       columns={[
         ['Rank', (row) => (row.rank ? count(row.rank) : <small>was {count(row.previousRank ?? 0)}</small>), 'number'],

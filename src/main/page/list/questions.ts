@@ -8,7 +8,25 @@ export interface Question {
   running: Run[];
 }
 
+/** The question of the latest list comes first. Its tab also tells of the runs that ask none of them. */
 export function questionsOf(status: Schemas['BankStatus']): [Question, ...Question[]] {
   const running = status.running.filter((run) => !run.audit);
-  return [{ name: 'All records', latest: status.latestCommitted, lastEnded: status.lastEnded, running }];
+  const main = status.questions.find((each) => !each.until) ?? status.questions[0];
+  const others = status.questions
+    .filter((each) => each !== main)
+    .map(({ name, latestCommitted, lastEnded }) => ({
+      name,
+      latest: latestCommitted,
+      lastEnded,
+      running: running.filter((run) => run.question === name),
+    }));
+  return [
+    {
+      name: main?.name ?? '',
+      latest: status.latestCommitted,
+      lastEnded: status.lastEnded,
+      running: running.filter((run) => !others.some(({ name }) => name === run.question)),
+    },
+    ...others,
+  ];
 }

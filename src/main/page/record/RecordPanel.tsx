@@ -2,7 +2,7 @@ import type { ReactNode } from 'react';
 import { hasStatus } from '../api/client';
 import { useApi } from '../api/queries';
 import type { Schemas } from '../api/types';
-import { adjust, link } from '../shell/place';
+import { adjust, link, usePlace } from '../shell/place';
 import { useKeys } from '../ui/hooks';
 import { Loaded } from '../ui/Loaded';
 import { Hint, Id, Typed } from '../ui/parts';
@@ -40,12 +40,13 @@ export function RecordPanel({ id, run, listed, colleagues, leaving = false, step
   // For an id that it no longer has, the gateway may answer with one that a pasted text could mean.
   const shown = record.data?.row.id === id ? record.data : listed;
   const gone = hasStatus(record.error, 404);
+  const { question } = usePlace().params;
   useKeys({ escape: close });
   return (
     <aside className="card panel record" id="record" aria-label="Record" aria-busy={leaving}>
       <header>
         <h2 tabIndex={-1} ref={focus}>
-          <a href={link('list', /^\d+$/.test(run) ? run : undefined, { id })} title="A link to this record">
+          <a href={link('list', /^\d+$/.test(run) ? run : undefined, { question, id })} title="A link to this record">
             <Id>{id}</Id>
           </a>
         </h2>

@@ -4,7 +4,7 @@ import { me } from '../api/session';
 import type { Run } from '../api/types';
 import { useConnection } from '../shell/connection';
 import { link } from '../shell/place';
-import { bytes, capital, count, duration, hoursBetween, score, time } from '../ui/format';
+import { bytes, capital, count, duration, hoursBetween, score, time, windowOf } from '../ui/format';
 import { Failure } from '../ui/forms';
 import { Bar, Card, Chip, Fact, Facts, Hint, Notice } from '../ui/parts';
 import { CutoffPlot } from '../ui/plots';
@@ -51,7 +51,7 @@ function Summary({ run }: { run: Run }) {
         <h1>Run {run.run}</h1>
         <StatusChip run={run} />
         {run.status === 'committed' && may('analyst') && (
-          <a className="end" href={link('list', run.run)}>
+          <a className="end" href={link('list', run.run, { question: run.question })}>
             Open its list
           </a>
         )}
@@ -70,6 +70,8 @@ function Summary({ run }: { run: Run }) {
       <Hint>
         {run.audit ? `Audit of run ${run.audit.run}` : capital(run.method)}, top {count(run.top)}, {run.neighbors}{' '}
         neighbors, asked for by {run.requestedBy} on {time(run.requestedAt)}
+        {run.question && `, as the question “${run.question}”`}
+        {windowOf(run) && `, of events ${windowOf(run)}`}
       </Hint>
       <Failure text={cancel.error?.message} />
       {run.reason && <p className="notice warn">{run.reason}</p>}
@@ -89,6 +91,7 @@ function Summary({ run }: { run: Run }) {
         <Fact name="Time" note={live && `deadline ${time(run.deadline)}`}>
           {duration(live ? Math.max(0, 3600 * hoursBetween(run.requestedAt, status.now)) : run.seconds)}
         </Fact>
+        {!!run.lateFeeds?.length && <Fact name="Late feeds">{run.lateFeeds.join(', ')}</Fact>}
         <Fact name="Rounds">{run.rounds || '–'}</Fact>
         <Fact name="Cut-off">{cutoff === undefined ? '–' : score(cutoff)}</Fact>
         <Fact name="Records">{recordsOf(run)}</Fact>

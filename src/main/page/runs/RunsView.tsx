@@ -1,14 +1,12 @@
-import { call } from '../api/client';
-import { useAction, useApi } from '../api/queries';
-import { once } from '../api/requestKey';
+import { useApi } from '../api/queries';
 import { me } from '../api/session';
 import { link, useOffset, usePlace } from '../shell/place';
 import { bytes, duration, time } from '../ui/format';
-import { Failure, Field, Form, numberIn } from '../ui/forms';
 import { Loaded } from '../ui/Loaded';
-import { Card, Hint } from '../ui/parts';
+import { Card } from '../ui/parts';
 import { Pager, Table } from '../ui/Table';
 import { RunDetail } from './RunDetail';
+import { Starter } from './Starter';
 import { atLeast, recordsOf, StatusChip } from './tally';
 
 const PAGE = 30;
@@ -69,6 +67,7 @@ function RunHistory({ shown }: { shown?: string }) {
                 (run) => (
                   <>
                     <StatusChip run={run} /> {run.audit && <small>audit of run {run.audit.run}</small>}
+                    {run.question && <small>{run.question}</small>}
                   </>
                 ),
               ],
@@ -91,38 +90,6 @@ function RunHistory({ shown }: { shown?: string }) {
         busy={query.isPlaceholderData}
         onTurn={turn}
       />
-    </Card>
-  );
-}
-
-function Starter() {
-  const start = useAction(async (data: FormData) => {
-    const body = {
-      top: numberIn(data, 'top'),
-      neighbors: numberIn(data, 'neighbors'),
-      deadlineSeconds: 60 * Number(data.get('minutes')),
-    };
-    const { run } = await once(['run', body], (key) => call('POST /v1/runs', { query: { key }, body }));
-    location.hash = link('runs', run);
-    scrollTo(0, 0);
-  }, 'GET /v1/runs');
-  const field = (name: string, label: string, value: number, max: number) => (
-    <Field label={label}>
-      <input id={name} name={name} type="number" min={1} max={max} defaultValue={value} required />
-    </Field>
-  );
-  return (
-    <Card title="Start a run" id="starter">
-      <Form onSubmit={start.run}>
-        {field('top', 'Top', 1000, 100_000)}
-        {field('neighbors', 'Neighbors', 50, 1000)}
-        {field('minutes', 'Deadline in minutes', 360, 10_080)}
-        <button type="submit" id="start-run" className="primary" aria-busy={start.isPending}>
-          Cut a snapshot and run
-        </button>
-      </Form>
-      <Failure text={start.error && `${start.error.message} Pressing again won’t start a second run.`} />
-      <Hint>Each bank’s policy decides whether it takes part.</Hint>
     </Card>
   );
 }

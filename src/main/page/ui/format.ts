@@ -47,6 +47,10 @@ export const time = (instant: string) =>
     timeZoneName: 'short',
   });
 
+/** A window of event times in words, or nothing if there is none. */
+export const windowOf = ({ since, until }: { since?: string; until?: string }) =>
+  [since && `since ${time(since)}`, until && `before ${time(until)}`].filter(Boolean).join(' and ');
+
 export const day = (instant: string) =>
   new Date(instant).toLocaleDateString(LOCALE, { weekday: 'short', day: 'numeric', month: 'short' });
 

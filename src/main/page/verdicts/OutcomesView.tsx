@@ -1,6 +1,7 @@
 import { useApi } from '../api/queries';
 import { me } from '../api/session';
 import type { Schemas } from '../api/types';
+import { QuestionTabs } from '../list/QuestionTabs';
 import { adjust, link, usePlace } from '../shell/place';
 import { count, day, percent, plural } from '../ui/format';
 import { Select } from '../ui/forms';
@@ -31,7 +32,19 @@ function columns<T>(countsOf: (row: T) => Counts): Column<T>[] {
 }
 
 export function OutcomesView() {
-  const { run = 'latest', params } = usePlace();
+  const { question, records } = usePlace().params;
+  return (
+    <div className="view">
+      <QuestionTabs name={question} linkTo={(name) => link('outcomes', undefined, { question: name, records })} />
+      <Outcomes />
+    </div>
+  );
+}
+
+function Outcomes() {
+  const place = usePlace();
+  const { params } = place;
+  const run = place.run ?? params.question ?? 'latest';
   const which = params.records === 'arrived' ? 'arrived' : 'listed';
   const query = useApi('GET /v1/results/{run}/outcomes', { path: { run } }, { every: 15_000, patient: true });
   return (
@@ -88,7 +101,11 @@ export function OutcomesView() {
                   label="Outcomes by night"
                   rows={nights}
                   columns={[
-                    ['Night', (night) => <a href={link('list', night.run)}>{day(night.at)}</a>, 'bank'],
+                    [
+                      'Night',
+                      (night) => <a href={link('list', night.run, { question: params.question })}>{day(night.at)}</a>,
+                      'bank',
+                    ],
                     ...columns((night: Schemas['Night']) => night[which]),
                   ]}
                 />

@@ -1,5 +1,6 @@
 package aloof.cli;
 
+import aloof.gateway.Feed;
 import aloof.ingest.InputFiles;
 import aloof.ingest.LoadKeys;
 import aloof.ingest.LoadOptions;
@@ -10,6 +11,7 @@ import aloof.model.Refusal;
 import aloof.server.ClusterFolder;
 import aloof.storage.load.BankClient;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +54,12 @@ abstract class LoadCommand implements Runnable {
           "Name this load. A repeat with the same key changes nothing and gets the first receipt.")
   @Nullable String key;
 
+  @Option(
+      names = "--completes",
+      paramLabel = "DAY",
+      description = "After the load, call the feed of this day complete.")
+  @Nullable String completes;
+
   @Option(names = "--json", description = "Print the receipt as JSON.")
   boolean json;
 
@@ -74,6 +82,7 @@ abstract class LoadCommand implements Runnable {
   }
 
   void load(LoadProgress progress, Function<Loader, List<Receipt>> work) {
+    String day = completes == null ? "" : Feed.check(completes, Instant.now());
     List<Receipt> receipts;
     try (progress;
         ClusterFolder folder = cluster.open()) {
@@ -92,6 +101,11 @@ abstract class LoadCommand implements Runnable {
           json ? JsonMapper.shared().writeValueAsString(receipt.json()) : receipt.sentence());
     }
     if (!dryRun) {
+      if (!day.isEmpty()) {
+        try (ClusterFolder folder = cluster.open()) {
+          System.err.println(FeedCommand.sentence(bank, FeedCommand.tell(folder, bank, day)));
+        }
+      }
       ClassArchive.saveIfAsked();
     }
   }

@@ -7,11 +7,9 @@ import aloof.ledger.StandingQuestions;
 import aloof.model.Refusal;
 import aloof.model.TimeWindows;
 import aloof.model.Unavailable;
-import aloof.proto.ChangeSettings;
-import aloof.proto.LedgerSettings;
-import aloof.proto.NightlySchedule;
 import aloof.proto.Question;
 import aloof.proto.RunRecord;
+import aloof.proto.StandingQuestion;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +28,7 @@ final class RunCommands {
           AuditCommand.class,
           Runs.class,
           Cancel.class,
-          Schedule.class,
+          ScheduleCommand.class,
           MemberCommands.Banks.class,
           MemberCommands.AcceptLoss.class,
           SnapshotCommands.Listing.class,
@@ -46,6 +44,12 @@ final class RunCommands {
   @Command(name = "run", description = "Computes the list and waits until it is committed.")
   static final class Run extends OperatorCommand {
     @Mixin QuestionOptions asked = new QuestionOptions();
+
+    @Option(
+        names = "--question",
+        paramLabel = "NAME",
+        description = "Ask this question of the schedule, with the window of its last night.")
+    @Nullable String name;
 
     @Option(names = "--snapshot", paramLabel = "V", description = "Default: cut a new one.")
     @Nullable Long snapshot;
@@ -83,6 +87,14 @@ final class RunCommands {
     @Override
     void check() {
       TimeWindows.set(asked.question(), since, until);
+      QuestionOptions usual = new QuestionOptions();
+      if (name != null
+          && (asked.top != usual.top
+              || asked.neighbors != usual.neighbors
+              || since != null
+              || until != null)) {
+        throw new Refusal("A named question has its own top, neighbors and window.");
+      }
       if (snapshot != null && snapshot < 1) {
         throw new Refusal("There is no snapshot " + snapshot + ".");
       }
@@ -94,6 +106,9 @@ final class RunCommands {
           TimeWindows.set(asked.question(), since, until)
               .setSnapshot(snapshot == null ? 0 : snapshot)
               .build();
+      if (name != null) {
+        question = StandingQuestions.ask(standing(client, name), question);
+      }
       RunRecord started =
           client.start(key == null ? client.newKey() : key, question, asked.deadline);
       if (detach) {
@@ -105,13 +120,14 @@ final class RunCommands {
     }
   }
 
-  private static RunResult latest(ConsortiumClient client) {
-    return client
-        .latest()
-        .orElseThrow(
-            () ->
-                new Unavailable(
-                    StandingQuestions.noList(client.overview().getStatus().getStanding(0))));
+  private static StandingQuestion standing(ConsortiumClient client, @Nullable String name) {
+    List<StandingQuestion> all = client.overview().getStatus().getStandingList();
+    return name == null ? StandingQuestions.main(all) : StandingQuestions.named(all, name);
+  }
+
+  private static RunResult latest(ConsortiumClient client, @Nullable String name) {
+    return (name == null ? client.latest() : client.latest(name))
+        .orElseThrow(() -> new Unavailable(StandingQuestions.noList(standing(client, name))));
   }
 
   static RunResult follow(ConsortiumClient client, RunRecord run) {
@@ -125,6 +141,12 @@ final class RunCommands {
     @Option(names = "--run", paramLabel = "ID", description = "The run's number.")
     @Nullable Long run;
 
+    @Option(
+        names = "--question",
+        paramLabel = "NAME",
+        description = "The latest list of this question of the schedule.")
+    @Nullable String question;
+
     @Option(names = "--wait", description = "If that run is running, wait for its end.")
     boolean waits;
 
@@ -132,8 +154,15 @@ final class RunCommands {
     boolean json;
 
     @Override
+    void check() {
+      if (run != null && question != null) {
+        throw new Refusal("Give --run or --question, not both.");
+      }
+    }
+
+    @Override
     int call(ConsortiumClient client) {
-      RunResult result = run == null ? latest(client) : client.result(run);
+      RunResult result = run == null ? latest(client, question) : client.result(run);
       return RunPrinter.print(waits ? follow(client, result.run()) : result, json);
     }
   }
@@ -170,63 +199,6 @@ final class RunCommands {
       }
       System.out.println("Run " + run + " is cancelled.");
       return 0;
-    }
-  }
-
-  @Command(name = "schedule", description = "Shows, sets or removes the nightly run.")
-  static final class Schedule extends OperatorCommand {
-    @Option(names = "--at", paramLabel = "HH:MM", description = "The local time. Needs --zone.")
-    @Nullable String time;
-
-    @Option(names = "--zone", paramLabel = "ZONE", description = "Such as Europe/Berlin or UTC.")
-    @Nullable String zone;
-
-    @Option(names = "--off", description = "Remove the schedule.")
-    boolean off;
-
-    @Mixin QuestionOptions asked = new QuestionOptions();
-
-    @Override
-    void check() {
-      QuestionOptions defaults = new QuestionOptions();
-      boolean asks =
-          !asked.question().build().equals(defaults.question().build())
-              || !asked.deadline.equals(defaults.deadline);
-      if ((time != null || zone != null || asks) && (time == null || zone == null || off)) {
-        throw new Refusal("To set the schedule give both --at and --zone; --off stands alone.");
-      }
-    }
-
-    @Override
-    int call(ConsortiumClient client) {
-      ChangeSettings.Builder change = ChangeSettings.newBuilder();
-      if (time != null && zone != null) {
-        change
-            .getScheduleBuilder()
-            .setTime(time)
-            .setZone(zone)
-            .setDeadlineMillis(asked.deadline.toMillis())
-            .setQuestion(asked.question());
-      } else if (off) {
-        change.setNoSchedule(true);
-      }
-      LedgerSettings settings =
-          (time != null || off ? client.change(change.build()) : client.overview()).getSettings();
-      System.out.println(
-          settings.hasSchedule() ? describe(settings.getSchedule()) : "No run is scheduled.");
-      return 0;
-    }
-
-    private static String describe(NightlySchedule schedule) {
-      return RunPrinter.format(
-          "Every day at %s %s: top %d, %d neighbors, %s, deadline %s. The next run is at %s.",
-          schedule.getTime(),
-          schedule.getZone(),
-          schedule.getQuestion().getTop(),
-          schedule.getQuestion().getNeighbors(),
-          RunJson.word(schedule.getQuestion().getMethod()),
-          Span.format(schedule.getDeadlineMillis()),
-          RunPrinter.time(schedule.getNextAt()));
     }
   }
 }

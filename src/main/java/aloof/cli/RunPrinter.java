@@ -108,6 +108,15 @@ final class RunPrinter {
     if (question.hasWindow()) {
       text.append(window(run)).append('\n');
     }
+    if (run.hasStanding()) {
+      text.append(format("Question: %s%n", run.getStanding().getName()));
+    }
+    if (run.getFeeds().getLateCount() > 0) {
+      text.append(
+          format(
+              "Late with the feed of %s: %s%n",
+              run.getFeeds().getDay(), String.join(", ", run.getFeeds().getLateList())));
+    }
     if (run.getStatus() == Status.COMMITTED) {
       text.append(format("Digest: %s%n", run.getDigest()));
     } else if (run.getWaitingForCount() > 0) {

@@ -22,6 +22,7 @@ final class StoreCommands {
   static final List<Class<?>> ALL =
       List.of(
           Loads.class,
+          FeedCommand.class,
           Undo.class,
           RecordCommands.Counts.class,
           RecordCommands.Fetch.class,

@@ -129,13 +129,13 @@ final class Leader {
     if (!settings.hasSchedule()) {
       return LeaderTerm.IDLE;
     }
-    long due = settings.getSchedule().getNextAt();
-    if (lead.now() >= due) {
-      long next = Nightly.after(settings.getSchedule(), due);
-      lead.write(
-          LeaderTerm.command()
-              .setFire(LedgerCommand.Fire.newBuilder().setDueAt(due).setNextAt(next)));
+    LedgerCommand.Fire fire = Nightly.next(settings.getSchedule());
+    boolean waits = lead.ledger.members().feeds(fire.getFeedDay()).getLateCount() > 0;
+    // A bank that finished during a failover gets the time to tell the new leader.
+    long start = waits ? Math.max(fire.getWaitsUntil(), lead.settledAt()) : fire.getDueAt();
+    if (lead.now() >= start) {
+      lead.write(LeaderTerm.command().setFire(fire));
     }
-    return lead.until(due);
+    return lead.until(start);
   }
 }

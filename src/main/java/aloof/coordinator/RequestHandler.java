@@ -3,6 +3,7 @@ package aloof.coordinator;
 import aloof.ledger.AuditRules;
 import aloof.ledger.Ledger;
 import aloof.ledger.Nightly;
+import aloof.ledger.StandingQuestions;
 import aloof.model.Refusal;
 import aloof.proto.AdmitBank;
 import aloof.proto.ChangeSettings;
@@ -10,6 +11,7 @@ import aloof.proto.ConsortiumOverview;
 import aloof.proto.LeaderReply;
 import aloof.proto.LeaderRequest;
 import aloof.proto.LedgerCommand;
+import aloof.proto.LedgerSettings;
 import aloof.proto.RunRecord;
 import aloof.proto.SnapshotRecord;
 import aloof.rpc.Authority;
@@ -55,6 +57,12 @@ final class RequestHandler {
       case START -> reply.addRuns(live(known(lead.write(command.setStart(request.getStart())))));
       case WATCH_RUN -> withList(reply, watchRun(request.getWatchRun()));
       case RESULT -> result(request.getResult()).ifPresent(run -> withList(reply, run));
+      case LATEST_OF -> {
+        lead.catchUp();
+        lead.history
+            .latest(StandingQuestions.named(lead.history.standing(), request.getLatestOf()))
+            .ifPresent(run -> withList(reply, run));
+      }
       case CANCEL -> reply.addRuns(cancel(request.getCancel(), asker, operator));
       case RUNS -> {
         lead.catchUp();
@@ -170,11 +178,16 @@ final class RequestHandler {
   }
 
   private ConsortiumOverview overview() {
-    return ConsortiumOverview.newBuilder()
+    LedgerSettings settings = ledger.settings();
+    ConsortiumOverview.Builder overview = ConsortiumOverview.newBuilder();
+    if (!settings.getSchedule().getWaitUntil().isEmpty()) {
+      overview.setFeeds(ledger.members().feeds(Nightly.next(settings.getSchedule()).getFeedDay()));
+    }
+    return overview
         .setLeader(coordinator)
         .addAllBanks(ledger.members().names())
         .addAllUnreachable(leader.unreachable())
-        .setSettings(ledger.settings())
+        .setSettings(settings)
         .setStatus(lead.history.status())
         .addAllRunning(lead.history.running().stream().map(this::live).toList())
         .build();

@@ -149,9 +149,18 @@ public final class ConsortiumClient {
     return result(ask(request().setResult(run)));
   }
 
-  /** The latest list: the first standing question's, on the highest snapshot. */
+  /** The latest list. See {@link aloof.ledger.History#latest()}. */
   public Optional<RunResult> latest() {
-    LeaderReply reply = ask(request().setResult(0));
+    return latest(request().setResult(0));
+  }
+
+  /** The latest list of a standing question. */
+  public Optional<RunResult> latest(String name) {
+    return latest(request().setLatestOf(name));
+  }
+
+  private Optional<RunResult> latest(LeaderRequest.Builder request) {
+    LeaderReply reply = ask(request);
     return reply.getRunsCount() == 0 ? Optional.empty() : Optional.of(result(reply));
   }
 

@@ -60,6 +60,7 @@ public final class Gateway {
   private final History history;
   private final Privacy privacy;
   private final DisclosureReports disclosures;
+  private final Feed feed;
   private final BankSolver solver;
   private final RunHost host;
   private final Uplink uplink;
@@ -98,7 +99,9 @@ public final class Gateway {
     host = new RunHost(log, copy, bank, solver, privacy.admission(), changed, scheduler);
     RunAccounts accounts = new RunAccounts(history, privacy);
 
-    Reporter reporter = new Reporter(log, bank, privacy, revoked);
+    feed = new Feed(log, endpoint, scheduler);
+    log.register(feed);
+    Reporter reporter = new Reporter(log, bank, privacy, revoked, feed);
     uplink =
         new Uplink(config, log, history, host, accounts, trust, reporter, dialer, scheduler, tap);
     bank.onMove(uplink::moved);
@@ -196,6 +199,10 @@ public final class Gateway {
         .filter(tally -> tally.getBank().equals(bank()))
         .forEach(own -> own.setDisclosedRecords(Math.max(own.getDisclosedRecords(), logged)));
     return counted.build();
+  }
+
+  public Feed feed() {
+    return feed;
   }
 
   public Privacy privacy() {

@@ -28,12 +28,14 @@ final class Reporter {
   private final Bank bank;
   private final Privacy privacy;
   private final RevokedTokens revoked;
+  private final Feed feed;
 
-  Reporter(ReplicatedLog log, Bank bank, Privacy privacy, RevokedTokens revoked) {
+  Reporter(ReplicatedLog log, Bank bank, Privacy privacy, RevokedTokens revoked, Feed feed) {
     this.log = log;
     this.bank = bank;
     this.privacy = privacy;
     this.revoked = revoked;
+    this.feed = feed;
   }
 
   /** Takes back the safeguards that the bank has lost, and returns the marks that it lacks. */
@@ -73,6 +75,7 @@ final class Reporter {
     return BankReport.newBuilder()
         .setMark(bank.lastMark())
         .addAllLacking(lacking)
+        .setFeedDay(feed.known())
         .setSafeguards(privacy.safeguards().addAllRevokedTokens(revoked.ids()))
         .build();
   }

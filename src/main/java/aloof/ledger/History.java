@@ -90,15 +90,22 @@ public final class History {
   }
 
   /**
-   * Whether a run asks a standing question, on any snapshot and by any method. An audit doesn't.
+   * The standing question that a run asks, on any snapshot and by any method. An audit asks none.
    */
-  public boolean isStanding(Question question) {
-    return !AuditRules.isAudit(question) && standing().contains(StandingQuestions.of(question));
+  public Optional<StandingQuestion> standing(RunRecord run) {
+    return standing().stream()
+        .filter(question -> !AuditRules.isAudit(run.getQuestion()) && asks(run, question))
+        .findFirst();
   }
 
-  /** The run of the latest list: the first standing question's, on the highest snapshot. */
+  /** The run of the latest list. See {@link StandingQuestions#main}. */
   public synchronized Optional<RunRecord> latest() {
-    return committed(standing().getFirst(), Long.MAX_VALUE);
+    return latest(StandingQuestions.main(standing()));
+  }
+
+  /** The run that committed the question on the highest snapshot. */
+  public Optional<RunRecord> latest(StandingQuestion question) {
+    return committed(StandingQuestions.series(question), Long.MAX_VALUE);
   }
 
   /** The newest run that committed the question on the highest snapshot up to this one. */
@@ -120,8 +127,12 @@ public final class History {
   }
 
   private static boolean answers(RunRecord run, StandingQuestion question) {
-    return run.getStatus() == RunRecord.Status.COMMITTED
-        && StandingQuestions.of(run.getQuestion()).equals(question);
+    return run.getStatus() == RunRecord.Status.COMMITTED && asks(run, question);
+  }
+
+  private static boolean asks(RunRecord run, StandingQuestion question) {
+    return StandingQuestions.of(run.getQuestion()).equals(question)
+        || StandingQuestions.series(run).equals(StandingQuestions.series(question));
   }
 
   synchronized Optional<RunRecord> operatorsNewest() {
@@ -134,16 +145,21 @@ public final class History {
    * schedule.
    */
   public synchronized Optional<RunRecord> lastEnded() {
-    Optional<RunRecord> latest = latest();
+    return lastEnded(StandingQuestions.main(standing()));
+  }
+
+  /** The same for any standing question. */
+  public synchronized Optional<RunRecord> lastEnded(StandingQuestion nightly) {
+    Optional<RunRecord> latest = latest(nightly);
     long listed = latest.map(run -> run.getQuestion().getSnapshot()).orElse(0L);
-    StandingQuestion nightly = standing().getFirst();
+
     boolean mayChange = !status.getScheduled() && !hasList(StandingQuestions.USUAL);
     return runs.values().stream()
         .filter(run -> run.getStatus() != RunRecord.Status.RUNNING && !run.getQuestion().hasAudit())
         .filter(run -> run.getQuestion().getSnapshot() >= listed)
         .filter(
             run ->
-                StandingQuestions.of(run.getQuestion()).equals(nightly)
+                asks(run, nightly)
                     || (mayChange
                         && !run.getQuestion().hasWindow()
                         && run.getRequestedBy().equals(Ledger.OPERATOR)))

@@ -43,10 +43,12 @@ final class HistoryArchive {
     for (RunRecord run : page.getRunsList()) {
       entry.addKeys(hash(run.getKey()));
       if (run.getStatus() == RunRecord.Status.COMMITTED) {
-        lists
-            .computeIfAbsent(
-                StandingQuestions.of(run.getQuestion()), _ -> new LongSummaryStatistics())
-            .accept(run.getQuestion().getSnapshot());
+        Stream.of(StandingQuestions.of(run.getQuestion()), StandingQuestions.series(run))
+            .forEach(
+                question ->
+                    lists
+                        .computeIfAbsent(question, _ -> new LongSummaryStatistics())
+                        .accept(run.getQuestion().getSnapshot()));
       }
     }
     lists.forEach(

@@ -9,6 +9,7 @@ import aloof.proto.BankTally;
 import aloof.proto.ChangeSettings;
 import aloof.proto.ConsortiumStatus;
 import aloof.proto.CutSnapshot;
+import aloof.proto.Feeds;
 import aloof.proto.LedgerCommand;
 import aloof.proto.LedgerSettings;
 import aloof.proto.LedgerState;
@@ -20,6 +21,7 @@ import aloof.proto.RunTally;
 import aloof.proto.SchemaMessage;
 import aloof.proto.SnapshotRecord;
 import aloof.proto.SnapshotRecord.State;
+import aloof.proto.StandingQuestion;
 import aloof.proto.StartRun;
 import aloof.raft.BulkFiles;
 import aloof.raft.StateMachine;
@@ -32,6 +34,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The consortium's replicated state: the schema, the members, snapshots, runs and committed lists.
@@ -207,18 +210,19 @@ public final class Ledger implements StateMachine {
     return history
         .snapshotWithKey(key)
         .map(SnapshotRecord::getVersion)
-        .orElseGet(() -> newSnapshot(key, now, now + cut.getDeadlineMillis()));
+        .orElseGet(() -> newSnapshot(key, now, now + cut.getDeadlineMillis(), null));
   }
 
-  private long newSnapshot(String key, long now, long deadline) {
+  private long newSnapshot(String key, long now, long deadline, @Nullable Feeds feeds) {
     long version = history.snapshots(1).stream().mapToLong(SnapshotRecord::getVersion).sum() + 1;
-    history.change(
+    SnapshotRecord.Builder snapshot =
         SnapshotRecord.newBuilder()
             .setVersion(version)
             .setKey(key)
             .setRequestedAt(now)
             .setDeadline(deadline)
-            .addAllBanks(members.names()));
+            .addAllBanks(members.names());
+    history.change(feeds == null ? snapshot : snapshot.setFeeds(feeds));
     return version;
   }
 
@@ -305,26 +309,30 @@ public final class Ledger implements StateMachine {
     if (history.isGone(version)) {
       throw new Refusal("Snapshot " + version + " was abandoned before every bank had cut it.");
     }
-    return newRun(key, question, requestedBy, now, now + start.getDeadlineMillis());
-  }
-
-  private long newRun(String key, Question question, String requestedBy, long now, long deadline) {
-    long id = history.runs(1).stream().mapToLong(run -> run.getQuestion().getRun()).sum() + 1;
-    boolean ownSnapshot = question.getSnapshot() == 0;
-    long version = ownSnapshot ? newSnapshot("", now, deadline) : question.getSnapshot();
-    RunRecord.Builder run =
+    RunRecord.Builder fresh =
         RunRecord.newBuilder()
-            .setQuestion(question.toBuilder().setRun(id).setSnapshot(version))
-            .setOwnSnapshot(ownSnapshot)
             .setKey(key)
             .setRequestedBy(requestedBy)
             .setRequestedAt(now)
-            .setDeadline(deadline);
-    snapshot(version)
-        .getBanksList()
-        .forEach(b -> run.getTallyBuilder().addBanksBuilder().setBank(b));
-    history.change(run);
+            .setDeadline(now + start.getDeadlineMillis())
+            .setOwnSnapshot(version == 0);
+    SnapshotRecord snapshot =
+        snapshot(version == 0 ? newSnapshot("", now, fresh.getDeadline(), null) : version);
+    settings.getSchedule().getQuestionsList().stream()
+        .filter(standing -> StandingQuestions.fits(standing, question, snapshot.getRequestedAt()))
+        .findFirst()
+        .ifPresent(fresh::setStanding);
+    return newRun(fresh, question, snapshot);
+  }
 
+  private long newRun(RunRecord.Builder run, Question question, SnapshotRecord snapshot) {
+    long id = history.runs(1).stream().mapToLong(last -> last.getQuestion().getRun()).sum() + 1;
+    run.setQuestion(question.toBuilder().setRun(id).setSnapshot(snapshot.getVersion()));
+    if (snapshot.hasFeeds()) {
+      run.setFeeds(snapshot.getFeeds());
+    }
+    snapshot.getBanksList().forEach(b -> run.getTallyBuilder().addBanksBuilder().setBank(b));
+    history.change(run);
     return id;
   }
 
@@ -440,7 +448,7 @@ public final class Ledger implements StateMachine {
     LedgerSettings.Builder next = settings.toBuilder();
     switch (change.getChangeCase()) {
       case RETENTION_MILLIS -> next.setRetentionMillis(change.getRetentionMillis());
-      case SCHEDULE -> next.setSchedule(change.getSchedule());
+      case SCHEDULE -> next.setSchedule(replacing(settings.getSchedule(), change.getSchedule()));
       case NO_SCHEDULE -> next.clearSchedule();
       case ADMIT -> members.admit(change.getAdmit());
       case REMOVE -> remove(change.getRemove());
@@ -473,28 +481,58 @@ public final class Ledger implements StateMachine {
     }
   }
 
-  /** Starts the night's run and moves the schedule on in one step, so that it fires once. */
+  /** A night that is waiting for feeds isn't skipped because the schedule is set again. */
+  private static NightlySchedule replacing(NightlySchedule old, NightlySchedule next) {
+    return !old.getWaitUntil().isEmpty()
+            && old.getTime().equals(next.getTime())
+            && old.getZone().equals(next.getZone())
+        ? next.toBuilder().setNextAt(old.getNextAt()).build()
+        : next;
+  }
+
+  /** Starts the night's runs and moves the schedule on in one step, so that it fires once. */
   private void fire(LedgerCommand.Fire fire, long now) {
     NightlySchedule schedule = settings.getSchedule();
-    if (!settings.hasSchedule() || schedule.getNextAt() != fire.getDueAt()) {
+    if (!settings.hasSchedule()
+        || schedule.getNextAt() != fire.getDueAt()
+        || (fire.hasBasis() && !fire.getBasis().equals(schedule))) {
       return;
     }
-    settings =
-        settings.toBuilder().setSchedule(schedule.toBuilder().setNextAt(fire.getNextAt())).build();
-    long deadline = fire.getDueAt() + schedule.getDeadlineMillis();
-    long run =
-        newRun("schedule/" + fire.getDueAt(), schedule.getQuestion(), SCHEDULE, now, deadline);
+    NightlySchedule.Builder next =
+        schedule.toBuilder()
+            .setNextAt(fire.getNextAt())
+            .clearQuestions()
+            .addAllQuestions(fire.getQuestionsList());
+    settings = settings.toBuilder().setSchedule(next).build();
+    // Waiting for feeds takes nothing from the runs' time.
+    long deadline =
+        Math.max(fire.getDueAt(), Math.min(now, fire.getWaitsUntil()))
+            + schedule.getDeadlineMillis();
+    Feeds feeds = fire.getFeedDay().isEmpty() ? null : members.feeds(fire.getFeedDay());
+    SnapshotRecord snapshot = snapshot(newSnapshot("", now, deadline, feeds));
+    List<Long> runs = new ArrayList<>();
+    for (StandingQuestion standing : StandingQuestions.of(settings, history)) {
+      RunRecord.Builder run =
+          RunRecord.newBuilder()
+              .setKey("schedule/" + fire.getDueAt())
+              .setRequestedBy(SCHEDULE)
+              .setRequestedAt(now)
+              .setDeadline(deadline)
+              .setOwnSnapshot(true);
+      if (!standing.getName().isEmpty()) {
+        run.setStanding(standing).setKey(run.getKey() + "/" + standing.getName());
+      }
+      runs.add(newRun(run, StandingQuestions.ask(standing, schedule.getQuestion()), snapshot));
+    }
     if (now >= deadline) {
-      end(
+      var missed =
           LedgerCommand.End.newBuilder()
-              .setRun(run)
               .setStatus(Status.INCOMPLETE)
               .setReason(
                   "No coordinator led between the scheduled time, "
                       + Instant.ofEpochMilli(fire.getDueAt())
-                      + ", and the deadline.")
-              .build(),
-          now);
+                      + ", and the deadline.");
+      runs.forEach(run -> end(missed.setRun(run).build(), now));
     }
   }
 

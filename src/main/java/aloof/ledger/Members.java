@@ -5,6 +5,7 @@ import aloof.proto.AdmitBank;
 import aloof.proto.BankProgress;
 import aloof.proto.BankRecord;
 import aloof.proto.BankReport;
+import aloof.proto.Feeds;
 import aloof.proto.LedgerCommand;
 import aloof.proto.PositionMark;
 import aloof.proto.Safeguards;
@@ -66,6 +67,7 @@ public final class Members {
     BankProgress.Builder next =
         before.toBuilder()
             .setMark(report.getMark())
+            .setFeedDay(report.getFeedDay())
             .setHighest(Math.max(before.getHighest(), report.getMark().getPosition()))
             .clearLost();
     marks(before).filter(report.getLackingList()::contains).forEach(next::addLost);
@@ -79,6 +81,15 @@ public final class Members {
       kept.clearRevokedTokens().addAllRevokedTokens(reported.getRevokedTokensList());
     }
     return next.build();
+  }
+
+  /** The members that have not called this day's feed complete. */
+  public Feeds feeds(String day) {
+    Feeds.Builder feeds = Feeds.newBuilder().setDay(day);
+    all().stream()
+        .filter(bank -> !bank.getLeft() && bank.getProgress().getFeedDay().compareTo(day) < 0)
+        .forEach(bank -> feeds.addLate(bank.getName()));
+    return feeds.build();
   }
 
   /** The marks that a whole bank has. */

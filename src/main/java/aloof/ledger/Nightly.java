@@ -1,18 +1,29 @@
 package aloof.ledger;
 
 import aloof.model.Refusal;
+import aloof.proto.LedgerCommand;
 import aloof.proto.NightlySchedule;
+import aloof.proto.StandingQuestion;
 import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.ZoneId;
 import java.time.ZonedDateTime;
-import java.util.function.Supplier;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
 
-/** The calendar arithmetic of the nightly schedule. */
+/**
+ * The calendar arithmetic of the nightly schedule. Only the leader does it, and its commands carry
+ * the results, because the ledger's members may know different rules for a time zone.
+ */
 public final class Nightly {
+  /** Keeps two nights 12 hours apart, also when the clocks change. The caps rely on that. */
+  private static final Duration MAX_WAIT = Duration.ofHours(10);
+
   private Nightly() {}
 
   /** Refuses a bad schedule, and returns a good one with its first time. */
@@ -21,14 +32,44 @@ public final class Nightly {
     if (AuditRules.isAudit(schedule.getQuestion())) {
       throw new Refusal("An audit can't be scheduled.");
     }
+    if (schedule.getQuestion().hasWindow()) {
+      throw new Refusal(
+          "A schedule's window moves with the nights. Name a question such as recent:last=24h.");
+    }
+    StandingQuestions.check(schedule.getQuestionsList());
     if (schedule.getDeadlineMillis() < 1000
         || schedule.getDeadlineMillis() > Duration.ofDays(1).toMillis()) {
       throw new Refusal("A nightly run's deadline must be between a second and 24 hours.");
     }
+    if (waitOf(schedule).compareTo(MAX_WAIT) > 0) {
+      throw new Refusal("A schedule can wait for feeds for at most 10 hours after its time.");
+    }
+    long next = after(schedule, now);
     return schedule.toBuilder()
         .setQuestion(schedule.getQuestion().toBuilder().clearRun().clearSnapshot())
-        .setNextAt(after(schedule, now))
+        .clearQuestions()
+        .addAllQuestions(questionsAt(schedule, before(schedule, next)))
+        .setNextAt(next)
         .build();
+  }
+
+  /** The command that begins the schedule's next night. */
+  public static LedgerCommand.Fire next(NightlySchedule schedule) {
+    long due = schedule.getNextAt();
+    LedgerCommand.Fire.Builder fire =
+        LedgerCommand.Fire.newBuilder()
+            .setBasis(schedule)
+            .setDueAt(due)
+            .setNextAt(after(schedule, due))
+            .addAllQuestions(questionsAt(schedule, due));
+    if (!schedule.getWaitUntil().isEmpty()) {
+      LocalDateTime local = local(schedule, due).toLocalDate().atTime(time(schedule.getTime()));
+      // A run in the morning is for the day before, and one in the evening for its own.
+      fire.setFeedDay(local.minusHours(12).toLocalDate().toString())
+          .setWaitsUntil(
+              Math.max(due, millis(local.plus(waitOf(schedule)).atZone(zone(schedule)))));
+    }
+    return fire.build();
   }
 
   /**
@@ -36,27 +77,72 @@ public final class Nightly {
    * skip moves later by the length of the gap, and one that they repeat counts the first time.
    */
   public static long after(NightlySchedule schedule, long millis) {
-    LocalTime time =
-        parse(
-            () -> LocalTime.parse(schedule.getTime()), "a time such as 02:00", schedule.getTime());
-    ZoneId zone =
-        parse(
-            () -> ZoneId.of(schedule.getZone()),
-            "a time zone such as Europe/Berlin",
-            schedule.getZone());
-    LocalDate day = LocalDate.ofInstant(Instant.ofEpochMilli(millis), zone).minusDays(1);
-    while (true) {
-      long next = ZonedDateTime.of(day, time, zone).toInstant().toEpochMilli();
-      if (next > millis) {
-        return next;
-      }
+    LocalDate day = local(schedule, millis).toLocalDate().minusDays(1);
+    while (on(schedule, day) <= millis) {
       day = day.plusDays(1);
     }
+    return on(schedule, day);
   }
 
-  private static <T> T parse(Supplier<T> parser, String wanted, String text) {
+  private static long before(NightlySchedule schedule, long millis) {
+    LocalDate day = local(schedule, millis).toLocalDate();
+    while (on(schedule, day) >= millis) {
+      day = day.minusDays(1);
+    }
+    return on(schedule, day);
+  }
+
+  private static long on(NightlySchedule schedule, LocalDate day) {
+    return millis(ZonedDateTime.of(day, time(schedule.getTime()), zone(schedule)));
+  }
+
+  /** The named questions, with the windows of the night that is due at this time. */
+  private static List<StandingQuestion> questionsAt(NightlySchedule schedule, long due) {
+    LocalDate today = local(schedule, due).toLocalDate();
+    List<StandingQuestion> questions = new ArrayList<>();
+    for (StandingQuestion rule : schedule.getQuestionsList()) {
+      StandingQuestion.Builder question = rule.toBuilder().clearWindow();
+      if (rule.hasLastMillis()) {
+        question.getWindowBuilder().setSince(due - rule.getLastMillis()).setUntil(due);
+      } else if (rule.hasDays()) {
+        question
+            .getWindowBuilder()
+            .setSince(millis(today.minusDays(rule.getDays()).atStartOfDay(zone(schedule))))
+            .setUntil(millis(today.atStartOfDay(zone(schedule))));
+      }
+      questions.add(question.build());
+    }
+    return questions;
+  }
+
+  /** By the clock on the wall, and perhaps past midnight. */
+  private static Duration waitOf(NightlySchedule schedule) {
+    if (schedule.getWaitUntil().isEmpty()) {
+      return Duration.ZERO;
+    }
+    Duration wait = Duration.between(time(schedule.getTime()), time(schedule.getWaitUntil()));
+    return wait.isNegative() ? wait.plusDays(1) : wait;
+  }
+
+  private static ZonedDateTime local(NightlySchedule schedule, long millis) {
+    return Instant.ofEpochMilli(millis).atZone(zone(schedule));
+  }
+
+  private static long millis(ZonedDateTime time) {
+    return time.toInstant().toEpochMilli();
+  }
+
+  private static LocalTime time(String text) {
+    return parse(LocalTime::parse, "a time such as 02:00", text);
+  }
+
+  private static ZoneId zone(NightlySchedule schedule) {
+    return parse(ZoneId::of, "a time zone such as Europe/Berlin", schedule.getZone());
+  }
+
+  private static <T> T parse(Function<String, T> parser, String wanted, String text) {
     try {
-      return parser.get();
+      return parser.apply(text);
     } catch (DateTimeException e) {
       throw new Refusal("'" + text + "' is not " + wanted + ".");
     }

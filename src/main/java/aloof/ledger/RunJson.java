@@ -37,6 +37,8 @@ public final class RunJson {
       RunRecord.Status status,
       long snapshot,
       long records,
+      @JsonPropertyDescription("The name of the schedule's question that the run asks.")
+          @Nullable String question,
       int top,
       int neighbors,
       @JsonPropertyDescription("Only records with an event time at or after this are listed.")
@@ -55,6 +57,10 @@ public final class RunJson {
           @Nullable List<String> waitingFor,
       @JsonPropertyDescription("What an audit checks. It ends as passed or failed, with no list.")
           @Nullable Audited audit,
+      @JsonPropertyDescription("The day whose feeds the schedule waited for.")
+          @Nullable String feedDay,
+      @JsonPropertyDescription("The banks that had not called that day's feed complete in time.")
+          @Nullable List<String> lateFeeds,
       String requestedBy,
       Instant requestedAt,
       Instant deadline,
@@ -124,6 +130,7 @@ public final class RunJson {
         run.getStatus(),
         question.getSnapshot(),
         RunResult.records(run),
+        run.hasStanding() ? run.getStanding().getName() : null,
         question.getTop(),
         question.getNeighbors(),
         TimeWindows.since(question.getWindow()),
@@ -140,6 +147,8 @@ public final class RunJson {
             ? new Audited(
                 Long.toString(question.getAudit().getRun()), question.getAudit().getSample())
             : null,
+        run.hasFeeds() ? run.getFeeds().getDay() : null,
+        run.hasFeeds() ? run.getFeeds().getLateList() : null,
         run.getRequestedBy(),
         Instant.ofEpochMilli(run.getRequestedAt()),
         Instant.ofEpochMilli(run.getDeadline()),

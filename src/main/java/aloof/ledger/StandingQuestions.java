@@ -1,10 +1,18 @@
 package aloof.ledger;
 
+import aloof.model.Limits;
+import aloof.model.Refusal;
 import aloof.proto.LedgerSettings;
+import aloof.proto.NightlySchedule;
 import aloof.proto.Question;
+import aloof.proto.RunRecord;
 import aloof.proto.StandingQuestion;
+import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
+import java.util.regex.Pattern;
 
 /**
  * Which questions the consortium asks night after night. They are the schedule's. Without one it is
@@ -14,6 +22,16 @@ import java.util.Locale;
 public final class StandingQuestions {
   static final StandingQuestion USUAL =
       StandingQuestion.newBuilder().setTop(1000).setNeighbors(50).build();
+
+  /** What a question is called if no schedule has named it. */
+  private static final String UNNAMED = "full";
+
+  private static final int MOST = 8;
+  private static final int MAX_DAYS = 3650;
+  private static final Pattern NAME = Pattern.compile("(?!latest$)[a-z][a-z0-9-]{0,31}");
+
+  /** How far the clock of someone who asks for the last hours may be ahead of the ledger's. */
+  private static final Duration SKEW = Duration.ofMinutes(1);
 
   private StandingQuestions() {}
 
@@ -27,9 +45,91 @@ public final class StandingQuestions {
   }
 
   static List<StandingQuestion> of(LedgerSettings settings, History history) {
-    return settings.hasSchedule()
-        ? List.of(of(settings.getSchedule().getQuestion()))
-        : List.of(unscheduled(history));
+    NightlySchedule schedule = settings.getSchedule();
+    return schedule.getQuestionsCount() > 0
+        ? schedule.getQuestionsList()
+        : List.of(settings.hasSchedule() ? of(schedule.getQuestion()) : unscheduled(history));
+  }
+
+  /** Refuses a schedule's questions if one is bad, or two are the same. */
+  static void check(List<StandingQuestion> questions) {
+    if (questions.size() > MOST) {
+      throw new Refusal("A schedule holds at most " + MOST + " questions.");
+    }
+    Set<String> names = new HashSet<>();
+    Set<StandingQuestion> asked = new HashSet<>();
+    for (StandingQuestion question : questions) {
+      Limits.checkQuestion(question.getTop(), question.getNeighbors());
+      if (!NAME.matcher(question.getName()).matches()) {
+        throw new Refusal(
+            "A question's name has up to 32 small letters, digits and hyphens, begins with a letter, and is not 'latest'.");
+      }
+      Duration length = Duration.ofDays(question.getDays()).plusMillis(question.getLastMillis());
+      if (rolls(question) && (!length.isPositive() || length.toDays() > MAX_DAYS)) {
+        throw new Refusal(
+            "A question's window must be longer than nothing, and at most 3,650 days.");
+      }
+      if (!names.add(question.getName()) || !asked.add(series(question))) {
+        throw new Refusal("'" + question.getName() + "' repeats another question or its name.");
+      }
+    }
+  }
+
+  private static boolean rolls(StandingQuestion question) {
+    return question.hasLastMillis() || question.hasDays();
+  }
+
+  /** What a question keeps from night to night, and through a change of its name. */
+  static StandingQuestion series(StandingQuestion question) {
+    StandingQuestion.Builder kept = question.toBuilder().clearName();
+    return (rolls(question) ? kept.clearWindow() : kept).build();
+  }
+
+  /** What a run asks, without the times of a rolling window. */
+  public static StandingQuestion series(RunRecord run) {
+    return run.hasStanding() ? series(run.getStanding()) : of(run.getQuestion());
+  }
+
+  /**
+   * Whether a run on a snapshot of this time asks the standing question. A rolling window may be
+   * the last night's or, if it is counted back from a time, any later one that has ended. An older
+   * one may not, or a member could draw out the most isolated records of each day in the past.
+   */
+  static boolean fits(StandingQuestion standing, Question question, long snapshotAt) {
+    if (AuditRules.isAudit(question)) {
+      return false;
+    }
+    StandingQuestion.Builder moved = standing.toBuilder().clearName().clearRolling();
+    long until = question.getWindow().getUntil();
+    if (standing.hasLastMillis() && until > standing.getWindow().getUntil()) {
+      moved.getWindowBuilder().setSince(until - standing.getLastMillis()).setUntil(until);
+    }
+    return moved.build().equals(of(question)) && until <= snapshotAt + SKEW.toMillis();
+  }
+
+  /** The standing question, by the method and on the snapshot of another. */
+  public static Question ask(StandingQuestion standing, Question how) {
+    Question.Builder question =
+        how.toBuilder().setTop(standing.getTop()).setNeighbors(standing.getNeighbors());
+    return (standing.hasWindow() ? question.setWindow(standing.getWindow()) : question).build();
+  }
+
+  /** The one whose list is the latest list: the first without a window, or else the first. */
+  public static StandingQuestion main(List<StandingQuestion> all) {
+    return all.stream().filter(each -> !each.hasWindow()).findFirst().orElse(all.getFirst());
+  }
+
+  public static String name(StandingQuestion question) {
+    return question.getName().isEmpty() ? UNNAMED : question.getName();
+  }
+
+  public static StandingQuestion named(List<StandingQuestion> all, String name) {
+    List<String> names = all.stream().map(StandingQuestions::name).toList();
+    if (!names.contains(name)) {
+      throw new Refusal(
+          "No standing question has that name. There are: " + String.join(", ", names) + ".");
+    }
+    return all.get(names.indexOf(name));
   }
 
   static StandingQuestion unscheduled(History history) {
@@ -42,7 +142,8 @@ public final class StandingQuestions {
   public static String noList(StandingQuestion question) {
     return String.format(
         Locale.ROOT,
-        "No run is committed yet for the standing question, the top %,d with %,d neighbors.",
+        "No run is committed yet for the standing question%s, the top %,d with %,d neighbors.",
+        question.getName().isEmpty() ? "" : " '" + question.getName() + "'",
         question.getTop(),
         question.getNeighbors());
   }

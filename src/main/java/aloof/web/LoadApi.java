@@ -3,14 +3,17 @@ package aloof.web;
 import static aloof.web.StaffRole.LOADER;
 import static aloof.web.StaffRole.OPERATOR;
 
+import aloof.gateway.Feed;
 import aloof.ingest.Receipt;
 import aloof.ingest.table.ReadOptions;
 import aloof.storage.catalog.Bank;
+import aloof.task.Scheduler;
 import aloof.web.Route.Parameter;
 import java.util.List;
+import java.util.Optional;
 
 /** The bank's loads, and loading or deleting by an uploaded file. */
-record LoadApi(Bank bank, Uploads uploads) {
+record LoadApi(Bank bank, Uploads uploads, Feed feed, Scheduler scheduler) {
   private static final Parameter DRY_RUN =
       Parameter.optional("dryRun", "boolean", "Check the file and store nothing.");
   private static final Parameter STRICT =
@@ -35,6 +38,9 @@ record LoadApi(Bank bank, Uploads uploads) {
   private static final Parameter VERBATIM_IDS =
       Parameter.optional("verbatimIds", "boolean", "Take text ids that look changed by an export.");
 
+  private static final Parameter COMPLETES =
+      Parameter.optional("completes", "string", "A day whose feed is complete with this file.");
+
   record Loads(List<Receipt.Json> loads) {}
 
   List<Route> routes() {
@@ -44,11 +50,11 @@ record LoadApi(Bank bank, Uploads uploads) {
             .answers(Loads.class, this::list),
         Route.of("POST /v1/loads", "Loads a Parquet or CSV file, all or nothing.", LOADER)
             .query(Route.KEY, DRY_RUN, STRICT, ID_COLUMN, DECIMAL, ENCODING, VERBATIM_IDS)
-            .query(LIST_COLUMN, TIME_COLUMN, TIME_FORMAT, TIME_ZONE)
+            .query(LIST_COLUMN, TIME_COLUMN, TIME_FORMAT, TIME_ZONE, COMPLETES)
             .upload()
             .answers(Receipt.Json.class, call -> upload(call, false)),
         Route.of("POST /v1/deletions", "Removes a file's ids from later snapshots.", LOADER)
-            .query(Route.KEY, DRY_RUN, ID_COLUMN, DECIMAL, ENCODING, VERBATIM_IDS)
+            .query(Route.KEY, DRY_RUN, ID_COLUMN, DECIMAL, ENCODING, VERBATIM_IDS, COMPLETES)
             .upload()
             .answers(Receipt.Json.class, call -> upload(call, true)));
   }
@@ -58,6 +64,15 @@ record LoadApi(Bank bank, Uploads uploads) {
   }
 
   private Receipt.Json upload(Call call, boolean delete) {
+    Optional<String> day = call.text(COMPLETES).map(said -> Feed.check(said, scheduler.now()));
+    Receipt.Json receipt = load(call, delete);
+    if (!call.flag(DRY_RUN)) {
+      day.ifPresent(feed::complete);
+    }
+    return receipt;
+  }
+
+  private Receipt.Json load(Call call, boolean delete) {
     return uploads.load(
         call,
         new UploadProcess.Options(

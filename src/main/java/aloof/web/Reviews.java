@@ -79,7 +79,7 @@ final class Reviews {
   }
 
   Optional<RunRecord> baseline(RunRecord run) {
-    StandingQuestion asked = StandingQuestions.of(run.getQuestion());
+    StandingQuestion asked = StandingQuestions.series(run);
     return Comparison.baseline(
         run, before -> gateway.history().committed(asked, before - 1), this::cut);
   }

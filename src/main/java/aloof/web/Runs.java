@@ -1,11 +1,14 @@
 package aloof.web;
 
 import aloof.gateway.Gateway;
+import aloof.ledger.History;
 import aloof.ledger.RunJson;
 import aloof.ledger.RunJson.Run;
 import aloof.ledger.StandingQuestions;
+import aloof.model.Refusal;
 import aloof.proto.RunRecord;
 import aloof.proto.SnapshotRecord;
+import aloof.proto.StandingQuestion;
 import aloof.task.Scheduler;
 import com.google.common.primitives.Longs;
 import io.helidon.http.Status;
@@ -15,14 +18,19 @@ import java.util.Optional;
 
 /** Finds and describes runs in the bank's own copy of the history. */
 final class Runs {
+  static final String LATEST = "latest";
   private static final Duration COPY_PATIENCE = Duration.ofSeconds(3);
 
-  private record Latest(long revision, Optional<RunRecord> run) {}
+  /** A standing question, the run of its latest list, and its last attempt that has ended. */
+  record Standing(
+      StandingQuestion question, Optional<RunRecord> latest, Optional<RunRecord> lastEnded) {}
+
+  private record Known(long revision, List<Standing> all) {}
 
   private final Gateway gateway;
   private final Freshness freshness;
   private final Scheduler scheduler;
-  private volatile Latest latest = new Latest(-1, Optional.empty());
+  private volatile Known known = new Known(-1, List.of());
 
   Runs(Gateway gateway, Freshness freshness, Scheduler scheduler) {
     this.gateway = gateway;
@@ -30,15 +38,36 @@ final class Runs {
     this.scheduler = scheduler;
   }
 
-  /** Finding it walks the history under its lock, so that is done once for each revision. */
-  Optional<RunRecord> latest() {
-    long revision = gateway.history().revision();
-    Latest known = latest;
-    if (known.revision() != revision) {
-      known = new Latest(revision, gateway.history().latest());
-      latest = known;
+  /** Finding them walks the history under its lock, so that is done once for each revision. */
+  List<Standing> standing() {
+    History history = gateway.history();
+    long revision = history.revision();
+    Known last = known;
+    if (last.revision() != revision) {
+      last =
+          new Known(
+              revision,
+              history.standing().stream()
+                  .map(each -> new Standing(each, history.latest(each), history.lastEnded(each)))
+                  .toList());
+      known = last;
     }
-    return known.run();
+    return last.all();
+  }
+
+  /** By its name, or the question of the latest list for "latest". */
+  Standing standing(String name) {
+    List<Standing> all = standing();
+    List<StandingQuestion> questions = all.stream().map(Standing::question).toList();
+    try {
+      return all.get(
+          questions.indexOf(
+              name.equals(LATEST)
+                  ? StandingQuestions.main(questions)
+                  : StandingQuestions.named(questions, name)));
+    } catch (Refusal e) {
+      throw Problem.notFound(String.valueOf(e.getMessage()));
+    }
   }
 
   /** Gives the bank's copy a moment to reach a revision, so that callers can read what they did. */
@@ -54,14 +83,13 @@ final class Runs {
     return named(call.path("run"));
   }
 
-  /** A run by its id, or that of the latest list for "latest". */
+  /** A run by its id, or that of a latest list by its question's name or "latest". */
   RunRecord named(String name) {
-    if (name.equals("latest")) {
-      return latest()
-          .orElseThrow(
-              () ->
-                  Problem.notFound(
-                      StandingQuestions.noList(gateway.history().standing().getFirst())));
+    if (!name.isEmpty() && Character.isLetter(name.charAt(0))) {
+      Standing standing = standing(name);
+      return standing
+          .latest()
+          .orElseThrow(() -> Problem.notFound(StandingQuestions.noList(standing.question())));
     }
     return Optional.ofNullable(Longs.tryParse(name))
         .flatMap(this::find)

@@ -2,8 +2,11 @@ package aloof.web;
 
 import aloof.gateway.Gateway;
 import aloof.ledger.RunJson.Run;
+import aloof.ledger.StandingQuestions;
 import aloof.model.Schema;
+import aloof.model.TimeWindows;
 import aloof.proto.BankHealth;
+import aloof.proto.StandingQuestion;
 import aloof.storage.catalog.Bank;
 import aloof.task.Scheduler;
 import com.fasterxml.jackson.annotation.JsonPropertyDescription;
@@ -23,6 +26,16 @@ record StatusApi(Gateway gateway, Bank bank, Runs runs, Gateways gateways, Sched
       long bytes,
       List<Machine> machines) {}
 
+  record QuestionState(
+      String name,
+      int top,
+      int neighbors,
+      @JsonPropertyDescription("A rolling window's start on the last night.")
+          @Nullable Instant since,
+      @Nullable Instant until,
+      @Nullable Run latestCommitted,
+      @Nullable Run lastEnded) {}
+
   record BankStatus(
       String bank,
       Instant now,
@@ -33,6 +46,8 @@ record StatusApi(Gateway gateway, Bank bank, Runs runs, Gateways gateways, Sched
       @JsonPropertyDescription("The run of the latest list.") @Nullable Run latestCommitted,
       @JsonPropertyDescription("The last attempt at that list that ended, well or badly.")
           @Nullable Run lastEnded,
+      @JsonPropertyDescription("The standing questions, in the schedule's order.")
+          List<QuestionState> questions,
       List<Run> running,
       @JsonPropertyDescription("The origins of the bank's other gateways.")
           List<String> gateways) {}
@@ -57,12 +72,25 @@ record StatusApi(Gateway gateway, Bank bank, Runs runs, Gateways gateways, Sched
                         schema.textIds() ? IdKind.TEXT : IdKind.INTEGER, schema.features())));
   }
 
+  private QuestionState describe(Runs.Standing standing) {
+    StandingQuestion question = standing.question();
+    return new QuestionState(
+        StandingQuestions.name(question),
+        question.getTop(),
+        question.getNeighbors(),
+        TimeWindows.since(question.getWindow()),
+        TimeWindows.until(question.getWindow()),
+        standing.latest().map(runs::summary).orElse(null),
+        standing.lastEnded().map(runs::summary).orElse(null));
+  }
+
   private BankStatus status() {
     BankHealth health = bank.health();
     List<Machine> machines =
         health.getMachinesList().stream()
             .map(m -> new Machine(m.getName(), m.getUp(), m.getMember(), m.getRetired()))
             .toList();
+    QuestionState main = describe(runs.standing(Runs.LATEST));
     return new BankStatus(
         gateway.bank(),
         scheduler.now(),
@@ -74,8 +102,9 @@ record StatusApi(Gateway gateway, Bank bank, Runs runs, Gateways gateways, Sched
             health.getPosition(),
             health.getBytes(),
             machines),
-        runs.latest().map(runs::summary).orElse(null),
-        gateway.history().lastEnded().map(runs::summary).orElse(null),
+        main.latestCommitted(),
+        main.lastEnded(),
+        runs.standing().stream().map(this::describe).toList(),
         runs.summaries(gateway.history().running()),
         gateways.otherOrigins());
   }

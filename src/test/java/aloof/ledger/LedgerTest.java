@@ -366,7 +366,7 @@ class LedgerTest {
     apply(end(apply(start("rerun", 2, 2)), Status.CANCELLED));
     assertEquals(Optional.of(night), latest());
     assertEquals(ledger.history().latest(), ledger.history().lastEnded());
-    assertFalse(ledger.history().isStanding(ledger.run(own).getQuestion()));
+    assertFalse(ledger.history().standing(ledger.run(own)).isPresent());
     assertEquals(Optional.of(committed("b", 0, 2)), latest());
   }
 
@@ -383,7 +383,7 @@ class LedgerTest {
     copy.merge(ledger.history().page("a", 0, Long.MAX_VALUE));
     assertEquals(Optional.of(ledger.run(one)), copy.latest());
     assertEquals(copy.latest(), copy.lastEnded());
-    assertTrue(copy.isStanding(ledger.run(one).getQuestion()));
+    assertTrue(copy.standing(ledger.run(one)).isPresent());
   }
 
   @Test

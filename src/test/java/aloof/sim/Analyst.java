@@ -8,16 +8,11 @@ import aloof.model.Entry;
 import aloof.model.Refusal;
 import aloof.model.Unavailable;
 import aloof.proto.ChangeSettings;
-import aloof.proto.NightlySchedule;
 import aloof.proto.Question;
 import aloof.proto.RunRecord;
 import aloof.proto.SnapshotRecord;
 import aloof.sim.World.Site;
 import java.time.Duration;
-import java.time.Instant;
-import java.time.LocalTime;
-import java.time.ZoneOffset;
-import java.time.temporal.ChronoUnit;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -229,26 +224,10 @@ final class Analyst {
     }
   }
 
-  /**
-   * Sets the schedule to a time soon. It must fire, and the referee sees to it that it fires once.
-   */
-  void scheduleOneNight() {
-    Instant soon = process.now().plus(sim.millis(1000, 40_000)).truncatedTo(ChronoUnit.SECONDS);
-    var schedule =
-        NightlySchedule.newBuilder()
-            .setTime(LocalTime.ofInstant(soon, ZoneOffset.UTC).toString())
-            .setZone("UTC")
-            .setDeadlineMillis(LONG_DEADLINE.toMillis())
-            .setQuestion(question(0).toBuilder().clearWindow());
-    var change = ChangeSettings.newBuilder().setSchedule(schedule).build();
-    // If the request arrives late, the first night is tomorrow's.
-    if (persist(() -> client.change(change)).getSettings().getSchedule().getNextAt()
-        == soon.toEpochMilli()) {
-      while (!referee.began("schedule/" + soon.toEpochMilli())) {
-        process.sleep(Duration.ofSeconds(1));
-      }
-      sim.mark("schedule fired");
-    }
+  /** Has one of the bank's members call a day's feed complete. It may fail. */
+  void completeFeed(Site site, String day) {
+    site.mayHaveFeed = true;
+    var _ = atAGateway(site, gateway -> gateway.feed().complete(day));
   }
 
   private void keepSnapshotsBriefly() {

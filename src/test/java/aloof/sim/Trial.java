@@ -82,7 +82,7 @@ final class Trial {
         employ(work, analyst.process(), analyst.membership::acceptLosses);
       }
       if (sim.chance(0.3)) {
-        work.add(fork(analyst::scheduleOneNight));
+        work.add(fork(new ScheduledNight(world, referee, analyst)::run));
       }
       sim.runFor(sim.millis(5_000, 90_000));
       working = false;

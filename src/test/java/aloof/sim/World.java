@@ -52,6 +52,9 @@ final class World {
     /** Whether one of its machines may have lost stored data since the bank was last whole. */
     boolean harmed;
 
+    /** Whether it has ever tried to call a feed complete. That outlasts a storm. */
+    boolean mayHaveFeed;
+
     /** Whether its auditors may have opted in to any member's run, and whether they surely have. */
     boolean mayJoinAny;
 

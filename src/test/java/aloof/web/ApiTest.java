@@ -84,6 +84,8 @@ class ApiTest {
           Map.entry("DELETE /v1/verdicts", "analyst"),
           Map.entry("GET /v1/loads", "loader operator"),
           Map.entry("POST /v1/loads", "loader"),
+          Map.entry("GET /v1/feed", "loader operator"),
+          Map.entry("PUT /v1/feed", "loader"),
           Map.entry("POST /v1/undo", "loader"),
           Map.entry("GET /v1/counts", "loader operator"),
           Map.entry("GET /v1/record", "loader"),

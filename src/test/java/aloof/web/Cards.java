@@ -2,10 +2,12 @@ package aloof.web;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import aloof.model.Schema;
 import aloof.server.ClusterFolder;
 import aloof.storage.load.BankClient;
 import aloof.storage.load.Load;
 import aloof.storage.piece.Batch;
+import aloof.synthetic.NamedCards;
 import aloof.testing.TestCluster;
 import de.siegmar.fastcsv.writer.CsvWriter;
 import java.io.IOException;
@@ -25,9 +27,9 @@ import java.util.stream.Stream;
 
 /** Made-up card transactions with named features and text ids. */
 final class Cards {
-  static final List<String> NAMES =
-      List.of("amount", "hour", "km_from_home", "payments_24h", "merchant_risk", "card_age_days");
-  static final double[] SCALES = {250, 6, 200, 3, 0.25, 700};
+  static final List<String> NAMES = NamedCards.FEATURES.stream().map(Schema.Feature::name).toList();
+  static final double[] SCALES =
+      NamedCards.FEATURES.stream().mapToDouble(Schema.Feature::scale).toArray();
 
   /** Ids that a page or a spreadsheet would misread. */
   static final String MARKUP = "<img src=x onerror=alert(1)>";
@@ -52,16 +54,7 @@ final class Cards {
     Random random = new Random(seed);
     Map<String, double[]> cards = new LinkedHashMap<>();
     while (cards.size() < rows) {
-      cards.put(
-          "T" + random.nextLong(1_000_000_000L, 10_000_000_000L),
-          new double[] {
-            Math.round(100 * Math.exp(3.6 + 1.1 * random.nextGaussian())) / 100.0,
-            Math.floorMod(Math.round(14 + 4 * random.nextGaussian()), 24),
-            Math.round(Math.exp(2.6 + 1.3 * random.nextGaussian())),
-            Math.round(Math.exp(0.6 + 0.7 * random.nextGaussian())),
-            Math.round(100 * Math.pow(random.nextDouble(), 3)) / 100.0,
-            random.nextInt(1, 2000)
-          });
+      cards.put("T" + random.nextLong(1_000_000_000L, 10_000_000_000L), NamedCards.draw(random));
     }
     return cards;
   }

@@ -6,8 +6,10 @@ import aloof.proto.BankPolicy;
 import aloof.proto.Question;
 import aloof.proto.RunAccount.Rule;
 import aloof.proto.RunRecord;
+import aloof.proto.StandingQuestion;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * Which runs a bank takes part in. It always joins the operator's and the schedule's. Each verdict
@@ -80,9 +82,11 @@ public final class Admission {
   /** Whether the run is one that the next night would make anyway. */
   private boolean isRoutine(RunRecord run) {
     Question question = run.getQuestion();
-    long listed = history.latest().map(last -> last.getQuestion().getSnapshot()).orElse(0L);
+    Optional<StandingQuestion> standing = history.standing(run);
+    long listed =
+        standing.flatMap(history::latest).map(last -> last.getQuestion().getSnapshot()).orElse(0L);
     return question.getMethod() == Question.Method.LADDER
-        && history.isStanding(question)
+        && standing.isPresent()
         && (run.getOwnSnapshot() || question.getSnapshot() > listed);
   }
 

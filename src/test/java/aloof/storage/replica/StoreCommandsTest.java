@@ -109,6 +109,7 @@ class StoreCommandsTest {
       assertEquals(
           150, run("record", "--id", "7", "--json").ok().json().at("/features/f0").asDouble());
       assertTrue(run("undo", "--key", "euros").exits(2).err().contains("touched 40 of its 40 ids"));
+      String snapshot = cluster.run("snapshot").ok().out().strip();
       assertTrue(
           run("undo", "--key", "cents").ok().out().contains("restored 40 rows and removed 10"));
       assertTrue(run("undo", "--key", "cents").ok().out().startsWith("Nothing changed"));
@@ -131,6 +132,15 @@ class StoreCommandsTest {
               .toString());
       assertTrue(run("counts").ok().out().contains("40 records at position 3"));
       run("counts", "--snapshot", "9").exits(2);
+      assertTrue(
+          run("counts", "--snapshot", snapshot).ok().out().contains("50 records at position 2"));
+      assertEquals(
+          150,
+          run("record", "--id", "45", "--snapshot", snapshot, "--json")
+              .ok()
+              .json()
+              .at("/features/f0")
+              .asDouble());
     }
   }
 

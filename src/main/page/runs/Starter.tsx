@@ -1,0 +1,71 @@
+import { useState } from 'react';
+import { call } from '../api/client';
+import { useAction } from '../api/queries';
+import { once } from '../api/requestKey';
+import { useConnection } from '../shell/connection';
+import { link } from '../shell/place';
+import { Failure, Field, Form, numberIn, Select } from '../ui/forms';
+import { Card, Hint } from '../ui/parts';
+
+const timeIn = (data: FormData, name: string) => (data.get(name) ? `${data.get(name)}Z` : undefined);
+
+/** The form begins as a standing question, since by default the banks join no other. */
+export function Starter() {
+  const { questions } = useConnection().status;
+  const [name, setName] = useState('');
+  const question = questions.find((each) => each.name === name) ?? questions[0];
+  const start = useAction(async (data: FormData) => {
+    const body = {
+      top: numberIn(data, 'top'),
+      neighbors: numberIn(data, 'neighbors'),
+      since: timeIn(data, 'since'),
+      until: timeIn(data, 'until'),
+      deadlineSeconds: 60 * Number(data.get('minutes')),
+    };
+    const { run } = await once(['run', body], (key) => call('POST /v1/runs', { query: { key }, body }));
+    location.hash = link('runs', run);
+    scrollTo(0, 0);
+  }, 'GET /v1/runs');
+  const field = (id: string, label: string, value: number | undefined, max: number) => (
+    <Field label={label}>
+      <input key={name} id={id} name={id} type="number" min={1} max={max} defaultValue={value} required />
+    </Field>
+  );
+  const edge = (id: 'since' | 'until', label: string) => (
+    <Field label={label}>
+      <input
+        key={name}
+        id={id}
+        name={id}
+        type="datetime-local"
+        step="any"
+        defaultValue={question?.[id]?.slice(0, -1)}
+      />
+    </Field>
+  );
+  return (
+    <Card title="Start a run" id="starter">
+      <Form onSubmit={start.run}>
+        {question && questions.length > 1 && (
+          <Select
+            id="question"
+            label="Fill in as"
+            value={question.name}
+            options={questions.map((each) => [each.name, each.name])}
+            onChange={setName}
+          />
+        )}
+        {field('top', 'Top', question?.top, 100_000)}
+        {field('neighbors', 'Neighbors', question?.neighbors, 1000)}
+        {edge('since', 'Events since (UTC)')}
+        {edge('until', 'Events before (UTC)')}
+        {field('minutes', 'Deadline in minutes', 360, 10_080)}
+        <button type="submit" id="start-run" className="primary" aria-busy={start.isPending}>
+          Cut a snapshot and run
+        </button>
+      </Form>
+      <Failure text={start.error && `${start.error.message} Pressing again won’t start a second run.`} />
+      <Hint>Without times, any record can be listed. Each bank’s policy decides whether it takes part.</Hint>
+    </Card>
+  );
+}
