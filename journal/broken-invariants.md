@@ -18,7 +18,13 @@ over an error that would have passed, but the state behind it is in doubt, and t
 
 Found by reading, and closed in the same change: the report of a bug could be lost with the link, or overtaken by the outage that it causes
 in a shard's other calls, so nodes and gateways repeat it while the run lasts. A bug in pinning a snapshot, an answer of the wrong kind, and
-a message over the link's limit were all retried for ever too. An oversized message between two nodes of a bank still is.
+a message over the size limit were all retried for ever too.
+
+## What the history check missed
+
+With a lost record planted in real processes, 9 of 43 runs failed with the right reason, and the checker reported one violation. It excused a failed
+or refused run whose snapshot a bank had lost, and the check ends by emptying a bank, which loses every snapshot. Now only a refusal is
+excused, and only after the loss. The check's data also got tight groups, so that records move to other nodes' regions.
 
 ## The audit's floor
 

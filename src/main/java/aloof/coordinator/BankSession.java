@@ -19,7 +19,6 @@ import aloof.proto.SyncReply;
 import aloof.proto.SyncRequest;
 import aloof.proto.ToBank;
 import aloof.rpc.Link;
-import aloof.rpc.Network;
 import aloof.rpc.OpenCalls;
 import aloof.solve.protocol.BrokenInvariant;
 import java.lang.System.Logger.Level;
@@ -76,11 +75,9 @@ final class BankSession {
     }
 
     CompletableFuture<FromBank> call(ToBank.Builder request) {
-      // It would only break the link, each time that it was sent again.
-      BrokenInvariant.check(
-          request.setCall(Long.MAX_VALUE).build().getSerializedSize() <= Network.MAX_MESSAGE_BYTES,
-          Invariant.MESSAGE_TOO_LARGE);
-      return calls.make(call -> link.send(request.setCall(call).build()));
+
+      return calls.make(
+          call -> link.send(BrokenInvariant.checkSize(request.setCall(call).build())));
     }
   }
 

@@ -11,7 +11,6 @@ import aloof.proto.RunAccount;
 import aloof.proto.SignedNotes;
 import aloof.proto.SyncReply;
 import aloof.rpc.Link;
-import aloof.rpc.Network;
 import aloof.solve.protocol.BrokenInvariant;
 import java.util.List;
 import java.util.function.Consumer;
@@ -81,10 +80,7 @@ final class Egress {
     if (link.closed().isDone()) {
       return;
     }
-    FromBank message = builder.build();
-    // It would only break the link, each time that it was asked for again.
-    BrokenInvariant.check(
-        message.getSerializedSize() <= Network.MAX_MESSAGE_BYTES, Invariant.MESSAGE_TOO_LARGE);
+    FromBank message = BrokenInvariant.checkSize(builder.build());
     try {
       record.accept(message);
     } catch (RuntimeException e) {

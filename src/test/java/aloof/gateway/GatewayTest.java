@@ -19,6 +19,7 @@ import aloof.node.BankNode;
 import aloof.proto.BankFault;
 import aloof.proto.BankPolicy;
 import aloof.proto.BankProgress;
+import aloof.proto.BankReply;
 import aloof.proto.BankReport;
 import aloof.proto.BankRequest;
 import aloof.proto.BankTally;
@@ -36,10 +37,12 @@ import aloof.proto.ToBank;
 import aloof.raft.MemoryFiles;
 import aloof.raft.MemoryLog;
 import aloof.rpc.Caller;
+import aloof.rpc.Network;
 import aloof.rpc.Role;
 import aloof.sim.SimNetwork;
 import aloof.sim.SimProcess;
 import aloof.sim.Simulation;
+import aloof.solve.protocol.BrokenInvariant;
 import aloof.storage.catalog.BankConfig;
 import aloof.storage.piece.FileDisk;
 import java.nio.file.Path;
@@ -184,6 +187,14 @@ class GatewayTest {
             .setMeasure(Measure.newBuilder().addCandidates(5));
     assertTrue(call(ToBank.newBuilder().setSolve(request).setPin(pin)).hasBroken());
     assertTrue(solve(QUESTION).hasBroken());
+  }
+
+  @Test
+  void aReplyThatWouldBreakTheLinkIsABugAndIsNotSent() {
+    var reply = BankReply.newBuilder().setHopeless("x".repeat(Network.MAX_MESSAGE_BYTES)).build();
+    Egress egress = new Egress(leader.link, List::of, _ -> {});
+    assertThrows(BrokenInvariant.class, () -> egress.solved(1, reply));
+    assertTrue(leader.link.sent.stream().noneMatch(FromBank::hasSolved));
   }
 
   @Test

@@ -28,6 +28,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Doctored histories. Bank "a" holds id 1 at 0 and id 2 at 1, bank "b" holds id 1 at 3, and k is 1,
@@ -259,6 +261,16 @@ class CheckerTest {
     assertBreaks(DISCLOSURE);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"failed", "refused"})
+  void aLaterLossOfItsSnapshotExcusesNoRun(String status) {
+    Event.Ask ask = ask(0);
+    pin(ask, 1, 2);
+    show(ask, ended(ask, status, null, "A bug."));
+    events.add(new Event.Loss(++clock, ++clock, "a", 0, 2));
+    assertBreaks(PROGRESS);
+  }
+
   @Test
   void aRefusedValidRequestFails() {
     events.add(new Event.Failure(++clock, load("a", 3, 10).key(), true, "No."));
@@ -457,9 +469,13 @@ class CheckerTest {
   }
 
   private static Run incomplete(Event.Ask ask, List<Run.Outlier> list, String reason) {
+    return ended(ask, "incomplete", list, reason);
+  }
+
+  private static Run ended(Event.Ask ask, String status, List<Run.Outlier> list, String reason) {
     return new Run(
         ask.key(),
-        "incomplete",
+        status,
         1,
         0,
         10,

@@ -30,14 +30,16 @@ class HistoryCheckTest {
   @Test
   @Tag("long")
   void promisesHoldUnderEveryKindOfFault() throws Exception {
-    check(
-        ConsortiumPlan.local(Schema.numbered(8, false), 3, 4, OptionalLong.empty(), true),
-        24,
-        1,
-        3000);
+    Findings findings =
+        check(
+            ConsortiumPlan.local(Schema.numbered(8, false), 3, 4, OptionalLong.empty(), true),
+            24,
+            1,
+            3000);
+    assertTrue(findings.count("records settled: own group") > 0, findings::toString);
   }
 
-  private void check(ConsortiumPlan plan, int faults, int longPauses, int records)
+  private Findings check(ConsortiumPlan plan, int faults, int longPauses, int records)
       throws Exception {
     new LocalTrial(out, plan, faults, longPauses, records, 1).record();
     Findings findings = Checker.check(out);
@@ -55,5 +57,6 @@ class HistoryCheckTest {
             "stored files with values")) {
       assertTrue(findings.count(seen) > 0, () -> "No " + seen + "\n" + findings);
     }
+    return findings;
   }
 }

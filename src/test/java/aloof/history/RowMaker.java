@@ -28,12 +28,24 @@ record RowMaker(Event.Setup setup, int idsPerBank) {
     double[][] rows = new double[count][];
     for (int i = 0; i < count; i++) {
       boolean repeated = random.nextInt(20) == 0;
-      rows[i] = point(repeated ? new Random(seed(random.nextInt(REPEATED_POINTS))) : random);
+      rows[i] =
+          repeated
+              ? point(new Random(seed(random.nextInt(REPEATED_POINTS))))
+              : random.nextInt(3) == 0 ? groupMember(random) : point(random);
       for (int f = 0; (narrow || repeated) && f < rows[i].length; f++) {
         rows[i][f] = (float) rows[i][f];
       }
     }
     return rows;
+  }
+
+  /** A bank has about three of each tight group, so that its regions gather them. */
+  private double[] groupMember(Random random) {
+    int group = random.nextInt(Math.ceilDiv(idsPerBank, 9));
+    Random center = new Random(seed(REPEATED_POINTS + group));
+    return IntStream.range(0, setup.scales().length)
+        .mapToDouble(_ -> 100 + 10 * center.nextGaussian() + 0.01 * random.nextGaussian())
+        .toArray();
   }
 
   /** A point of one of a few clusters, with a long tail. */

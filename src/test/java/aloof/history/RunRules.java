@@ -124,7 +124,8 @@ final class RunRules {
           case "incomplete" ->
               at >= ask.at() + ask.deadlineMillis() - CLOCK_SLACK_MILLIS || capped(ask, run, at);
           case "cancelled" -> cancels.containsKey(ask.key());
-          default -> retired(run.snapshot(), at) || lost(run.snapshot());
+          case "refused" -> retired(run.snapshot(), at) || lost(run.snapshot(), ask.at());
+          default -> false;
         };
     findings.require(
         allowed,
@@ -171,14 +172,15 @@ final class RunRules {
                     run.reason().contains(cap.bank()) && cap.from() <= by && ask.at() <= cap.at());
   }
 
-  /** Whether a bank has lost the position that it pinned. */
-  private boolean lost(long snapshot) {
+  /** Whether a bank had by then lost the position that it pinned. */
+  private boolean lost(long snapshot, long by) {
     return pins.containsKey(snapshot)
         && losses.stream()
             .anyMatch(
                 loss ->
-                    Range.openClosed(loss.kept(), loss.through())
-                        .contains(pins.get(snapshot).positions().get(loss.bank())));
+                    loss.from() <= by
+                        && Range.openClosed(loss.kept(), loss.through())
+                            .contains(pins.get(snapshot).positions().get(loss.bank())));
   }
 
   private boolean retired(long snapshot, long by) {

@@ -64,7 +64,7 @@ public final class NodeSolver {
   /** Blocks until the answer is ready. Safe to repeat. */
   public ShardReply handle(ShardRequest request) {
     try {
-      return answer(request);
+      return BrokenInvariant.checkSize(answer(request));
     } catch (RuntimeException e) {
       if (!BrokenInvariant.isBug(e)) {
         throw e;

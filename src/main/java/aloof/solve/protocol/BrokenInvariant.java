@@ -3,6 +3,8 @@ package aloof.solve.protocol;
 import aloof.model.Refusal;
 import aloof.model.Unavailable;
 import aloof.proto.Invariant;
+import aloof.rpc.Network;
+import com.google.protobuf.Message;
 import java.io.UncheckedIOException;
 import java.util.concurrent.CancellationException;
 
@@ -32,6 +34,12 @@ public final class BrokenInvariant extends IllegalStateException {
     }
   }
 
+  /** A larger message would only break its connection, each time that it was sent again. */
+  public static <M extends Message> M checkSize(M message) {
+    check(message.getSerializedSize() <= Network.MAX_MESSAGE_BYTES, Invariant.MESSAGE_TOO_LARGE);
+    return message;
+  }
+
   /** Whether it is none of the failures that outages and bad requests cause. */
   public static boolean isBug(RuntimeException failure) {
     return !(failure instanceof Unavailable
@@ -59,7 +67,7 @@ public final class BrokenInvariant extends IllegalStateException {
       case SCORE_OVER_BOUND -> "a score exceeds its bound";
       case CUTOFF_FELL -> "the list ends behind an earlier cut-off";
       case SCORE_NOT_VERDICT -> "a listed score is not its record's verdict";
-      case MESSAGE_TOO_LARGE -> "a message is too large for the link";
+      case MESSAGE_TOO_LARGE -> "a message is too large to send";
       case UNEXPECTED_ERROR, UNRECOGNIZED -> "an unexpected error occurred";
     };
   }

@@ -37,6 +37,7 @@ import aloof.proto.UndoRequest;
 import aloof.rpc.Method;
 import aloof.rpc.Network;
 import aloof.rpc.Role;
+import aloof.solve.protocol.BrokenInvariant;
 import com.google.protobuf.Message;
 import java.time.Duration;
 import java.util.Set;
@@ -121,7 +122,10 @@ public final class BankCalls {
       Network network, Placement placement, String node, ShardRequest request) {
     return placement
         .machine(node)
-        .map(machine -> network.call(machine.getAddress(), SOLVE, request, SOLVE_TIMEOUT))
+        .map(
+            machine ->
+                network.call(
+                    machine.getAddress(), SOLVE, BrokenInvariant.checkSize(request), SOLVE_TIMEOUT))
         .orElseGet(
             () ->
                 CompletableFuture.failedFuture(
