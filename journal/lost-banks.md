@@ -53,4 +53,4 @@ bank for a day, so each run's tally also carries the distinct records of its las
 ## What is left
 
 A ledger that is itself put back from older folders refuses banks that are ahead of it, but only until its own revision
-has passed theirs.
+has passed theirs. `aloof restore` doesn't have that fault ([backups.md](backups.md)).

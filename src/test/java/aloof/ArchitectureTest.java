@@ -45,6 +45,7 @@ class ArchitectureTest {
           "ingest",
           "web",
           "server",
+          "backup",
           "cli");
 
   private static final JavaClasses PRODUCT =

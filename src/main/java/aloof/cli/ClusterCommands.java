@@ -12,6 +12,8 @@ final class ClusterCommands {
           LocalCommand.class,
           SetupCommand.class,
           RevokeCommand.class,
+          BackupCommands.Save.class,
+          BackupCommands.PutBack.class,
           DoctorCommand.class,
           ServeCommand.Node.class,
           ServeCommand.Coordinator.class,

@@ -109,14 +109,11 @@ final class SetupCommand {
       @Option(
               names = "--role",
               required = true,
-              paramLabel = "loader|auditor|operator",
+              paramLabel = "loader|auditor|operator|backup",
               description =
-                  "A loader changes a bank's records and an auditor its policy. An operator acts for the consortium.")
+                  "A loader changes a bank's records and an auditor its policy. An operator acts for the consortium. A backup key saves and restores a bank or, without --bank, the ledger.")
           String role,
-      @Option(
-              names = "--bank",
-              paramLabel = "NAME",
-              description = "A loader's or an auditor's bank.")
+      @Option(names = "--bank", paramLabel = "NAME", description = "The bank whose key it is.")
           @Nullable String bank,
       @Option(
               names = "--name",
@@ -131,9 +128,10 @@ final class SetupCommand {
           case "loader" -> Role.CLIENT;
           case "auditor" -> Role.AUDITOR;
           case "operator" -> Role.OPERATOR;
-          default -> throw new Refusal("A key's role is loader, auditor or operator.");
+          case "backup" -> Role.BACKUP;
+          default -> throw new Refusal("A key's role is loader, auditor, operator or backup.");
         };
-    if ((granted == Role.OPERATOR) != (bank == null)) {
+    if (granted != Role.BACKUP && (granted == Role.OPERATOR) != (bank == null)) {
       throw new Refusal("A loader or an auditor needs --bank, and an operator has none.");
     }
     life.issuer(dir)

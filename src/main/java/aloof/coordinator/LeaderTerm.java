@@ -37,12 +37,14 @@ public final class LeaderTerm {
 
   private final ReplicatedLog log;
   private final long term;
+  private final long lastRestore;
   private final long settledAt;
   private volatile boolean ended;
 
   LeaderTerm(long term, ReplicatedLog log, Ledger ledger, Signal changed, Scheduler scheduler) {
     this.term = term;
     this.log = log;
+    this.lastRestore = log.lastRestore();
     this.ledger = ledger;
     this.history = ledger.history();
     this.changed = changed;
@@ -52,7 +54,7 @@ public final class LeaderTerm {
   }
 
   boolean holds() {
-    return !ended && log.leaderTerm() == term;
+    return !ended && log.leaderTerm() == term && log.lastRestore() == lastRestore;
   }
 
   void end() {

@@ -21,9 +21,6 @@ final class Reporter {
   private static final System.Logger LOG = System.getLogger("aloof.gateway");
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
-  /** More positions than a lost history can have used without reporting them. */
-  private static final long SKIPPED_POSITIONS = 1_000_000;
-
   private final ReplicatedLog log;
   private final Bank bank;
   private final Privacy privacy;
@@ -53,7 +50,7 @@ final class Reporter {
     }
     privacy.recover(known.getSafeguards());
     if (bank.position() < known.getHighest() + (lacking.isEmpty() ? 0 : 1)) {
-      bank.skipTo(known.getHighest() + SKIPPED_POSITIONS);
+      bank.skipTo(known.getHighest() + Bank.SKIPPED_POSITIONS);
     }
     if (!lacking.isEmpty()) {
       LOG.log(

@@ -67,13 +67,22 @@ public final class TrustLog implements StateMachine {
 
   @Override
   public ByteString apply(long index, ByteString command) {
-    notes = Stream.concat(notes.stream(), decode(command).stream()).distinct().toList();
+    notes = with(command);
     return ByteString.EMPTY;
+  }
+
+  private List<SignedNote> with(ByteString more) {
+    return Stream.concat(notes.stream(), decode(more).stream()).distinct().toList();
   }
 
   @Override
   public ByteString save() {
     return encode(notes);
+  }
+
+  @Override
+  public ByteString merge(ByteString backup) {
+    return encode(with(backup));
   }
 
   @Override

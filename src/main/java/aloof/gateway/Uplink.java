@@ -137,7 +137,7 @@ final class Uplink {
             () -> connection.revocations().send(config.bank(), connection.egress::trust));
         connection.check();
         current = connection;
-        while (log.leaderTerm() == term && !connection.isClosed()) {
+        while (log.leaderTerm() == term && !connection.isClosed() && !connection.isOutdated()) {
           CompletableFuture<Void> change = changed.next();
           connection.report();
           scheduler.await(change, TERM_CHECK);
@@ -188,6 +188,7 @@ final class Uplink {
   }
 
   private final class Connection {
+    private final long lastRestore = log.lastRestore();
     final String address;
     final OpenCalls<ToBank> calls = new OpenCalls<>(scheduler);
     final Link<FromBank> link;
@@ -218,6 +219,11 @@ final class Uplink {
       return link.closed().isDone();
     }
 
+    /** After a restore the bank must check itself anew, or it would report older safeguards. */
+    boolean isOutdated() {
+      return log.lastRestore() != lastRestore;
+    }
+
     boolean isHeld() {
       return !isClosed() && link.bytesReceived() > 0;
     }
@@ -232,7 +238,7 @@ final class Uplink {
     /** Sends a report, unless the last one still holds. */
     synchronized void report() {
       BankReport report = lacking == null ? reported : reporter.report(lacking);
-      if (!report.equals(reported)) {
+      if (!report.equals(reported) && !isOutdated()) {
         boolean same =
             reported.hasSafeguards() && report.getSafeguards().equals(reported.getSafeguards());
         egress.report(same ? report.toBuilder().clearSafeguards().build() : report);

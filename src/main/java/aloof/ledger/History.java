@@ -332,9 +332,25 @@ public final class History {
     ledgerId = page.getLedgerId();
     page.getListsList().forEach(list -> putList(list.getDigest(), list.getPacked()));
     // What the page repeats may be in the archive by now.
-    records(page).tailMap(revision, false).values().forEach(this::put);
+    records(page).tailMap(revision, false).values().stream()
+        .filter(record -> !hasSettled(record))
+        .forEach(this::put);
+    HistoryGaps.lost(this).forEach(this::put);
     revision = page.getRevision();
     archiveOldest();
+  }
+
+  /** A restored ledger ends once more what was under way in its backup. */
+  private boolean hasSettled(Message record) {
+    return switch (record) {
+      case RunRecord run -> run(run.getQuestion().getRun()).filter(Records::isSettled).isPresent();
+      case SnapshotRecord snapshot -> isGone(snapshot.getVersion());
+      default -> false;
+    };
+  }
+
+  synchronized void skipTo(long later) {
+    revision = Math.max(revision, later);
   }
 
   /** With {@link #saveIndex} and the bulk files, the whole history. */

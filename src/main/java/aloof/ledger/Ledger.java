@@ -78,6 +78,7 @@ public final class Ledger implements StateMachine {
   private LedgerSettings settings =
       LedgerSettings.newBuilder().setRetentionMillis(DEFAULT_RETENTION.toMillis()).build();
   private long term;
+  private boolean restored;
 
   public Ledger(BulkFiles files, Runnable changed) {
     history = new History(files);
@@ -146,6 +147,7 @@ public final class Ledger implements StateMachine {
             ConsortiumStatus.newBuilder()
                 .addAllStanding(StandingQuestions.of(settings, history))
                 .setScheduled(settings.hasSchedule())
+                .addAllGaps(history.status().getGapsList())
                 .putAllBehind(members.behind()));
       }
       return number;
@@ -153,7 +155,7 @@ public final class Ledger implements StateMachine {
   }
 
   private long apply(LedgerCommand command) {
-    if (command.hasLead() ? command.getTerm() < term : command.getTerm() != term) {
+    if (command.hasLead() ? command.getTerm() < term : command.getTerm() != term || restored) {
       throw new Refusal(DEPOSED);
     }
     long now = command.getNow();
@@ -189,12 +191,37 @@ public final class Ledger implements StateMachine {
     for (int i = 0; i < lead.getBanksCount(); i++) {
       members.seed(lead.getBanks(i), i < lead.getAuthoritiesCount() ? lead.getAuthorities(i) : "");
     }
+    if (restored) {
+      restored = false;
+      resume(command.getNow());
+    }
     boolean upgrades = command.getFormat() > 1 && history.status().getRevision() == 0;
     if (upgrades) {
       history.snapshots(Integer.MAX_VALUE).stream()
           .filter(snapshot -> snapshot.getPositionsCount() > 0)
           .findFirst()
           .ifPresent(members::seed);
+    }
+  }
+
+  /** Ends what was under way in a backup. It may have ended otherwise since. */
+  private void resume(long now) {
+    HistoryGaps.open(history, now);
+    for (RunRecord run : history.running()) {
+      end(
+          LedgerCommand.End.newBuilder()
+              .setRun(run.getQuestion().getRun())
+              .setStatus(Status.INCOMPLETE)
+              .setReason(HistoryGaps.REASON)
+              .build(),
+          now);
+    }
+    for (SnapshotRecord cutting : history.kept(State.CUTTING)) {
+      abandon(
+          LedgerCommand.Abandon.newBuilder()
+              .setSnapshot(cutting.getVersion())
+              .setReason(HistoryGaps.REASON)
+              .build());
     }
   }
 
@@ -214,7 +241,7 @@ public final class Ledger implements StateMachine {
   }
 
   private long newSnapshot(String key, long now, long deadline, @Nullable Feeds feeds) {
-    long version = history.snapshots(1).stream().mapToLong(SnapshotRecord::getVersion).sum() + 1;
+    long version = HistoryGaps.nextSnapshot(history);
     SnapshotRecord.Builder snapshot =
         SnapshotRecord.newBuilder()
             .setVersion(version)
@@ -326,7 +353,7 @@ public final class Ledger implements StateMachine {
   }
 
   private long newRun(RunRecord.Builder run, Question question, SnapshotRecord snapshot) {
-    long id = history.runs(1).stream().mapToLong(last -> last.getQuestion().getRun()).sum() + 1;
+    long id = HistoryGaps.nextRun(history);
     run.setQuestion(question.toBuilder().setRun(id).setSnapshot(snapshot.getVersion()));
     if (snapshot.hasFeeds()) {
       run.setFeeds(snapshot.getFeeds());
@@ -542,6 +569,7 @@ public final class Ledger implements StateMachine {
         LedgerState.newBuilder()
             .setFormat(FORMAT)
             .setTerm(term)
+            .setRestored(restored)
             .setSchema(schema)
             .addAllMembers(members.all())
             .setSettings(settings)
@@ -556,6 +584,23 @@ public final class Ledger implements StateMachine {
   }
 
   @Override
+  public synchronized void requireEmpty() {
+    if (!history.running().isEmpty()
+        || history.snapshots(Integer.MAX_VALUE).stream()
+            .anyMatch(snapshot -> snapshot.getPositionsCount() > 0)) {
+      throw new Refusal(
+          "This ledger holds snapshots or a running run. Only coordinators that were emptied can be restored.");
+    }
+  }
+
+  @Override
+  public synchronized ByteString merge(ByteString backup) {
+    LedgerState state = Stored.parse(LedgerState.parser(), backup);
+    checkFormat(state.getFormat());
+    return state.toBuilder().setTerm(term).setRestored(true).build().toByteString();
+  }
+
+  @Override
   public void restore(ByteString bytes) {
     replace(Stored.parse(LedgerState.parser(), bytes));
     changed.run();
@@ -566,6 +611,7 @@ public final class Ledger implements StateMachine {
     saved.clear();
     settingsKeys.clear();
     term = state.getTerm();
+    restored = state.getRestored();
     schema = state.getSchema();
     members.restore(state.getMembersList());
     state.getBanksList().forEach(bank -> members.seed(bank, ""));

@@ -72,11 +72,11 @@ final class BulkStore {
     };
   }
 
-  private synchronized @Nullable HashCode digest(String name) {
+  synchronized @Nullable HashCode digest(String name) {
     return digests.get(name);
   }
 
-  private Optional<ByteString> read(String name) {
+  Optional<ByteString> read(String name) {
     HashCode digest = digest(name);
     if (digest == null) {
       return Optional.empty();
@@ -108,10 +108,22 @@ final class BulkStore {
 
   synchronized void restore(RaftFiles files) {
     digests.clear();
+    add(files);
+    transfer.forgetIncoming();
+  }
+
+  /** Gives these machines other files, whose bytes are in the folder already. */
+  synchronized void replace(Set<String> machines, RaftFiles files) {
+    digests
+        .keySet()
+        .removeIf(name -> machines.stream().anyMatch(each -> name.startsWith(each + "/")));
+    add(files);
+  }
+
+  private synchronized void add(RaftFiles files) {
     for (int i = 0; i < files.getNamesCount(); i++) {
       digests.put(files.getNames(i), BulkTransfer.digest(files.getDigests(i)));
     }
-    transfer.forgetIncoming();
   }
 
   void sync() throws IOException {

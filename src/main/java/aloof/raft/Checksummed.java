@@ -6,17 +6,17 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /** Bytes followed by their CRC-32C, big-endian. */
-final class Checksummed {
+public final class Checksummed {
   private Checksummed() {}
 
-  static byte[] seal(byte[] body) {
+  public static byte[] seal(byte[] body) {
     return ByteBuffer.allocate(body.length + Integer.BYTES)
         .put(body)
         .putInt(Hashing.crc32c().hashBytes(body).asInt())
         .array();
   }
 
-  static byte[] open(byte[] sealed) throws IOException {
+  public static byte[] open(byte[] sealed) throws IOException {
     int size = sealed.length - Integer.BYTES;
     if (size < 0
         || Hashing.crc32c().hashBytes(sealed, 0, size).asInt()

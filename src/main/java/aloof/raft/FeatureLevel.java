@@ -1,5 +1,6 @@
 package aloof.raft;
 
+import aloof.model.Refusal;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 
@@ -55,6 +56,14 @@ public final class FeatureLevel implements StateMachine {
   @Override
   public ByteString save() {
     return encode(level);
+  }
+
+  @Override
+  public ByteString merge(ByteString backup) {
+    if (Ints.fromByteArray(backup.toByteArray()) > level) {
+      throw new Refusal("The backup is of a later release. Upgrade first.");
+    }
+    return save();
   }
 
   @Override

@@ -97,6 +97,15 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     return machines.files().of(machine);
   }
 
+  StateMachines machines() {
+    return machines;
+  }
+
+  @Override
+  public long lastRestore() {
+    return machines.restorer().key();
+  }
+
   /** Applies what the folder shows to be committed, then joins the group in the background. */
   public void start() {
     start(SCRUB_PAUSE);

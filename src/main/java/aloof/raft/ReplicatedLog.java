@@ -44,6 +44,11 @@ public interface ReplicatedLog {
     return 0;
   }
 
+  /** A number that changes just before a backup replaces the machines' state. */
+  default long lastRestore() {
+    return 0;
+  }
+
   /** Whether this member counts for a quorum. After a start, it doesn't until it has caught up. */
   default boolean voting() {
     return true;

@@ -26,6 +26,17 @@ public interface StateMachine {
   /** Replaces the whole state with a saved one. */
   void restore(ByteString saved);
 
+  /** Throws a {@link aloof.model.Refusal} if this state is more than a backup may replace. */
+  default void requireEmpty() {}
+
+  /**
+   * The state that a restore is to give this machine: the backup's, with whatever must last of the
+   * present one. It changes nothing, and may refuse. The bulk files will be the backup's.
+   */
+  default ByteString merge(ByteString backup) {
+    return backup;
+  }
+
   /** What {@link #apply} throws for a command of a kind that it doesn't know. */
   static IllegalStateException unknownCommand() {
     return new IllegalStateException("This release doesn't know the command. Upgrade this member.");

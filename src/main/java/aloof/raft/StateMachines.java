@@ -26,6 +26,7 @@ final class StateMachines {
   private final Map<String, StateMachine> byName = new TreeMap<>();
   private final NavigableMap<Long, CompletableFuture<Void>> waiting = new ConcurrentSkipListMap<>();
   private final BulkStore files;
+  private final Restorer restorer;
   private final Consumer<String> stop;
   private volatile LogPosition applied = LogPosition.NONE;
   private volatile boolean stopped;
@@ -33,6 +34,16 @@ final class StateMachines {
   StateMachines(BulkStore files, Consumer<String> stop) {
     this.files = files;
     this.stop = stop;
+    restorer = new Restorer(this);
+    byName.put(restorer.name(), restorer);
+  }
+
+  Restorer restorer() {
+    return restorer;
+  }
+
+  synchronized Map<String, StateMachine> all() {
+    return new TreeMap<>(byName);
   }
 
   BulkStore files() {

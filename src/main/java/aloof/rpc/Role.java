@@ -12,7 +12,11 @@ public enum Role {
   AUDITOR,
   COORDINATOR,
   /** A command run for the consortium, such as starting a run. It belongs to no bank. */
-  OPERATOR;
+  OPERATOR,
+  /**
+   * A command that backs up or restores its bank or, without one, the ledger. It reads everything.
+   */
+  BACKUP;
 
   /** Whether the holder is a server, and not a command. */
   public boolean serves() {

@@ -55,7 +55,7 @@ public record Subject(String name, String role, String bank) {
   public Caller caller() {
     for (Role known : Role.values()) {
       boolean ofConsortium = known == Role.COORDINATOR || known == Role.OPERATOR;
-      if (known.name().equals(role) && ofConsortium == bank.isEmpty()) {
+      if (known.name().equals(role) && (known == Role.BACKUP || ofConsortium == bank.isEmpty())) {
         return new Caller(known, bank, name);
       }
     }

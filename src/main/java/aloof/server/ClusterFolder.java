@@ -7,10 +7,12 @@ import aloof.proto.CertificateReport;
 import aloof.proto.CertificateReport.Certificate.Use;
 import aloof.proto.ClusterConfig;
 import aloof.proto.ProcessEntry;
+import aloof.rpc.Caller;
 import aloof.rpc.Credentials;
 import aloof.rpc.GrpcNetwork;
 import aloof.rpc.Method;
 import aloof.rpc.Network;
+import aloof.rpc.Role;
 import aloof.rpc.Traffic;
 import aloof.server.FolderPaths.KeyFiles;
 import aloof.task.Scheduler;
@@ -145,6 +147,23 @@ public final class ClusterFolder implements AutoCloseable {
     return hasAuditorKey(bank) ? network(layout.auditor(bank), bank) : bank(bank);
   }
 
+  /** Calls a site with a backup key. The site's own folder makes one, which is never stored. */
+  public Network backup(String site) {
+    KeyFiles files = layout.backup(site);
+    if (files.exist()) {
+      return network(files, site);
+    }
+    var keys = new KeyIssuer(layout);
+    if (!keys.holds(site)) {
+      throw new Refusal(
+          "%s has neither the authority of %s nor a backup key. 'aloof setup key --role backup' makes one."
+              .formatted(dir(), site.isEmpty() ? "the consortium" : "a bank '" + site + "'"));
+    }
+    var holder = new Caller(Role.BACKUP, site, "aloof-backup");
+    return networks.computeIfAbsent(
+        files, _ -> networkFor(keys.temporaryCredentials(holder), site));
+  }
+
   /** Asks the members of a site's Raft group in turn. The request must be safe to repeat. */
   public <Q extends Message, R extends Message> R askMembers(
       String site, Network network, Method<Q, R> method, Q request) {
@@ -231,7 +250,9 @@ public final class ClusterFolder implements AutoCloseable {
   }
 
   private List<ProcessEntry> gatewayEntries(String bank) {
-    known(bank);
+    if (!layout.backup(bank).exist()) {
+      known(bank);
+    }
     return config.getProcessesList().stream()
         .filter(entry -> entry.getBank().equals(bank) && !entry.getApi().isEmpty())
         .toList();

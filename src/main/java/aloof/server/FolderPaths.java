@@ -1,7 +1,6 @@
 package aloof.server;
 
 import aloof.rpc.Caller;
-import aloof.rpc.Role;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
@@ -80,9 +79,18 @@ public record FolderPaths(Path dir) {
     return new KeyFiles(dir.resolve("keys").resolve(bank + "-auditor"));
   }
 
+  KeyFiles backup(String site) {
+    return new KeyFiles(
+        dir.resolve("keys").resolve((site.isEmpty() ? "ledger" : site + "-bank") + "-backup"));
+  }
+
   /** Where a command looks for the key of a holder with this role and site. */
   KeyFiles keyOf(Caller holder) {
-    return holder.role() == Role.AUDITOR ? auditor(holder.bank()) : client(holder.bank());
+    return switch (holder.role()) {
+      case AUDITOR -> auditor(holder.bank());
+      case BACKUP -> backup(holder.bank());
+      default -> client(holder.bank());
+    };
   }
 
   KeyFiles authority(String site) {

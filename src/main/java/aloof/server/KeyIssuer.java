@@ -173,7 +173,11 @@ public final class KeyIssuer {
 
   /** A client's credentials that exist only in this process's memory. */
   Credentials temporaryCredentials(String site) {
-    Caller holder = new Caller(site.isEmpty() ? Role.OPERATOR : Role.CLIENT, site, "aloof-revoke");
+    return temporaryCredentials(
+        new Caller(site.isEmpty() ? Role.OPERATOR : Role.CLIENT, site, "aloof-revoke"));
+  }
+
+  Credentials temporaryCredentials(Caller holder) {
     return new Credentials(issue(holder), Pem.readCertificates(layout.authorities()));
   }
 

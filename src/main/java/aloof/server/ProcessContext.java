@@ -5,6 +5,7 @@ import aloof.model.Schema;
 import aloof.proto.CertificateReport;
 import aloof.proto.PeerAddress;
 import aloof.proto.ProcessConfig;
+import aloof.raft.BackupService;
 import aloof.raft.Member;
 import aloof.raft.RaftConfig;
 import aloof.raft.RatisLog;
@@ -136,13 +137,16 @@ final class ProcessContext {
         config.getMembersList().stream()
             .map(peer -> new Member(peer.getName(), peer.getAddress()))
             .toList();
-    return new RatisLog(
-        new RaftConfig(self.role(), self.name(), members, data.resolve("raft")),
-        network,
-        endpoint,
-        scheduler,
-        this::bytesBetweenCoordinators,
-        ProcessContext::stop);
+    var log =
+        new RatisLog(
+            new RaftConfig(self.role(), self.name(), members, data.resolve("raft")),
+            network,
+            endpoint,
+            scheduler,
+            this::bytesBetweenCoordinators,
+            ProcessContext::stop);
+    BackupService.serve(endpoint, log);
+    return log;
   }
 
   /** Halts, since shutdown hooks would wait for the thread that is calling. */

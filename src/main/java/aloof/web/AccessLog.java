@@ -67,7 +67,7 @@ final class AccessLog implements StateMachine {
         recentKeys.add(entry.getKey());
         open.add(entry);
       }
-      if (open.size() == VOLUME_ENTRIES) {
+      if (open.size() >= VOLUME_ENTRIES) {
         files.put(
             Integer.toString(volumes++),
             StoredAccesses.newBuilder().addAllEntries(open).build().toByteString());
@@ -84,6 +84,15 @@ final class AccessLog implements StateMachine {
         .setVolumes(volumes)
         .addAllOpen(open)
         .addAllRecentKeys(recentKeys.saved())
+        .build()
+        .toByteString();
+  }
+
+  /** An emptied bank gets the lists back from the ledger, so people may have viewed them. */
+  @Override
+  public ByteString merge(ByteString backup) {
+    return Stored.parse(AccessLogState.parser(), backup).toBuilder()
+        .addAllOpen(find(_ -> true, 0, Integer.MAX_VALUE).reversed())
         .build()
         .toByteString();
   }

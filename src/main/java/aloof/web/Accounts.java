@@ -125,6 +125,16 @@ final class Accounts implements StateMachine {
   }
 
   @Override
+  public synchronized ByteString merge(ByteString backup) {
+    AccountsState old = Stored.parse(AccountsState.parser(), backup);
+    return old.toBuilder()
+        .addAllTokens(tokens.values())
+        .addAllRevocations(revocations.values())
+        .build()
+        .toByteString();
+  }
+
+  @Override
   public synchronized void restore(ByteString saved) {
     AccountsState state = Stored.parse(AccountsState.parser(), saved);
     Stored.checkFormat(state.getVersion());

@@ -69,6 +69,12 @@ final class Sessions implements StateMachine {
         .toByteString();
   }
 
+  /** The backup's sessions may have been ended since. */
+  @Override
+  public ByteString merge(ByteString backup) {
+    return save();
+  }
+
   @Override
   public synchronized void restore(ByteString saved) {
     SessionsState state = Stored.parse(SessionsState.parser(), saved);

@@ -165,6 +165,19 @@ final class Verdicts implements StateMachine {
   }
 
   @Override
+  public synchronized ByteString merge(ByteString backup) {
+    VerdictsState.Builder merged = Stored.parse(VerdictsState.parser(), backup).toBuilder();
+    merged.getVerdictsList().stream()
+        .filter(old -> verdicts.containsKey(idOf(old)))
+        .forEach(merged::addPast);
+    return merged
+        .addAllPast(past.values())
+        .addAllVerdicts(verdicts.values())
+        .build()
+        .toByteString();
+  }
+
+  @Override
   public synchronized void restore(ByteString saved) {
     VerdictsState state = Stored.parse(VerdictsState.parser(), saved);
     Stored.checkFormat(state.getVersion());

@@ -24,14 +24,14 @@ import tools.jackson.databind.JsonNode;
  * 101 records on a line, record i at distance i from the first, in bank i mod 3. A wrong score for
  * id 0 names its fault: 1225, it counted itself; 950, a bank counted twice; 1925, a bank missing.
  */
-final class Line {
+public final class Line {
   static final String HEAD = "0:1275 100:1275 1:1226 99:1226 2:1179 98:1179";
   private static final int FEATURES = 40;
 
   private final TestCluster cluster;
   private final ClusterFolder folder;
 
-  Line(TestCluster cluster) {
+  public Line(TestCluster cluster) {
     this.cluster = cluster;
     this.folder = cluster.folder();
   }
@@ -42,7 +42,7 @@ final class Line {
   }
 
   /** Leaves exactly the line in the banks, with an offset added to every feature. */
-  void reset(double offset) {
+  public void reset(double offset) {
     for (int bank = 0; bank < 3; bank++) {
       delete(bank, LongStream.rangeClosed(101, 200).toArray());
       int own = bank;
@@ -52,7 +52,7 @@ final class Line {
   }
 
   /** Stores records in bank 0, 1 or 2, each at its place on the line. */
-  void put(int bank, double offset, LongToDoubleFunction place, long... ids) {
+  public void put(int bank, double offset, LongToDoubleFunction place, long... ids) {
     double[] values = new double[ids.length * FEATURES];
     Arrays.fill(values, offset);
     for (int row = 0; row < ids.length; row++) {
@@ -61,7 +61,7 @@ final class Line {
     commit(client(bank).load(UUID.randomUUID().toString()), Batch.of(ids, values));
   }
 
-  void delete(int bank, long... ids) {
+  public void delete(int bank, long... ids) {
     commit(client(bank).delete(UUID.randomUUID().toString()), Batch.ofIds(ids));
   }
 
@@ -78,13 +78,13 @@ final class Line {
   }
 
   /** Runs {@code aloof run --json}, which must commit. */
-  JsonNode run(Object... options) {
+  public JsonNode run(Object... options) {
     Object[] run = {"run", "--json"};
     return cluster.run(ObjectArrays.concat(run, options, Object.class)).ok().json();
   }
 
   /** The first entries as "id:score", without the ".0" of a whole score. */
-  static String head(JsonNode run, int entries) {
+  public static String head(JsonNode run, int entries) {
     assertEquals("committed", run.get("status").stringValue());
     return run.get("outliers")
         .valueStream()
@@ -95,7 +95,7 @@ final class Line {
   }
 
   /** Asserts that a run ended without a list while it waited for one bank. */
-  static JsonNode incomplete(Result result, String bank) {
+  public static JsonNode incomplete(Result result, String bank) {
     JsonNode run = result.exits(3).json();
     assertEquals("incomplete", run.get("status").stringValue());
     assertEquals("[\"" + bank + "\"]", run.get("waitingFor").toString());

@@ -29,6 +29,9 @@ import java.util.concurrent.CompletableFuture;
 
 /** The whole bank, as one member of its catalog sees it. The member need not lead. */
 public final class Bank implements Machines {
+  /** More positions than a lost history can have used without reporting them. */
+  public static final long SKIPPED_POSITIONS = 1_000_000;
+
   static final Duration RAFT_TIMEOUT = Duration.ofSeconds(5);
 
   private final BankConfig config;
@@ -206,7 +209,8 @@ public final class Bank implements Machines {
 
   private static int level(CatalogCommand.Builder command) {
     return switch (command.getKindCase()) {
-      case COMMIT, BEGIN_COMPACTIONS, SWAPS, END_UNDO, SKIP_TO, FOUND -> FeatureLevel.SECOND;
+      case COMMIT, BEGIN_COMPACTIONS, SWAPS, END_UNDO, SKIP_TO, BEGIN_RESTORE, FOUND ->
+          FeatureLevel.SECOND;
       default -> FeatureLevel.FIRST;
     };
   }

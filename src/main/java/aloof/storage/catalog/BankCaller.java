@@ -2,6 +2,8 @@ package aloof.storage.catalog;
 
 import aloof.model.Unavailable;
 import aloof.proto.BankMachine;
+import aloof.proto.PieceFile;
+import aloof.proto.PieceRef;
 import aloof.proto.PutReply;
 import aloof.proto.PutRequest;
 import aloof.proto.RoomRequest;
@@ -64,6 +66,16 @@ public final class BankCaller {
   public <Q extends Message, R extends Message> R call(
       String address, Method<Q, R> method, Q request, Duration timeout) {
     return call(address, method, request, timeout, () -> false);
+  }
+
+  /** Those of the pieces that a machine has sound. None if it doesn't answer. */
+  public List<PieceFile> fetch(String address, List<PieceRef> pieces) {
+    try {
+      return call(address, BankCalls.FETCH, PieceLists.refs(pieces), BankCalls.TRANSFER_TIMEOUT)
+          .getFilesList();
+    } catch (Unavailable _) {
+      return List.of();
+    }
   }
 
   /** Stores pieces on a machine, once it has room for them, unless it turns out to be down. */

@@ -38,6 +38,7 @@ import aloof.rpc.Method;
 import aloof.rpc.Network;
 import aloof.rpc.Role;
 import aloof.solve.protocol.BrokenInvariant;
+import com.google.common.collect.Sets;
 import com.google.protobuf.Message;
 import java.time.Duration;
 import java.util.Set;
@@ -57,9 +58,16 @@ public final class BankCalls {
   // Served by the catalog's members. CatalogService says who may send which command.
   public static final Method<CatalogCommand, CatalogReply> COMMAND =
       method(
-          "Command", CatalogCommand.getDefaultInstance(), CatalogReply.getDefaultInstance(), ALL);
+          "Command",
+          CatalogCommand.getDefaultInstance(),
+          CatalogReply.getDefaultInstance(),
+          andBackup(ALL));
   public static final Method<CatalogQuery, CatalogUpdate> QUERY =
-      method("Query", CatalogQuery.getDefaultInstance(), CatalogUpdate.getDefaultInstance(), ALL);
+      method(
+          "Query",
+          CatalogQuery.getDefaultInstance(),
+          CatalogUpdate.getDefaultInstance(),
+          andBackup(ALL));
   public static final Method<NodeHeartbeat, NodeHeartbeatReply> HEARTBEAT =
       method(
           "Heartbeat",
@@ -77,15 +85,21 @@ public final class BankCalls {
       method("Hold", HoldRequest.getDefaultInstance(), VOID, STAFF);
 
   // Served by every node.
-  public static final Method<BankVoid, BankVoid> PING = method("Ping", VOID, VOID, ALL);
+  public static final Method<BankVoid, BankVoid> PING = method("Ping", VOID, VOID, andBackup(ALL));
   public static final Method<RoomRequest, RoomReply> ROOM =
-      method("Room", RoomRequest.getDefaultInstance(), RoomReply.getDefaultInstance(), ALL);
+      method(
+          "Room", RoomRequest.getDefaultInstance(), RoomReply.getDefaultInstance(), andBackup(ALL));
   public static final Method<PutRequest, PutReply> PUT =
-      method("Put", PutRequest.getDefaultInstance(), PutReply.getDefaultInstance(), ALL);
+      method("Put", PutRequest.getDefaultInstance(), PutReply.getDefaultInstance(), andBackup(ALL));
   public static final Method<PieceRefs, HeldPieces> HELD =
-      method("Held", PieceRefs.getDefaultInstance(), HeldPieces.getDefaultInstance(), ALL);
+      method(
+          "Held", PieceRefs.getDefaultInstance(), HeldPieces.getDefaultInstance(), andBackup(ALL));
   public static final Method<PieceRefs, PieceFiles> FETCH =
-      method("Fetch", PieceRefs.getDefaultInstance(), PieceFiles.getDefaultInstance(), NODES);
+      method(
+          "Fetch",
+          PieceRefs.getDefaultInstance(),
+          PieceFiles.getDefaultInstance(),
+          andBackup(NODES));
   public static final Method<LoadCheckRequest, LoadCheckReply> CHECK =
       method(
           "Check", LoadCheckRequest.getDefaultInstance(), LoadCheckReply.getDefaultInstance(), ALL);
@@ -130,6 +144,10 @@ public final class BankCalls {
             () ->
                 CompletableFuture.failedFuture(
                     new Unavailable("The machine " + node + " is unknown.")));
+  }
+
+  private static Set<Role> andBackup(Set<Role> roles) {
+    return Sets.union(roles, Set.of(Role.BACKUP));
   }
 
   private static <Q extends Message, R extends Message> Method<Q, R> method(

@@ -38,6 +38,8 @@ import java.util.stream.Stream;
  * node may delete an unlisted file whose ticket has ended, however old its view of the catalog is.
  */
 public final class Catalog implements StateMachine {
+  public static final String NAME = "catalog";
+
   private static final int FORMAT = 1;
   private static final int KEPT_EXPIRY_KEYS = 64;
   private static final Duration LOAD_LIFE = Duration.ofHours(24);
@@ -51,7 +53,7 @@ public final class Catalog implements StateMachine {
 
   @Override
   public String name() {
-    return "catalog";
+    return NAME;
   }
 
   @Override
@@ -113,6 +115,10 @@ public final class Catalog implements StateMachine {
           next.setPosition(command.getSkipTo()).setHistory(head.getHistory() + command.getSkipTo());
         }
       }
+      case BEGIN_RESTORE -> {
+        CatalogRestore.begin(head, command.getBeginRestore(), next);
+        partitions.found(command.getBeginRestore());
+      }
       case KIND_NOT_SET -> throw StateMachine.unknownCommand();
     }
     boolean moves = next.getPosition() != head.getPosition();
@@ -127,6 +133,7 @@ public final class Catalog implements StateMachine {
     if (head.getRevision() == 0) {
       next.setSchema(found.getSchema())
           .setHistory(found.getHistory())
+          .setOrigin(found.getHistory())
           .setLayout(PartitionLayouts.found(found.getMachinesList()));
       partitions.found(next.getLayout().getPartitions());
     }
@@ -135,6 +142,10 @@ public final class Catalog implements StateMachine {
   private void begin(String key, long now, CatalogHead.Builder next, CatalogResult.Builder result) {
     if (key.isEmpty() || key.length() > 200) {
       throw new Refusal("A load's key has 1 to 200 characters.");
+    }
+    if (head.getRestoring()) {
+      throw new Refusal(
+          "This bank is being restored, and takes no load until aloof restore has finished.");
     }
     Optional<LoadReceipt> receipt = loads.receipt(key);
     if (receipt.isPresent()) {
@@ -392,7 +403,21 @@ public final class Catalog implements StateMachine {
   }
 
   @Override
-  public synchronized void restore(ByteString bytes) {
+  public synchronized void requireEmpty() {
+    CatalogRestore.requireEmpty(head);
+  }
+
+  @Override
+  public synchronized ByteString merge(ByteString backup) {
+    SavedCatalog saved = parse(backup);
+    if (!saved.getHead().getSchema().equals(head.getSchema())) {
+      throw new Refusal(
+          "The backup's schema differs from the one that these machines were set up with.");
+    }
+    return CatalogRestore.finish(head, saved).toByteString();
+  }
+
+  private static SavedCatalog parse(ByteString bytes) {
     SavedCatalog saved;
     try {
       saved = SavedCatalog.parseFrom(bytes);
@@ -403,6 +428,12 @@ public final class Catalog implements StateMachine {
       throw new IllegalStateException(
           "The saved catalog has format " + saved.getFormat() + ", not " + FORMAT + ".");
     }
+    return saved;
+  }
+
+  @Override
+  public synchronized void restore(ByteString bytes) {
+    SavedCatalog saved = parse(bytes);
     head = saved.getHead();
     partitions.restore(saved.getPartitionsList());
     loads.restore(saved);

@@ -87,10 +87,11 @@ public final class CatalogService {
   private CatalogReply command(Caller caller, CatalogCommand command) {
     boolean allowed =
         switch (command.getKindCase()) {
-          case ABORT_TICKET -> true;
-          case BEGIN_COMPACTIONS, SWAPS -> caller.role() != Role.CLIENT;
+          case ABORT_TICKET -> caller.role() != Role.BACKUP;
+          case BEGIN_RESTORE -> caller.role() == Role.BACKUP;
+          case BEGIN_COMPACTIONS, SWAPS -> caller.role().serves();
           case BEGIN, COMMIT, END_UNDO, EXPIRE, KEEP_MILLIS, RETIRE_MACHINE, READMIT_MACHINE ->
-              caller.role() != Role.NODE;
+              caller.role() == Role.GATEWAY || caller.role() == Role.CLIENT;
           case FOUND,
               BEGIN_COMPACTION,
               SWAP,
@@ -110,7 +111,7 @@ public final class CatalogService {
     }
     CatalogResult result = bank.submit(command.toBuilder());
     var reply = CatalogReply.newBuilder().setResult(result);
-    if (command.hasBegin()) {
+    if (command.hasBegin() || command.hasBeginRestore()) {
       reply.setUpdate(
           query(CatalogQuery.newBuilder().setMinPosition(result.getPosition()).build()));
     }

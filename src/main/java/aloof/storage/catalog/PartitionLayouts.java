@@ -39,6 +39,13 @@ final class PartitionLayouts {
         .build();
   }
 
+  /** The same machines with another number of partitions. Only for a bank without records. */
+  static BankLayout withPartitions(BankLayout layout, int partitions) {
+    return partitions == layout.getPartitions()
+        ? layout
+        : rebalance(next(layout).setPartitions(partitions).clearHomes());
+  }
+
   /** Takes in a node that sent a heartbeat: new, back, or at another address. */
   static BankLayout present(BankLayout layout, BankMachine node) {
     int index = indexOf(layout, node.getName());

@@ -37,6 +37,7 @@ final class PieceTable {
   }
 
   void found(int count) {
+    partitions.clear();
     for (int p = 0; p < count; p++) {
       partitions.add(PartitionPieces.newBuilder().setPartition(p).setRevision(1).build());
     }

@@ -155,7 +155,8 @@ public final class PieceStore {
     }
   }
 
-  private static void verify(PieceName name, ByteString file) {
+  /** Throws {@link Damage} unless the bytes are those that the name stands for. */
+  public static void verify(PieceName name, ByteString file) {
     if (name.bundle()) {
       Bundle.verify(name, file);
     } else {

@@ -5,7 +5,6 @@ import aloof.proto.BankMachine;
 import aloof.proto.PieceFile;
 import aloof.proto.PieceRef;
 import aloof.storage.catalog.BankCaller;
-import aloof.storage.catalog.BankCalls;
 import aloof.storage.catalog.CatalogView;
 import aloof.storage.catalog.PieceLists;
 import aloof.storage.piece.Piece;
@@ -91,19 +90,7 @@ public final class Copies {
   }
 
   private void fetchFrom(BankMachine source, List<PieceRef> pieces) {
-    List<PieceFile> files;
-    try {
-      files =
-          peers
-              .call(
-                  source.getAddress(),
-                  BankCalls.FETCH,
-                  PieceLists.refs(pieces),
-                  BankCalls.TRANSFER_TIMEOUT)
-              .getFilesList();
-    } catch (Unavailable e) {
-      return; // The next machine may have them.
-    }
+    List<PieceFile> files = peers.fetch(source.getAddress(), pieces);
     try {
       if (!files.isEmpty()) {
         store.put(files);

@@ -1,0 +1,151 @@
+package aloof.backup;
+
+import aloof.model.Refusal;
+import aloof.model.Unavailable;
+import aloof.proto.BackupManifest;
+import aloof.proto.PieceFile;
+import aloof.proto.PieceRef;
+import aloof.raft.BackupService;
+import aloof.raft.Checksummed;
+import aloof.storage.piece.Disk;
+import aloof.storage.piece.FileDisk;
+import aloof.storage.piece.PieceName;
+import aloof.storage.piece.PieceStore;
+import com.google.common.io.MoreFiles;
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Changes a {@link BackupFolder} so that it holds a whole backup at every moment. New files are
+ * made durable beside the old ones, one rename replaces the manifest, and only then are the files
+ * deleted that it no longer needs.
+ */
+final class BackupWriter implements AutoCloseable {
+  private static final String LOCK = "lock";
+  private static final String DRAFT = "draft";
+
+  private final BackupFolder folder;
+  private final FileChannel lock;
+  private final Disk root;
+  private final Disk files;
+  private final PieceStore pieces;
+
+  /** The files that this backup has written or read back. */
+  private final Set<Object> sound = ConcurrentHashMap.newKeySet();
+
+  private final AtomicLong copiedBytes = new AtomicLong();
+
+  BackupWriter(BackupFolder folder) throws IOException {
+    this.folder = folder;
+    Path dir = folder.dir();
+    var ownerOnly =
+        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------"));
+    Files.createDirectories(dir, ownerOnly);
+    List<String> names =
+        MoreFiles.listFiles(dir).stream().map(file -> file.toFile().getName()).toList();
+    if (!names.contains(LOCK)
+        && !folder.hasManifest()
+        && !Set.of("lost+found").containsAll(names)) {
+      throw new Refusal(dir + " holds other files. A backup needs a folder of its own.");
+    }
+    lock = FileChannel.open(dir.resolve(LOCK), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    if (lock.tryLock() == null) {
+      lock.close();
+      throw new Unavailable("Another backup is writing to " + dir + ".");
+    }
+    root = new FileDisk(dir);
+    files = new FileDisk(Files.createDirectories(dir.resolve(BackupFolder.STATE), ownerOnly));
+    pieces =
+        new PieceStore(
+            new FileDisk(Files.createDirectories(dir.resolve(BackupFolder.PIECES), ownerOnly)));
+  }
+
+  /** Reads the copy back, so that one that has rotted is replaced while there is an original. */
+  boolean has(PieceRef piece) {
+    PieceName name = PieceName.of(piece);
+    if (!sound.contains(name) && pieces.readVerified(name).isPresent()) {
+      sound.add(name);
+    }
+    return sound.contains(name);
+  }
+
+  boolean has(ByteString digest) {
+    try {
+      if (!sound.contains(digest)) {
+        folder.file(digest);
+        sound.add(digest);
+      }
+      return true;
+    } catch (Refusal _) {
+      return false;
+    }
+  }
+
+  void put(List<PieceFile> fetched) throws IOException {
+    pieces.put(fetched);
+    for (PieceFile piece : fetched) {
+      sound.add(PieceName.of(piece.getRef()));
+      copiedBytes.addAndGet(piece.getBytes().size());
+    }
+  }
+
+  void put(ByteString bytes) throws IOException {
+    ByteString digest = BackupService.digest(bytes);
+    write(files, BackupFolder.fileName(digest), bytes);
+    sound.add(digest);
+    copiedBytes.addAndGet(bytes.size());
+  }
+
+  long copiedBytes() {
+    return copiedBytes.get();
+  }
+
+  /** Makes this state the backup. The folder must have all that it lists. */
+  void commit(BackupManifest.Builder manifest, SiteState state) throws IOException {
+    put(state.bytes());
+    files.syncFolder();
+    byte[] body = manifest.setFormat(BackupFolder.FORMAT).build().toByteArray();
+    write(root, BackupFolder.MANIFEST, ByteString.copyFrom(Checksummed.seal(body)));
+    root.syncFolder();
+    dropAllBut(state);
+  }
+
+  private void dropAllBut(SiteState state) throws IOException {
+    Set<String> keptFiles =
+        Stream.concat(Stream.of(state.digest()), state.files().keySet().stream())
+            .map(BackupFolder::fileName)
+            .collect(Collectors.toSet());
+    for (String name : files.list()) {
+      if (!keptFiles.contains(name)) {
+        files.delete(name);
+      }
+    }
+    Set<PieceName> keptPieces =
+        state.pieces().stream().map(PieceName::of).collect(Collectors.toSet());
+    for (PieceName name : pieces.names()) {
+      pieces.deleteIf(name, () -> !keptPieces.contains(name));
+    }
+  }
+
+  private static void write(Disk disk, String name, ByteString bytes) throws IOException {
+    disk.write(DRAFT, bytes);
+    disk.sync(DRAFT);
+    disk.rename(DRAFT, name);
+  }
+
+  @Override
+  public void close() throws IOException {
+    lock.close();
+  }
+}

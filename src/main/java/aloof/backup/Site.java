@@ -1,0 +1,115 @@
+package aloof.backup;
+
+import aloof.model.Unavailable;
+import aloof.proto.BackupPart;
+import aloof.proto.PieceRef;
+import aloof.proto.RestoreCommand;
+import aloof.raft.BackupService;
+import aloof.rpc.Method;
+import aloof.rpc.Network;
+import aloof.server.ClusterFolder;
+import aloof.storage.catalog.PieceLists;
+import aloof.storage.load.PieceCopier;
+import aloof.task.Failover;
+import aloof.task.Scheduler;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Empty;
+import com.google.protobuf.Message;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.Gatherers;
+
+/** The calls that a backup or a restore makes to a bank, or to the coordinators. */
+final class Site {
+  /** Each holds a batch of pieces in memory. */
+  private static final int TRANSFERS_AT_ONCE = 4;
+
+  private static final Duration PATIENCE = Duration.ofMinutes(2);
+  private static final Duration RETRY_PAUSE = Duration.ofMillis(500);
+
+  private final ClusterFolder cluster;
+  private final String name;
+  private final Network network;
+
+  Site(ClusterFolder cluster, String name) {
+    this.cluster = cluster;
+    this.name = name;
+    network = cluster.backup(name);
+  }
+
+  /** All that the site had committed before this call. */
+  SiteState save() {
+    return SiteState.parse(read(ask(BackupService.SAVE, Empty.getDefaultInstance())));
+  }
+
+  ByteString read(BackupPart wanted) {
+    ByteString bytes = ByteString.EMPTY;
+    BackupPart part;
+    do {
+      part = ask(BackupService.READ, wanted.toBuilder().setOffset(bytes.size()).build());
+      bytes = bytes.concat(part.getBytes());
+    } while (bytes.size() < part.getSize());
+    if (!BackupService.digest(bytes).equals(wanted.getDigest())) {
+      throw new Unavailable("The file " + wanted.getName() + " has changed meanwhile.");
+    }
+    return bytes;
+  }
+
+  void stage(ByteString bytes) {
+    var part = BackupPart.newBuilder().setDigest(BackupService.digest(bytes));
+    int from = 0;
+    do {
+      int to = Math.min(bytes.size(), from + BackupService.PART_BYTES);
+      part.setOffset(from).setBytes(bytes.substring(from, to));
+      restore(RestoreCommand.newBuilder().setStage(part).build());
+      from = to;
+    } while (from < bytes.size());
+  }
+
+  /** Makes a staged state the site's. */
+  void finish(SiteState state) {
+    var finish =
+        RestoreCommand.Finish.newBuilder()
+            .setKey(cluster.scheduler().randomLong() | 1)
+            .setState(state.digest());
+    restore(RestoreCommand.newBuilder().setFinish(finish).build());
+  }
+
+  /** Emptied machines have often only just been started. */
+  private void restore(RestoreCommand command) {
+    Scheduler scheduler = cluster.scheduler();
+    long start = scheduler.nanos();
+    new Failover<>(scheduler, () -> List.of(name), Duration.ZERO, RETRY_PAUSE)
+        .ask(
+            _ -> CompletableFuture.completedFuture(ask(BackupService.RESTORE, command)),
+            failure -> {
+              if (scheduler.nanos() - start > PATIENCE.toNanos()) {
+                throw failure;
+              }
+            });
+  }
+
+  PieceCopier pieces() {
+    return new PieceCopier(cluster.gateways(name), network, cluster.scheduler());
+  }
+
+  /** Works on several batches at once, each of one partition and small enough for a message. */
+  static void inBatches(List<PieceRef> pieces, Consumer<List<PieceRef>> work) {
+    PieceLists.byPartition(pieces).values().stream()
+        .flatMap(partition -> PieceLists.batches(partition).stream())
+        .gather(
+            Gatherers.mapConcurrent(
+                TRANSFERS_AT_ONCE,
+                batch -> {
+                  work.accept(batch);
+                  return batch;
+                }))
+        .forEach(_ -> {});
+  }
+
+  private <Q extends Message, R extends Message> R ask(Method<Q, R> method, Q request) {
+    return cluster.askMembers(name, network, method, request);
+  }
+}

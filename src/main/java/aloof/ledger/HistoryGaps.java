@@ -1,0 +1,84 @@
+package aloof.ledger;
+
+import aloof.proto.HistoryGap;
+import aloof.proto.RunRecord;
+import aloof.proto.SnapshotRecord;
+import com.google.protobuf.Message;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+
+/**
+ * Lets a history go on from a backup although the banks' copies are ahead of it. They have used
+ * later revisions, runs and snapshots, so the restored ledger skips to numbers taken from the
+ * clock: a revision for each millisecond, and a run and a snapshot for each second. A fixed jump
+ * would not do, since one backup may be restored twice.
+ */
+final class HistoryGaps {
+  static final String REASON = "The ledger was restored from a backup.";
+
+  private HistoryGaps() {}
+
+  static void open(History history, long nowMillis) {
+    var gap =
+        HistoryGap.newBuilder()
+            .setLastRun(lastRun(history))
+            .setLastSnapshot(lastSnapshot(history))
+            .setResumedAt(nowMillis / 1000);
+    history.skipTo(nowMillis);
+    history.change(history.status().toBuilder().addGaps(gap));
+  }
+
+  static long nextRun(History history) {
+    return next(history, lastRun(history));
+  }
+
+  static long nextSnapshot(History history) {
+    return next(history, lastSnapshot(history));
+  }
+
+  private static long next(History history, long last) {
+    return gaps(history).mapToLong(HistoryGap::getResumedAt).reduce(last + 1, Math::max);
+  }
+
+  private static long lastRun(History history) {
+    return history.runs(1).stream().mapToLong(run -> run.getQuestion().getRun()).sum();
+  }
+
+  private static long lastSnapshot(History history) {
+    return history.snapshots(1).stream().mapToLong(SnapshotRecord::getVersion).sum();
+  }
+
+  /** The ends of a copy's open runs and snapshots that the ledger no longer knows. */
+  static List<Message> lost(History copy) {
+    List<Message> ended = new ArrayList<>();
+    for (RunRecord run : copy.running()) {
+      if (inGap(copy, HistoryGap::getLastRun, run.getQuestion().getRun())) {
+        ended.add(
+            run.toBuilder()
+                .setStatus(RunRecord.Status.INCOMPLETE)
+                .setEndedAt(run.getRequestedAt())
+                .setReason(REASON)
+                .build());
+      }
+    }
+    for (var state : List.of(SnapshotRecord.State.CUTTING, SnapshotRecord.State.READY)) {
+      for (SnapshotRecord snapshot : copy.kept(state)) {
+        if (inGap(copy, HistoryGap::getLastSnapshot, snapshot.getVersion())) {
+          ended.add(snapshot.toBuilder().setState(SnapshotRecord.State.RETIRED).build());
+        }
+      }
+    }
+    return ended;
+  }
+
+  private static boolean inGap(History history, ToLongFunction<HistoryGap> last, long number) {
+    return gaps(history)
+        .anyMatch(gap -> last.applyAsLong(gap) < number && number < gap.getResumedAt());
+  }
+
+  private static Stream<HistoryGap> gaps(History history) {
+    return history.status().getGapsList().stream();
+  }
+}
