@@ -21,6 +21,7 @@ const SETTINGS: Record<Setting, [label: string, unset: string]> = {
   points: ['Points answered in 24 hours', 'No limit'],
   scores: ['Single scores for each member', 'Default'],
   memberRuns: ['Members’ runs to join', 'None'],
+  anySchema: ['New schemas', 'Auditors agree to each'],
 };
 
 const LIMITS = ['cap', 'budget', 'points', 'scores'] as const;
@@ -31,6 +32,11 @@ const MEMBER_RUNS: [string, string][] = [
   ['any', 'Any'],
 ];
 
+const ANY_SCHEMA: [string, string][] = [
+  ['false', 'Auditors agree to each'],
+  ['true', 'Agree to any'],
+];
+
 /** Sends only what was edited, so that it can't undo a colleague's change to another setting. */
 export function PolicyForm({ policy }: { policy: Policy }) {
   const [edits, setEdits] = useState<Partial<Record<Setting, string>>>({});
@@ -39,6 +45,7 @@ export function PolicyForm({ policy }: { policy: Policy }) {
     const body = {
       ...Object.fromEntries(limits),
       memberRuns: edits.memberRuns,
+      anySchema: edits.anySchema === undefined ? undefined : edits.anySchema === 'true',
       reset: LIMITS.filter((name) => edits[name] === ''),
     };
     const saved = await call('PATCH /v1/policy', { body });
@@ -70,6 +77,13 @@ export function PolicyForm({ policy }: { policy: Policy }) {
             options={MEMBER_RUNS}
             onChange={(value) => edit('memberRuns', value)}
           />
+          <Select
+            id="policy-any-schema"
+            label={SETTINGS.anySchema[0]}
+            value={edits.anySchema ?? String(policy.anySchema)}
+            options={ANY_SCHEMA}
+            onChange={(value) => edit('anySchema', value)}
+          />
         </fieldset>
         <button type="submit" id="save-policy" className="primary" aria-disabled={!edited}>
           Save
@@ -88,8 +102,12 @@ export function PolicyForm({ policy }: { policy: Policy }) {
 }
 
 function differences({ before, after }: Schemas['Change']) {
-  const text = (name: Setting, value?: string | number) =>
-    typeof value === 'number' ? count(value) : (value ?? SETTINGS[name][1]);
+  const text = (name: Setting, value?: string | number | boolean) => {
+    if (typeof value === 'boolean') {
+      return value ? 'Agree to any' : SETTINGS[name][1];
+    }
+    return typeof value === 'number' ? count(value) : (value ?? SETTINGS[name][1]);
+  };
   const changed = (Object.keys(SETTINGS) as Setting[]).filter((name) => before[name] !== after[name]);
   return (
     changed

@@ -94,6 +94,13 @@ final class PolicyCommands {
     @Nullable String memberRuns;
 
     @Option(
+        names = "--any-schema",
+        arity = "1",
+        paramLabel = "true|false",
+        description = "Whether to agree to every announced schema without a command.")
+    @Nullable Boolean anySchema;
+
+    @Option(
         names = "--reset",
         paramLabel = "SETTING",
         split = ",",
@@ -108,9 +115,10 @@ final class PolicyCommands {
 
     @Override
     public void run() {
-      var edit = new Policy.Edit(cap, budget, points, scores, memberRuns, reset);
+      var edit = new Policy.Edit(cap, budget, points, scores, memberRuns, anySchema, reset);
       PolicyReport report =
-          policy(edit.equals(new Policy.Edit(null, null, null, null, null, null)) ? null : edit);
+          policy(
+              edit.equals(new Policy.Edit(null, null, null, null, null, null, null)) ? null : edit);
       if (changes) {
         List<Policy.Change> all = Policy.Change.allOf(report);
         System.out.println(json ? RunJson.text(Map.of("changes", all)) : describe(all));
@@ -138,7 +146,9 @@ final class PolicyCommands {
               "scores",
               "single scores for each member in any 24 hours",
               "member-runs",
-              "the runs of members that the bank joins");
+              "the runs of members that the bank joins",
+              "any-schema",
+              "whether it agrees to every announced schema");
       List<String> lines = new ArrayList<>();
       settings(status.policy())
           .forEach(
@@ -179,6 +189,7 @@ final class PolicyCommands {
       settings.put("points", Objects.toString(policy.points(), "none"));
       settings.put("scores", "" + policy.scores());
       settings.put("member-runs", policy.memberRuns());
+      settings.put("any-schema", "" + policy.anySchema());
       return settings;
     }
   }

@@ -2,6 +2,7 @@ package aloof.cli;
 
 import aloof.gateway.ConsortiumClient;
 import aloof.ledger.RunJson;
+import aloof.ledger.Schemas;
 import aloof.proto.ChangeSettings;
 import aloof.proto.LedgerSettings;
 import aloof.proto.SnapshotRecord;
@@ -59,13 +60,14 @@ final class SnapshotCommands {
             RunJson.text(Map.of("snapshots", snapshots.stream().map(RunJson::of).toList())));
         return 0;
       }
-      System.out.printf("%8s  %-10s %s%n", "snapshot", "status", "requested");
+      System.out.printf("%8s  %-10s %-20s %s%n", "snapshot", "status", "requested", "schema");
       for (SnapshotRecord snapshot : snapshots) {
         System.out.printf(
-            "%8s  %-10s %s%n",
+            "%8s  %-10s %-20s %s%n",
             snapshot.getVersion(),
             RunJson.word(snapshot.getState()),
-            RunPrinter.time(snapshot.getRequestedAt()));
+            RunPrinter.time(snapshot.getRequestedAt()),
+            Schemas.versionOf(snapshot));
       }
       return 0;
     }

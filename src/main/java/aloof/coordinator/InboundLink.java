@@ -1,10 +1,12 @@
 package aloof.coordinator;
 
 import aloof.gateway.TrustExchange;
+import aloof.ledger.Schemas;
 import aloof.model.Refusal;
 import aloof.model.Unavailable;
 import aloof.proto.FromBank;
 import aloof.proto.LinkHello;
+import aloof.proto.SchemaVersion;
 import aloof.proto.ToBank;
 import aloof.rpc.Dialer;
 import aloof.rpc.Link;
@@ -104,7 +106,14 @@ final class InboundLink implements Consumer<FromBank> {
       throw new Refusal(
           "It speaks link version " + hello.getVersion() + ", not " + Dialer.VERSION + ".");
     }
-    if (!hello.getSchema().equals(leader.lead.ledger.schema())) {
+    // A bank that joined later was founded with a later version.
+    if (Schemas.orFirst(leader.lead.history.status().getSchemasList(), leader.lead.ledger.schema())
+        .stream()
+        .filter(
+            version ->
+                version.getState() == SchemaVersion.State.IN_FORCE
+                    || version.getState() == SchemaVersion.State.REPLACED)
+        .noneMatch(version -> version.getSchema().equals(hello.getSchema()))) {
       throw new Refusal("Its schema differs from the ledger's in names, order, scales or ids.");
     }
     if (hello.getLedgerId() != 0 && hello.getLedgerId() != leader.lead.history.ledgerId()) {

@@ -2,6 +2,7 @@ package aloof.coordinator;
 
 import aloof.ledger.History;
 import aloof.ledger.Ledger;
+import aloof.ledger.Schemas;
 import aloof.model.Refusal;
 import aloof.model.Unavailable;
 import aloof.proto.LedgerCommand;
@@ -12,6 +13,8 @@ import aloof.task.Scheduler;
 import aloof.task.Signal;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -30,7 +33,7 @@ public final class LeaderTerm {
   final Ledger ledger;
   final History history;
   final Scheduler scheduler;
-  final HintStore hintStore;
+  private final Map<Integer, HintStore> hintStores = new HashMap<>();
 
   /** Fires when the ledger, a link or what a bank has confirmed changes, and when the lead ends. */
   final Signal changed;
@@ -49,7 +52,7 @@ public final class LeaderTerm {
     this.history = ledger.history();
     this.changed = changed;
     this.scheduler = scheduler;
-    hintStore = new HintStore(scheduler);
+
     this.settledAt = scheduler.now().plus(SETTLING).toEpochMilli();
   }
 
@@ -60,6 +63,12 @@ public final class LeaderTerm {
   void end() {
     ended = true;
     changed.fire();
+  }
+
+  /** Scores and radii under one schema say nothing about those under another. */
+  synchronized HintStore hintStore(long snapshot) {
+    return hintStores.computeIfAbsent(
+        Schemas.versionOf(ledger.snapshot(snapshot)), _ -> new HintStore(scheduler));
   }
 
   long now() {

@@ -188,6 +188,7 @@ final class RequestHandler {
         .addAllBanks(ledger.members().names())
         .addAllUnreachable(leader.unreachable())
         .setSettings(settings)
+        .setFoundingSchema(ledger.schema())
         .setStatus(lead.history.status())
         .addAllRunning(lead.history.running().stream().map(this::live).toList())
         .build();

@@ -78,7 +78,7 @@ final class RunDriver implements RunKeeper {
                 run.getQuestion(),
                 banks,
                 this,
-                lead.hintStore,
+                lead.hintStore(run.getQuestion().getSnapshot()),
                 new MeasuredPlanner(),
                 lead.scheduler)
             .solve();

@@ -37,7 +37,10 @@ final class Egress {
     send(FromBank.newBuilder().setHello(hello).addAllAccounts(accounts.get()));
   }
 
-  /** The bank's last position, those that it has lost, its policy and the ids of revoked tokens. */
+  /**
+   * The bank's last position, those that it has lost, its policy, the ids of revoked tokens, and
+   * its word on an announced schema.
+   */
   void report(BankReport report) {
     send(FromBank.newBuilder().setReport(report));
   }

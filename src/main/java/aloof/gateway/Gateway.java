@@ -20,6 +20,7 @@ import aloof.rpc.Network;
 import aloof.rpc.Role;
 import aloof.solve.gateway.BankSolver;
 import aloof.storage.catalog.Bank;
+import aloof.storage.load.BankClient;
 import aloof.task.Scheduler;
 import aloof.task.Signal;
 import com.google.protobuf.BoolValue;
@@ -61,6 +62,7 @@ public final class Gateway {
   private final Privacy privacy;
   private final DisclosureReports disclosures;
   private final Feed feed;
+  private final SchemaKeeper schemas;
   private final BankSolver solver;
   private final RunHost host;
   private final Uplink uplink;
@@ -95,7 +97,18 @@ public final class Gateway {
         new Privacy(
             config.bank(), log, history, config.disclosureCap(), config.indexFolder(), scheduler);
     disclosures = new DisclosureReports(privacy, history, config.schema(), bank::stores);
-    solver = new BankSolver(config.bank(), config.schema(), bank, privacy.limits(), scheduler);
+    schemas =
+        new SchemaKeeper(
+            config.schema(),
+            log,
+            history,
+            bank,
+            new BankClient(config.members(), network, scheduler).records(OptionalLong.empty()),
+            privacy::agreesToAnySchema,
+            changed,
+            scheduler);
+    endpoint.serve(SchemaKeeper.ASK, schemas::answer);
+    solver = new BankSolver(config.bank(), schemas::of, bank, privacy.limits(), scheduler);
     host = new RunHost(log, copy, bank, solver, privacy.admission(), changed, scheduler);
     RunAccounts accounts = new RunAccounts(history, privacy);
 
@@ -117,6 +130,7 @@ public final class Gateway {
   public void start() {
     scheduler.start("link", uplink::linkForever);
     scheduler.start("tidy", host::tidyForever);
+    scheduler.start("keep the schema", schemas::keepForever);
     scheduler.start("tidy disclosures", privacy::tidyForever);
   }
 
@@ -124,8 +138,15 @@ public final class Gateway {
     return config.bank();
   }
 
+  /**
+   * The one that the bank was founded with, for its kind of id. Features are in {@link #schemas}.
+   */
   public Schema schema() {
     return config.schema();
+  }
+
+  public SchemaKeeper schemas() {
+    return schemas;
   }
 
   /** Whether this member leads its bank. */

@@ -4,6 +4,7 @@ import aloof.gateway.privacy.Privacy;
 import aloof.ledger.Members;
 import aloof.proto.BankProgress;
 import aloof.proto.BankReport;
+import aloof.proto.CatalogSchemas;
 import aloof.proto.PositionMark;
 import aloof.raft.ReplicatedLog;
 import aloof.storage.catalog.Bank;
@@ -69,7 +70,15 @@ final class Reporter {
 
   /** Never blocks. */
   BankReport report(List<PositionMark> lacking) {
-    return BankReport.newBuilder()
+    BankReport.Builder report = BankReport.newBuilder();
+    CatalogSchemas schemas = bank.head().getSchemas();
+    if (schemas.hasAgreed()) {
+      report
+          .getSchemaBuilder()
+          .setVersion(schemas.getAgreed().getVersion())
+          .setReady(schemas.getReady());
+    }
+    return report
         .setMark(bank.lastMark())
         .addAllLacking(lacking)
         .setFeedDay(feed.known())

@@ -3,6 +3,7 @@ package aloof.ingest;
 import aloof.ingest.sql.SqlSource;
 import aloof.ingest.sql.SqlTable;
 import aloof.ingest.sql.Watermark;
+import aloof.ingest.table.ColumnMap;
 import aloof.ingest.table.Listener;
 import aloof.ingest.table.Parallel;
 import aloof.ingest.table.Table;
@@ -11,10 +12,12 @@ import aloof.model.Schema;
 import aloof.proto.FeatureProfile;
 import aloof.proto.LoadReceipt;
 import aloof.storage.load.BankClient;
+import aloof.storage.load.BankClient.Columns;
 import aloof.storage.load.Load;
 import aloof.storage.piece.Batch;
 import aloof.synthetic.Generator;
 import aloof.synthetic.Slice;
+import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.nio.file.Path;
@@ -114,6 +117,7 @@ public final class Loader {
     return withLoad(
         (delete ? "delete " : "add ") + rows,
         delete,
+        schema,
         load -> {
           Parallel.map(rows.split(), make)
               .forEachOrdered(
@@ -126,12 +130,32 @@ public final class Loader {
         });
   }
 
-  /** Under a key that is used up, only a {@code repeatable} source is read, to compare its rows. */
+  /** An announced feature is stored if the whole source has it. */
   private Receipt load(String fingerprint, LoadOptions options, boolean repeatable, Source source) {
-    Schema schema = bank.schema();
+    Columns columns = bank.columns();
+    try {
+      return load(fingerprint, options, repeatable, source, columns);
+    } catch (Scan.OptionalMissing _) {
+      listener.note(
+          "Note: loading without the announced "
+              + ColumnMap.names(columns.required().lacks(columns.wanted()))
+              + ". The new schema waits until every record has all its features.");
+      return load(
+          fingerprint,
+          options,
+          repeatable,
+          source,
+          new Columns(columns.founding(), columns.required(), columns.required()));
+    }
+  }
+
+  /** Under a key that is used up, only a {@code repeatable} source is read, to compare its rows. */
+  private Receipt load(
+      String fingerprint, LoadOptions options, boolean repeatable, Source source, Columns columns) {
+    Schema schema = columns.wanted();
     if (options.dryRun()) {
       try (var ids = new DuplicateIds()) {
-        Checked checked = check(schema, options, source, ids::add, (_, _) -> {});
+        Checked checked = check(schema, columns, options, source, ids::add, (_, _) -> {});
         if (!options.delete()) {
           ids.check(schema);
         }
@@ -141,12 +165,13 @@ public final class Loader {
     return withLoad(
         fingerprint,
         options.delete(),
+        schema,
         load -> {
           if (!repeatable && load.committed().isPresent()) {
             LoadReceipt first = load.committed().get();
             return new Receipt(first.getRows(), 0, List.of(), first, true);
           }
-          Checked checked = check(schema, options, source, load::add, load::note);
+          Checked checked = check(load.schema(), columns, options, source, load::add, load::note);
           return new Receipt(
               checked.accepted(),
               checked.rejected(),
@@ -159,24 +184,35 @@ public final class Loader {
   /** The rejects file is whole by the time this returns, and so before any commit. */
   private Checked check(
       Schema schema,
+      Columns columns,
       LoadOptions options,
       Source source,
       Consumer<Batch> rows,
       BiConsumer<String, ByteString> notes) {
     try (var scan =
         new Scan(schema, options.delete(), options.read(), options.rejects(), listener)) {
+
+      if (!options.delete() && schema.equals(columns.wanted())) {
+        scan.setOptional(columns.required().lacks(schema));
+      }
       source.read(scan, rows).forEach(notes);
       if (options.delete()) {
         return new Checked(scan.accepted(), scan.rejected(), List.of());
       }
-      Profile history =
-          bank.note(PROFILE_NOTE).map(Loader::profile).orElse(new Profile(schema.size()));
+      // A profile goes by position, so each list of features has its own.
+      String note =
+          schema.names().equals(columns.founding().names())
+              ? PROFILE_NOTE
+              : PROFILE_NOTE
+                  + "/"
+                  + Hashing.sha256().hashUnencodedChars(String.join("\0", schema.names()));
+      Profile history = bank.note(note).map(Loader::profile).orElse(new Profile(schema.size()));
       List<String> warnings = scan.warnings(history);
       if (options.strict() && !warnings.isEmpty()) {
         throw new Refusal("Refused under --strict: " + warnings.getFirst());
       }
       history.add(scan.profile());
-      notes.accept(PROFILE_NOTE, history.toMessage().toByteString());
+      notes.accept(note, history.toMessage().toByteString());
       return new Checked(scan.accepted(), scan.rejected(), warnings);
     }
   }
@@ -189,9 +225,10 @@ public final class Loader {
     }
   }
 
-  private Receipt withLoad(String fingerprint, boolean delete, Function<Load, Receipt> work) {
+  private Receipt withLoad(
+      String fingerprint, boolean delete, Schema schema, Function<Load, Receipt> work) {
     try (LoadKeys.Key key = keys.take(fingerprint);
-        Load load = open(key, delete)) {
+        Load load = open(key, delete, schema)) {
       if (load.resumed()) {
         listener.note("Note: resuming load " + key.value() + "; what it stored is not sent again.");
       }
@@ -199,7 +236,7 @@ public final class Loader {
         Receipt receipt = work.apply(load);
         key.forget();
         return receipt;
-      } catch (Refusal refusal) {
+      } catch (Refusal | Scan.OptionalMissing refusal) {
         key.forget();
         load.abort();
         throw refusal;
@@ -211,11 +248,11 @@ public final class Loader {
    * A leftover key may belong to a load that committed unheard. Its rows may have been deleted
    * since, so its receipt would not make this command true: the rows are loaded afresh.
    */
-  private Load open(LoadKeys.Key key, boolean delete) {
-    Load load = delete ? bank.delete(key.value()) : bank.load(key.value());
+  private Load open(LoadKeys.Key key, boolean delete, Schema schema) {
+    Load load = delete ? bank.delete(key.value()) : bank.load(key.value(), schema);
     if (load.committed().isPresent() && key.renew()) {
       load.close();
-      return open(key, delete);
+      return open(key, delete, schema);
     }
     return load;
   }

@@ -9,6 +9,7 @@ import aloof.ingest.table.Table;
 import aloof.model.Refusal;
 import aloof.model.Schema;
 import aloof.storage.piece.Batch;
+import com.google.common.collect.Lists;
 import java.nio.file.Path;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
@@ -20,7 +21,11 @@ import org.jspecify.annotations.Nullable;
 
 /** One pass over a load's tables: it passes on the good rows, in order, and deals with the bad. */
 final class Scan implements AutoCloseable {
+  /** A table has no column for a feature that the load could do without. */
+  static final class OptionalMissing extends RuntimeException {}
+
   private final Schema schema;
+
   private final ReadOptions options;
   private final Listener listener;
   private final List<String> features;
@@ -31,6 +36,7 @@ final class Scan implements AutoCloseable {
   private final List<String> idWarnings = new ArrayList<>();
   private final Doubts doubts = new Doubts();
   private final Profile profile;
+  private List<String> optional = List.of();
   private long accepted;
   private long rejected;
 
@@ -42,6 +48,7 @@ final class Scan implements AutoCloseable {
       @Nullable Path rejectsFile,
       Listener listener) {
     this.schema = schema;
+
     this.options = options;
     this.listener = listener;
     features = idsOnly ? List.of() : schema.features().stream().map(Schema.Feature::name).toList();
@@ -61,6 +68,11 @@ final class Scan implements AutoCloseable {
     return names;
   }
 
+  /** From now on, a table that lacks only some of these features throws {@link OptionalMissing}. */
+  void setOptional(List<String> names) {
+    optional = names;
+  }
+
   void read(InputFiles input, Consumer<Batch> sink) {
     List<String> expected = columnNames(features, options);
     if (options.listColumn() != null) {
@@ -74,6 +86,9 @@ final class Scan implements AutoCloseable {
   }
 
   void read(Table table, Consumer<Batch> sink) {
+    if (!optional.isEmpty() && lacksOptional(table)) {
+      throw new OptionalMissing();
+    }
     ColumnMap layout = ColumnMap.match(table, features, options);
     if (layout.list() != ColumnMap.NONE) {
       note("taking the features from the list '" + table.columns().get(layout.list()).name() + "'");
@@ -103,6 +118,15 @@ final class Scan implements AutoCloseable {
     if (seen.sawInstants() && !options.zone().equals(ZoneOffset.UTC)) {
       note("--time-zone is not used for times whose type fixes their zone");
     }
+  }
+
+  /** A list's items have no names, so it must hold every feature. */
+  private boolean lacksOptional(Table table) {
+    List<String> required = features.stream().filter(name -> !optional.contains(name)).toList();
+    List<String> keys =
+        table.columns().stream().map(column -> ColumnMap.key(column.name())).toList();
+    return ColumnMap.match(table, required, options).list() == ColumnMap.NONE
+        && !keys.containsAll(Lists.transform(optional, ColumnMap::key));
   }
 
   private void take(String source, Decoder.Decoded decoded, Consumer<Batch> sink) {

@@ -67,6 +67,7 @@ public final class Ledger implements StateMachine {
 
   private final History history;
   private final Members members = new Members();
+  private final Schemas schemas = new Schemas();
   private final Runnable changed;
 
   // Guarded by this.
@@ -89,6 +90,7 @@ public final class Ledger implements StateMachine {
     return history;
   }
 
+  /** Version 1. The history's status has any later ones. */
   public synchronized SchemaMessage schema() {
     return schema;
   }
@@ -143,11 +145,13 @@ public final class Ledger implements StateMachine {
       long number = apply(command);
       // A command of format 1 must replay to the revision that the banks' copies have from it.
       if (command.getFormat() > 1) {
+        schemas.review(members, command.getNow());
         history.change(
             ConsortiumStatus.newBuilder()
                 .addAllStanding(StandingQuestions.of(settings, history))
                 .setScheduled(settings.hasSchedule())
                 .addAllGaps(history.status().getGapsList())
+                .addAllSchemas(schemas.listed())
                 .putAllBehind(members.behind()));
       }
       return number;
@@ -174,7 +178,7 @@ public final class Ledger implements StateMachine {
       case SAVE -> saveRound(command.getSave());
       case COMMIT -> commit(command.getCommit(), now);
       case END -> end(command.getEnd(), now);
-      case SETTINGS -> change(command.getSettings());
+      case SETTINGS -> change(command.getSettings(), now);
       case FIRE -> fire(command.getFire(), now);
       case KIND_NOT_SET -> throw StateMachine.unknownCommand();
     }
@@ -248,6 +252,7 @@ public final class Ledger implements StateMachine {
             .setKey(key)
             .setRequestedAt(now)
             .setDeadline(deadline)
+            .setSchemaVersion(schemas.forSnapshot())
             .addAllBanks(members.names());
     history.change(feeds == null ? snapshot : snapshot.setFeeds(feeds));
     return version;
@@ -310,7 +315,7 @@ public final class Ledger implements StateMachine {
 
   private long start(StartRun start, String requestedBy, long now) {
     String key = scoped(requestedBy, start.getKey());
-    Question question = start.getQuestion().toBuilder().clearRun().build();
+    Question question = start.getQuestion().toBuilder().clearRun().clearSchema().build();
     RunRecord run = history.runWithKey(key).orElse(null);
     if (run != null) {
       long earlier = run.getQuestion().getRun();
@@ -468,7 +473,7 @@ public final class Ledger implements StateMachine {
     }
   }
 
-  private void change(ChangeSettings change) {
+  private void change(ChangeSettings change, long now) {
     if (settingsKeys.contains(change.getKey())) {
       return;
     }
@@ -480,6 +485,7 @@ public final class Ledger implements StateMachine {
       case ADMIT -> members.admit(change.getAdmit());
       case REMOVE -> remove(change.getRemove());
       case ACCEPT_LOSS -> members.acceptLoss(change.getAcceptLoss());
+      case SCHEMA -> schemas.announce(change.getSchema(), schema, now);
       case CHANGE_NOT_SET -> throw new Refusal("Name a setting to change.");
     }
     if (next.getRetentionMillis() < 1000) {
@@ -618,6 +624,7 @@ public final class Ledger implements StateMachine {
     settings = state.getSettings();
     settingsKeys.addAll(state.getSettingsKeysList());
     history.restore(state.getHistory(), state.getIndex());
+    schemas.restore(history.status().getSchemasList());
     state.getSavedList().forEach(this::saveRound);
   }
 }

@@ -70,6 +70,10 @@ public final class Members {
             .setFeedDay(report.getFeedDay())
             .setHighest(Math.max(before.getHighest(), report.getMark().getPosition()))
             .clearLost();
+    next.clearSchema();
+    if (report.hasSchema()) {
+      next.setSchema(report.getSchema());
+    }
     marks(before).filter(report.getLackingList()::contains).forEach(next::addLost);
     Safeguards reported = report.getSafeguards();
     Safeguards.Builder kept = next.getSafeguardsBuilder();

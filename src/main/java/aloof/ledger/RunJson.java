@@ -76,6 +76,7 @@ public final class RunJson {
       List<Phase> phases,
       @Nullable Instant snapshotAt,
       @JsonPropertyDescription("The banks of the snapshot.") @Nullable List<String> members,
+      @JsonPropertyDescription("That of the snapshot.") @Nullable Integer schemaVersion,
       @JsonPropertyDescription("Only in a committed result.") @Nullable List<Outlier> outliers) {}
 
   public record Audited(String run, long sample) {}
@@ -93,6 +94,7 @@ public final class RunJson {
       long snapshot,
       SnapshotRecord.State status,
       Instant requestedAt,
+      int schemaVersion,
       List<BankPosition> banks,
       List<String> waitingFor,
       @JsonPropertyDescription("Why it can't be run, if a bank has left or lost data.")
@@ -162,6 +164,7 @@ public final class RunJson {
         progress.getPhasesList().stream().map(p -> new Phase(p.getName(), p.getSeconds())).toList(),
         snapshot == null ? null : Instant.ofEpochMilli(snapshot.getRequestedAt()),
         snapshot == null ? null : snapshot.getBanksList(),
+        snapshot == null ? null : Schemas.versionOf(snapshot),
         outliers);
   }
 
@@ -170,6 +173,7 @@ public final class RunJson {
         snapshot.getVersion(),
         snapshot.getState(),
         Instant.ofEpochMilli(snapshot.getRequestedAt()),
+        Schemas.versionOf(snapshot),
         IntStream.range(0, snapshot.getPositionsCount())
             .mapToObj(i -> new BankPosition(snapshot.getBanks(i), snapshot.getPositions(i)))
             .toList(),

@@ -14,7 +14,7 @@ public interface Rows {
   /** The event time of a row that has none. It is in no window, and never expires. */
   long NO_TIME = Long.MAX_VALUE;
 
-  /** Names the content: two pieces with equal names hold equal rows. */
+  /** Names the content: under one schema, two pieces with equal names hold equal rows. */
   String name();
 
   int count();

@@ -1,12 +1,14 @@
 package aloof.model;
 
 import aloof.proto.SchemaMessage;
+import com.google.common.hash.Hashing;
 import java.nio.charset.StandardCharsets;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The features' names, order and scales, and the kind of id, shared by all banks. */
 public record Schema(List<Feature> features, boolean textIds) {
@@ -42,6 +44,32 @@ public record Schema(List<Feature> features, boolean textIds) {
 
   public int size() {
     return features.size();
+  }
+
+  public List<String> names() {
+    return features.stream().map(Feature::name).toList();
+  }
+
+  /** The names of the other's features that this one doesn't have. */
+  public List<String> lacks(Schema other) {
+    Set<String> own = Set.copyOf(names());
+    return other.names().stream().filter(name -> !own.contains(name)).toList();
+  }
+
+  /** These features, and then those that only the other has. */
+  public Schema with(Schema other) {
+    List<String> added = lacks(other);
+    return new Schema(
+        Stream.concat(
+                features.stream(),
+                other.features.stream().filter(feature -> added.contains(feature.name())))
+            .toList(),
+        textIds);
+  }
+
+  /** Differs between schemas that differ. */
+  public String digest() {
+    return Hashing.sha256().hashBytes(toMessage().toByteArray()).toString();
   }
 
   public double[] scales() {

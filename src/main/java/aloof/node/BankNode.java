@@ -4,6 +4,7 @@ import aloof.index.store.Indexer;
 import aloof.index.store.Memory;
 import aloof.model.Refusal;
 import aloof.model.Rows;
+import aloof.model.Schema;
 import aloof.model.Unavailable;
 import aloof.proto.NodeHeartbeat;
 import aloof.proto.NodeReport;
@@ -17,6 +18,7 @@ import aloof.storage.catalog.Bank;
 import aloof.storage.catalog.BankCaller;
 import aloof.storage.catalog.BankCalls;
 import aloof.storage.catalog.BankConfig;
+import aloof.storage.catalog.BankSchemas;
 import aloof.storage.catalog.Catalog;
 import aloof.storage.catalog.CatalogLeader;
 import aloof.storage.catalog.CatalogService;
@@ -101,16 +103,13 @@ public final class BankNode {
     holdings = new NodeHoldings(name, follower, copies, pace, scheduler);
     repairer = new Repairer(name, store, follower, copies, pace, scheduler);
     var sweeper = new Sweeper(name, store, follower, holdings, peers, pace, scheduler);
-    var compactor = new Compactor(name, config.schema(), follower, copies, peers, pace, scheduler);
-    var feed =
-        new IndexFeed(
-            name, config.schema(), store, slices, follower, copies, holdings, pace, scheduler);
+    var compactor = new Compactor(name, follower, copies, peers, pace, scheduler);
+    var feed = new IndexFeed(name, store, slices, follower, copies, holdings, pace, scheduler);
     indexer = new Indexer(indexDisk, memory, feed, scheduler);
     var solver =
         new NodeSolver(
             new NodeSolver.Parts(
                 name,
-                config.schema(),
                 holdings,
                 indexer.store(),
                 (node, request) ->
@@ -118,8 +117,8 @@ public final class BankNode {
                 MeasuredPlanner::new),
             scheduler);
 
-    new RecordService(config.schema(), holdings).serve(endpoint);
-    new Undoer(config.schema(), follower, copies, peers, scheduler).serve(endpoint);
+    new RecordService(follower, holdings).serve(endpoint);
+    new Undoer(follower, copies, peers, scheduler).serve(endpoint);
     slices.serve(endpoint);
     new PieceService(store, follower, sweeper, peers, scheduler).serve(endpoint);
     new LoadChecker(config.schema(), store, follower, copies, slices, peers, scheduler)
@@ -179,7 +178,14 @@ public final class BankNode {
 
   /** Blocks until the node has warmed up on its own records, or a run has come first. */
   public void warmUp() {
-    indexer.warmUp(config.schema().scales(), this::sample);
+    Schema schema = ready() ? BankSchemas.inForce(follower.view().head()) : config.schema();
+    // Pieces from before a change of schema may have another width.
+    indexer.warmUp(
+        schema.scales(),
+        records ->
+            store.sample(records).stream()
+                .filter(piece -> piece.features() == schema.size())
+                .toList());
   }
 
   /** See {@link PieceStore#sample}. */

@@ -71,6 +71,7 @@ public final class ClusterFolder implements AutoCloseable {
     return scheduler;
   }
 
+  /** The one that its sites were set up with. */
   public Schema schema() {
     return Schema.from(config.getSchema());
   }

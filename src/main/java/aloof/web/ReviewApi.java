@@ -165,7 +165,7 @@ final class ReviewApi {
         found.state(),
         found.reason(),
         lines.size(),
-        page.apply(lines).stream().map(line -> reviews.row(line, found)).toList());
+        page.apply(lines).stream().map(line -> reviews.row(list, line, found)).toList());
   }
 
   /** The record to start from need not pass the filters: it may just have been judged. */
@@ -187,7 +187,7 @@ final class ReviewApi {
         .map(
             line ->
                 new Step(
-                    reviews.row(line, reviews.explained(list, Duration.ZERO)),
+                    reviews.row(list, line, reviews.explained(list, Duration.ZERO)),
                     passing.indexOf(line)))
         .orElse(new Step(null, 0));
   }
@@ -237,10 +237,10 @@ final class ReviewApi {
     }
     return Optional.of(
         new OwnRecord(
-            reviews.row(line, found),
+            reviews.row(list, line, found),
             list.cutoff(),
             found.state(),
             found.reason(),
-            explanation == null ? null : Row.features(gateway.schema(), explanation)));
+            explanation == null ? null : reviews.features(list, explanation)));
   }
 }

@@ -126,7 +126,11 @@ final class Reviews {
     return verdicts.of(entry.id()).map(StoredVerdict::getVerdict);
   }
 
-  Row row(Line line, Found found) {
+  List<Row.Feature> features(Compared list, Explanation explanation) {
+    return Row.features(gateway.schemas().of(list.run().getQuestion().getSnapshot()), explanation);
+  }
+
+  Row row(Compared list, Line line, Found found) {
     Entry entry = line.entry();
     Explanation explanation = own(entry) ? found.byId().get(entry.id()) : null;
     return new Row(
@@ -139,7 +143,7 @@ final class Reviews {
         explanation == null || Double.isInfinite(explanation.getOwnBankScore())
             ? null
             : explanation.getOwnBankScore(),
-        explanation == null ? null : Row.drivers(Row.features(gateway.schema(), explanation)),
+        explanation == null ? null : Row.drivers(features(list, explanation)),
         verdict(entry).orElse(null));
   }
 }

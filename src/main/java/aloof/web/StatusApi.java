@@ -2,10 +2,12 @@ package aloof.web;
 
 import aloof.gateway.Gateway;
 import aloof.ledger.RunJson.Run;
+import aloof.ledger.Schemas;
 import aloof.ledger.StandingQuestions;
 import aloof.model.Schema;
 import aloof.model.TimeWindows;
 import aloof.proto.BankHealth;
+import aloof.proto.SchemaVersion;
 import aloof.proto.StandingQuestion;
 import aloof.storage.catalog.Bank;
 import aloof.task.Scheduler;
@@ -57,19 +59,28 @@ record StatusApi(Gateway gateway, Bank bank, Runs runs, Gateways gateways, Sched
     TEXT
   }
 
-  record SchemaView(IdKind ids, List<Schema.Feature> features) {}
+  record SchemaView(int version, IdKind ids, List<Schema.Feature> features) {
+    static SchemaView of(SchemaVersion version) {
+      Schema schema = Schema.from(version.getSchema());
+      return new SchemaView(
+          version.getVersion(), schema.textIds() ? IdKind.TEXT : IdKind.INTEGER, schema.features());
+    }
+  }
 
   List<Route> routes() {
-    Schema schema = gateway.schema();
     return List.of(
         Route.of("GET /v1/status", "Shows how the bank and its runs stand.", StaffRole.values())
             .answers(BankStatus.class, _ -> status()),
-        Route.of("GET /v1/schema", "Names the features and the kind of id.", StaffRole.values())
+        Route.of(
+                "GET /v1/schema",
+                "Names the features in force and the kind of id.",
+                StaffRole.values())
             .answers(
                 SchemaView.class,
                 _ ->
-                    new SchemaView(
-                        schema.textIds() ? IdKind.TEXT : IdKind.INTEGER, schema.features())));
+                    SchemaView.of(
+                        Schemas.find(gateway.schemas().versions(), SchemaVersion.State.IN_FORCE)
+                            .orElseThrow())));
   }
 
   private QuestionState describe(Runs.Standing standing) {

@@ -2,6 +2,8 @@ package aloof.server;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import aloof.ingest.SchemaFile;
+import aloof.model.Schema;
 import aloof.proto.ProcessEntry;
 import aloof.server.ConsortiumPlan.Machine;
 import aloof.testing.Https;
@@ -61,6 +63,26 @@ class UpgradeTest {
       JsonNode fresh = run("--cold");
       assertEquals(second.get("outliers"), fresh.get("outliers"));
       assertEquals(second.get("records"), fresh.get("records"));
+
+      // What it stored is version 1 of the schema. Halving every value halves every score exactly.
+      Schema old = cluster.folder().schema();
+      Schema halved =
+          new Schema(
+              Lists.transform(
+                  old.features(),
+                  feature -> new Schema.Feature(feature.name(), 2 * feature.scale())),
+              old.textIds());
+      cluster
+          .run(
+              "schema",
+              "--set",
+              Files.writeString(root.resolve("halved.json"), SchemaFile.format(halved)))
+          .ok();
+      assertEquals(
+          Lists.transform(
+              second.get("outliers").findValues("score"), score -> score.doubleValue() / 2),
+          Lists.transform(run().get("outliers").findValues("score"), JsonNode::doubleValue));
+      assertEquals(first.get("outliers"), run("--snapshot", first.get("snapshot")).get("outliers"));
     }
   }
 

@@ -150,7 +150,8 @@ final class Analyst {
 
   private void joinAnyRun(Site site) {
     var edit =
-        new Policy.Edit(null, null, null, null, "any", null).toMessage(sim.random().nextLong());
+        new Policy.Edit(null, null, null, null, "any", null, null)
+            .toMessage(sim.random().nextLong());
     site.mayJoinAny = true;
     site.joinsAny |=
         atAGateway(

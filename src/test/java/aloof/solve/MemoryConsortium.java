@@ -123,8 +123,7 @@ final class MemoryConsortium implements Banks {
         var parts =
             new NodeSolver.Parts(
                 Integer.toString(n),
-                schema,
-                (_, partitions) -> List.copyOf(bank.get(partitions.getFirst())),
+                (_, partitions, _) -> List.copyOf(bank.get(partitions.getFirst())),
                 IndexStore.inMemory(scheduler),
                 machines,
                 () -> planners.get());
@@ -132,7 +131,7 @@ final class MemoryConsortium implements Banks {
       }
       gateways.add(
           new BankSolver(
-              Generator.bankName(b), schema, machines, log(Generator.bankName(b)), scheduler));
+              Generator.bankName(b), _ -> schema, machines, log(Generator.bankName(b)), scheduler));
     }
   }
 

@@ -22,16 +22,18 @@ import org.jspecify.annotations.Nullable;
  * @param points other banks' points answered in any 24 hours, or null for no limit
  * @param scores single scores that each member may ask for in any 24 hours
  * @param memberRuns which other runs of members the bank joins: none, standing or any
+ * @param anySchema whether it agrees to every announced schema without its auditors
  */
 public record Policy(
     @Nullable Long cap,
     @Nullable Long budget,
     @Nullable Long points,
     long scores,
-    String memberRuns) {
+    String memberRuns,
+    boolean anySchema) {
   /** What auditors may set, by the names of {@link BankPolicy}'s fields. */
   private static final List<String> SETTINGS =
-      List.of("cap", "budget", "points", "scores", "member_runs");
+      List.of("cap", "budget", "points", "scores", "member_runs", "any_schema");
 
   /** The strictest first. */
   private static final List<String> MEMBER_RUNS = List.of("none", "standing", "any");
@@ -74,10 +76,12 @@ public record Policy(
       @Nullable Long points,
       @Nullable Long scores,
       @Nullable String memberRuns,
+      @Nullable Boolean anySchema,
       @Nullable List<String> reset) {
     /** Sets the cap alone, or with null resets it. */
     public static Edit ofCap(@Nullable Long records) {
-      return new Edit(records, null, null, null, null, records == null ? List.of("cap") : null);
+      return new Edit(
+          records, null, null, null, null, null, records == null ? List.of("cap") : null);
     }
 
     public PolicyEdit toMessage(long key) {
@@ -101,6 +105,9 @@ public record Policy(
         }
         set.setMemberRuns(MemberRuns.valueOf(memberRuns.toUpperCase(Locale.ROOT)));
       }
+      if (anySchema != null) {
+        set.setAnySchema(anySchema);
+      }
       if (reset != null) {
         reset.forEach(
             name ->
@@ -120,7 +127,8 @@ public record Policy(
         set.hasBudget() ? set.getBudget() : null,
         set.hasPoints() ? set.getPoints() : null,
         set.hasScores() ? set.getScores() : DEFAULT_SCORES,
-        set.getMemberRuns().name().toLowerCase(Locale.ROOT));
+        set.getMemberRuns().name().toLowerCase(Locale.ROOT),
+        set.getAnySchema());
   }
 
   /**
@@ -145,6 +153,9 @@ public record Policy(
         && MEMBER_RUNS.contains(other.memberRuns)) {
       set.setMemberRuns(MemberRuns.valueOf(other.memberRuns.toUpperCase(Locale.ROOT)));
     }
+    if (anySchema && !other.anySchema) {
+      set.setAnySchema(false);
+    }
     return set.build();
   }
 
@@ -153,7 +164,7 @@ public record Policy(
     List<String> named =
         edit.getSet().getAllFields().keySet().stream().map(field -> field.getName()).toList();
     if (!SETTINGS.containsAll(named) || !SETTINGS.containsAll(edit.getResetList())) {
-      throw new Refusal("The settings are cap, budget, points, scores and memberRuns.");
+      throw new Refusal("The settings are cap, budget, points, scores, memberRuns and anySchema.");
     }
     if (named.isEmpty() && edit.getResetCount() == 0) {
       throw new Refusal("Name a setting to change.");

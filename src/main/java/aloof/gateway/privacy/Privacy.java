@@ -53,6 +53,10 @@ public final class Privacy {
     return limits;
   }
 
+  public boolean agreesToAnySchema() {
+    return policy().getAnySchema();
+  }
+
   public Admission admission() {
     return admission;
   }

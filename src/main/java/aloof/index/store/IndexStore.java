@@ -10,7 +10,6 @@ import aloof.model.Unavailable;
 import aloof.storage.piece.Disk;
 import aloof.task.Scheduler;
 import aloof.task.SerialQueue;
-import com.google.common.primitives.Doubles;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,8 +33,6 @@ public final class IndexStore {
   private final SerialQueue builds;
 
   private long lastRun;
-  private long lastPosition;
-  private List<Double> lastScales = List.of();
 
   /** Without a disk, all indexes are on the heap. With one, an {@link Indexer} should tend it. */
   public IndexStore(@Nullable Disk disk, Memory memory, Scheduler scheduler) {
@@ -63,7 +60,7 @@ public final class IndexStore {
     slot.openedAt = scheduler.nanos();
     return slot.turns.take(
         () -> {
-          note(shard, run);
+          note(run);
           if (folder != null && !cold) {
             slot.load(folder);
           }
@@ -76,12 +73,8 @@ public final class IndexStore {
     return folder == null ? build.get() : folder.unswept(build::get);
   }
 
-  private synchronized void note(Shard shard, long run) {
+  private synchronized void note(long run) {
     lastRun = Math.max(lastRun, run);
-    if (shard.position() >= lastPosition) {
-      lastPosition = shard.position();
-      lastScales = shard.scales();
-    }
   }
 
   private Optional<Index> reuse(Slot slot, Shard shard, long builtSince) {
@@ -92,14 +85,14 @@ public final class IndexStore {
     prepare(kept.base());
     Optional<Index> index = move(kept, shard, workspace(1), scheduler);
     if (index.isPresent() && shard.position() >= kept.position()) {
-      slot.replace(kept, new Slot.Kept(index.get(), shard.position(), kept.builtIn()));
+      slot.replace(kept, new Slot.Kept(index.get(), shard, kept.builtIn()));
     }
     return index;
   }
 
   /** Empty if the shard needs a fresh build. */
   static Optional<Index> move(Slot.Kept kept, Shard shard, Workspace space, Scheduler scheduler) {
-    if (!fits(kept.base(), shard)) {
+    if (!kept.serves(shard.schema())) {
       return Optional.empty();
     }
     try {
@@ -114,13 +107,9 @@ public final class IndexStore {
     }
   }
 
-  private static boolean fits(Base base, Shard shard) {
-    return Doubles.asList(base.scales()).equals(shard.scales());
-  }
-
   /** What searches found with the kept base, if it holds for this shard. */
   static @Nullable Findings findings(Slot.@Nullable Kept kept, Shard shard) {
-    return kept != null && fits(kept.base(), shard) ? kept.base().findings() : null;
+    return kept != null && kept.serves(shard.schema()) ? kept.base().findings() : null;
   }
 
   private Index build(Slot slot, Shard shard, boolean cold) {
@@ -129,11 +118,10 @@ public final class IndexStore {
     boolean replaces = makeRoom(slot, shard, cold);
     memory.collect();
     try (Space space = workspace(1)) {
-      Index index =
-          Index.build(Doubles.toArray(shard.scales()), shard.pieces(), earlier, space, scheduler);
+      Index index = Index.build(shard.schema().scales(), shard.pieces(), earlier, space, scheduler);
       prepare(index.base());
       if (replaces) {
-        slot.keep(new Slot.Kept(index, shard.position(), builtIn));
+        slot.keep(new Slot.Kept(index, shard, builtIn));
       } else {
         memory.retire(index.base());
       }
@@ -215,10 +203,5 @@ public final class IndexStore {
 
   private synchronized long lastRun() {
     return lastRun;
-  }
-
-  /** Those of the newest snapshot that a run has opened, here or before a restart. Else none. */
-  synchronized List<Double> scalesFor(Slot.@Nullable Kept kept) {
-    return lastScales.isEmpty() && kept != null ? Doubles.asList(kept.base().scales()) : lastScales;
   }
 }

@@ -1,5 +1,6 @@
 package aloof.index.store;
 
+import aloof.model.Schema;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -13,7 +14,10 @@ public interface IndexedNode {
   /** Changes whenever their newest records may have. */
   long revision(List<Integer> partitions);
 
-  /** Their newest records, with the schema's scales. Empty while the node lacks some. */
+  /** The one in force. */
+  Schema schema();
+
+  /** Their newest records, under that schema. Empty while the node lacks some. */
   Optional<Shard> newest(List<Integer> partitions);
 
   /** The names of all pieces on the node's disk. */

@@ -39,7 +39,7 @@ final class Saver {
   /** Throws unless the disk can take a shard's index, and as much again while it is sorted. */
   void requireRoom(Shard shard) {
     long rows = shard.pieces().stream().mapToLong(LiveRows::count).sum();
-    folder.requireRoom(2 * rows * new BlockLayout(shard.scales().size()).blockBytes() / WIDTH);
+    folder.requireRoom(2 * rows * new BlockLayout(shard.schema().size()).blockBytes() / WIDTH);
   }
 
   /** Unless it is pressing, it rests between two writes. */
@@ -58,7 +58,7 @@ final class Saver {
     }
     if (!slot.isStored(kept.base())) {
       if (pressing || rest.isOver()) {
-        rest.afterFailure(() -> save(kept.base(), background));
+        rest.afterFailure(() -> save(kept, background));
       }
     } else if (kept.base().neighborChanges() != savedNeighbors && rest.isOver()) {
       rest.after(this::saveNeighbors);
@@ -96,10 +96,11 @@ final class Saver {
     return sound;
   }
 
-  private void save(Base base, Yielding background) {
+  private void save(Slot.Kept kept, Yielding background) {
+    Base base = kept.base();
     folder.requireRoom(base.segment().blocks() instanceof FileBlocks ? 0 : base.segment().bytes());
     StoredIndex old = slot.stored();
-    slot.store(StoredIndex.save(folder, slot.key, base, background::check));
+    slot.store(StoredIndex.save(folder, slot.key, kept, background::check));
     if (old != null) {
       old.deleteBlocks(folder);
     }

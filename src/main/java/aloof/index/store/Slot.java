@@ -2,9 +2,9 @@ package aloof.index.store;
 
 import aloof.index.search.Base;
 import aloof.index.search.Index;
+import aloof.model.Schema;
 import aloof.task.Scheduler;
 import aloof.task.SerialQueue;
-import com.google.common.primitives.Doubles;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -17,6 +17,7 @@ final class Slot {
   /**
    * What the next run starts from.
    *
+   * @param schema the {@link Schema#digest} of the only schema that it serves
    * @param last the base at some snapshot, whose arrivals may serve again
    * @param drift that of {@code last}
    * @param pieces the names of the pieces that the two describe
@@ -26,22 +27,29 @@ final class Slot {
    */
   record Kept(
       Base base,
+      String schema,
       @Nullable Index last,
       double drift,
       Set<String> pieces,
       long position,
       long builtIn) {
-    Kept(Index index, long position, long builtIn) {
-      this(index.base(), index, index.drift(), index.pieces(), position, builtIn);
+    Kept(Index index, Shard shard, long builtIn) {
+      this(
+          index.base(),
+          shard.schema().digest(),
+          index,
+          index.drift(),
+          index.pieces(),
+          shard.position(),
+          builtIn);
     }
 
     Kept(StoredIndex stored, long position, long builtIn) {
-      this(stored.base(), null, 0, stored.pieces(), position, builtIn);
+      this(stored.base(), stored.schema(), null, 0, stored.pieces(), position, builtIn);
     }
 
-    /** Whether it has been moved to a snapshot, and has these scales if any are given. */
-    boolean isAt(List<Double> scales) {
-      return last != null && (scales.isEmpty() || Doubles.asList(base.scales()).equals(scales));
+    boolean serves(Schema other) {
+      return schema.equals(other.digest());
     }
   }
 

@@ -18,9 +18,10 @@ import java.util.Set;
  * the blocks, and is written last. The neighbors that searches have found are in a file of their
  * own, which changes with each run.
  *
+ * @param schema see {@link Slot.Kept}
  * @param pieces the names of the pieces whose records it describes
  */
-record StoredIndex(String key, Base base, FileBlocks blocks, Set<String> pieces) {
+record StoredIndex(String key, String schema, Base base, FileBlocks blocks, Set<String> pieces) {
   private static final System.Logger LOG = System.getLogger("aloof.index");
 
   /** The id of the manifest of some partitions. */
@@ -48,7 +49,7 @@ record StoredIndex(String key, Base base, FileBlocks blocks, Set<String> pieces)
       ArrayReader in = folder.read(manifest(key));
       FileBlocks blocks = FileBlocks.open(folder, in);
       Base base = Base.read(in, blocks);
-      StoredIndex stored = new StoredIndex(key, base, blocks, base.pieces());
+      StoredIndex stored = new StoredIndex(key, in.text(), base, blocks, base.pieces());
       if (files.contains(stored.neighborFile())) {
         stored.loadNeighbors(folder);
       }
@@ -76,7 +77,8 @@ record StoredIndex(String key, Base base, FileBlocks blocks, Set<String> pieces)
    *
    * @param pause is called every few megabytes, and may throw
    */
-  static StoredIndex save(IndexFolder folder, String key, Base base, Runnable pause) {
+  static StoredIndex save(IndexFolder folder, String key, Slot.Kept kept, Runnable pause) {
+    Base base = kept.base();
     FileBlocks blocks =
         base.segment().blocks() instanceof FileBlocks written
                 && folder.list().containsAll(written.files())
@@ -89,8 +91,8 @@ record StoredIndex(String key, Base base, FileBlocks blocks, Set<String> pieces)
     ArrayWriter out = IndexFolder.header();
     blocks.write(out);
     base.write(out);
-    folder.replace(manifest(key), out);
-    return new StoredIndex(key, base.in(blocks), blocks, base.pieces());
+    folder.replace(manifest(key), out.text(kept.schema()));
+    return new StoredIndex(key, kept.schema(), base.in(blocks), blocks, base.pieces());
   }
 
   static FileBlocks copy(Segment segment, IndexFolder folder, Runnable pause) {

@@ -2,7 +2,6 @@ package aloof.index.store;
 
 import aloof.index.search.Index;
 import aloof.task.Scheduler;
-import com.google.common.primitives.Doubles;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -140,21 +139,26 @@ final class Upkeep {
   /** Moves to the newest records, and rebuilds if that is due or asked for. */
   private void refresh(boolean rebuild, Yielding background) {
     Slot.Kept kept = slot.kept();
-    List<Double> scales = store.scalesFor(kept);
-    if (!rebuild && current && !isDue(kept) && kept != null && kept.isAt(scales)) {
+
+    if (!rebuild
+        && current
+        && !isDue(kept)
+        && kept != null
+        && kept.last() != null
+        && kept.serves(node.schema())) {
       return;
     }
     Optional<Shard> newest = node.newest(partitions);
     if (newest.isEmpty()) {
       return;
     }
-    Shard shard = scales.isEmpty() ? newest.get() : newest.get().scaledBy(scales);
+    Shard shard = newest.get();
     try (IndexStore.Space space = store.workspace(HEAP_PARTS)) {
       if (kept != null && !rebuild) {
         Slot.Kept was = kept;
         Slot.Kept moved =
             IndexStore.move(kept, shard, space, background)
-                .map(index -> new Slot.Kept(index, shard.position(), was.builtIn()))
+                .map(index -> new Slot.Kept(index, shard, was.builtIn()))
                 .orElse(null);
         if (moved != null) {
           current = slot.replace(kept, moved);
@@ -167,12 +171,12 @@ final class Upkeep {
       saver.requireRoom(shard);
       Index index =
           Index.build(
-              Doubles.toArray(shard.scales()),
+              shard.schema().scales(),
               shard.pieces(),
               IndexStore.findings(kept, shard),
               space,
               background);
-      current = slot.replace(kept, new Slot.Kept(index, shard.position(), 0));
+      current = slot.replace(kept, new Slot.Kept(index, shard, 0));
     }
   }
 }

@@ -13,21 +13,27 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongFunction;
 
 /** A gateway's side of all runs. */
 public final class BankSolver {
   private final String bank;
-  private final Schema schema;
+  private final LongFunction<Schema> schemas;
   private final Machines machines;
   private final DisclosureLog log;
   private final Scheduler scheduler;
   private final Map<Long, BankRun> runs = new HashMap<>();
   private final EndedRuns ended = new EndedRuns();
 
+  /** {@code schemas} gives each snapshot's. */
   public BankSolver(
-      String bank, Schema schema, Machines machines, DisclosureLog log, Scheduler scheduler) {
+      String bank,
+      LongFunction<Schema> schemas,
+      Machines machines,
+      DisclosureLog log,
+      Scheduler scheduler) {
     this.bank = bank;
-    this.schema = schema;
+    this.schemas = schemas;
     this.machines = machines;
     this.log = log;
     this.scheduler = scheduler;
@@ -58,7 +64,12 @@ public final class BankSolver {
   }
 
   private BankView view(Question question) {
-    return BankView.of(bank, schema, question, machines, new RunScheduler(scheduler));
+    return BankView.of(
+        bank,
+        schemas.apply(question.getSnapshot()),
+        question,
+        machines,
+        new RunScheduler(scheduler));
   }
 
   /**

@@ -33,7 +33,12 @@ record BankView(
       String bank, Schema schema, Question question, Machines machines, RunScheduler scheduler) {
     int k = question.getNeighbors();
     Cutoff cutoff = new Cutoff();
-    Shards shards = new Shards(question, machines, cutoff, scheduler);
+    Shards shards =
+        new Shards(
+            question.toBuilder().setSchema(schema.toMessage()).build(),
+            machines,
+            cutoff,
+            scheduler);
     CandidateLog log = new CandidateLog(scheduler.randomLong());
     return new BankView(
         bank,

@@ -1,15 +1,17 @@
 package aloof.solve.node;
 
 import aloof.model.LiveRows;
+import aloof.model.Schema;
 import java.util.List;
 
 /** A node's stored records, as the solver reads them. */
 public interface Holdings {
   /**
-   * Every piece that the catalog lists for these partitions at this position. It blocks while it
-   * fetches what the node lacks, and throws {@link aloof.model.Unavailable} if it can't. A piece
-   * that a compaction replaces stays readable for some minutes of a run, unless its space is
-   * needed. After that its reads throw {@code Unavailable}, and the caller must come here again.
+   * Every piece that the catalog lists for these partitions at this position, with the schema's
+   * features. It blocks while it fetches what the node lacks, and throws {@link
+   * aloof.model.Unavailable} if it can't. A piece that a compaction replaces stays readable for
+   * some minutes of a run, unless its space is needed. After that its reads throw {@code
+   * Unavailable}, and the caller must come here again.
    */
-  List<LiveRows> read(long position, List<Integer> partitions);
+  List<LiveRows> read(long position, List<Integer> partitions, Schema schema);
 }

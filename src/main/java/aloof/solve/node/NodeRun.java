@@ -4,6 +4,7 @@ import aloof.index.search.Index;
 import aloof.index.search.Search;
 import aloof.index.store.Shard;
 import aloof.model.LiveRows;
+import aloof.model.Schema;
 import aloof.model.Unavailable;
 import aloof.proto.Measure;
 import aloof.proto.NodeRelay;
@@ -37,6 +38,7 @@ final class NodeRun {
   private record Session(long term, CandidateLog log, FanOut fanOut) {}
 
   private final NodeSolver.Parts parts;
+  private final Schema schema;
   private final Nodes nodes;
   private final Planner planner;
   private final RunScheduler scheduler;
@@ -47,8 +49,9 @@ final class NodeRun {
 
   private @Nullable Session session;
 
-  NodeRun(NodeSolver.Parts parts, Nodes nodes, RunScheduler scheduler) {
+  NodeRun(NodeSolver.Parts parts, Schema schema, Nodes nodes, RunScheduler scheduler) {
     this.parts = parts;
+    this.schema = schema;
     this.nodes = nodes;
     planner = parts.planners().get();
     this.scheduler = scheduler;
@@ -65,8 +68,8 @@ final class NodeRun {
     if (request.getQuestion().getMethod() == Question.Method.AUDIT) {
       return PlainScan.handle(
           request,
-          parts.holdings().read(request.getPosition(), request.getPartitionsList()),
-          parts.schema(),
+          parts.holdings().read(request.getPosition(), request.getPartitionsList(), schema),
+          schema,
           scheduler);
     }
     return onShard(request, request.getPartitionsList(), shard -> shard.handle(request));
@@ -101,16 +104,16 @@ final class NodeRun {
   private ShardRun open(ShardRequest request, List<Integer> partitions) {
     long start = scheduler.nanos();
     Question question = request.getQuestion();
-    List<LiveRows> pieces = parts.holdings().read(request.getPosition(), partitions);
+    List<LiveRows> pieces = parts.holdings().read(request.getPosition(), partitions, schema);
     Index index =
         parts
             .indexes()
             .open(
-                new Shard(partitions, request.getPosition(), pieces, parts.schema().scales()),
+                new Shard(partitions, request.getPosition(), pieces, schema),
                 question.getRun(),
                 question.getCold());
     return new ShardRun(
-        question, parts.schema(), pieces, index, scheduler.nanos() - start, planner, scheduler);
+        question, schema, pieces, index, scheduler.nanos() - start, planner, scheduler);
   }
 
   private ShardReply relay(ShardRequest request) {
@@ -136,7 +139,7 @@ final class NodeRun {
     }
     if (session == null || session.log.attempt() != relay.getNews().getAttempt()) {
       CandidateLog log = new CandidateLog(relay.getNews().getAttempt());
-      int limit = Codec.batchLimit(parts.schema().size(), request.getQuestion().getNeighbors());
+      int limit = Codec.batchLimit(schema.size(), request.getQuestion().getNeighbors());
       session = new Session(relay.getTerm(), log, new FanOut(nodes, log, limit, scheduler));
     }
     return session;
@@ -193,7 +196,7 @@ final class NodeRun {
             _ ->
                 new Region(
                     number,
-                    parts.schema().size(),
+                    schema.size(),
                     request.getQuestion().getNeighbors(),
                     planner,
                     scheduler));

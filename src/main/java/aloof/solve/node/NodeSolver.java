@@ -31,7 +31,6 @@ public final class NodeSolver {
   /** What a node gives its solver. {@code peers} reaches the bank's other nodes. */
   public record Parts(
       String name,
-      Schema schema,
       Holdings holdings,
       IndexStore indexes,
       Nodes peers,
@@ -93,9 +92,9 @@ public final class NodeSolver {
     }
     if (run == 0) {
       // Outside a run, such as for an explanation, there is nothing to remember.
-      return newRun().handle(request);
+      return newRun(request).handle(request);
     }
-    Session session = enter(run);
+    Session session = enter(run, request);
     try {
       return Objects.requireNonNullElseGet(session.broken, () -> session.run.handle(request));
     } finally {
@@ -106,9 +105,10 @@ public final class NodeSolver {
     }
   }
 
-  private NodeRun newRun() {
+  private NodeRun newRun(ShardRequest first) {
     return new NodeRun(
         parts,
+        Schema.from(first.getQuestion().getSchema()),
         (node, request) ->
             node.equals(parts.name)
                 ? scheduler.fork("own share", () -> handle(request))
@@ -116,13 +116,13 @@ public final class NodeSolver {
         new RunScheduler(scheduler));
   }
 
-  private synchronized Session enter(long run) {
+  private synchronized Session enter(long run, ShardRequest request) {
     ended.check(run);
     long now = scheduler.nanos();
     Duration limit = run > lastRun ? IDLE_LIMIT_FOR_ROOM : IDLE_LIMIT;
     lastRun = Math.max(lastRun, run);
     sessions.values().removeIf(old -> now - old.usedAt > limit.toNanos() && old.calls == 0);
-    Session session = sessions.computeIfAbsent(run, _ -> new Session(newRun()));
+    Session session = sessions.computeIfAbsent(run, _ -> new Session(newRun(request)));
     session.calls++;
     return session;
   }

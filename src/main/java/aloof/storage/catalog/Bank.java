@@ -12,6 +12,7 @@ import aloof.proto.LoadReceipt;
 import aloof.proto.PositionMark;
 import aloof.proto.RecordQuery;
 import aloof.proto.RecordReply;
+import aloof.proto.SchemaChange;
 import aloof.proto.ShardReply;
 import aloof.proto.ShardRequest;
 import aloof.proto.SnapshotPin;
@@ -83,6 +84,17 @@ public final class Bank implements Machines {
   /** Sets what to run, without blocking, whenever this member's position changes. */
   public void onMove(Runnable listener) {
     catalog.onMove(listener);
+  }
+
+  /** As far as this member has applied the log. */
+  public CatalogHead head() {
+    return catalog.head();
+  }
+
+  /** Returns once this member has applied the change. */
+  public void change(SchemaChange.Builder command) {
+    submit(CatalogCommand.newBuilder().setSchema(command));
+    log.catchUp(RAFT_TIMEOUT);
   }
 
   /** Raises the position without changing a record. */
@@ -209,7 +221,7 @@ public final class Bank implements Machines {
 
   private static int level(CatalogCommand.Builder command) {
     return switch (command.getKindCase()) {
-      case COMMIT, BEGIN_COMPACTIONS, SWAPS, END_UNDO, SKIP_TO, BEGIN_RESTORE, FOUND ->
+      case COMMIT, BEGIN_COMPACTIONS, SWAPS, END_UNDO, SKIP_TO, SCHEMA, BEGIN_RESTORE, FOUND ->
           FeatureLevel.SECOND;
       default -> FeatureLevel.FIRST;
     };

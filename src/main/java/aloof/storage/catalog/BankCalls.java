@@ -17,6 +17,8 @@ import aloof.proto.LoadCheckRequest;
 import aloof.proto.LoadNote;
 import aloof.proto.LoadReceipts;
 import aloof.proto.LoadsQuery;
+import aloof.proto.MisfitQuery;
+import aloof.proto.Misfits;
 import aloof.proto.NodeHeartbeat;
 import aloof.proto.NodeHeartbeatReply;
 import aloof.proto.NodeReport;
@@ -115,6 +117,8 @@ public final class BankCalls {
       method("Undo", UndoRequest.getDefaultInstance(), UndoReply.getDefaultInstance(), STAFF);
   public static final Method<DaysQuery, DayCounts> DAYS =
       method("Days", DaysQuery.getDefaultInstance(), DayCounts.getDefaultInstance(), STAFF);
+  public static final Method<MisfitQuery, Misfits> MISFITS =
+      method("Misfits", MisfitQuery.getDefaultInstance(), Misfits.getDefaultInstance(), STAFF);
   public static final Method<RecordQuery, RecordReply> FIND =
       method("Find", RecordQuery.getDefaultInstance(), RecordReply.getDefaultInstance(), STAFF);
   public static final Method<BankVoid, BankVoid> COMPACT = method("Compact", VOID, VOID, ALL);

@@ -119,6 +119,7 @@ public final class Catalog implements StateMachine {
         CatalogRestore.begin(head, command.getBeginRestore(), next);
         partitions.found(command.getBeginRestore());
       }
+      case SCHEMA -> BankSchemas.apply(command.getSchema(), head, next);
       case KIND_NOT_SET -> throw StateMachine.unknownCommand();
     }
     boolean moves = next.getPosition() != head.getPosition();
@@ -192,12 +193,14 @@ public final class Catalog implements StateMachine {
       result.setOvertaken(true);
       return;
     }
+    CatalogCommand.Commit admitted = BankSchemas.admit(commit, head, next);
     close(written.getTicket(), next.setPosition(head.getPosition() + 1));
-    partitions.add(written, next);
+    partitions.add(admitted.getWritten(), next);
     if (claim.hasIds() && head.getUndoableFrom() == 0) {
       next.setUndoableFrom(next.getPosition());
     }
-    result.setReceipt(claim.toBuilder().setPosition(next.getPosition()).setTimeMillis(now));
+    result.setReceipt(
+        admitted.getReceipt().toBuilder().setPosition(next.getPosition()).setTimeMillis(now));
     loads.add(result.getReceipt(), commit.getNotesList(), undoableFrom(next));
   }
 

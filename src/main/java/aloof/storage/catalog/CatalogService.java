@@ -97,6 +97,7 @@ public final class CatalogService {
               SWAP,
               PIN_SNAPSHOT,
               SKIP_TO,
+              SCHEMA,
               RETIRE_SNAPSHOT,
               PRESENT,
               AWAY,

@@ -7,6 +7,7 @@ import aloof.proto.BankHealth;
 import aloof.proto.BankMachine;
 import aloof.proto.BankVoid;
 import aloof.proto.CatalogCommand;
+import aloof.proto.CatalogHead;
 import aloof.proto.CatalogQuery;
 import aloof.proto.CatalogResult;
 import aloof.proto.CatalogUpdate;
@@ -20,6 +21,7 @@ import aloof.rpc.Method;
 import aloof.rpc.Network;
 import aloof.storage.catalog.BankCaller;
 import aloof.storage.catalog.BankCalls;
+import aloof.storage.catalog.BankSchemas;
 import aloof.storage.catalog.Catalog;
 import aloof.task.Scheduler;
 import com.google.protobuf.ByteString;
@@ -50,6 +52,9 @@ public final class BankClient {
    */
   public record Undone(LoadReceipt receipt, boolean repeated) {}
 
+  /** The bank's founding schema, and see {@link BankSchemas}. */
+  public record Columns(Schema founding, Schema required, Schema wanted) {}
+
   private final long bundleUnderBytes;
   private final BankCaller peers;
   private final Scheduler scheduler;
@@ -74,22 +79,33 @@ public final class BankClient {
     return new BankClient(0, peers, scheduler);
   }
 
-  public Schema schema() {
-    return Schema.from(
+  public Columns columns() {
+    CatalogHead head =
         peers
-            .awaitCatalog(BankCalls.QUERY, CatalogQuery.getDefaultInstance())
-            .getHead()
-            .getSchema());
+            .awaitCatalog(BankCalls.QUERY, CatalogQuery.newBuilder().setLatest(true).build())
+            .getHead();
+    return new Columns(
+        Schema.from(head.getSchema()), BankSchemas.required(head), BankSchemas.wanted(head));
+  }
+
+  /** The features that a load must have. */
+  public Schema schema() {
+    return columns().required();
   }
 
   /** Begins or resumes a load that adds rows, replacing any stored ones with the same ids. */
   public Load load(String key) {
-    return new Load(key, false, bundleUnderBytes, peers, scheduler);
+    return new Load(key, false, BankSchemas::required, bundleUnderBytes, peers, scheduler);
+  }
+
+  /** The same, for rows with these features, which must include the required ones. */
+  public Load load(String key, Schema columns) {
+    return new Load(key, false, _ -> columns, bundleUnderBytes, peers, scheduler);
   }
 
   /** Begins or resumes a load of ids to remove. Repeated and unknown ids are no error. */
   public Load delete(String key) {
-    return new Load(key, true, bundleUnderBytes, peers, scheduler);
+    return new Load(key, true, BankSchemas::required, bundleUnderBytes, peers, scheduler);
   }
 
   /**

@@ -14,6 +14,7 @@ import aloof.proto.PieceFile;
 import aloof.proto.PieceRef;
 import aloof.storage.catalog.BankCaller;
 import aloof.storage.catalog.BankCalls;
+import aloof.storage.catalog.BankSchemas;
 import aloof.storage.catalog.Catalog;
 import aloof.storage.catalog.PieceLists;
 import aloof.storage.catalog.Placement;
@@ -34,6 +35,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 
@@ -71,6 +73,7 @@ public final class Load implements AutoCloseable {
   private final long bundleUnderBytes;
   private final Supplier<Target> target;
   private final Uploader uploader;
+  private final Schema schema;
   private final RowRouter router;
   private final long maxSendingBytes;
   private final List<Sending> sending = new ArrayList<>();
@@ -83,9 +86,16 @@ public final class Load implements AutoCloseable {
   /**
    * Begins the load.
    *
+   * @param columns chooses the rows' features, given the catalog
    * @param bundleUnderBytes a load whose pieces are smaller, on average, is stored as bundles
    */
-  Load(String key, boolean deletion, long bundleUnderBytes, BankCaller peers, Scheduler scheduler) {
+  Load(
+      String key,
+      boolean deletion,
+      Function<CatalogHead, Schema> columns,
+      long bundleUnderBytes,
+      BankCaller peers,
+      Scheduler scheduler) {
 
     this.key = key;
     this.deletion = deletion;
@@ -98,9 +108,13 @@ public final class Load implements AutoCloseable {
     this.bundleUnderBytes = takesBundles(head) ? bundleUnderBytes : 0;
     this.target = Target.following(reply.getUpdate(), peers, scheduler);
     this.uploader = new Uploader(begun.getTicket(), begun.getResumed(), target, peers, scheduler);
+    this.schema =
+        begun.hasReceipt()
+            ? BankSchemas.columns(head, begun.getReceipt().getColumns())
+            : columns.apply(head);
     this.router =
         new RowRouter(
-            Schema.from(head.getSchema()),
+            schema,
             head.getLayout().getPartitions(),
             deletion,
             draft -> send(List.of(draft), UnaryOperator.identity()));
@@ -120,6 +134,11 @@ public final class Load implements AutoCloseable {
    */
   public Optional<LoadReceipt> committed() {
     return begun.hasReceipt() ? Optional.of(begun.getReceipt()) : Optional.empty();
+  }
+
+  /** What a row holds. Under a key that was committed before, it is what the rows held then. */
+  public Schema schema() {
+    return schema;
   }
 
   /** Whether the key was begun before. Add all rows again: stored pieces aren't sent twice. */
@@ -219,6 +238,9 @@ public final class Load implements AutoCloseable {
                     .setIds(rows - checked.getRepeats())
                     .setDigest(digest)
                     .setDeletion(deletion));
+    if (!deletion) {
+      commit.setColumns(schema.toMessage());
+    }
     return command(CatalogCommand.newBuilder().setCommit(commit)).getResult().getReceipt();
   }
 

@@ -8,11 +8,14 @@ import aloof.proto.CatalogQuery;
 import aloof.proto.CatalogUpdate;
 import aloof.proto.DayCounts;
 import aloof.proto.DaysQuery;
+import aloof.proto.MisfitQuery;
+import aloof.proto.Misfits;
 import aloof.proto.RecordQuery;
 import aloof.proto.RecordReply;
 import aloof.rpc.Method;
 import aloof.storage.catalog.BankCaller;
 import aloof.storage.catalog.BankCalls;
+import aloof.storage.catalog.BankSchemas;
 import aloof.storage.catalog.Catalog;
 import aloof.storage.piece.IdKeys;
 import aloof.task.Scheduler;
@@ -49,10 +52,13 @@ public final class StoredRecords {
   /**
    * One record.
    *
-   * @param features in the schema's order, as given and not scaled
+   * @param features those that it was loaded with, as given and not scaled
    */
   public record Found(
       long position, String id, @Nullable Instant time, Map<String, Double> features) {}
+
+  /** The records at a position that don't fit a schema. */
+  public record Checked(long position, Misfits misfits) {}
 
   private final OptionalLong snapshot;
   private final BankCaller peers;
@@ -73,12 +79,11 @@ public final class StoredRecords {
               .setHistory(state.getHead().getHistory())
               .setZone(zone.getId())
               .build();
-      List<Integer> all =
-          IntStream.range(0, state.getHead().getLayout().getPartitions()).boxed().toList();
+
       List<DayCounts> parts =
           ask(
               state,
-              all,
+              all(state),
               BankCalls.DAYS,
               (partitions, _) -> query.toBuilder().addAllPartitions(partitions).build());
       if (parts.stream().noneMatch(DayCounts::getOutdated)) {
@@ -98,6 +103,37 @@ public final class StoredRecords {
       }
     }
     throw changing();
+  }
+
+  public Checked misfits(Schema schema) {
+    for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
+      CatalogUpdate state = state();
+      var query =
+          MisfitQuery.newBuilder()
+              .setHistory(state.getHead().getHistory())
+              .setPosition(position(state))
+              .setSchema(schema.toMessage())
+              .build();
+      List<Misfits> parts =
+          ask(
+              state,
+              all(state),
+              BankCalls.MISFITS,
+              (partitions, _) -> query.toBuilder().addAllPartitions(partitions).build());
+      if (parts.stream().noneMatch(Misfits::getOutdated)) {
+        return new Checked(
+            query.getPosition(),
+            Misfits.newBuilder()
+                .setLacking(parts.stream().mapToLong(Misfits::getLacking).sum())
+                .setTooLarge(parts.stream().mapToLong(Misfits::getTooLarge).sum())
+                .build());
+      }
+    }
+    throw changing();
+  }
+
+  private static List<Integer> all(CatalogUpdate state) {
+    return IntStream.range(0, state.getHead().getLayout().getPartitions()).boxed().toList();
   }
 
   /** Empty if no record has the id. Refuses text that can't be an id of this bank. */
@@ -120,7 +156,12 @@ public final class StoredRecords {
           ask(state, List.of(partition), BankCalls.FIND, (_, _) -> query).getFirst();
       if (!reply.getOutdated()) {
         return reply.getFound()
-            ? Optional.of(found(query.getPosition(), schema, id, reply))
+            ? Optional.of(
+                found(
+                    query.getPosition(),
+                    BankSchemas.columns(state.getHead(), reply.getColumns()),
+                    id,
+                    reply))
             : Optional.empty();
       }
     }

@@ -35,6 +35,7 @@ public final class Piece implements Rows {
   private final long rowChecksAt;
 
   private volatile @Nullable KeyFilter filter;
+  private volatile double @Nullable [] largest;
   private volatile boolean resident = true;
 
   /** Checks only the header. */
@@ -74,6 +75,30 @@ public final class Piece implements Rows {
   @Override
   public boolean wide() {
     return shape.has(PieceShape.WIDE);
+  }
+
+  public int features() {
+    return shape.features();
+  }
+
+  /** The size of each column's largest value. The first call reads them all. */
+  public double[] largest() {
+    double[] known = largest;
+    if (known == null) {
+      known = new double[features()];
+      double[] values = new double[CHUNK * known.length];
+      for (int from = 0; from < count(); from += CHUNK) {
+        int rows = Math.min(CHUNK, count() - from);
+        read(from, rows, values);
+        for (int row = 0; row < rows; row++) {
+          for (int f = 0; f < known.length; f++) {
+            known[f] = Math.max(known[f], Math.abs(values[row * known.length + f]));
+          }
+        }
+      }
+      largest = known;
+    }
+    return known.clone();
   }
 
   public boolean tombstones() {

@@ -169,15 +169,21 @@ final class CompactionPlan {
   }
 
   private static List<Input> choose(List<Input> stripe, boolean thorough) {
-    Map<Integer, Long> tiers =
+    // Pieces with different columns stay apart, so only those with the same count together.
+    Map<List<Integer>, Long> tiers =
         stripe.stream()
             .filter(input -> !input.large() && !input.listed().slice())
-            .collect(Collectors.groupingBy(Input::tier, Collectors.counting()));
+            .collect(
+                Collectors.groupingBy(
+                    input -> List.of(input.tier(), input.ref().getColumns()),
+                    Collectors.counting()));
     int mergeUpTo =
         tiers.entrySet().stream()
             .filter(
-                tier -> tier.getValue() >= (tier.getKey() < LAST_TIER ? FAN_IN : LAST_TIER_FAN_IN))
-            .mapToInt(Map.Entry::getKey)
+                tier ->
+                    tier.getValue()
+                        >= (tier.getKey().getFirst() < LAST_TIER ? FAN_IN : LAST_TIER_FAN_IN))
+            .mapToInt(tier -> tier.getKey().getFirst())
             .max()
             .orElse(-1);
     List<Input> job = new ArrayList<>();

@@ -1,7 +1,6 @@
 package aloof.storage.replica;
 
 import aloof.model.Refusal;
-import aloof.model.Schema;
 import aloof.model.Unavailable;
 import aloof.proto.CatalogCommand;
 import aloof.proto.CatalogHead;
@@ -13,7 +12,6 @@ import aloof.storage.catalog.BankCalls;
 import aloof.storage.catalog.CatalogView;
 import aloof.storage.catalog.PieceLists;
 import aloof.storage.load.Uploader;
-import aloof.storage.piece.Piece;
 import aloof.storage.replica.CompactionPlan.Input;
 import aloof.storage.replica.CompactionPlan.Kind;
 import aloof.storage.replica.SpreadTimer.Need;
@@ -62,7 +60,7 @@ public final class Compactor {
   }
 
   private final String self;
-  private final Schema schema;
+
   private final CatalogCache follower;
   private final Copies copies;
   private final BankCaller peers;
@@ -80,14 +78,13 @@ public final class Compactor {
 
   public Compactor(
       String self,
-      Schema schema,
       CatalogCache follower,
       Copies copies,
       BankCaller peers,
       Throttle pace,
       Scheduler scheduler) {
     this.self = self;
-    this.schema = schema;
+
     this.follower = follower;
     this.copies = copies;
     this.peers = peers;
@@ -240,19 +237,18 @@ public final class Compactor {
   }
 
   private List<PieceRef> write(Job job, Kind kind, Uploader uploader) {
-    var writer = new PieceWriter(schema, kind.tombstones, job.partition(), uploader);
+    var writer = new PieceWriter(job.view().head(), kind.tombstones, job.partition(), uploader);
     boolean withOrigins = job.stripe() >= job.view().undoableFrom();
     for (Input input : job.inputs()) {
       BitSet rows = input.kept(kind);
       if (!rows.isEmpty()) {
-        Piece piece = input.listed().piece();
-        long[] times = piece.times();
+        long[] times = input.listed().piece().times();
         long[] origins = input.listed().origins();
         rows.stream()
             .forEach(
                 row ->
                     writer.add(
-                        piece,
+                        input.listed(),
                         row,
                         times[row],
                         withOrigins ? origins[row] : PieceWriter.NO_ORIGIN));

@@ -3,6 +3,8 @@ package aloof.storage.replica;
 import aloof.index.store.IndexedNode;
 import aloof.index.store.Shard;
 import aloof.model.Schema;
+import aloof.proto.Misfits;
+import aloof.storage.catalog.BankSchemas;
 import aloof.storage.catalog.CatalogView;
 import aloof.storage.catalog.Placement;
 import aloof.storage.piece.PieceName;
@@ -23,7 +25,7 @@ public final class IndexFeed implements IndexedNode {
   private static final Duration LOAD_TIME = Duration.ofSeconds(3);
 
   private final String self;
-  private final Schema schema;
+
   private final PieceStore store;
   private final SliceCache slices;
   private final CatalogCache follower;
@@ -37,7 +39,6 @@ public final class IndexFeed implements IndexedNode {
 
   public IndexFeed(
       String self,
-      Schema schema,
       PieceStore store,
       SliceCache slices,
       CatalogCache follower,
@@ -46,7 +47,7 @@ public final class IndexFeed implements IndexedNode {
       Throttle pace,
       Scheduler scheduler) {
     this.self = self;
-    this.schema = schema;
+
     this.store = store;
     this.slices = slices;
     this.follower = follower;
@@ -78,7 +79,13 @@ public final class IndexFeed implements IndexedNode {
   public long revision(List<Integer> partitions) {
     CatalogView view = follower.current(partitions);
     return view.head().getPosition()
+        + view.head().getSchemas().getInForce().getVersion()
         + partitions.stream().mapToLong(p -> view.partition(p).getRevision()).sum();
+  }
+
+  @Override
+  public Schema schema() {
+    return BankSchemas.inForce(follower.current(List.of()).head());
   }
 
   /** Fetching what is missing is left to the repair, which keeps to its pace. */
@@ -93,9 +100,12 @@ public final class IndexFeed implements IndexedNode {
     if (slices.missing(view, partitions, position).size() >= SpreadTimer.ENOUGH_BUNDLES) {
       return Optional.empty();
     }
-    return Optional.of(
-        new Shard(
-            partitions, position, holdings.read(view, position, partitions), schema.scales()));
+    Schema schema = BankSchemas.inForce(view.head());
+    var fit = new SchemaFit(view.head(), schema);
+    List<SchemaFit.Stored> pieces = holdings.read(view, position, partitions);
+    return fit.misfits(pieces).equals(Misfits.getDefaultInstance())
+        ? Optional.of(new Shard(partitions, position, fit.view(pieces), schema))
+        : Optional.empty();
   }
 
   @Override

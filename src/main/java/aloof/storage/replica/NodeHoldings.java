@@ -2,11 +2,13 @@ package aloof.storage.replica;
 
 import aloof.model.LiveRows;
 import aloof.model.Refusal;
+import aloof.model.Schema;
 import aloof.proto.SnapshotPin;
 import aloof.solve.node.Holdings;
 import aloof.storage.catalog.CatalogView;
 import aloof.storage.piece.IdJoin;
 import aloof.storage.piece.Piece;
+import aloof.storage.replica.SchemaFit.Stored;
 import aloof.task.Scheduler;
 import aloof.task.SerialQueue;
 import java.time.Duration;
@@ -67,7 +69,7 @@ public final class NodeHoldings implements Holdings {
   }
 
   @Override
-  public List<LiveRows> read(long position, List<Integer> partitions) {
+  public List<LiveRows> read(long position, List<Integer> partitions, Schema schema) {
     partitions.forEach(partition -> lastReads.put(partition, scheduler.nanos()));
     return follower.withView(
         position,
@@ -76,14 +78,14 @@ public final class NodeHoldings implements Holdings {
           if (view.nextReadable(position) != position) {
             throw new Refusal("The snapshot at position " + position + " is unknown or retired.");
           }
-          return read(view, position, partitions);
+          return new SchemaFit(view.head(), schema).view(read(view, position, partitions));
         });
   }
 
   /**
    * Also for a position that was the newest a moment ago, unless a compaction has merged past it.
    */
-  Optional<List<LiveRows>> readRecent(long history, long position, List<Integer> partitions) {
+  Optional<List<Stored>> readRecent(long history, long position, List<Integer> partitions) {
     return follower.withView(
         history,
         position,
@@ -120,11 +122,11 @@ public final class NodeHoldings implements Holdings {
     }
   }
 
-  List<LiveRows> read(CatalogView view, long position, List<Integer> partitions) {
+  List<Stored> read(CatalogView view, long position, List<Integer> partitions) {
     List<List<ListedPiece>> listed = copies.visible(view, partitions, position);
     return joins.take(
         () -> {
-          var rows = new AtomicReferenceArray<List<LiveRows>>(partitions.size());
+          var rows = new AtomicReferenceArray<List<Stored>>(partitions.size());
           scheduler.parallel(
               partitions.size(),
               i -> rows.set(i, answer(view, position, partitions.get(i), listed.get(i))));
@@ -136,7 +138,7 @@ public final class NodeHoldings implements Holdings {
   }
 
   /** The pieces come newest first, and the answer oldest first. */
-  private List<LiveRows> answer(
+  private List<Stored> answer(
       CatalogView view, long position, int partition, List<ListedPiece> listed) {
     Map<String, Known> earlier = earlier(view, partition, position);
     List<Piece> pieces = ListedPiece.pieces(listed);
@@ -154,14 +156,14 @@ public final class NodeHoldings implements Holdings {
     }
     IdJoin.run(pieces, leading, (_, _, older, row) -> died[older].set(row));
     Map<String, Known> answer = new HashMap<>();
-    List<LiveRows> rows = new ArrayList<>();
+    List<Stored> rows = new ArrayList<>();
     for (int i = died.length - 1; i >= 0; i--) {
       Piece piece = pieces.get(i);
       LiveRows live = merge(earlier.get(piece.name()), piece, died[i]);
       answer.put(piece.name(), new Known(live, expiredBefore[i]));
       if (!piece.tombstones() && live.count() > 0) {
         piece.checkResidence();
-        rows.add(live);
+        rows.add(new Stored(live, piece, listed.get(i).ref().getColumns()));
       }
     }
     remember(view, partition, position, answer);

@@ -3,72 +3,94 @@ package aloof.storage.replica;
 import aloof.model.RecordId;
 import aloof.model.Rows;
 import aloof.model.Schema;
+import aloof.proto.CatalogHead;
 import aloof.proto.PieceFile;
 import aloof.proto.PieceRef;
+import aloof.storage.catalog.BankSchemas;
 import aloof.storage.load.Uploader;
 import aloof.storage.piece.IdKeys;
 import aloof.storage.piece.Piece;
 import aloof.storage.piece.PieceBuilder;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
-/** Copies stored rows, or their ids as tombstones, into new pieces, and stores those. */
+/**
+ * Copies stored rows, or their ids as tombstones, into new pieces, and stores those. Rows keep the
+ * columns that they were loaded with.
+ */
 final class PieceWriter {
   /** The origin of a row in a piece that stores none. */
   static final long NO_ORIGIN = -1;
 
-  private final Schema schema;
+  private final CatalogHead head;
   private final boolean tombstones;
   private final int partition;
   private final Uploader uploader;
   private final List<PieceRef> stored = new ArrayList<>();
-  private final float[] narrow;
-  private final double[] wide;
-  private PieceBuilder output;
+  private final Map<Integer, Output> outputs = new TreeMap<>();
 
-  PieceWriter(Schema schema, boolean tombstones, int partition, Uploader uploader) {
-    this.schema = schema;
+  PieceWriter(CatalogHead head, boolean tombstones, int partition, Uploader uploader) {
+    this.head = head;
     this.tombstones = tombstones;
     this.partition = partition;
     this.uploader = uploader;
-    this.narrow = new float[schema.size()];
-    this.wide = new double[schema.size()];
-    this.output = new PieceBuilder(schema, tombstones);
   }
 
-  void add(Piece from, int row, long time, long origin) {
-    RecordId id = from.id(row);
-    output.addId(
-        IdKeys.of(id, schema.textIds()),
-        schema.textIds() ? id.bytes().toByteArray() : null,
-        tombstones ? Rows.NO_TIME : time);
-    if (origin != NO_ORIGIN) {
-      output.addOrigin(origin);
-    }
-    if (!tombstones && from.wide()) {
-      from.read(row, 1, wide);
-      output.addValues(wide, 0);
-    } else if (!tombstones) {
-      from.read(row, 1, narrow);
-      output.addValues(narrow, 0);
-    }
-    if (output.full()) {
-      flush();
-    }
+  void add(ListedPiece from, int row, long time, long origin) {
+    outputs
+        .computeIfAbsent(tombstones ? BankSchemas.NO_COLUMNS : from.ref().getColumns(), Output::new)
+        .add(from.piece(), row, time, origin);
   }
 
   /** Stores the rest, and returns all that was stored. */
   List<PieceRef> finish() {
-    if (output.rows() > 0) {
-      flush();
-    }
+    outputs.values().stream().filter(output -> output.rows.rows() > 0).forEach(Output::flush);
     return stored;
   }
 
-  private void flush() {
-    PieceFile file = output.encode(partition, uploader.ticket());
-    output = new PieceBuilder(schema, tombstones);
-    uploader.store(List.of(file));
-    stored.add(file.getRef());
+  private final class Output {
+    final int columns;
+    final Schema schema;
+    final float[] narrow;
+    final double[] wide;
+    PieceBuilder rows;
+
+    Output(int columns) {
+      this.columns = columns;
+      schema = BankSchemas.columns(head, columns);
+      narrow = new float[schema.size()];
+      wide = new double[schema.size()];
+      rows = new PieceBuilder(schema, tombstones);
+    }
+
+    void add(Piece from, int row, long time, long origin) {
+      RecordId id = from.id(row);
+      rows.addId(
+          IdKeys.of(id, schema.textIds()),
+          schema.textIds() ? id.bytes().toByteArray() : null,
+          tombstones ? Rows.NO_TIME : time);
+      if (origin != NO_ORIGIN) {
+        rows.addOrigin(origin);
+      }
+      if (!tombstones && from.wide()) {
+        from.read(row, 1, wide);
+        rows.addValues(wide, 0);
+      } else if (!tombstones) {
+        from.read(row, 1, narrow);
+        rows.addValues(narrow, 0);
+      }
+      if (rows.full()) {
+        flush();
+      }
+    }
+
+    void flush() {
+      PieceFile file = rows.encode(partition, uploader.ticket());
+      rows = new PieceBuilder(schema, tombstones);
+      uploader.store(List.of(file));
+      stored.add(file.getRef().toBuilder().setColumns(columns).build());
+    }
   }
 }

@@ -5,10 +5,13 @@ import aloof.model.RecordId;
 import aloof.model.Rows;
 import aloof.model.Schema;
 import aloof.proto.DayCounts;
+import aloof.proto.Misfits;
 import aloof.proto.RecordReply;
 import aloof.rpc.Endpoint;
 import aloof.storage.catalog.BankCalls;
+import aloof.storage.replica.SchemaFit.Stored;
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
 import com.google.common.primitives.Doubles;
 import java.time.Instant;
@@ -17,7 +20,7 @@ import java.time.zone.ZoneRules;
 import java.util.List;
 
 /** A node's answers to its bank's own questions about stored records. */
-public record RecordService(Schema schema, NodeHoldings holdings) {
+public record RecordService(CatalogCache follower, NodeHoldings holdings) {
   private static final long DAY_SECONDS = 86_400;
 
   public void serve(Endpoint endpoint) {
@@ -29,22 +32,38 @@ public record RecordService(Schema schema, NodeHoldings holdings) {
                 .map(pieces -> find(pieces, new RecordId(query.getId())))
                 .orElseGet(() -> RecordReply.newBuilder().setOutdated(true).build()));
     endpoint.serve(
+        BankCalls.MISFITS,
+        (_, query) ->
+            holdings
+                .readRecent(query.getHistory(), query.getPosition(), query.getPartitionsList())
+                .map(
+                    pieces ->
+                        new SchemaFit(follower.view().head(), Schema.from(query.getSchema()))
+                            .misfits(pieces))
+                .orElseGet(() -> Misfits.newBuilder().setOutdated(true).build()));
+    endpoint.serve(
         BankCalls.DAYS,
         (_, query) ->
             holdings
                 .readRecent(query.getHistory(), query.getPosition(), query.getPartitionsList())
-                .map(pieces -> countByDay(pieces, ZoneId.of(query.getZone()).getRules()))
+                .map(
+                    pieces ->
+                        countByDay(
+                            Lists.transform(pieces, Stored::live),
+                            ZoneId.of(query.getZone()).getRules()))
                 .orElseGet(() -> DayCounts.newBuilder().setOutdated(true).build()));
   }
 
-  private RecordReply find(List<LiveRows> pieces, RecordId id) {
-    for (LiveRows live : pieces) {
+  private static RecordReply find(List<Stored> pieces, RecordId id) {
+    for (Stored stored : pieces) {
+      LiveRows live = stored.live();
       int row = live.rows().find(id);
       if (row >= 0 && !live.dead().get(row)) {
-        double[] values = new double[schema.size()];
+        double[] values = new double[stored.piece().features()];
         live.rows().read(row, 1, values);
         return RecordReply.newBuilder()
             .setFound(true)
+            .setColumns(stored.columns())
             .addAllValues(Doubles.asList(values))
             .setTimeMillis(live.rows().time(row))
             .build();

@@ -101,7 +101,10 @@ public final class SliceCache {
       }
       slices.add(
           new ListedPiece(
-              entry.ref().toBuilder().setPosition(bundle.getPosition()).build(),
+              entry.ref().toBuilder()
+                  .setPosition(bundle.getPosition())
+                  .setColumns(bundle.getColumns())
+                  .build(),
               entry.piece(),
               true));
     }

@@ -1,6 +1,5 @@
 package aloof.storage.replica;
 
-import aloof.model.Schema;
 import aloof.proto.PieceRef;
 import aloof.proto.UndoReply;
 import aloof.proto.UndoRequest;
@@ -10,7 +9,6 @@ import aloof.storage.catalog.BankCalls;
 import aloof.storage.catalog.Catalog;
 import aloof.storage.catalog.CatalogView;
 import aloof.storage.load.Uploader;
-import aloof.storage.piece.Piece;
 import aloof.task.Scheduler;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,15 +16,14 @@ import org.jspecify.annotations.Nullable;
 
 /** A node's part of an undo: it puts back the previous version of each id that the load wrote. */
 public final class Undoer {
-  private final Schema schema;
+
   private final CatalogCache follower;
   private final Copies copies;
   private final BankCaller peers;
   private final Scheduler scheduler;
 
-  public Undoer(
-      Schema schema, CatalogCache follower, Copies copies, BankCaller peers, Scheduler scheduler) {
-    this.schema = schema;
+  public Undoer(CatalogCache follower, Copies copies, BankCaller peers, Scheduler scheduler) {
+
     this.follower = follower;
     this.copies = copies;
     this.peers = peers;
@@ -54,8 +51,8 @@ public final class Undoer {
     for (int partition : request.getPartitionsList()) {
       List<ListedPiece> pieces = copies.all(view, partition);
       Versions versions = new Versions(pieces, request.getLoad(), (_, _, _, _) -> {});
-      var rows = new PieceWriter(schema, false, partition, uploader);
-      var tombstones = new PieceWriter(schema, true, partition, uploader);
+      var rows = new PieceWriter(view.head(), false, partition, uploader);
+      var tombstones = new PieceWriter(view.head(), true, partition, uploader);
       for (int piece = 0; piece < pieces.size(); piece++) {
         for (int row : versions.recent(piece).stream().toArray()) {
           Versions.Place place = new Versions.Place(piece, row);
@@ -78,7 +75,7 @@ public final class Undoer {
     return reply.setWritten(uploader.written(written)).build();
   }
 
-  private record LiveRow(Piece piece, int row, long time) {
+  private record LiveRow(ListedPiece piece, int row, long time) {
     void addTo(PieceWriter writer) {
       writer.add(piece, row, time, PieceWriter.NO_ORIGIN);
     }
@@ -94,7 +91,7 @@ public final class Undoer {
     long time = listed.piece().time(place.row());
     return time < view.expiredBefore(listed.ref(), view.head().getPosition())
         ? null
-        : new LiveRow(listed.piece(), place.row(), time);
+        : new LiveRow(listed, place.row(), time);
   }
 
   private static void takeBack(

@@ -36,7 +36,7 @@ class PolicyTest {
   }
 
   private void joins(String runs) {
-    bank.set(new Policy.Edit(null, null, null, null, runs, null));
+    bank.set(new Policy.Edit(null, null, null, null, runs, null, null));
   }
 
   @Test
@@ -88,15 +88,15 @@ class PolicyTest {
   void everyChangeIsLoggedOnceWithItsAuthorTimeAndValues() {
     bank.set(Policy.Edit.ofCap(100L));
     bank.pass(Duration.ofHours(1));
-    bank.set(new Policy.Edit(1L, 9L, null, null, "any", null));
+    bank.set(new Policy.Edit(1L, 9L, null, null, "any", null, null));
     bank.machine.apply(3, bank.commands.getFirst());
     bank.restart();
     assertEquals(
         new Policy.Change(
             bank.now(),
             "ann",
-            new Policy(100L, null, null, 100, "standing"),
-            new Policy(1L, 9L, null, 100, "any")),
+            new Policy(100L, null, null, 100, "standing", false),
+            new Policy(1L, 9L, null, 100, "any", false)),
         Policy.Change.allOf(bank.privacy.report()).getFirst());
     assertEquals(2, bank.privacy.report().getChangesCount());
   }
@@ -121,11 +121,11 @@ class PolicyTest {
   void aBadEditChangesNothing() {
     for (Policy.Edit bad :
         List.of(
-            new Policy.Edit(5L, -1L, null, null, null, null),
-            new Policy.Edit(5L, null, null, null, "all", null),
-            new Policy.Edit(5L, null, null, null, null, List.of("cap")),
-            new Policy.Edit(null, null, null, null, null, List.of("configuredCap")),
-            new Policy.Edit(null, null, null, null, null, null))) {
+            new Policy.Edit(5L, -1L, null, null, null, null, null),
+            new Policy.Edit(5L, null, null, null, "all", null, null),
+            new Policy.Edit(5L, null, null, null, null, null, List.of("cap")),
+            new Policy.Edit(null, null, null, null, null, null, List.of("configuredCap")),
+            new Policy.Edit(null, null, null, null, null, null, null))) {
       assertThrows(Refusal.class, () -> bank.set(bad));
     }
     assertEquals(List.of(), bank.commands);

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import aloof.index.search.Index;
+import aloof.model.Schema;
 import aloof.model.Unavailable;
 import aloof.sim.FixedMemory;
 import aloof.sim.SimDisk;
@@ -25,7 +26,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
@@ -160,13 +160,31 @@ class IndexerTest {
   }
 
   @Test
-  void anIndexServesOnlyItsOwnScalesAndTheBackgroundFollowsTheRuns() {
+  void anIndexServesOnlyItsOwnSchemaAndTheBackgroundFollowsTheOneInForce() {
     idle(3);
-    node.scales = DoubleStream.iterate(1, scale -> scale + 1).limit(Generator.FEATURES).toArray();
+    node.schema =
+        new Schema(
+            IntStream.range(0, Generator.FEATURES)
+                .mapToObj(f -> new Schema.Feature("f" + f, f + 1))
+                .toList(),
+            false);
     assertEquals(RECORDS, run());
     idle(3);
     restart();
     IntStream.range(0, 5).forEach(_ -> node.nextNight());
+    idle(3);
+    assertEquals(0, run());
+
+    restart();
+    node.schema =
+        new Schema(
+            node.schema.features().stream()
+                .map(feature -> new Schema.Feature("other " + feature.name(), feature.scale()))
+                .toList(),
+            false);
+    assertEquals(RECORDS, run(), "the same scales, on other features");
+    idle(3);
+    node.schema = Generator.SCHEMA;
     idle(3);
     assertEquals(0, run());
   }

@@ -8,6 +8,7 @@ import aloof.index.search.Revisits;
 import aloof.index.search.Search;
 import aloof.model.LiveRows;
 import aloof.model.Rows;
+import aloof.model.Schema;
 import aloof.model.Score;
 import aloof.storage.piece.FileDisk;
 import aloof.storage.piece.Piece;
@@ -201,7 +202,7 @@ public final class NightProfile implements IndexedNode {
         pieces.add(new LiveRows(piece, new BitSet()));
       }
     }
-    return new Shard(SHARD, night, pieces, Generator.SCHEMA.scales());
+    return new Shard(SHARD, night, pieces, Generator.SCHEMA);
   }
 
   @Override
@@ -217,6 +218,11 @@ public final class NightProfile implements IndexedNode {
   @Override
   public Optional<Shard> newest(List<Integer> partitions) {
     return Optional.of(shard());
+  }
+
+  @Override
+  public Schema schema() {
+    return Generator.SCHEMA;
   }
 
   @Override

@@ -13,6 +13,7 @@ import aloof.index.search.Search;
 import aloof.model.LiveRows;
 import aloof.model.RecordId;
 import aloof.model.Rows;
+import aloof.model.Schema;
 import aloof.model.Score;
 import aloof.model.Squares;
 import aloof.model.Unavailable;
@@ -20,7 +21,6 @@ import aloof.solve.MemoryRows;
 import aloof.synthetic.Generator;
 import aloof.synthetic.Workload;
 import aloof.task.Scheduler;
-import com.google.common.primitives.Doubles;
 import com.google.common.reflect.Reflection;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -42,7 +42,7 @@ final class TestNode implements IndexedNode {
   private static final int K = 10;
 
   final List<LiveRows> pieces = new ArrayList<>();
-  double[] scales = Generator.SCHEMA.scales();
+  Schema schema = Generator.SCHEMA;
   Duration sinceRun = Duration.ofDays(1);
   boolean loading;
 
@@ -106,7 +106,7 @@ final class TestNode implements IndexedNode {
   }
 
   Shard shard() {
-    return new Shard(SHARD, position, List.copyOf(pieces), scales);
+    return new Shard(SHARD, position, List.copyOf(pieces), schema);
   }
 
   Index open(IndexStore store, boolean cold) {
@@ -136,8 +136,7 @@ final class TestNode implements IndexedNode {
           .forEach(
               row ->
                   live.put(
-                      piece.rows().id(row),
-                      piece.rows().scaled(row, Doubles.toArray(shard.scales()))));
+                      piece.rows().id(row), piece.rows().scaled(row, shard.schema().scales())));
     }
     Map<RecordId, Double> bounds = new HashMap<>();
     Climber climber = new Climber(index, K - 1, Climber.Plan.EVERY_PROBE, scheduler);
@@ -178,7 +177,12 @@ final class TestNode implements IndexedNode {
 
   @Override
   public Optional<Shard> newest(List<Integer> partitions) {
-    return Optional.of(shard().scaledBy(Doubles.asList(Generator.SCHEMA.scales())));
+    return Optional.of(shard());
+  }
+
+  @Override
+  public Schema schema() {
+    return schema;
   }
 
   @Override

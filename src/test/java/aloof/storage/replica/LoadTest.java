@@ -195,12 +195,12 @@ class LoadTest {
     SimBank bank = bank(9, 3, SCHEMA);
     bank.load(bank.rows(0, 50, 1));
     long position = bank.bank().pin(5);
-    var before = bank.node(bank.name(0)).holdings().read(position, List.of(0));
+    var before = bank.node(bank.name(0)).holdings().read(position, List.of(0), SCHEMA);
     bank.load(bank.rows(0, 50, 2));
     assertEquals(position, bank.bank().pin(5));
     assertSame(
         before.getFirst(),
-        bank.node(bank.name(0)).holdings().read(position, List.of(0)).getFirst());
+        bank.node(bank.name(0)).holdings().read(position, List.of(0), SCHEMA).getFirst());
     assertThrows(Refusal.class, () -> bank.bank().pin(4));
     bank.bank().retire(5);
     bank.bank().retire(6);

@@ -63,7 +63,7 @@ class NightBenchmark {
 
   private void timeRead(String what, long position) {
     long start = System.nanoTime();
-    int pieces = bank.node(bank.name(0)).holdings().read(position, PARTITIONS).size();
+    int pieces = bank.node(bank.name(0)).holdings().read(position, PARTITIONS, bank.schema).size();
     print(what + ", " + pieces + " pieces", start);
   }
 

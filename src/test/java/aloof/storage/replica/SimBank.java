@@ -278,7 +278,7 @@ final class SimBank {
     List<Integer> partitions = IntStream.range(0, 4 * config.nodes().size()).boxed().toList();
     NavigableMap<RecordId, List<Double>> found = new TreeMap<>();
     double[] values = new double[schema.size()];
-    for (LiveRows live : node(node).holdings().read(position, partitions)) {
+    for (LiveRows live : node(node).holdings().read(position, partitions, schema)) {
       for (int row = 0; row < live.rows().count(); row++) {
         if (!live.dead().get(row)) {
           live.rows().read(row, 1, values);

@@ -1,0 +1,138 @@
+package aloof.storage.catalog;
+
+import aloof.model.Refusal;
+import aloof.model.Schema;
+import aloof.proto.CatalogCommand;
+import aloof.proto.CatalogHead;
+import aloof.proto.CatalogSchemas;
+import aloof.proto.PieceRef;
+import aloof.proto.SchemaChange;
+import aloof.proto.SchemaMessage;
+import aloof.raft.StateMachine;
+import java.util.List;
+
+/**
+ * The part of the {@link Catalog} that says which columns each piece has, and which ones a load
+ * must have.
+ *
+ * <p>From the bank's word that it is ready for a version, the ledger may put that version in force
+ * at any moment. So from then on, until the bank hears the outcome, a load needs the features of
+ * both versions.
+ */
+public final class BankSchemas {
+  /** The columns of the tombstones that an undo or a compaction writes. */
+  public static final int NO_COLUMNS = -1;
+
+  private BankSchemas() {}
+
+  /** See {@link PieceRef#getColumns}. */
+  public static Schema columns(CatalogHead head, int number) {
+    return Schema.from(number <= 0 ? head.getSchema() : head.getSchemas().getColumns(number - 1));
+  }
+
+  public static Schema inForce(CatalogHead head) {
+    CatalogSchemas schemas = head.getSchemas();
+    return Schema.from(schemas.hasInForce() ? schemas.getInForce().getSchema() : head.getSchema());
+  }
+
+  /** The features that a load must have. */
+  public static Schema required(CatalogHead head) {
+    return head.getSchemas().getReady() ? wanted(head) : inForce(head);
+  }
+
+  /** Those in force, and then the new ones of a version that the bank has agreed to. */
+  public static Schema wanted(CatalogHead head) {
+    return head.getSchemas().hasAgreed()
+        ? inForce(head).with(Schema.from(head.getSchemas().getAgreed().getSchema()))
+        : inForce(head);
+  }
+
+  /** Each command may come twice, or late. */
+  static void apply(SchemaChange command, CatalogHead head, CatalogHead.Builder next) {
+    CatalogSchemas.Builder schemas = next.getSchemasBuilder();
+    switch (command.getKindCase()) {
+      case FOLLOW -> follow(command.getFollow(), schemas);
+      case AGREE -> agree(command.getAgree(), head, schemas);
+      case READY -> {
+        if (command.getReady().getVersion() == schemas.getAgreed().getVersion()
+            && command.getReady().getPosition() >= schemas.getLastLacking()) {
+          schemas.setReady(true);
+        }
+      }
+      case KIND_NOT_SET -> throw StateMachine.unknownCommand();
+    }
+  }
+
+  private static void follow(SchemaChange.Follow follow, CatalogSchemas.Builder schemas) {
+    if (follow.getSettled() > schemas.getSettled()) {
+      schemas.setSettled(follow.getSettled()).setInForce(follow.getInForce());
+      schemas.clearAgreed().clearAgreedBy().clearReady();
+    }
+  }
+
+  private static void agree(
+      SchemaChange.Agree agree, CatalogHead head, CatalogSchemas.Builder schemas) {
+    if (agree.getVersion().getVersion() != schemas.getSettled() + 1) {
+      throw new Refusal(notAnnounced(agree.getVersion().getVersion()));
+    }
+
+    if (!schemas.hasAgreed()) {
+      schemas
+          .setAgreed(agree.getVersion())
+          .setAgreedBy(agree.getBy())
+          .setLastLacking(head.getPosition());
+    }
+  }
+
+  public static String notAnnounced(int version) {
+    return "Version " + version + " of the schema is not the announced one.";
+  }
+
+  /** The commit with its columns' number in its pieces and receipt. Refuses rows that lack some. */
+  static CatalogCommand.Commit admit(
+      CatalogCommand.Commit commit, CatalogHead head, CatalogHead.Builder next) {
+    CatalogCommand.Commit.Builder numbered = commit.toBuilder();
+    if (commit.hasColumns()) {
+      int number = number(commit.getColumns(), head, next);
+      numbered.getReceiptBuilder().setColumns(number);
+      numbered.getWrittenBuilder().getPiecesBuilderList().forEach(ref -> ref.setColumns(number));
+    }
+    if (head.hasSchemas() && !commit.getReceipt().getDeletion()) {
+      numbered.getWritten().getPiecesList().stream()
+          .map(PieceRef::getColumns)
+          .filter(number -> number != NO_COLUMNS)
+          .distinct()
+          .forEach(number -> check(columns(next.build(), number), commit, head, next));
+    }
+    return numbered.build();
+  }
+
+  private static void check(
+      Schema columns, CatalogCommand.Commit commit, CatalogHead head, CatalogHead.Builder next) {
+    List<String> missing = columns.lacks(required(head));
+    if (!missing.isEmpty()) {
+      throw new Refusal(
+          (commit.getReceipt().getUndoes() > 0
+                  ? "The undo would bring back records without '%s', which the schema now needs."
+                  : "The schema has changed, and now needs '%s'. Nothing was stored: load again.")
+              .formatted(missing.getFirst()));
+    }
+    if (!columns.lacks(wanted(head)).isEmpty()) {
+      next.getSchemasBuilder().setLastLacking(head.getPosition() + 1);
+    }
+  }
+
+  private static int number(SchemaMessage columns, CatalogHead head, CatalogHead.Builder next) {
+    if (columns.equals(head.getSchema())) {
+      return 0;
+    }
+    if (columns.getNamesCount() != columns.getScalesCount()
+        || Schema.from(columns).textIds() != head.getSchema().getTextIds()) {
+      throw new Refusal("The load's columns are no schema of this bank.");
+    }
+    if (!head.getSchemas().getColumnsList().contains(columns)) {
+      next.getSchemasBuilder().addColumns(columns);
+    }
+    return next.getSchemas().getColumnsList().indexOf(columns) + 1;
+  }
+}
