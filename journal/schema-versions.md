@@ -44,3 +44,10 @@ values. Such records hold the change back, and a run that meets one all the same
 
 **Configs keep the founding schema.** The coordinators admit a bank that was founded with any version that is or was in
 force.
+
+## What the simulation found
+
+In 2 of the first 40 seeds a run was refused with "its gateway's log says why". One bank had been out of the consortium
+while a dropped feature came back, and the other was put back to before such a change. Refusing is right, but no one
+could have acted on the reason. The bank now answers with a fault code of its own, and `aloof schema --bank` counts
+against the version in force too.

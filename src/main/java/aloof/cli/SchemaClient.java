@@ -111,7 +111,11 @@ record SchemaClient(ClusterFolder folder, Consumer<String> notes) {
             folder.auditor(bank),
             SchemaKeeper.ASK,
             SchemaRequest.newBuilder().setAgree(agree).setRevision(revision).build());
-    int newest = report.getVersionsCount();
+    int newest =
+        Schemas.find(report.getVersionsList(), State.ANNOUNCED)
+            .or(() -> Schemas.find(report.getVersionsList(), State.IN_FORCE))
+            .orElseThrow()
+            .getVersion();
     if (!report.getAgreedBy().isEmpty()) {
       notes.accept(
           "%s has agreed to version %d, by %s.".formatted(bank, newest, report.getAgreedBy()));

@@ -297,6 +297,11 @@ final class BankSession {
       throw BrokenInvariant.at(
           bank, answer.hasBroken() ? answer.getBroken() : Invariant.ANSWER_MISMATCHED);
     }
+    if (answer.getFault() == BankFault.MISFITS) {
+      throw new Refusal(
+          bank
+              + " has records that don't fit the snapshot's schema. At that bank, aloof schema --bank says how many to load again.");
+    }
     if (answer.getFault() == BankFault.BANK_REFUSED) {
       throw new Refusal(bank + " refused the request; its gateway's log says why.");
     }

@@ -59,7 +59,7 @@ final class Egress {
     send(FromBank.newBuilder().setCall(call).setSolved(reply).addAllAccounts(accounts.get()));
   }
 
-  /** One of four fixed codes. */
+  /** One of a few fixed codes. */
   void fault(long call, BankFault fault) {
     send(FromBank.newBuilder().setCall(call).setFault(fault).addAllAccounts(accounts.get()));
   }

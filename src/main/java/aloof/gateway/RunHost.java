@@ -18,6 +18,7 @@ import aloof.proto.ToBank;
 import aloof.raft.FeatureLevel;
 import aloof.raft.ReplicatedLog;
 import aloof.solve.gateway.BankSolver;
+import aloof.solve.node.Holdings;
 import aloof.solve.protocol.BrokenInvariant;
 import aloof.storage.catalog.Bank;
 import aloof.task.Scheduler;
@@ -97,7 +98,9 @@ final class RunHost {
       egress.fault(call, BankFault.BANK_UNAVAILABLE);
     } catch (Refusal e) {
       LOG.log(Level.WARNING, "Refused the coordinator's request: " + e.getMessage());
-      egress.fault(call, BankFault.BANK_REFUSED);
+      egress.fault(
+          call,
+          Holdings.MISFITS.equals(e.getMessage()) ? BankFault.MISFITS : BankFault.BANK_REFUSED);
     } catch (Unavailable e) {
       LOG.log(Level.INFO, "Could not answer the coordinator yet: " + e.getMessage());
       egress.fault(call, BankFault.BANK_UNAVAILABLE);

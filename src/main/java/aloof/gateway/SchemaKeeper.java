@@ -118,9 +118,11 @@ public final class SchemaKeeper {
               .orElseThrow(() -> new Refusal(BankSchemas.notAnnounced(request.getAgree()))),
           caller.name() + " (key)");
     }
-    SchemaReport.Builder report = SchemaReport.newBuilder().addAllVersions(versions);
-    announced.ifPresent(version -> report.setMisfits(check(version)));
-    return report.setAgreedBy(bank.head().getSchemas().getAgreedBy()).build();
+    return SchemaReport.newBuilder()
+        .addAllVersions(versions)
+        .setMisfits(check(announced.orElseGet(() -> inForce(versions))))
+        .setAgreedBy(bank.head().getSchemas().getAgreedBy())
+        .build();
   }
 
   void keepForever() {

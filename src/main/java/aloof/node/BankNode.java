@@ -117,7 +117,7 @@ public final class BankNode {
                 MeasuredPlanner::new),
             scheduler);
 
-    new RecordService(follower, holdings).serve(endpoint);
+    new RecordService(holdings).serve(endpoint);
     new Undoer(follower, copies, peers, scheduler).serve(endpoint);
     slices.serve(endpoint);
     new PieceService(store, follower, sweeper, peers, scheduler).serve(endpoint);

@@ -192,7 +192,7 @@ class SchemaChangeTest {
     var before = HashBasedTable.create(records);
     load("bank-01", 380, 398, "ad", "--key", "mistake").ok();
     cluster.run("compact", "--bank", "bank-01").ok();
-    cluster.run("undo", "--bank", "bank-01", "mistake").ok();
+    cluster.run("undo", "--bank", "bank-01", "--key", "mistake").ok();
     records.putAll(before);
     cluster.local().down();
     cluster.up();
@@ -223,7 +223,11 @@ class SchemaChangeTest {
     awaitInForce();
     assertPooled(wider);
     assertTrue(
-        cluster.run("undo", "--bank", "bank-02", "reload").exits(2).err().contains("without 'e'"));
+        cluster
+            .run("undo", "--bank", "bank-02", "--key", "reload")
+            .exits(2)
+            .err()
+            .contains("without 'e'"));
     assertRerun(old);
 
     // The dropped feature comes back, and only the bank that has loaded without it is awaited.

@@ -212,7 +212,7 @@ final class Analyst {
   }
 
   /** Runs a call in the process of one of a bank's members. Empty if it gave no answer. */
-  private <T> Optional<T> atAGateway(Site site, Function<Gateway, T> call) {
+  <T> Optional<T> atAGateway(Site site, Function<Gateway, T> call) {
     String member = sim.pick(List.copyOf(site.gateways.keySet()));
     Gateway gateway = site.gateways.get(member);
     var answer = world.host(member).process().fork("staff", () -> call.apply(gateway));

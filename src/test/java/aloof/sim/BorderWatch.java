@@ -3,6 +3,7 @@ package aloof.sim;
 import aloof.model.Entry;
 import aloof.model.Limits;
 import aloof.model.RecordId;
+import aloof.model.Schema;
 import aloof.proto.BankReply;
 import aloof.proto.FromBank;
 import aloof.proto.LedgerCommand;
@@ -183,10 +184,12 @@ final class BorderWatch implements World.Tap {
     Set<RecordId> left = run.left(site.name);
     List<RecordId> ids = records(site, reply);
     Map<RecordId, Row> rows = referee.books(site).pinnedRows(question.getSnapshot());
-    double[] scales = world.plan.schema().scales();
+    Schema schema = referee.schemaOf(question.getSnapshot());
+    double[] scales = schema.scales();
     List<double[]> points = Codec.points(reply.getDisclose().getPoints(), ids.size());
     for (int c = 0; c < ids.size(); c++) {
-      double[] values = rows.get(ids.get(c)).values();
+      double[] values =
+          SchemaChanges.select(rows.get(ids.get(c)).values(), world.plan.schema(), schema);
       double[] sent = points.get(c);
       sim.check(
           IntStream.range(0, scales.length).allMatch(f -> sent[f] == values[f] / scales[f]),

@@ -13,6 +13,21 @@ record Change(String key, boolean deletion, List<Row> rows) {
   @SuppressWarnings("ArrayRecordComponent")
   record Row(RecordId id, double[] values, long time) {}
 
+  /** With only a schema's features. */
+  Change select(Schema founding, Schema schema) {
+    return deletion
+        ? this
+        : new Change(
+            key,
+            false,
+            rows.stream()
+                .map(
+                    row ->
+                        new Row(
+                            row.id, SchemaChanges.select(row.values, founding, schema), row.time))
+                .toList());
+  }
+
   Batch batch(Schema schema, int from, int to) {
     List<Row> part = rows.subList(from, to);
     double[] values = part.stream().flatMapToDouble(row -> Arrays.stream(row.values)).toArray();

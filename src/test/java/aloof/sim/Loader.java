@@ -167,12 +167,16 @@ final class Loader {
     try (Load load = change.deletion() ? client.delete(change.key()) : client.load(change.key())) {
       int size = change.rows().size();
       int cut = sim.random().nextInt(size + 1);
-      load.add(change.batch(plan.schema(), 0, cut));
-      load.add(change.batch(plan.schema(), cut, size));
+      Change selected = change.select(plan.schema(), load.schema());
+      if (!change.deletion() && load.schema().size() < plan.schema().size()) {
+        sim.mark("load without a dropped feature");
+      }
+      load.add(selected.batch(plan.schema(), 0, cut));
+      load.add(selected.batch(plan.schema(), cut, size));
       return load.commit();
     } catch (Refusal e) {
       // An earlier attempt that met full disks gave up its ticket, and that may arrive late.
-      if (e.getMessage().contains("aborted")) {
+      if (e.getMessage().contains("aborted") || e.getMessage().contains("now needs")) {
         throw new Unavailable(e.getMessage());
       }
       throw e;
@@ -211,7 +215,9 @@ final class Loader {
     } catch (Refusal e) {
       // An earlier attempt's abort may arrive late.
       sim.check(
-          !books.canUndo(key) || e.getMessage().contains("aborted"),
+          !books.canUndo(key)
+              || e.getMessage().contains("aborted")
+              || e.getMessage().contains("now needs"),
           "The undo of %s was refused: %s",
           key,
           e.getMessage());

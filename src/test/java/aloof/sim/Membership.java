@@ -112,6 +112,10 @@ final class Membership {
       if (referee.books(site).rolledBack) {
         causes.addAll(List.of(" has lost acknowledged data", " no longer has snapshot"));
       }
+      // Such a bank may have missed a change of schema.
+      if (!causes.isEmpty() || site.number >= world.founders) {
+        causes.add(" has records that don't fit");
+      }
       for (String cause : causes) {
         if (reason.contains(site.name + cause)) {
           sim.mark("told that a bank" + cause.replace("'", ""));

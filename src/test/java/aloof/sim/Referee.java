@@ -2,8 +2,10 @@ package aloof.sim;
 
 import aloof.ledger.History;
 import aloof.ledger.RunResult;
+import aloof.ledger.Schemas;
 import aloof.model.Entry;
 import aloof.model.RecordId;
+import aloof.model.Schema;
 import aloof.proto.BankTally;
 import aloof.proto.Question;
 import aloof.proto.RunRecord;
@@ -31,6 +33,7 @@ final class Referee {
   private final List<Books> books;
   private final Map<History, Long> seenRevisions = new HashMap<>();
   private final NavigableMap<Long, Map<String, Long>> positions = new TreeMap<>();
+  private final Map<Long, Schema> schemas = new HashMap<>();
   private final Map<Long, RunResult> ended = new HashMap<>();
   private final Map<String, Long> runOfKey = new HashMap<>();
   private final Map<Scoring, List<Entry>> rankings = new HashMap<>();
@@ -91,6 +94,7 @@ final class Referee {
     }
     sim.check(before == null || before < revision, "A history went back to revision %d", revision);
     seenRevisions.put(history, revision);
+    checkSchemas(history);
     history.snapshots(Integer.MAX_VALUE).stream()
         .filter(snapshot -> snapshot.getPositionsCount() > 0)
         .forEach(this::checkSnapshot);
@@ -98,6 +102,21 @@ final class Referee {
         .runs(Integer.MAX_VALUE)
         .forEach(
             run -> checkRun(new RunResult(run, history.list(run), world.plan.schema().textIds())));
+  }
+
+  private void checkSchemas(History history) {
+    var versions =
+        Schemas.orFirst(history.status().getSchemasList(), world.plan.schema().toMessage());
+    for (SnapshotRecord snapshot : history.snapshots(Integer.MAX_VALUE)) {
+      // A bank may get a snapshot a page before its schema.
+      if (Schemas.versionOf(snapshot) <= versions.size()) {
+        Schema schema = Schema.from(versions.get(Schemas.versionOf(snapshot) - 1).getSchema());
+        sim.check(
+            schemas.computeIfAbsent(snapshot.getVersion(), _ -> schema).equals(schema),
+            "Snapshot %d changed its schema",
+            snapshot.getVersion());
+      }
+    }
   }
 
   private void checkSnapshot(SnapshotRecord snapshot) {
@@ -192,6 +211,9 @@ final class Referee {
               ? "empty window checked"
               : "windowed list checked, " + question.getMethod());
     }
+    if (!schemaOf(question.getSnapshot()).equals(world.plan.schema())) {
+      sim.mark("list of a later schema");
+    }
   }
 
   private String describe(List<Entry> list, int rank) {
@@ -239,18 +261,28 @@ final class Referee {
         .toList();
   }
 
+  Schema schemaOf(long snapshot) {
+    return schemas.get(snapshot);
+  }
+
   Pool pool(long snapshot) {
     return pool(snapshot, world.sites);
   }
 
   Pool pool(long snapshot, List<World.Site> sites) {
-    Pool pool = new Pool(world.plan.schema().scales());
+    Schema schema = schemaOf(snapshot);
+    Pool pool = new Pool(schema.scales());
     for (var site : sites) {
       Long position = positions.get(snapshot).get(site.name);
       if (position != null) {
         books(site)
             .rowsOf(snapshot, position)
-            .forEach((id, row) -> pool.put(site.name, id, row.values()));
+            .forEach(
+                (id, row) ->
+                    pool.put(
+                        site.name,
+                        id,
+                        SchemaChanges.select(row.values(), world.plan.schema(), schema)));
       }
     }
     return pool;

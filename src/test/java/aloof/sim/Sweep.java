@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executors;
+import java.util.function.LongFunction;
 
 /** Runs a range of seeds, several at a time: {@code Sweep FIRST COUNT THREADS}. */
 public final class Sweep {
@@ -19,17 +20,21 @@ public final class Sweep {
   long fingerprint;
 
   Sweep(long first, int count, int threads) {
+    this(first, count, threads, Trial::run);
+  }
+
+  Sweep(long first, int count, int threads, LongFunction<Simulation> trial) {
     try (var pool = Executors.newFixedThreadPool(threads)) {
       for (long seed = first; seed < first + count; seed++) {
         long thisSeed = seed;
-        pool.execute(() -> play(thisSeed));
+        pool.execute(() -> play(thisSeed, trial));
       }
     }
   }
 
-  private void play(long seed) {
+  private void play(long seed, LongFunction<Simulation> trial) {
     try {
-      Simulation sim = Trial.run(seed);
+      Simulation sim = trial.apply(seed);
       synchronized (marks) {
         sim.marks().forEach((what, times) -> marks.merge(what, times, Long::sum));
         fingerprint += sim.fingerprint();

@@ -46,16 +46,20 @@ final class Trial {
 
   /** Throws {@link Simulation.Failure} if a rule is broken. */
   static Simulation run(long seed) {
+    return run(seed, false);
+  }
+
+  static Simulation run(long seed, boolean changesSchema) {
     Simulation sim = new Simulation(seed);
     Plan plan = Plan.draw(sim);
     int banks = plan.nodes().size();
     boolean changesMembers = banks > 1 && sim.chance(0.3);
     new Trial(sim, plan, changesMembers ? sim.random().nextInt(1, banks + 1) : banks)
-        .play(changesMembers, sim.chance(0.3));
+        .play(changesMembers, sim.chance(0.3), changesSchema);
     return sim;
   }
 
-  private void play(boolean changesMembers, boolean losesABank) {
+  private void play(boolean changesMembers, boolean losesABank, boolean changesSchema) {
     Site unlucky = sim.pick(world.sites);
     List<SiteImage> images = new ArrayList<>(List.of(SiteImage.EMPTY));
     List<CompletableFuture<?>> work = new ArrayList<>();
@@ -77,6 +81,9 @@ final class Trial {
       employ(work, analyst.process(), analyst::act);
       if (changesMembers) {
         employ(work, analyst.process(), analyst.membership::change);
+      }
+      if (changesSchema) {
+        employ(work, analyst.process(), new SchemaChanges(world, analyst)::act);
       }
       if (losesABank && sim.chance(0.5)) {
         employ(work, analyst.process(), analyst.membership::acceptLosses);

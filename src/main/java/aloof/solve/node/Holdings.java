@@ -6,6 +6,9 @@ import java.util.List;
 
 /** A node's stored records, as the solver reads them. */
 public interface Holdings {
+  /** The refusal of a bank that has missed a change of schema, or been put back to before it. */
+  String MISFITS = "Some records don't fit the snapshot's schema.";
+
   /**
    * Every piece that the catalog lists for these partitions at this position, with the schema's
    * features. It blocks while it fetches what the node lacks, and throws {@link

@@ -27,7 +27,12 @@ public final class BankSchemas {
 
   /** See {@link PieceRef#getColumns}. */
   public static Schema columns(CatalogHead head, int number) {
-    return Schema.from(number <= 0 ? head.getSchema() : head.getSchemas().getColumns(number - 1));
+    return Schema.from(stored(head, number));
+  }
+
+  /** The same, without the cost of checking it. */
+  public static SchemaMessage stored(CatalogHead head, int number) {
+    return number <= 0 ? head.getSchema() : head.getSchemas().getColumns(number - 1);
   }
 
   public static Schema inForce(CatalogHead head) {

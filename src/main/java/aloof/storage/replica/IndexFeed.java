@@ -3,7 +3,6 @@ package aloof.storage.replica;
 import aloof.index.store.IndexedNode;
 import aloof.index.store.Shard;
 import aloof.model.Schema;
-import aloof.proto.Misfits;
 import aloof.storage.catalog.BankSchemas;
 import aloof.storage.catalog.CatalogView;
 import aloof.storage.catalog.Placement;
@@ -101,9 +100,9 @@ public final class IndexFeed implements IndexedNode {
       return Optional.empty();
     }
     Schema schema = BankSchemas.inForce(view.head());
-    var fit = new SchemaFit(view.head(), schema);
+    var fit = new SchemaFit(schema);
     List<SchemaFit.Stored> pieces = holdings.read(view, position, partitions);
-    return fit.misfits(pieces).equals(Misfits.getDefaultInstance())
+    return fit.fits(pieces)
         ? Optional.of(new Shard(partitions, position, fit.view(pieces), schema))
         : Optional.empty();
   }

@@ -5,6 +5,7 @@ import aloof.model.Refusal;
 import aloof.model.Schema;
 import aloof.proto.SnapshotPin;
 import aloof.solve.node.Holdings;
+import aloof.storage.catalog.BankSchemas;
 import aloof.storage.catalog.CatalogView;
 import aloof.storage.piece.IdJoin;
 import aloof.storage.piece.Piece;
@@ -78,7 +79,7 @@ public final class NodeHoldings implements Holdings {
           if (view.nextReadable(position) != position) {
             throw new Refusal("The snapshot at position " + position + " is unknown or retired.");
           }
-          return new SchemaFit(view.head(), schema).view(read(view, position, partitions));
+          return new SchemaFit(schema).view(read(view, position, partitions));
         });
   }
 
@@ -163,7 +164,8 @@ public final class NodeHoldings implements Holdings {
       answer.put(piece.name(), new Known(live, expiredBefore[i]));
       if (!piece.tombstones() && live.count() > 0) {
         piece.checkResidence();
-        rows.add(new Stored(live, piece, listed.get(i).ref().getColumns()));
+        int columns = listed.get(i).ref().getColumns();
+        rows.add(new Stored(live, piece, columns, BankSchemas.stored(view.head(), columns)));
       }
     }
     remember(view, partition, position, answer);

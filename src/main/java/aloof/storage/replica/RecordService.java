@@ -20,7 +20,7 @@ import java.time.zone.ZoneRules;
 import java.util.List;
 
 /** A node's answers to its bank's own questions about stored records. */
-public record RecordService(CatalogCache follower, NodeHoldings holdings) {
+public record RecordService(NodeHoldings holdings) {
   private static final long DAY_SECONDS = 86_400;
 
   public void serve(Endpoint endpoint) {
@@ -36,10 +36,7 @@ public record RecordService(CatalogCache follower, NodeHoldings holdings) {
         (_, query) ->
             holdings
                 .readRecent(query.getHistory(), query.getPosition(), query.getPartitionsList())
-                .map(
-                    pieces ->
-                        new SchemaFit(follower.view().head(), Schema.from(query.getSchema()))
-                            .misfits(pieces))
+                .map(pieces -> new SchemaFit(Schema.from(query.getSchema())).misfits(pieces))
                 .orElseGet(() -> Misfits.newBuilder().setOutdated(true).build()));
     endpoint.serve(
         BankCalls.DAYS,
@@ -63,7 +60,7 @@ public record RecordService(CatalogCache follower, NodeHoldings holdings) {
         live.rows().read(row, 1, values);
         return RecordReply.newBuilder()
             .setFound(true)
-            .setColumns(stored.columns())
+            .setColumns(stored.number())
             .addAllValues(Doubles.asList(values))
             .setTimeMillis(live.rows().time(row))
             .build();

@@ -4,9 +4,9 @@ import aloof.model.Limits;
 import aloof.model.LiveRows;
 import aloof.model.Refusal;
 import aloof.model.Schema;
-import aloof.proto.CatalogHead;
 import aloof.proto.Misfits;
-import aloof.storage.catalog.BankSchemas;
+import aloof.proto.SchemaMessage;
+import aloof.solve.node.Holdings;
 import aloof.storage.piece.Piece;
 import com.google.common.primitives.Ints;
 import java.util.HashMap;
@@ -16,8 +16,8 @@ import java.util.stream.IntStream;
 
 /** Reads pieces under one schema, whichever columns they were loaded with. For one thread. */
 final class SchemaFit {
-  /** A piece at some position, and its {@link PieceRef#getColumns}. */
-  record Stored(LiveRows live, Piece piece, int columns) {}
+  /** A piece at some position, and its columns, with their {@link PieceRef#getColumns number}. */
+  record Stored(LiveRows live, Piece piece, int number, SchemaMessage columns) {}
 
   /**
    * @param places for each feature its column, or -1
@@ -25,29 +25,25 @@ final class SchemaFit {
    */
   private record Mapping(int width, int[] places, boolean whole, boolean same, boolean checked) {}
 
-  private final CatalogHead head;
   private final Schema schema;
   private final double[] scales;
   private final Map<Integer, Mapping> mappings = new HashMap<>();
 
-  SchemaFit(CatalogHead head, Schema schema) {
-    this.head = head;
+  SchemaFit(Schema schema) {
     this.schema = schema;
     scales = schema.scales();
   }
 
   /** Refuses unless all live rows fit. */
   List<LiveRows> view(List<Stored> pieces) {
-    Misfits misfits = misfits(pieces);
-    if (misfits.getLacking() + misfits.getTooLarge() > 0) {
-      throw new Refusal(
-          "Some records %s. Load them again, or delete them."
-              .formatted(
-                  misfits.getLacking() > 0
-                      ? "lack a feature of the snapshot's schema"
-                      : "have a value over 1e30 in size under the snapshot's scales"));
+    if (!fits(pieces)) {
+      throw new Refusal(Holdings.MISFITS);
     }
     return pieces.stream().map(this::view).toList();
+  }
+
+  boolean fits(List<Stored> pieces) {
+    return misfits(pieces).equals(Misfits.getDefaultInstance());
   }
 
   private LiveRows view(Stored stored) {
@@ -83,9 +79,9 @@ final class SchemaFit {
 
   private Mapping mapping(Stored stored) {
     return mappings.computeIfAbsent(
-        stored.columns,
-        number -> {
-          Schema columns = BankSchemas.columns(head, number);
+        stored.number,
+        _ -> {
+          Schema columns = Schema.from(stored.columns);
           List<String> names = columns.names();
           int[] places = schema.names().stream().mapToInt(names::indexOf).toArray();
           boolean whole = !Ints.contains(places, -1);

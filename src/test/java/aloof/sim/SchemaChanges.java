@@ -1,0 +1,67 @@
+package aloof.sim;
+
+import aloof.gateway.privacy.Policy;
+import aloof.model.Schema;
+import aloof.model.Schema.Feature;
+import aloof.proto.ChangeSettings;
+import aloof.sim.World.Site;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The operator announcing schemas, each with some of the founding features in any order and with
+ * other scales, and the auditors agreeing by policy. Clients know every feature of their records,
+ * whichever they load, so the referee can score any snapshot.
+ */
+final class SchemaChanges {
+  private final Simulation sim;
+  private final World world;
+  private final Analyst analyst;
+
+  SchemaChanges(World world, Analyst analyst) {
+    this.sim = world.sim;
+    this.world = world;
+    this.analyst = analyst;
+  }
+
+  /** Of a record's values of the founding features, those that a schema has. */
+  static double[] select(double[] values, Schema founding, Schema schema) {
+    List<String> names = founding.names();
+    return schema.names().stream().mapToDouble(name -> values[names.indexOf(name)]).toArray();
+  }
+
+  void act() {
+    if (sim.chance(0.3)) {
+      announce();
+      return;
+    }
+    var edit = new Policy.Edit(null, null, null, null, null, true, null);
+    for (Site site : world.sites) {
+      long key = sim.random().nextLong();
+      var _ =
+          analyst.atAGateway(
+              site,
+              gateway -> {
+                gateway.privacy().edit(edit.toMessage(key), "auditor");
+                return true;
+              });
+    }
+  }
+
+  private void announce() {
+    List<Feature> features = new ArrayList<>();
+    for (Feature feature : world.plan.schema().features()) {
+      if (features.isEmpty() || sim.chance(0.8)) {
+        features.add(
+            sim.random().nextInt(features.size() + 1),
+            new Feature(feature.name(), feature.scale() * sim.pick(List.of(1.0, 1.0, 0.5, 3.0))));
+      }
+    }
+    var change =
+        ChangeSettings.newBuilder()
+            .setKey(analyst.client().newKey())
+            .setSchema(new Schema(features, world.plan.schema().textIds()).toMessage())
+            .build();
+    analyst.persist(() -> analyst.client().change(change));
+  }
+}
