@@ -178,6 +178,7 @@ class GatewayTest {
   @Test
   void aBugIsReportedAsOneAndAgainForAsLongAsTheRunLasts() {
     sim.expectBugs();
+    ledger.change(SnapshotRecord.newBuilder().setVersion(1).addBanks("a"));
     ledger.change(run());
     sync(1L);
     // No candidate has arrived, so there is none at this place.
