@@ -53,7 +53,7 @@ export function Evidence({ record }: { record: Schemas['OwnRecord'] }) {
         <Hint>
           {own < cutoff
             ? 'Its own bank alone puts it below the cut-off, and pooling can only lower a score.'
-            : 'Its own bank alone does not put it below the cut-off. It ranks behind the list once all banks count.'}
+            : 'Its own bank alone does not put it below the cut-off. Either all banks together do, or it is outside the list’s window.'}
         </Hint>
       )}
       {row.drivers ? (

@@ -9,6 +9,7 @@ import { Hint, Id, Typed } from '../ui/parts';
 import { Evidence, Standing } from './Evidence';
 import { History } from './History';
 import { Judge } from './Judge';
+import { PooledScore } from './PooledScore';
 
 interface Props {
   id: string;
@@ -63,6 +64,7 @@ export function RecordPanel({ id, run, listed, colleagues, leaving = false, step
         )}
         {shown && <Standing row={shown.row} />}
         {shown && <Evidence record={shown} />}
+        {shown?.features && !shown.row.rank && <PooledScore key={`${run} ${id}`} id={id} run={run} />}
         {record.error ? (
           <p className={`notice ${gone ? 'plain' : 'warn'}`}>{record.error.message}</p>
         ) : shown || record.data ? null : (

@@ -6,6 +6,7 @@ const TONES: Record<Run['status'], Tone> = {
   running: 'busy',
   committed: 'good',
   passed: 'good',
+  scored: 'good',
   incomplete: 'bad',
   failed: 'bad',
   refused: 'warn',
@@ -20,7 +21,7 @@ export function banksOf(run: Run) {
 }
 
 /** Whether the coordinators have closed the run's accounts with every bank. Until then, counts are floors. */
-const settled = (run: Run) => run.status === 'committed' || run.status === 'passed';
+const settled = (run: Run) => ['committed', 'passed', 'scored'].includes(run.status);
 
 /** Records are counted as banks answer, so a run that did not finish has no total. */
 export const recordsOf = (run: Run) => (settled(run) ? count(run.records) : '–');

@@ -26,6 +26,7 @@ final class RunCommands {
           Run.class,
           Results.class,
           AuditCommand.class,
+          ScoreCommand.class,
           Runs.class,
           Cancel.class,
           ScheduleCommand.class,

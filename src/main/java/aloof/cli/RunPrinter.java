@@ -33,7 +33,7 @@ final class RunPrinter {
       System.err.println(printable(run.getReason()));
     }
     return switch (run.getStatus()) {
-      case COMMITTED, PASSED -> 0;
+      case COMMITTED, PASSED, SCORED -> 0;
       case REFUSED -> Main.BAD_INPUT;
       case RUNNING, INCOMPLETE, CANCELLED -> Main.INCOMPLETE;
       case FAILED, UNRECOGNIZED -> Main.FAILED;

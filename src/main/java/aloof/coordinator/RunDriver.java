@@ -114,6 +114,15 @@ final class RunDriver implements RunKeeper {
     }
     switch (outcome) {
       case Outcome.Proposal proposal -> commit(proposal);
+      case Outcome.Scored(double score) ->
+          publish(
+              LeaderTerm.command()
+                  .setEnd(
+                      LedgerCommand.End.newBuilder()
+                          .setRun(id)
+                          .setStatus(Status.SCORED)
+                          .setScore(score)
+                          .setTally(tally())));
       case Outcome.OutOfReach(String reason) -> end(Status.INCOMPLETE, reason, banks.unreachable());
       case Outcome.Stopped _ ->
           banks
@@ -124,20 +133,24 @@ final class RunDriver implements RunKeeper {
   }
 
   private void commit(Outcome.Proposal proposal) {
+    publish(
+        LeaderTerm.command()
+            .setCommit(
+                LedgerCommand.Commit.newBuilder()
+                    .setRun(id)
+                    .setList(Stored.pack(proposal.list()))
+                    .addAllCertificates(proposal.certificates())
+                    .setTally(tally())));
+  }
+
+  private void publish(LedgerCommand.Builder result) {
     long snapshot = awaitSnapshot();
     if (lead.history.isGone(snapshot)) {
       endLate(List.of());
       return;
     }
     try {
-      lead.write(
-          LeaderTerm.command()
-              .setCommit(
-                  LedgerCommand.Commit.newBuilder()
-                      .setRun(id)
-                      .setList(Stored.pack(proposal.list()))
-                      .addAllCertificates(proposal.certificates())
-                      .setTally(tally())));
+      lead.write(result);
     } catch (Refusal e) {
       if (isStoppedByAMember()) {
         throw new Unavailable("A bank left just before the commit.", e);

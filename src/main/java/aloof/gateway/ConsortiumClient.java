@@ -209,7 +209,7 @@ public final class ConsortiumClient {
   }
 
   /** Keys reach every bank in the history, so the text that someone chose for one stays here. */
-  private static String hashed(String key) {
+  static String hashed(String key) {
     if (key.isEmpty()) {
       throw new Refusal("A key can't be empty.");
     }

@@ -67,6 +67,7 @@ public final class Gateway {
   private final RunHost host;
   private final Uplink uplink;
   private final ConsortiumClient consortium;
+  private final ScoreClient scores;
   private final LiveRuns live;
   private final LinkWatch linkWatch;
 
@@ -109,7 +110,12 @@ public final class Gateway {
             scheduler);
     endpoint.serve(SchemaKeeper.ASK, schemas::answer);
     solver = new BankSolver(config.bank(), schemas::of, bank, privacy.limits(), scheduler);
-    host = new RunHost(log, copy, bank, solver, privacy.admission(), changed, scheduler);
+    consortium =
+        new ConsortiumClient(new LeaderFinder(network, RELAY, config.members(), scheduler));
+    ScoreDesk desk = new ScoreDesk(config, log, consortium);
+    endpoint.serve(ScoreClient.SCORE, (_, request) -> desk.score(request));
+    scores = new ScoreClient(network, config.members(), scheduler);
+    host = new RunHost(log, copy, bank, solver, desk, privacy.admission(), changed, scheduler);
     RunAccounts accounts = new RunAccounts(history, privacy);
 
     feed = new Feed(log, endpoint, scheduler);
@@ -118,8 +124,6 @@ public final class Gateway {
     uplink =
         new Uplink(config, log, history, host, accounts, trust, reporter, dialer, scheduler, tap);
     bank.onMove(uplink::moved);
-    consortium =
-        new ConsortiumClient(new LeaderFinder(network, RELAY, config.members(), scheduler));
     live = new LiveRuns(history, consortium, scheduler);
     endpoint.serve(RELAY, (_, request) -> uplink.ask(request));
     linkWatch = new LinkWatch(config.members(), network, scheduler);
@@ -224,6 +228,10 @@ public final class Gateway {
 
   public Feed feed() {
     return feed;
+  }
+
+  public ScoreClient scores() {
+    return scores;
   }
 
   public Privacy privacy() {

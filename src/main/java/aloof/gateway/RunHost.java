@@ -48,6 +48,7 @@ final class RunHost {
   private final History history;
   private final Bank bank;
   private final BankSolver solver;
+  private final ScoreDesk scores;
   private final Admission admission;
   private final Signal changed;
   private final Scheduler scheduler;
@@ -66,6 +67,7 @@ final class RunHost {
       HistoryCopy copy,
       Bank bank,
       BankSolver solver,
+      ScoreDesk scores,
       Admission admission,
       Signal changed,
       Scheduler scheduler) {
@@ -74,6 +76,7 @@ final class RunHost {
     this.history = copy.history();
     this.bank = bank;
     this.solver = solver;
+    this.scores = scores;
     this.admission = admission;
     this.changed = changed;
     this.scheduler = scheduler;
@@ -164,7 +167,8 @@ final class RunHost {
       reply =
           solver.handle(
               request.toBuilder().setQuestion(run.getQuestion()).build(),
-              Duration.ofMillis(run.getDeadline() - run.getRequestedAt()));
+              Duration.ofMillis(run.getDeadline() - run.getRequestedAt()),
+              scores.subject(run));
     } finally {
       // If the run was forgotten meanwhile, this call may have brought its state back.
       hold(question.getRun());

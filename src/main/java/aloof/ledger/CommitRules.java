@@ -20,6 +20,7 @@ final class CommitRules {
       SnapshotRecord snapshot,
       List<Entry> list,
       List<Certificate> certificates) {
+    require(question.getMethod() != Question.Method.SCORE, "its run asks for a single score");
     require(snapshot.getState() == SnapshotRecord.State.READY, "its snapshot is not ready");
     require(snapshot.getReason().isEmpty(), "a bank of its snapshot has left");
     String digest = Entry.digest(list);

@@ -90,11 +90,12 @@ public final class History {
   }
 
   /**
-   * The standing question that a run asks, on any snapshot and by any method. An audit asks none.
+   * The standing question that a run asks, on any snapshot and by any method. An audit or a single
+   * score asks none.
    */
   public Optional<StandingQuestion> standing(RunRecord run) {
     return standing().stream()
-        .filter(question -> !AuditRules.isAudit(run.getQuestion()) && asks(run, question))
+        .filter(question -> makesList(run.getQuestion()) && asks(run, question))
         .findFirst();
   }
 
@@ -126,6 +127,10 @@ public final class History {
         || runs.values().stream().anyMatch(run -> answers(run, question));
   }
 
+  static boolean makesList(Question question) {
+    return !AuditRules.isAudit(question) && question.getMethod() != Question.Method.SCORE;
+  }
+
   private static boolean answers(RunRecord run, StandingQuestion question) {
     return run.getStatus() == RunRecord.Status.COMMITTED && asks(run, question);
   }
@@ -155,7 +160,7 @@ public final class History {
 
     boolean mayChange = !status.getScheduled() && !hasList(StandingQuestions.USUAL);
     return runs.values().stream()
-        .filter(run -> run.getStatus() != RunRecord.Status.RUNNING && !run.getQuestion().hasAudit())
+        .filter(run -> run.getStatus() != RunRecord.Status.RUNNING && makesList(run.getQuestion()))
         .filter(run -> run.getQuestion().getSnapshot() >= listed)
         .filter(
             run ->

@@ -229,7 +229,8 @@ public final class Ledger implements StateMachine {
     }
   }
 
-  private static String scoped(String requestedBy, String key) {
+  /** A request's key as the history holds it. */
+  public static String scoped(String requestedBy, String key) {
     if (key.isEmpty() || key.length() > MAX_KEY_CHARS) {
       throw new Refusal("A key has 1 to " + MAX_KEY_CHARS + " characters.");
     }
@@ -326,7 +327,11 @@ public final class Ledger implements StateMachine {
       }
       return earlier;
     }
-    check(question);
+    if (question.getMethod() == Question.Method.SCORE) {
+      ScoreRules.checkStart(question, requestedBy, history);
+    } else {
+      check(question);
+    }
     AuditRules.check(question, history);
     if (history.running().size() >= MAX_RUNNING) {
       throw new Refusal("At most " + MAX_RUNNING + " runs can be running at once.");
@@ -454,12 +459,16 @@ public final class Ledger implements StateMachine {
     if (run.getStatus() != Status.RUNNING) {
       return;
     }
+    if (end.getStatus() == Status.SCORED) {
+      ScoreRules.checkEnd(run, snapshot(run.getQuestion().getSnapshot()), end.getScore());
+    }
     saved.remove(end.getRun());
     history.change(
         run.toBuilder()
             .setQuestion(History.brief(run.getQuestion()))
             .setStatus(end.getStatus())
             .setEndedAt(now)
+            .setScore(end.getScore())
             .setReason(end.getReason())
             .addAllWaitingFor(end.getWaitingForList())
             .setTally(end.hasTally() ? end.getTally() : run.getTally()));

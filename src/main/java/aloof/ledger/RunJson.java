@@ -79,6 +79,20 @@ public final class RunJson {
       @JsonPropertyDescription("That of the snapshot.") @Nullable Integer schemaVersion,
       @JsonPropertyDescription("Only in a committed result.") @Nullable List<Outlier> outliers) {}
 
+  /** One of a bank's own records, scored at that bank's request. */
+  public record SingleScore(
+      String run,
+      RunRecord.Status status,
+      String bank,
+      String id,
+      @JsonPropertyDescription("Exactly what a list of this snapshot would give it.") double score,
+      long snapshot,
+      long records,
+      int neighbors,
+      double seconds,
+      long crossSiteBytes,
+      long disclosedRecords) {}
+
   public record Audited(String run, long sample) {}
 
   public record BankShare(
@@ -166,6 +180,23 @@ public final class RunJson {
         snapshot == null ? null : snapshot.getBanksList(),
         snapshot == null ? null : Schemas.versionOf(snapshot),
         outliers);
+  }
+
+  /** The ledger doesn't know the record's id, so the bank that asked gives it. */
+  public static SingleScore score(RunRecord run, String id) {
+    Question question = run.getQuestion();
+    return new SingleScore(
+        Long.toString(question.getRun()),
+        run.getStatus(),
+        run.getRequestedBy(),
+        id,
+        run.getScore(),
+        question.getSnapshot(),
+        RunResult.records(run),
+        question.getNeighbors(),
+        RunResult.seconds(run),
+        RunResult.crossSiteBytes(run),
+        RunResult.disclosedRecords(run));
   }
 
   public static Snapshot of(SnapshotRecord snapshot) {

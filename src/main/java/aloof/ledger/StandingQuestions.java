@@ -21,7 +21,7 @@ import java.util.regex.Pattern;
  */
 public final class StandingQuestions {
   static final StandingQuestion USUAL =
-      StandingQuestion.newBuilder().setTop(1000).setNeighbors(50).build();
+      StandingQuestion.newBuilder().setTop(1000).setNeighbors(Limits.USUAL_NEIGHBORS).build();
 
   /** What a question is called if no schedule has named it. */
   private static final String UNNAMED = "full";
@@ -96,7 +96,7 @@ public final class StandingQuestions {
    * one may not, or a member could draw out the most isolated records of each day in the past.
    */
   static boolean fits(StandingQuestion standing, Question question, long snapshotAt) {
-    if (AuditRules.isAudit(question)) {
+    if (!History.makesList(question)) {
       return false;
     }
     StandingQuestion.Builder moved = standing.toBuilder().clearName().clearRolling();

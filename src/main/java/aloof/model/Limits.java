@@ -6,6 +6,7 @@ import aloof.proto.Question;
 public final class Limits {
   public static final int MAX_FEATURES = 1024;
   public static final int MAX_NEIGHBORS = 1000;
+  public static final int USUAL_NEIGHBORS = 50;
   public static final int MAX_TOP = 100_000;
   public static final int MAX_ID_BYTES = 64;
 

@@ -220,7 +220,8 @@ final class ReviewApi {
   }
 
   private Optional<OwnRecord> ownRecord(Compared list, RecordId id) {
-    // Only listed records have a pooled score: computing another's would disclose it.
+    // Only listed records have a pooled score: computing another's discloses it, so ScoreApi does
+    // that on request.
     Line line =
         list.lines().stream()
             .filter(each -> reviews.own(each.entry()) && each.entry().id().equals(id))

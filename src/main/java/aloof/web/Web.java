@@ -60,6 +60,7 @@ public final class Web {
                 new LoadApi(bank, new Uploads(config), gateway.feed(), scheduler).routes(),
                 new FeedApi(gateway.feed()).routes(),
                 new RecordApi(client).routes(),
+                new ScoreApi(gateway, client, runs).routes(),
                 new PrivacyApi(gateway, state.freshness).routes())
             .flatMap(List::stream)
             .toList();

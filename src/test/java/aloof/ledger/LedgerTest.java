@@ -142,6 +142,23 @@ class LedgerTest {
     assertEquals(full, ledger.history().latest().orElseThrow().getQuestion().getRun());
   }
 
+  @Test
+  void onlyABankAsksForAScoreAndItsRunNeverHasAList() {
+    long list = pinnedRun("list");
+    refused("asks for none", end(list, Status.SCORED));
+    LedgerCommand.Builder start = start("score", ledger.run(list).getQuestion().getSnapshot(), 1);
+    start.getStartBuilder().getQuestionBuilder().setMethod(Question.Method.SCORE);
+    refused("own bank", start);
+    asker = "a";
+    long run = apply(start);
+    refused("a single score", commit(run, LIST.subList(0, 1)));
+    LedgerCommand.Builder end = end(run, Status.SCORED);
+    end.getEndBuilder().setScore(2.5);
+    apply(end);
+    assertEquals(2.5, ledger.run(run).getScore());
+    assertTrue(ledger.history().lastEnded().isEmpty());
+  }
+
   private static LedgerCommand.Builder end(long run, Status status) {
     return LeaderTerm.command()
         .setEnd(LedgerCommand.End.newBuilder().setRun(run).setStatus(status));

@@ -5,6 +5,7 @@ import aloof.gateway.Gateway;
 import aloof.gateway.privacy.Policy;
 import aloof.ledger.RunResult;
 import aloof.model.Entry;
+import aloof.model.RecordId;
 import aloof.model.Refusal;
 import aloof.model.Unavailable;
 import aloof.proto.ChangeSettings;
@@ -67,6 +68,9 @@ final class Analyst {
     long old = snapshots.isEmpty() ? 0 : sim.pick(snapshots);
     Duration deadline = sim.chance(0.3) ? sim.millis(1, 30_000) : LONG_DEADLINE;
     try {
+      if (extra(0.4)) {
+        score(sim.chance(0.5) ? old : 0);
+      }
       switch (sim.random().nextInt(14)) {
         case 0, 1, 2, 3 -> await(start(question(0), deadline));
         case 4, 5 -> await(start(question(old), deadline));
@@ -211,6 +215,57 @@ final class Analyst {
             });
   }
 
+  /** A bank's staff ask for one record's score, which is the one that a full list would give it. */
+  private void score(long snapshot) {
+    Site site = sim.pick(world.sites);
+    Books books = referee.books(site);
+    if (snapshot != 0 && referee.pool(snapshot, List.of(site)).size() == 0) {
+      return;
+    }
+    var stored = snapshot == 0 ? books.rowsAt(books.position()) : books.pinnedRows(snapshot);
+    if (stored.isEmpty()) {
+      return;
+    }
+    RecordId id = sim.pick(List.copyOf(stored.keySet()));
+    if (sim.chance(0.7)) {
+      world.sites.forEach(this::joinAnyRun);
+    }
+    Map<String, Long> acknowledged = referee.acknowledged();
+    RunRecord run;
+    try {
+      run =
+          site.scores(process)
+              .score(
+                  world.plan.schema().format(id),
+                  snapshot,
+                  sim.pick(List.of(1, 5, 50)),
+                  sim.millis(1, 90_000));
+    } catch (Unavailable e) {
+      return;
+    }
+    Question question = await(run).run().getQuestion();
+    if (snapshot == 0) {
+      referee.owes(question.getSnapshot(), acknowledged);
+    }
+    sim.check(RunResult.disclosedRecords(run) <= 1, "A score took several records: %s", run);
+    if (run.getStatus() == RunRecord.Status.SCORED) {
+      sim.mark("score checked");
+      sim.check(
+          referee.ranking(question).contains(new Entry(site.name, id, run.getScore())),
+          "A score differs from brute force: %s",
+          run);
+    } else if (lacksItsRecord(run)) {
+      sim.check(
+          !books.pinnedRows(question.getSnapshot()).containsKey(id),
+          "A stored record was not scored: %s",
+          run);
+    }
+  }
+
+  private static boolean lacksItsRecord(RunRecord run) {
+    return run.getReason().contains("doesn't hold the record");
+  }
+
   /** Runs a call in the process of one of a bank's members. Empty if it gave no answer. */
   <T> Optional<T> atAGateway(Site site, Function<Gateway, T> call) {
     String member = sim.pick(List.copyOf(site.gateways.keySet()));
@@ -246,9 +301,13 @@ final class Analyst {
     Question question = run.getQuestion();
     boolean justified =
         switch (run.getStatus()) {
-          case COMMITTED -> true;
+          case COMMITTED, SCORED -> true;
           case CANCELLED -> cancelled.contains(question.getRun());
-          case REFUSED -> declined(run) || membership.explains(run.getReason()) || tooFew(question);
+          case REFUSED ->
+              declined(run)
+                  || lacksItsRecord(run)
+                  || membership.explains(run.getReason())
+                  || tooFew(question);
           case INCOMPLETE -> late(run) || capped(run) || membership.explains(run);
           default -> false;
         };

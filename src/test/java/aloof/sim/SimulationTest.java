@@ -57,6 +57,7 @@ class SimulationTest {
             "schedule fired with a late feed",
             "schedule fired with all feeds",
             "schedule fired with several questions",
+            "score checked",
             "settled by foreign candidates",
             "settled by own bank",
             "settled by own bank, exact",

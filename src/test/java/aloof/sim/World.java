@@ -4,6 +4,7 @@ import aloof.coordinator.Coordinator;
 import aloof.gateway.ConsortiumClient;
 import aloof.gateway.Gateway;
 import aloof.gateway.MemoryTokens;
+import aloof.gateway.ScoreClient;
 import aloof.gateway.TrustLog;
 import aloof.ledger.History;
 import aloof.node.BankNode;
@@ -11,6 +12,7 @@ import aloof.proto.FromBank;
 import aloof.proto.ToBank;
 import aloof.rpc.Caller;
 import aloof.rpc.Link;
+import aloof.rpc.Network;
 import aloof.rpc.Role;
 import aloof.storage.catalog.BankConfig;
 import aloof.storage.load.BankClient;
@@ -167,9 +169,15 @@ final class World {
     }
 
     BankClient client(SimProcess process) {
-      var identity = new Caller(Role.CLIENT, name, process.name());
-      return new BankClient(
-          config.members(), network.attach(process, process.name(), identity), process);
+      return new BankClient(config.members(), asClient(process), process);
+    }
+
+    ScoreClient scores(SimProcess process) {
+      return new ScoreClient(asClient(process), config.members(), process);
+    }
+
+    private Network asClient(SimProcess process) {
+      return network.attach(process, process.name(), new Caller(Role.CLIENT, name, process.name()));
     }
   }
 

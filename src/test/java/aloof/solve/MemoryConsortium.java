@@ -108,6 +108,7 @@ final class MemoryConsortium implements Banks {
   private final LongAdder bytes = new LongAdder();
   private final HintStore hindsight;
   private long runs;
+  private Map<String, RecordId> subjects = Map.of();
 
   MemoryConsortium(Schema schema, int banks, int nodes, Scheduler scheduler) {
     this.schema = schema;
@@ -236,7 +237,9 @@ final class MemoryConsortium implements Banks {
         "bank",
         () -> {
           BankReply reply =
-              gateways.get(names().indexOf(bank)).handle(steerer.apply(request), allowed);
+              gateways
+                  .get(names().indexOf(bank))
+                  .handle(steerer.apply(request), allowed, Optional.ofNullable(subjects.get(bank)));
           bytes.add(request.getSerializedSize() + reply.getSerializedSize());
           listener.accept(request, reply);
           return reply;
@@ -272,6 +275,12 @@ final class MemoryConsortium implements Banks {
   /** The most records that one bank disclosed in the last run. */
   int mostDisclosed() {
     return disclosed.values().stream().mapToInt(Set::size).max().orElse(0);
+  }
+
+  Result score(String bank, RecordId id, int neighbors) {
+    subjects = Map.of(bank, id);
+    return run(
+        Question.newBuilder().setMethod(Question.Method.SCORE).setTop(1).setNeighbors(neighbors));
   }
 
   Result run(Question.Builder question) {

@@ -13,6 +13,7 @@ import aloof.model.Score;
 import aloof.proto.Question;
 import aloof.proto.RungCount;
 import aloof.proto.TimeWindow;
+import aloof.solve.coordinator.Outcome;
 import aloof.synthetic.Generator;
 import aloof.task.Scheduler;
 import aloof.task.ThreadScheduler;
@@ -32,7 +33,7 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
 
-/** Both methods against pooled brute force, bit for bit, on awkward data. */
+/** Both methods and single scores against pooled brute force, bit for bit, on awkward data. */
 class SolverPropertiesTest {
   private static final Scheduler SCHEDULER = new ThreadScheduler(3);
   private static final int TIMES = 100;
@@ -118,7 +119,22 @@ class SolverPropertiesTest {
               result.progress().getRungsList().stream().mapToLong(RungCount::getSettled).sum());
         }
       }
+      if (all.size() > k) {
+        checkSingleScores(consortium, all, k);
+      }
     }
+  }
+
+  /** Of the most isolated record, an ordinary one and the least isolated. */
+  private static void checkSingleScores(MemoryConsortium consortium, List<Entry> all, int k) {
+    for (Entry entry : List.of(all.getFirst(), all.get(all.size() / 2), all.getLast())) {
+      var result = consortium.score(entry.bank(), entry.id(), k);
+      assertEquals(new Outcome.Scored(entry.score()), result.outcome());
+      assertEquals(1, result.disclosed());
+    }
+    assertThrows(
+        Refusal.class,
+        () -> consortium.score(all.getFirst().bank(), RecordId.of(Long.MAX_VALUE), k));
   }
 
   private static boolean isIn(Question.Builder question, long time) {

@@ -254,6 +254,9 @@ class PageTest {
     // A customer asks why a transaction was not listed.
     browser.type("#find-id", own.keySet().iterator().next(), Keys.ENTER);
     browser.shows("#record", "Not on this list", "pooling can only lower");
+    browser.click("#score");
+    browser.shows("#pooled-score", "Pooled score", "Logged as a disclosure");
+    browser.screenshot("score");
 
     browser.choose("#filter-verdict", "");
     browser.click("#change-listed");

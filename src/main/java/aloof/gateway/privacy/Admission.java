@@ -2,6 +2,7 @@ package aloof.gateway.privacy;
 
 import aloof.ledger.History;
 import aloof.ledger.Ledger;
+import aloof.model.Limits;
 import aloof.proto.BankPolicy;
 import aloof.proto.Question;
 import aloof.proto.RunAccount.Rule;
@@ -42,7 +43,9 @@ public final class Admission {
         switch (rule) {
           case NO_MEMBER_RUNS -> "it joins only the operator's and the schedule's runs";
           case STANDING_ONLY ->
-              "a member may only ask a standing question, by the ladder, on a new snapshot";
+              run.getQuestion().getMethod() == Question.Method.SCORE
+                  ? "a single score must have 50 neighbors, or as many as a standing question"
+                  : "a member may only ask a standing question, by the ladder, on a new snapshot";
           case SCORES_USED ->
               run.getRequestedBy() + " has had all the single scores that it allows in 24 hours";
           case POINTS_USED ->
@@ -70,6 +73,10 @@ public final class Admission {
 
   private Rule rule(RunRecord run, BankPolicy policy) {
     if (run.getQuestion().getMethod() == Question.Method.SCORE) {
+      if (policy.getMemberRuns() != BankPolicy.MemberRuns.ANY
+          && !isUsual(run.getQuestion().getNeighbors())) {
+        return Rule.STANDING_ONLY;
+      }
       return earlierScores(run) < Policy.of(policy).scores() ? Rule.ADMITTED : Rule.SCORES_USED;
     }
     return switch (policy.getMemberRuns()) {
@@ -77,6 +84,12 @@ public final class Admission {
       case STANDING -> isRoutine(run) ? Rule.ADMITTED : Rule.STANDING_ONLY;
       case NONE, UNRECOGNIZED -> Rule.NO_MEMBER_RUNS;
     };
+  }
+
+  /** With one neighbor, a score would be the exact distance to another bank's record. */
+  private boolean isUsual(int neighbors) {
+    return neighbors == Limits.USUAL_NEIGHBORS
+        || history.standing().stream().anyMatch(question -> question.getNeighbors() == neighbors);
   }
 
   /** Whether the run is one that the next night would make anyway. */

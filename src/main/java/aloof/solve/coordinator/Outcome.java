@@ -14,4 +14,7 @@ public sealed interface Outcome {
 
   /** The keeper said to stop while these banks had not answered. */
   record Stopped(List<String> awaited) implements Outcome {}
+
+  /** The exact score of the one record that its bank asked about. */
+  record Scored(double score) implements Outcome {}
 }

@@ -104,6 +104,10 @@ public final class RunSolver {
   }
 
   private Optional<Outcome> round() {
+    if (isSingle() && standings.full()) {
+      // Nothing is ranked, so no bank has anything to certify, and none needs to hear the score.
+      return Optional.of(new Outcome.Scored(standings.score()));
+    }
     int size = batches.size(judged, exchange.batchLimit());
     List<SurveyReply> offers =
         phases.timed(
@@ -121,6 +125,10 @@ public final class RunSolver {
       score(phases.timed("disclosure", () -> disclose(counts, Batches.inTurn(offers))), offers);
     }
     return Optional.empty();
+  }
+
+  private boolean isSingle() {
+    return question.getMethod() == Question.Method.SCORE;
   }
 
   private List<SurveyReply> survey(int size) {
@@ -254,6 +262,9 @@ public final class RunSolver {
   }
 
   private Optional<Outcome> certify() {
+    if (isSingle()) {
+      throw new Refusal("The snapshot doesn't hold the record that was to be scored.");
+    }
     List<Entry> list = standings.list();
     Certify certify =
         Certify.newBuilder().addAllList(Lists.transform(list, Entry::toMessage)).build();

@@ -37,6 +37,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.ToDoubleFunction;
@@ -62,7 +63,13 @@ final class BankRun {
   private final SerialQueue turns;
   private Attempt attempt;
 
-  BankRun(Question question, BankView view, long term, DisclosureLog log, Duration allowed) {
+  BankRun(
+      Question question,
+      BankView view,
+      long term,
+      DisclosureLog log,
+      Duration allowed,
+      Optional<RecordId> subject) {
     this.question = question;
     this.view = view;
     this.term = term;
@@ -73,8 +80,9 @@ final class BankRun {
         switch (question.getMethod()) {
           case LADDER -> new LadderNominator(view, term, forecast);
           case CLASSIC -> new ClassicNominator(view);
-          case AUDIT -> new AuditNominator(view, question.getAudit());
-          case SCORE, UNRECOGNIZED -> throw new Refusal("This bank doesn't know the run's method.");
+          case AUDIT -> ChosenNominator.ofAudit(view, question.getAudit());
+          case SCORE -> ChosenNominator.ofScore(view, subject);
+          case UNRECOGNIZED -> throw new Refusal("This bank doesn't know the run's method.");
         };
     turns = new SerialQueue(view.scheduler());
     attempt = new Attempt(0, view.log());

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.LongFunction;
 
 /** A gateway's side of all runs. */
@@ -39,8 +40,11 @@ public final class BankSolver {
     this.scheduler = scheduler;
   }
 
-  /** Blocks until the answer is ready. Safe to repeat. The run has {@code allowed} time in all. */
-  public BankReply handle(BankRequest request, Duration allowed) {
+  /**
+   * Blocks until the answer is ready. Safe to repeat. The run has {@code allowed} time in all. The
+   * {@code subject} is the record to score, if the run is this bank's request for a single score.
+   */
+  public BankReply handle(BankRequest request, Duration allowed, Optional<RecordId> subject) {
     Question question = request.getQuestion();
     long term = machines.term();
     BankRun run;
@@ -49,7 +53,7 @@ public final class BankSolver {
     }
     // The nodes follow only the latest term's gateway, so an earlier term's state is of no use.
     if (run == null || run.term < term) {
-      BankRun fresh = new BankRun(question, view(question), term, log, allowed);
+      BankRun fresh = new BankRun(question, view(question), term, log, allowed, subject);
       synchronized (this) {
         ended.check(question.getRun());
         BankRun old = runs.get(question.getRun());

@@ -73,8 +73,17 @@ class PolicyTest {
   }
 
   @Test
+  void aScoreWithUnusualNeighborsNeedsConsentToAnyRun() {
+    Question.Builder score = Question.newBuilder().setMethod(Question.Method.SCORE).setNeighbors(1);
+    assertEquals(Rule.STANDING_ONLY, judge("b", score));
+    bank.set(new Policy.Edit(null, null, null, null, "any", null, null));
+    assertEquals(Rule.ADMITTED, judge("b", score));
+  }
+
+  @Test
   void eachMemberGetsSoManySingleScoresADay() {
-    Question.Builder score = Question.newBuilder().setMethod(Question.Method.SCORE);
+    Question.Builder score =
+        Question.newBuilder().setMethod(Question.Method.SCORE).setNeighbors(50);
     for (int i = 0; i < 100; i++) {
       assertEquals(Rule.ADMITTED, judge("b", score));
     }

@@ -16,21 +16,36 @@ import com.google.common.collect.Lists;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An audit at a gateway. It looks only at the named records and a random sample, scores them inside
- * the bank by a plain scan, and offers those whose own-bank score reaches the cut-off.
+ * An audit or a single score at a gateway. It looks only at some chosen records, scores them inside
+ * the bank, and offers those whose own-bank score reaches the cut-off.
  */
-final class AuditNominator implements Nominator {
+final class ChosenNominator implements Nominator {
   private final BankView view;
-  private final AuditPlan plan;
+  private final String rung;
+  private final Supplier<List<Bounded>> chosen;
   private @Nullable List<Offer> scored;
 
-  AuditNominator(BankView view, AuditPlan plan) {
+  private ChosenNominator(BankView view, String rung, Supplier<List<Bounded>> chosen) {
     this.view = view;
-    this.plan = plan;
+    this.rung = rung;
+    this.chosen = chosen;
+  }
+
+  /** The named records and a random sample. The nodes answer by a plain scan. */
+  static Nominator ofAudit(BankView view, AuditPlan plan) {
+    return new ChosenNominator(view, "own bank, plain scan", () -> suspects(view, plan));
+  }
+
+  /** Only the bank that asked has a subject. */
+  static Nominator ofScore(BankView view, Optional<RecordId> subject) {
+    return new ChosenNominator(
+        view, "own bank, exact", () -> view.fetch(subject.map(RecordId::bytes).stream().toList()));
   }
 
   @Override
@@ -48,7 +63,7 @@ final class AuditNominator implements Nominator {
     return new Nominees(best, open.size() > best.size(), 0);
   }
 
-  private List<Offer> scoreAtHome() {
+  private static List<Bounded> suspects(BankView view, AuditPlan plan) {
     Map<RecordId, Bounded> chosen = new LinkedHashMap<>();
     view.sample(plan.getSample(), plan.getSeed())
         .forEach(record -> chosen.put(record.id(), record));
@@ -58,7 +73,11 @@ final class AuditNominator implements Nominator {
                 .map(EntryMessage::getId)
                 .toList())
         .forEach(record -> chosen.put(record.id(), record));
-    List<Bounded> records = List.copyOf(chosen.values());
+    return List.copyOf(chosen.values());
+  }
+
+  private List<Offer> scoreAtHome() {
+    List<Bounded> records = chosen.get();
     List<double[]> lists =
         view.search()
             .search(
@@ -96,10 +115,6 @@ final class AuditNominator implements Nominator {
   @Override
   public Tallies tallies() {
     return new Tallies()
-        .add(
-            "own bank, plain scan",
-            0,
-            scored == null ? 0 : scored.size() - view.verdicts().own().size(),
-            0);
+        .add(rung, 0, scored == null ? 0 : scored.size() - view.verdicts().own().size(), 0);
   }
 }

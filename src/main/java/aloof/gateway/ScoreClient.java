@@ -1,0 +1,61 @@
+package aloof.gateway;
+
+import aloof.model.Unavailable;
+import aloof.proto.RunRecord;
+import aloof.proto.ScoreRequest;
+import aloof.rpc.Method;
+import aloof.rpc.Network;
+import aloof.rpc.Role;
+import aloof.task.Failover;
+import aloof.task.Scheduler;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+
+/**
+ * Asks a bank for the pooled score of one of its own records, through failovers.
+ *
+ * @param members the addresses of the bank's gateways
+ */
+public record ScoreClient(Network network, List<String> members, Scheduler scheduler) {
+  static final Method<ScoreRequest, RunRecord> SCORE =
+      new Method<>(
+          "gateway.Score",
+          ScoreRequest.getDefaultInstance(),
+          RunRecord.getDefaultInstance(),
+          Set.of(Role.CLIENT, Role.GATEWAY));
+
+  /** How long past the deadline the run's end may take to arrive. */
+  private static final Duration GRACE = Duration.ofSeconds(8);
+
+  private static final Duration RETRY = Duration.ofMillis(200);
+
+  /**
+   * Returns the run once it has ended. It has a score if it ended as SCORED.
+   *
+   * @param snapshot 0 asks for a new one
+   */
+  public RunRecord score(String id, long snapshot, int neighbors, Duration deadline) {
+    ScoreRequest request =
+        ScoreRequest.newBuilder()
+            .setKey(new UUID(scheduler.randomLong(), scheduler.randomLong()).toString())
+            .setId(id)
+            .setSnapshot(snapshot)
+            .setNeighbors(neighbors)
+            .setDeadlineMillis(deadline.toMillis())
+            .build();
+    Duration patience = deadline.plus(GRACE);
+    long start = scheduler.nanos();
+    // All are asked at once, since only the one that leads does any work.
+    return new Failover<>(scheduler, () -> members, Duration.ZERO, RETRY)
+        .ask(
+            member -> network.call(member, SCORE, request, patience),
+            _ -> {
+              if (scheduler.nanos() - start > patience.toNanos()) {
+                throw new Unavailable(
+                    "No score came by the deadline. The bank has no active gateway, or no link to a leading coordinator.");
+              }
+            });
+  }
+}
