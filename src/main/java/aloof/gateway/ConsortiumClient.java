@@ -101,13 +101,16 @@ public final class ConsortiumClient {
   public RunRecord startAudit(
       RunResult audited, int sample, List<Entry> suspects, Duration deadline) {
     Question asked = audited.run().getQuestion();
+    List<Entry> list = audited.list();
+    // A short list claims to have every record of its window, whatever its score.
+    double floor = list.size() < asked.getTop() ? 0 : list.getLast().score();
     AuditPlan.Builder plan =
         AuditPlan.newBuilder()
             .setRun(asked.getRun())
             .setSample(sample)
-            .setFloor(audited.list().getLast().score())
+            .setFloor(floor)
             .setSeed(scheduler.randomLong());
-    Stream.concat(audited.list().stream(), suspects.stream())
+    Stream.concat(list.stream(), suspects.stream())
         .map(entry -> entry.toMessage().toBuilder().clearScore().build())
         .distinct()
         .forEach(plan::addSuspects);
