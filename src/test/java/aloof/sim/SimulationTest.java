@@ -25,8 +25,9 @@ class SimulationTest {
   @Test
   @Tag("long")
   void thePromisesHoldForHundredsOfSeedsAndTheRareBranchesRun() {
-    assertHappened(
-        sweep(40, 600),
+    sweepUntilAllHappened(
+        40,
+        600,
         List.of(
             "bad load refused",
             "bundle loaded",
@@ -142,6 +143,15 @@ class SimulationTest {
           sweep.failures.values().iterator().next());
     }
     return sweep;
+  }
+
+  /** Every change deals the seeds anew, and the rarest events are in only a few of 600. */
+  private static void sweepUntilAllHappened(int first, int count, List<String> marks) {
+    List<String> missing = new ArrayList<>(marks);
+    for (int turn = 0; turn < 3 && !missing.isEmpty(); turn++) {
+      missing.removeAll(sweep(first + (long) turn * count, count).marks.keySet());
+    }
+    assertEquals(List.of(), missing, "Never happened");
   }
 
   private static void assertHappened(Sweep sweep, List<String> marks) {
