@@ -51,3 +51,10 @@ In 2 of the first 40 seeds a run was refused with "its gateway's log says why". 
 while a dropped feature came back, and the other was put back to before such a change. Refusing is right, but no one
 could have acted on the reason. The bank now answers with a fault code of its own, and `aloof schema --bank` counts
 against the version in force too.
+
+## A restored ledger
+
+Reading the restore of the ledger showed that it would use version numbers again. A bank that had settled version 2 could
+never agree to a new version 2, and an old agreement could count for another schema. Skipping numbers, as runs do, would
+give versions of ten digits. So a bank's knowledge and word carry the time of the ledger's last restore, and a later one
+starts both anew.

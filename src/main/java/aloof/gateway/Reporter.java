@@ -76,6 +76,7 @@ final class Reporter {
       report
           .getSchemaBuilder()
           .setVersion(schemas.getAgreed().getVersion())
+          .setEra(schemas.getEra())
           .setReady(schemas.getReady());
     }
     return report

@@ -6,6 +6,7 @@ import aloof.model.Refusal;
 import aloof.model.Schema;
 import aloof.model.Unavailable;
 import aloof.proto.CatalogHead;
+import aloof.proto.ConsortiumStatus;
 import aloof.proto.Misfits;
 import aloof.proto.SchemaChange;
 import aloof.proto.SchemaReport;
@@ -81,7 +82,11 @@ public final class SchemaKeeper {
 
   /** As far as the bank has heard of them. */
   public List<SchemaVersion> versions() {
-    return Schemas.orFirst(history.status().getSchemasList(), founding.toMessage());
+    return versions(history.status());
+  }
+
+  private List<SchemaVersion> versions(ConsortiumStatus status) {
+    return Schemas.orFirst(status.getSchemasList(), founding.toMessage());
   }
 
   /** The schema of a snapshot that the bank has heard of. */
@@ -104,8 +109,9 @@ public final class SchemaKeeper {
     if (!changed.until(() -> history.revision() >= request.getRevision(), PATIENCE)) {
       throw new Unavailable(caller.bank() + " has not heard from the coordinators yet.");
     }
-    List<SchemaVersion> versions = versions();
-    for (long start = scheduler.nanos(); !follow(versions); scheduler.sleep(PAUSE.dividedBy(20))) {
+    ConsortiumStatus status = history.status();
+    List<SchemaVersion> versions = versions(status);
+    for (long start = scheduler.nanos(); !follow(status); scheduler.sleep(PAUSE.dividedBy(20))) {
       if (scheduler.nanos() - start > PATIENCE.toNanos()) {
         throw new Unavailable(caller.bank() + " has yet to cut a snapshot of an earlier schema.");
       }
@@ -113,6 +119,7 @@ public final class SchemaKeeper {
     Optional<SchemaVersion> announced = Schemas.find(versions, State.ANNOUNCED);
     if (request.getAgree() != 0 && request.getAgree() != inForce(versions).getVersion()) {
       agree(
+          status,
           announced
               .filter(version -> version.getVersion() == request.getAgree())
               .orElseThrow(() -> new Refusal(BankSchemas.notAnnounced(request.getAgree()))),
@@ -120,7 +127,7 @@ public final class SchemaKeeper {
     }
     return SchemaReport.newBuilder()
         .addAllVersions(versions)
-        .setMisfits(check(announced.orElseGet(() -> inForce(versions))))
+        .setMisfits(check(status, announced.orElseGet(() -> inForce(versions))))
         .setAgreedBy(bank.head().getSchemas().getAgreedBy())
         .build();
   }
@@ -140,19 +147,19 @@ public final class SchemaKeeper {
   }
 
   private void step() {
-    List<SchemaVersion> versions = versions();
-    SchemaVersion newest = versions.getLast();
-    if (!follow(versions) || newest.getState() != State.ANNOUNCED) {
+    ConsortiumStatus status = history.status();
+    SchemaVersion newest = versions(status).getLast();
+    if (!follow(status) || newest.getState() != State.ANNOUNCED) {
       return;
     }
     if (!bank.head().getSchemas().hasAgreed() && agreesToAny.getAsBoolean()) {
-      agree(newest, "its policy");
+      agree(status, newest, "its policy");
     }
     CatalogHead head = bank.head();
     if (head.getSchemas().hasAgreed()
         && !head.getSchemas().getReady()
         && head.getRevision() != misfitAt) {
-      var _ = check(newest);
+      var _ = check(status, newest);
       misfitAt = head.getRevision();
     }
   }
@@ -161,9 +168,13 @@ public final class SchemaKeeper {
    * False if it must wait: once loads may leave out a dropped feature, a snapshot that still needs
    * it must not be pinned.
    */
-  private boolean follow(List<SchemaVersion> versions) {
+  private boolean follow(ConsortiumStatus status) {
+    List<SchemaVersion> versions = versions(status);
+    CatalogHead head = bank.head();
     int settled = versions.size() - (versions.getLast().getState() == State.ANNOUNCED ? 1 : 0);
-    if (versions.size() == 1 || bank.head().getSchemas().getSettled() >= settled) {
+    if ((versions.size() == 1 && !head.hasSchemas())
+        || (head.getSchemas().getEra() == Schemas.era(status)
+            && head.getSchemas().getSettled() >= settled)) {
       return true;
     }
     SchemaVersion inForce = inForce(versions);
@@ -171,11 +182,12 @@ public final class SchemaKeeper {
         .anyMatch(
             snapshot ->
                 Schemas.versionOf(snapshot) < inForce.getVersion()
-                    && snapshot.getVersion() > bank.head().getLastSnapshot())) {
+                    && snapshot.getVersion() > head.getLastSnapshot())) {
       return false;
     }
     bank.change(
         SchemaChange.newBuilder()
+            .setEra(Schemas.era(status))
             .setFollow(SchemaChange.Follow.newBuilder().setInForce(inForce).setSettled(settled)));
     return true;
   }
@@ -184,20 +196,22 @@ public final class SchemaKeeper {
     return Schemas.find(versions, State.IN_FORCE).orElseThrow();
   }
 
-  private void agree(SchemaVersion version, String by) {
+  private void agree(ConsortiumStatus status, SchemaVersion version, String by) {
     bank.change(
         SchemaChange.newBuilder()
+            .setEra(Schemas.era(status))
             .setAgree(SchemaChange.Agree.newBuilder().setVersion(version).setBy(by)));
     LOG.log(Level.INFO, "Version " + version.getVersion() + " of the schema is agreed by " + by);
   }
 
   /** Without a misfit, a bank that has agreed is ready, unless a load has just brought one. */
-  private Misfits check(SchemaVersion announced) {
+  private Misfits check(ConsortiumStatus status, SchemaVersion announced) {
     StoredRecords.Checked checked = records.misfits(Schema.from(announced.getSchema()));
     if (checked.misfits().equals(Misfits.getDefaultInstance())
         && bank.head().getSchemas().hasAgreed()) {
       bank.change(
           SchemaChange.newBuilder()
+              .setEra(Schemas.era(status))
               .setReady(
                   SchemaChange.Ready.newBuilder()
                       .setVersion(announced.getVersion())

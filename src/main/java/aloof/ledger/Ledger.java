@@ -145,7 +145,7 @@ public final class Ledger implements StateMachine {
       long number = apply(command);
       // A command of format 1 must replay to the revision that the banks' copies have from it.
       if (command.getFormat() > 1) {
-        schemas.review(members, command.getNow());
+        schemas.review(members, Schemas.era(history.status()), command.getNow());
         history.change(
             ConsortiumStatus.newBuilder()
                 .addAllStanding(StandingQuestions.of(settings, history))

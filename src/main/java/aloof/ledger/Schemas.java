@@ -2,6 +2,7 @@ package aloof.ledger;
 
 import aloof.model.Refusal;
 import aloof.model.Schema;
+import aloof.proto.ConsortiumStatus;
 import aloof.proto.SchemaAgreement;
 import aloof.proto.SchemaMessage;
 import aloof.proto.SchemaVersion;
@@ -38,6 +39,11 @@ public final class Schemas {
                 .setState(State.IN_FORCE)
                 .build())
         : listed;
+  }
+
+  /** See {@link SchemaAgreement#getEra}. */
+  public static long era(ConsortiumStatus status) {
+    return status.getGapsCount() == 0 ? 0 : status.getGapsList().getLast().getResumedAt();
   }
 
   List<SchemaVersion> listed() {
@@ -87,14 +93,14 @@ public final class Schemas {
   }
 
   /** Notes who is awaited, and puts the announced version in force if no one is. */
-  void review(Members members, long now) {
+  void review(Members members, long era, long now) {
     if (versions.isEmpty() || versions.getLast().getState() != State.ANNOUNCED) {
       return;
     }
     SchemaVersion.Builder announced = versions.getLast().toBuilder().clearToAgree().clearToLoad();
     for (String bank : members.names()) {
       SchemaAgreement word = members.member(bank).getProgress().getSchema();
-      if (word.getVersion() != announced.getVersion()) {
+      if (word.getVersion() != announced.getVersion() || word.getEra() != era) {
         announced.addToAgree(bank);
       } else if (!word.getReady()) {
         announced.addToLoad(bank);

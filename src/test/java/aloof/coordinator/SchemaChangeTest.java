@@ -241,6 +241,26 @@ class SchemaChangeTest {
   }
 
   @Test
+  void aLedgerFromBeforeAChangeUsesItsNumberAgain() throws IOException {
+    Schema first = schema("a", "b");
+    start(first, "1,1");
+    assertPooled(first);
+    cluster.run("backup", "--ledger", "--to", dir.resolve("backup")).ok();
+    cluster.run("schema", "--set", file(schema("a"))).ok();
+    List<String> coordinators = List.of("coordinator-1", "coordinator-2", "coordinator-3");
+    coordinators.forEach(cluster::wipe);
+    coordinators.forEach(cluster.local()::start);
+    cluster.run("restore", "--ledger", "--from", dir.resolve("backup")).ok();
+    cluster.up();
+
+    Schema other = schema("b/3", "a");
+    cluster.run("schema", "--set", file(other)).ok();
+    assertEquals(2, newest().get("version").intValue());
+    assertPooled(other);
+    load("bank-01", 0, 5, "a").exits(2);
+  }
+
+  @Test
   void eachBankAgreesByCommandOrPolicyAndBadSchemasChangeNothing() throws IOException {
     Schema first = schema("a", "b");
     start(first, "1,1");

@@ -55,6 +55,12 @@ public final class BankSchemas {
   /** Each command may come twice, or late. */
   static void apply(SchemaChange command, CatalogHead head, CatalogHead.Builder next) {
     CatalogSchemas.Builder schemas = next.getSchemasBuilder();
+    if (command.hasFollow() && command.getEra() > schemas.getEra()) {
+      schemas.setEra(command.getEra()).setSettled(0);
+    }
+    if (command.getEra() != schemas.getEra()) {
+      throw new Refusal("The ledger was restored from a backup meanwhile. Try again.");
+    }
     switch (command.getKindCase()) {
       case FOLLOW -> follow(command.getFollow(), schemas);
       case AGREE -> agree(command.getAgree(), head, schemas);
