@@ -33,7 +33,7 @@ is not enough: in a group of three, the one member not asked may be the only wit
 
 First boot, a wiped member, an old disk and a restart of everything are now one case. There is no
 bootstrap command and no configuration change. Ratis knows only seats 0 to 2, so a machine is replaced
-by editing addresses.
+by giving its seat to another ([takeover.md](takeover.md)).
 
 The price: while one member is down, a second that restarts stays out, and the group waits with two
 of three up. We see no safe way around that. The leader can't vouch for the restarted member, which

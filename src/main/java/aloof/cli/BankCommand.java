@@ -22,7 +22,7 @@ abstract class BankCommand implements Callable<Integer> {
   public Integer call() {
     check();
     try (ClusterFolder folder = cluster.open()) {
-      call(new BankClient(folder.gateways(bank), folder.bank(bank), folder.scheduler()));
+      call(folder.client(bank));
     }
     return 0;
   }

@@ -69,8 +69,7 @@ final class Bench {
   Bench(LocalCluster cluster, ClusterFolder folder, int banks, BenchData data, Settings settings) {
     this.cluster = cluster;
     this.folder = folder;
-    this.client =
-        new ConsortiumClient(folder.operator(), folder.coordinators(), folder.scheduler());
+    this.client = folder.consortium();
     this.banks = banks;
     this.data = data;
     this.settings = settings;
@@ -191,7 +190,7 @@ final class Bench {
 
   private BankClient bank(int bank) {
     String name = Generator.bankName(bank);
-    return new BankClient(folder.gateways(name), folder.bank(name), folder.scheduler());
+    return folder.client(name);
   }
 
   private Loader loader(int bank, Listener progress) {

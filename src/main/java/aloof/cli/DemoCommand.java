@@ -15,7 +15,6 @@ import aloof.proto.StandingQuestion;
 import aloof.server.ClusterFolder;
 import aloof.server.ConsortiumPlan;
 import aloof.server.LocalCluster;
-import aloof.storage.load.BankClient;
 import aloof.storage.load.Load;
 import aloof.storage.piece.Batch;
 import aloof.synthetic.Generator;
@@ -86,7 +85,7 @@ final class DemoCommand implements Callable<Integer> {
   }
 
   private void twoNights(ClusterFolder folder) {
-    var client = new ConsortiumClient(folder.operator(), folder.coordinators(), folder.scheduler());
+    var client = folder.consortium();
     List<StandingQuestion> questions = schedule(client);
     long midnight = questions.getLast().getWindow().getUntil();
 
@@ -139,7 +138,7 @@ final class DemoCommand implements Callable<Integer> {
       double[] values =
           Doubles.concat(records.subList(first, first + rows).toArray(double[][]::new));
       String name = Generator.bankName(bank);
-      var client = new BankClient(folder.gateways(name), folder.bank(name), folder.scheduler());
+      var client = folder.client(name);
       try (Load load = client.load("since-" + Instant.ofEpochMilli(since))) {
         load.add(new Batch(rows, ids, null, null, values, times));
         load.commit();

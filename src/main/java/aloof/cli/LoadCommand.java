@@ -9,7 +9,6 @@ import aloof.ingest.Receipt;
 import aloof.ingest.sql.SqlSource;
 import aloof.model.Refusal;
 import aloof.server.ClusterFolder;
-import aloof.storage.load.BankClient;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
@@ -86,7 +85,7 @@ abstract class LoadCommand implements Runnable {
     List<Receipt> receipts;
     try (progress;
         ClusterFolder folder = cluster.open()) {
-      var client = new BankClient(folder.gateways(bank), folder.bank(bank), folder.scheduler());
+      var client = folder.client(bank);
       LoadKeys keys =
           key != null
               ? LoadKeys.given(key)

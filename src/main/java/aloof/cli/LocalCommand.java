@@ -1,6 +1,5 @@
 package aloof.cli;
 
-import aloof.gateway.ConsortiumClient;
 import aloof.model.Refusal;
 import aloof.model.Schema;
 import aloof.proto.ProcessEntry;
@@ -127,8 +126,7 @@ final class LocalCommand {
     cluster.up();
     Path authority = cluster.addBank(bank, nodes);
     try (ClusterFolder folder = ClusterFolder.open(dir)) {
-      new ConsortiumClient(folder.operator(), folder.coordinators(), folder.scheduler())
-          .change(MemberCommands.admission(authority, false));
+      folder.consortium().change(MemberCommands.admission(authority, false));
     }
     cluster.up();
   }

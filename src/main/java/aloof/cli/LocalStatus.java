@@ -1,6 +1,7 @@
 package aloof.cli;
 
 import aloof.proto.ProcessEntry;
+import aloof.proto.SeatHolder;
 import aloof.server.ClusterFolder;
 import aloof.server.LocalCluster;
 import java.nio.file.Path;
@@ -69,14 +70,13 @@ final class LocalStatus implements Runnable {
     Map<String, String> tokens = new LinkedHashMap<>();
     try (ClusterFolder folder = ClusterFolder.open(cluster.layout().dir())) {
       for (String bank : folder.banks()) {
-        api.put(
-            bank,
-            folder.processes().stream()
-                .filter(entry -> entry.getBank().equals(bank) && !entry.getApi().isEmpty())
-                .filter(entry -> cluster.running(entry.getName()).isPresent())
-                .map(ProcessEntry::getApi)
+        List<SeatHolder> gateways = cluster.gateways(bank);
+        SeatHolder live =
+            gateways.stream()
+                .filter(gateway -> cluster.running(gateway.getName()).isPresent())
                 .findFirst()
-                .orElse(folder.apis(bank).getFirst()));
+                .orElse(gateways.getFirst());
+        api.put(bank, folder.origin(bank, live.getAddress()));
         folder.token(bank).ifPresent(token -> tokens.put(bank, token));
       }
       List<Member> members = cluster.processes().stream().map(e -> member(cluster, e)).toList();

@@ -51,12 +51,12 @@ final class MachinesCommand extends BankCommand {
     if (retire != null) {
       client.retireMachine(retire);
       System.err.println("Moving the records of " + retire + " to the other machines.");
-      boolean member =
-          client.awaitCopies(deadline).getMachinesList().stream()
-              .anyMatch(machine -> machine.getName().equals(retire) && machine.getMember());
+      client.awaitCopies(deadline);
       System.err.println(
           retire
-              + (member ? " must stay on: it still holds the catalog." : " can be switched off."));
+              + (client.awaitSuccessor(retire, deadline)
+                  ? " can be switched off."
+                  : " must stay on: it holds the catalog, and no other machine can take over."));
     }
     BankHealth health = client.health();
     if (json) {

@@ -19,9 +19,7 @@ abstract class OperatorCommand implements Callable<Integer> {
   public Integer call() {
     check();
     try (ClusterFolder folder = cluster.open()) {
-      return call(
-          new ConsortiumClient(folder.operator(), folder.coordinators(), folder.scheduler())
-              .withNotices(System.err::println));
+      return call(folder.consortium().withNotices(System.err::println));
     }
   }
 }

@@ -136,7 +136,6 @@ record SchemaClient(ClusterFolder folder, Consumer<String> notes) {
   }
 
   private ConsortiumClient operator() {
-    return new ConsortiumClient(folder.operator(), folder.coordinators(), folder.scheduler())
-        .withNotices(notes);
+    return folder.consortium().withNotices(notes);
   }
 }

@@ -7,7 +7,6 @@ import aloof.model.Limits;
 import aloof.model.Refusal;
 import aloof.proto.RunRecord;
 import aloof.server.ClusterFolder;
-import aloof.storage.load.BankClient;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
@@ -59,13 +58,14 @@ final class ScoreCommand implements Callable<Integer> {
     try (ClusterFolder folder = cluster.open()) {
       // A mistyped id should cost no snapshot and no run.
       String found =
-          new BankClient(folder.gateways(bank), folder.bank(bank), folder.scheduler())
+          folder
+              .client(bank)
               .records(snapshot == null ? OptionalLong.empty() : OptionalLong.of(snapshot))
               .find(id)
               .orElseThrow(() -> new Refusal(bank + " holds no record with that id."))
               .id();
       RunRecord run =
-          new ScoreClient(folder.bank(bank), folder.gateways(bank), folder.scheduler())
+          new ScoreClient(folder.bank(bank), folder.followGateways(bank), folder.scheduler())
               .score(found, snapshot == null ? 0 : snapshot, neighbors, deadline);
       if (run.getStatus() != RunRecord.Status.SCORED) {
         return RunPrinter.print(new RunResult(run, List.of(), false), json);

@@ -27,6 +27,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -48,6 +49,12 @@ public final class ConsortiumClient {
 
   /** An operator's client. A bank's is {@link Gateway#consortium}. */
   public ConsortiumClient(Network network, List<String> coordinators, Scheduler scheduler) {
+    this(network, () -> coordinators, scheduler);
+  }
+
+  /** Follows the coordinators as they move. */
+  public ConsortiumClient(
+      Network network, Supplier<List<String>> coordinators, Scheduler scheduler) {
     this(new LeaderFinder(network, LEADER, coordinators, scheduler));
   }
 

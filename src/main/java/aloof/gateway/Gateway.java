@@ -30,6 +30,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * A bank's face to the consortium. It runs on every member of the bank's Raft group: each holds the
@@ -50,7 +51,7 @@ public final class Gateway {
   public record Config(
       String bank,
       Schema schema,
-      List<String> members,
+      Supplier<List<String>> members,
       List<String> coordinators,
       OptionalLong disclosureCap,
       Path indexFolder) {}

@@ -24,14 +24,14 @@ final class LeaderFinder {
 
   private final Network network;
   private final Method<LeaderRequest, LeaderReply> method;
-  private final List<String> addresses;
+  private final Supplier<List<String>> addresses;
   private final Scheduler scheduler;
   private volatile String answeredLast = "";
 
   LeaderFinder(
       Network network,
       Method<LeaderRequest, LeaderReply> method,
-      List<String> addresses,
+      Supplier<List<String>> addresses,
       Scheduler scheduler) {
     this.network = network;
     this.method = method;
@@ -51,12 +51,14 @@ final class LeaderFinder {
   LeaderReply ask(
       Supplier<LeaderRequest> request, Duration silence, Duration limit, Consumer<String> notices) {
     String favorite = answeredLast;
-    List<String> order =
-        addresses.stream().sorted(Comparator.comparing(a -> !a.equals(favorite))).toList();
+    Supplier<List<String>> order =
+        () ->
+            addresses.get().stream()
+                .sorted(Comparator.comparing(a -> !a.equals(favorite)))
+                .toList();
     Wait wait = new Wait(silence, limit, notices);
     Answer answer =
-        new Failover<>(
-                scheduler, () -> order, favorite.isEmpty() ? Duration.ZERO : HEAD_START, RETRY)
+        new Failover<>(scheduler, order, favorite.isEmpty() ? Duration.ZERO : HEAD_START, RETRY)
             .ask(
                 address ->
                     network
@@ -115,7 +117,7 @@ final class LeaderFinder {
     private String reason() {
       return !trouble.isEmpty() && scheduler.nanos() - troubleHeardAt < CALL_TIMEOUT.toNanos()
           ? trouble
-          : "No coordinator can be reached through " + String.join(", ", addresses) + ".";
+          : "No coordinator can be reached through " + String.join(", ", addresses.get()) + ".";
     }
   }
 }

@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 
 /**
  * Tells any member whether its bank is linked, by asking the others while someone wants to know.
@@ -28,14 +29,14 @@ final class LinkWatch {
   /** A yes is believed for this long, so that a failover does not show as an outage. */
   private static final Duration BELIEVED = Duration.ofSeconds(4);
 
-  private final List<String> members;
+  private final Supplier<List<String>> members;
   private final Network network;
   private final Scheduler scheduler;
   private final Signal confirmed;
   private final AtomicLong askedAt;
   private volatile long confirmedAt;
 
-  LinkWatch(List<String> members, Network network, Scheduler scheduler) {
+  LinkWatch(Supplier<List<String>> members, Network network, Scheduler scheduler) {
     this.members = members;
     this.network = network;
     this.scheduler = scheduler;
@@ -48,7 +49,7 @@ final class LinkWatch {
     long now = scheduler.nanos();
     long last = askedAt.get();
     if (now - last > ASK_EVERY.toNanos() && askedAt.compareAndSet(last, now)) {
-      for (String member : members) {
+      for (String member : members.get()) {
         var _ =
             network
                 .call(member, LINKED, Empty.getDefaultInstance(), BELIEVED)

@@ -12,13 +12,14 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Supplier;
 
 /**
  * Asks a bank for the pooled score of one of its own records, through failovers.
  *
  * @param members the addresses of the bank's gateways
  */
-public record ScoreClient(Network network, List<String> members, Scheduler scheduler) {
+public record ScoreClient(Network network, Supplier<List<String>> members, Scheduler scheduler) {
   static final Method<ScoreRequest, RunRecord> SCORE =
       new Method<>(
           "gateway.Score",
@@ -48,7 +49,7 @@ public record ScoreClient(Network network, List<String> members, Scheduler sched
     Duration patience = deadline.plus(GRACE);
     long start = scheduler.nanos();
     // All are asked at once, since only the one that leads does any work.
-    return new Failover<>(scheduler, () -> members, Duration.ZERO, RETRY)
+    return new Failover<>(scheduler, members, Duration.ZERO, RETRY)
         .ask(
             member -> network.call(member, SCORE, request, patience),
             _ -> {

@@ -43,6 +43,7 @@ import aloof.task.Scheduler;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import org.jspecify.annotations.Nullable;
 
@@ -60,7 +61,11 @@ public final class BankNode {
   /** Background work, and the pause after each turn of it. */
   private record Chore(String name, Duration pause, Runnable turn) {}
 
+  /** What a node has only while it is a member of the catalog. */
+  private record Seat(ReplicatedLog log, Bank bank, CatalogLeader leader) {}
+
   private final BankConfig config;
+  private final String name;
   private final String address;
   private final Network network;
   private final Scheduler scheduler;
@@ -70,9 +75,9 @@ public final class BankNode {
   private final NodeHoldings holdings;
   private final Repairer repairer;
   private final Indexer indexer;
-  private final @Nullable ReplicatedLog log;
-  private final @Nullable Bank bank;
   private final List<Chore> chores = new ArrayList<>();
+  private boolean standby;
+  private volatile Optional<Seat> seat = Optional.empty();
 
   /**
    * Registers the node's calls and, if it is given a log, the catalog. The node reaches itself
@@ -91,11 +96,11 @@ public final class BankNode {
       Scheduler scheduler) {
     this.config = config;
     this.address = address;
-    this.log = log;
+    this.name = name;
     this.network = network;
     this.scheduler = scheduler;
     store = new PieceStore(disk);
-    var peers = new BankCaller(config.members(), network, scheduler);
+    var peers = new BankCaller(config::members, network, scheduler);
     pace = new Throttle(scheduler);
     follower = new CatalogCache(config.schema(), peers, scheduler);
     var slices = new SliceCache(store, follower, peers, scheduler);
@@ -145,21 +150,36 @@ public final class BankNode {
     chores.add(new Chore("compaction", Duration.ofSeconds(3), compactor::step));
     chores.add(new Chore("indexing", SECOND, indexer::step));
 
-    if (log == null) {
-      bank = null;
-    } else {
-      var catalog = new Catalog();
-      var roster = new Roster(scheduler);
-      log.register(catalog);
-      bank = new Bank(config, catalog, roster, log, network, scheduler);
-      new CatalogService(name, bank, catalog, roster, log, scheduler).serve(endpoint);
-
-      chores.add(
-          new Chore(
-              "catalog leader",
-              SECOND,
-              new CatalogLeader(bank, catalog, roster, log, scheduler)::step));
+    if (log != null) {
+      standBy(true);
+      takeSeat(log, endpoint);
     }
+  }
+
+  /**
+   * Readies the node to be a member of the catalog. Call it before {@link #start}.
+   *
+   * @param willing whether it may be chosen for a lost member's seat
+   */
+  public void standBy(boolean willing) {
+    standby = willing;
+    chores.add(
+        new Chore("catalog leader", SECOND, () -> seat.ifPresent(held -> held.leader().step())));
+  }
+
+  /** Registers the catalog with a log that has yet to start, and its calls with the endpoint. */
+  public void takeSeat(ReplicatedLog log, Endpoint endpoint) {
+    var catalog = new Catalog();
+    var roster = new Roster(scheduler);
+    log.register(catalog);
+    var bank = new Bank(config, catalog, roster, log, network, scheduler);
+    new CatalogService(name, bank, catalog, roster, log, scheduler).serve(endpoint);
+    seat =
+        Optional.of(new Seat(log, bank, new CatalogLeader(bank, catalog, roster, log, scheduler)));
+  }
+
+  public void leaveSeat() {
+    seat = Optional.empty();
   }
 
   /** Starts the background work, which ends when the scheduler stops. Never blocks. */
@@ -199,10 +219,9 @@ public final class BankNode {
 
   /** Only on a member of the catalog. */
   public Bank bank() {
-    if (bank == null) {
-      throw new IllegalStateException("This node is not a member of its bank's catalog.");
-    }
-    return bank;
+    return seat.orElseThrow(
+            () -> new IllegalStateException("This node is not a member of its bank's catalog."))
+        .bank();
   }
 
   /** Every member hears every node, so that a new leader knows at once who is up. */
@@ -210,8 +229,8 @@ public final class BankNode {
     var beat =
         NodeHeartbeat.newBuilder()
             .setAddress(address)
-            .setMember(log != null)
-            .setVoting(log != null && log.voting())
+            .setStandby(standby)
+            .setVoting(seat.filter(held -> held.log().voting()).isPresent())
             .setReport(report())
             .build();
     for (String member : config.members()) {

@@ -6,15 +6,14 @@ import aloof.proto.RaftCall;
 import aloof.proto.RaftResult;
 import aloof.proto.RaftStanding;
 import aloof.proto.RatisReply;
+import aloof.proto.Seating;
 import aloof.rpc.Endpoint;
 import aloof.rpc.Method;
 import aloof.rpc.Network;
-import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.BoolValue;
 import com.google.protobuf.BytesValue;
 import com.google.protobuf.Message;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -24,7 +23,14 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
-/** Calls between the members of one group, who are known by their seats. Nobody else is served. */
+/**
+ * Calls between the members of one group, who are known by their seats. Nobody else is served.
+ *
+ * <p>A call counts only if both ends knew the same seating from its start to its end. So once a
+ * seat's new holder has heard from all other members, the old one can reach none of them, and what
+ * it promised is in their answers. The new holder is then that member with an empty disk, and the
+ * {@link VoteFloor} covers it.
+ */
 final class GroupCalls {
   record Call<R extends Message>(String name, R reply) {}
 
@@ -42,7 +48,7 @@ final class GroupCalls {
 
   private final RaftConfig config;
   private final Network network;
-  private final long group;
+
   private final List<Integer> others;
 
   /** What each of the others last said that it supports. */
@@ -51,11 +57,9 @@ final class GroupCalls {
   GroupCalls(RaftConfig config, Network network) {
     this.config = config;
     this.network = network;
-    Hasher names = Hashing.sha256().newHasher();
-    config.members().forEach(m -> names.putString(m.name() + "\n", StandardCharsets.UTF_8));
-    group = names.hash().asLong();
+
     int self = config.seat();
-    others = IntStream.range(0, config.members().size()).filter(s -> s != self).boxed().toList();
+    others = IntStream.range(0, config.size()).filter(s -> s != self).boxed().toList();
   }
 
   List<Integer> others() {
@@ -63,18 +67,23 @@ final class GroupCalls {
   }
 
   String name(int seat) {
-    return config.members().get(seat).name();
+    return config.seats().current().getHolders(seat).getName();
   }
 
   /** Every failure is {@link Unavailable}: to a log's user, a refusal comes from its machine. */
   <R extends Message> CompletableFuture<R> call(
       int seat, Call<R> call, RaftCall.Builder request, Duration timeout) {
+    Seating seating = config.seats().current();
+    if (!seated(seating)) {
+      return CompletableFuture.failedFuture(new Unavailable(config.self() + " has lost its seat."));
+    }
     return network
         .call(
-            config.members().get(seat).address(),
+            seating.getHolders(seat).getAddress(),
             method(call),
-            request.setGroup(group).build(),
+            request.setGroup(hash(seating)).build(),
             timeout)
+        .thenApply(reply -> unlessChanged(seating, reply))
         .exceptionally(
             e -> {
               throw new Unavailable(name(seat) + ": " + e.getMessage(), e);
@@ -99,14 +108,32 @@ final class GroupCalls {
     endpoint.serve(
         method(call),
         (caller, request) -> {
-          if (others.stream().noneMatch(seat -> name(seat).equals(caller.name()))) {
+          Seating seating = config.seats().current();
+          if (others.stream()
+              .noneMatch(seat -> seating.getHolders(seat).getName().equals(caller.name()))) {
             throw new Refusal(caller.name() + " is not a member of this Raft group.");
           }
-          if (request.getGroup() != group) {
+          if (request.getGroup() != hash(seating) || !seated(seating)) {
             throw new Refusal(config.self() + " has another list of Raft members.");
           }
-          return handler.apply(request);
+          return unlessChanged(seating, handler.apply(request));
         });
+  }
+
+  /** A seat that was lost and given back needs a new floor, so it is not the same seat. */
+  private boolean seated(Seating seating) {
+    return seating.getHolders(config.seat()).equals(config.holder());
+  }
+
+  private <R> R unlessChanged(Seating seating, R reply) {
+    if (config.seats().current().getVersion() != seating.getVersion()) {
+      throw new Unavailable("The group's members have just changed.");
+    }
+    return reply;
+  }
+
+  private static long hash(Seating seating) {
+    return Hashing.sha256().hashBytes(seating.toByteArray()).asLong();
   }
 
   private <R extends Message> Method<RaftCall, R> method(Call<R> call) {

@@ -49,7 +49,7 @@ final class MemberSupervisor implements AutoCloseable {
     this.peers = peers;
     this.scheduler = scheduler;
     this.scrubPause = scrubPause;
-    folder = new LogFolder(config.folder(), config.members().size());
+    folder = new LogFolder(config.folder(), config.size());
   }
 
   void start() throws IOException {

@@ -1,34 +1,54 @@
 package aloof.raft;
 
 import aloof.model.Refusal;
+import aloof.proto.SeatHolder;
+import aloof.proto.Seating;
 import aloof.rpc.Role;
 import java.nio.file.Path;
 import java.util.List;
 
 /**
- * One member's settings.
+ * One member's settings, for as long as it holds its seat.
  *
  * @param role the role in the members' certificates
- * @param members the same list, in the same order, on every member
+ * @param holder this member, as the seating names it
  * @param supportedLevel the highest {@link FeatureLevel} that this member can apply
  */
 public record RaftConfig(
-    Role role, String self, List<Member> members, Path folder, int supportedLevel) {
+    Role role, Seats seats, SeatHolder holder, int seat, Path folder, int supportedLevel) {
+  /** For a member of a group as it was founded. */
   public RaftConfig(Role role, String self, List<Member> members, Path folder) {
-    this(role, self, members, folder, FeatureLevel.SUPPORTED);
+    this(
+        role,
+        new Seats(members),
+        new Seats(members).current(),
+        self,
+        folder,
+        FeatureLevel.SUPPORTED);
   }
 
-  public RaftConfig {
-    members = List.copyOf(members);
-    List<String> names = members.stream().map(Member::name).distinct().toList();
-    if (names.size() != members.size() || names.size() > 3 || !names.contains(self)) {
+  /** For the member of this name in one seating, which need not be the newest. */
+  public RaftConfig(Role role, Seats seats, Seating now, String self, Path folder, int level) {
+    int seat = seatOf(now, self);
+    this(role, seats, now.getHolders(seat), seat, folder, level);
+  }
+
+  /** A member's position in the seating, which is also its Ratis id. */
+  static int seatOf(Seating seating, String name) {
+    List<String> names =
+        seating.getHoldersList().stream().map(SeatHolder::getName).distinct().toList();
+    if (names.size() != seating.getHoldersCount() || names.size() > 3 || !names.contains(name)) {
       throw new Refusal(
-          "A Raft group needs 1 to 3 members with distinct names, " + self + " among them.");
+          "A Raft group needs 1 to 3 members with distinct names, " + name + " among them.");
     }
+    return names.indexOf(name);
   }
 
-  /** This member's position in the list, which is also its Ratis id. */
-  int seat() {
-    return members.stream().map(Member::name).toList().indexOf(self);
+  String self() {
+    return holder.getName();
+  }
+
+  int size() {
+    return seats.current().getHoldersCount();
   }
 }

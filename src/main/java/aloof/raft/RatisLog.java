@@ -7,6 +7,7 @@ import aloof.proto.RaftCommand;
 import aloof.proto.RaftResult;
 import aloof.proto.RaftStanding;
 import aloof.proto.RaftSubmission;
+import aloof.proto.Seating;
 import aloof.rpc.Endpoint;
 import aloof.rpc.Network;
 import aloof.task.Failover;
@@ -45,6 +46,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
   private final GroupCalls peers;
   private final StateMachines machines;
   private final FeatureLevel level;
+  private final Handovers handovers;
   private final CompletableFuture<Void> closed = new CompletableFuture<>();
   private final ByteString client =
       ByteString.copyFrom(ClientId.randomId().toByteString().toByteArray());
@@ -74,6 +76,8 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     machines = new StateMachines(new BulkStore(bulk, transfer), stop);
     level = new FeatureLevel(config.supportedLevel());
     machines.register(level);
+    handovers = new Handovers(config.seats());
+    machines.register(handovers);
     Transport.serve(peers, endpoint, () -> replica().gate());
     peers.serve(
         endpoint,
@@ -173,6 +177,38 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     long deadline = scheduler.nanos() + timeout.toNanos();
     awaitLevel(needed, deadline);
     return commit(machine, command, deadline);
+  }
+
+  /**
+   * Gives a member's seat to another process, or to the same one at another address. Those who stay
+   * must all vote, since the successor gets its floor and its log from them.
+   */
+  public void handOver(String member, Member successor) {
+    Seating current = config.seats().current();
+    int seat = RaftConfig.seatOf(current, member);
+    if (peers.others().isEmpty()) {
+      throw new Refusal(member + " is the only member, so no other could pass on its data.");
+    }
+    Seating next = Handovers.next(current, seat, successor);
+    // Refuses a successor that has another seat.
+    RaftConfig.seatOf(next, successor.name());
+    for (int other = 0; other < config.size(); other++) {
+      if (other != seat && !votes(other)) {
+        throw new Unavailable(
+            "%s can be replaced only while %s votes.".formatted(member, peers.name(other)));
+      }
+    }
+    submit(handovers, FeatureLevel.SECOND, next.toByteString(), ATTEMPT.multipliedBy(2));
+  }
+
+  private boolean votes(int seat) {
+    try {
+      return seat == config.seat()
+          ? voting()
+          : scheduler.join(peers.standing(seat, ATTEMPT)).getVoting();
+    } catch (Unavailable _) {
+      return false;
+    }
   }
 
   private ByteString commit(StateMachine machine, ByteString command, long deadline) {

@@ -23,7 +23,7 @@ import org.apache.ratis.util.TimeDuration;
 
 /**
  * How Ratis is set up. It knows members only as seats 0, 1 and 2, so its group never changes: who
- * sits where, and at which address, is in the members' config files.
+ * sits where, and at which address, is in the {@link Seats}.
  */
 final class RatisSettings {
   static final RaftGroupId GROUP = RaftGroupId.valueOf(new UUID(0, 1));

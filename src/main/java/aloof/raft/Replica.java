@@ -40,7 +40,7 @@ final class Replica implements AutoCloseable {
     server =
         RaftServer.newBuilder()
             .setServerId(RatisSettings.id(config.seat()))
-            .setGroup(RatisSettings.group(config.members().size()))
+            .setGroup(RatisSettings.group(config.size()))
             .setProperties(RatisSettings.properties(folder.ratisRoot()))
             .setParameters(new Transport(peers, this, machine).parameters())
             .setStateMachine(machine)

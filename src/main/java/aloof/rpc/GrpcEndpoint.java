@@ -147,6 +147,11 @@ public final class GrpcEndpoint implements Endpoint, AutoCloseable {
                 }));
   }
 
+  /** Stops serving a method. Its callers then find it unavailable. */
+  public void withdraw(Method<?, ?> method) {
+    methods.remove(Protocol.path(method));
+  }
+
   /** Without a cancel handler, gRPC throws at whoever writes to a caller that has left. */
   private static void ignoreCancellation(StreamObserver<?> observer) {
     ((ServerCallStreamObserver<?>) observer).setOnCancelHandler(() -> {});

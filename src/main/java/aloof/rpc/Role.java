@@ -4,7 +4,7 @@ package aloof.rpc;
 public enum Role {
   /** A bank's storage and search machine. */
   NODE,
-  /** A node that is also a member of its bank's catalog, and so may speak for the bank. */
+  /** A node that may be a member of its bank's catalog, and so speak for the bank. */
   GATEWAY,
   /** A command run by a bank's staff, such as a load. */
   CLIENT,

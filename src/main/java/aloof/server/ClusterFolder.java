@@ -1,5 +1,6 @@
 package aloof.server;
 
+import aloof.gateway.ConsortiumClient;
 import aloof.model.Refusal;
 import aloof.model.Schema;
 import aloof.model.Unavailable;
@@ -7,6 +8,9 @@ import aloof.proto.CertificateReport;
 import aloof.proto.CertificateReport.Certificate.Use;
 import aloof.proto.ClusterConfig;
 import aloof.proto.ProcessEntry;
+import aloof.proto.Seating;
+import aloof.raft.SeatingFile;
+import aloof.raft.Seats;
 import aloof.rpc.Caller;
 import aloof.rpc.Credentials;
 import aloof.rpc.GrpcNetwork;
@@ -14,7 +18,9 @@ import aloof.rpc.Method;
 import aloof.rpc.Network;
 import aloof.rpc.Role;
 import aloof.rpc.Traffic;
+import aloof.server.ConsortiumPlan.Machine;
 import aloof.server.FolderPaths.KeyFiles;
+import aloof.storage.load.BankClient;
 import aloof.task.Scheduler;
 import aloof.task.ThreadScheduler;
 import com.google.common.collect.Maps;
@@ -32,6 +38,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** A {@code --cluster} folder: the addresses and credentials with which commands act. */
 public final class ClusterFolder implements AutoCloseable {
@@ -45,6 +52,7 @@ public final class ClusterFolder implements AutoCloseable {
   private final ThreadScheduler scheduler = new ThreadScheduler();
   private final Map<KeyFiles, GrpcNetwork> networks = new ConcurrentHashMap<>();
 
+  private final Map<String, MemberFinder> finders = new ConcurrentHashMap<>();
   private final List<Credentials> loaded = new CopyOnWriteArrayList<>();
 
   private ClusterFolder(FolderPaths layout) {
@@ -90,21 +98,48 @@ public final class ClusterFolder implements AutoCloseable {
         .toList();
   }
 
+  /** Where the coordinators are now. */
   public List<String> coordinators() {
-    return config.getProcessesList().stream()
-        .filter(entry -> entry.getBank().isEmpty())
-        .map(ProcessEntry::getAddress)
-        .toList();
+    return Seats.addresses(seating(""));
   }
 
-  /** The addresses of the members of a bank's Raft group. */
+  /** The addresses of those who are now the members of a bank's Raft group. */
   public List<String> gateways(String bank) {
-    return gatewayEntries(bank).stream().map(ProcessEntry::getAddress).toList();
+    return Seats.addresses(seating(layout.backup(bank).exist() ? bank : known(bank)));
   }
 
-  /** The HTTPS origins of a bank's gateways. */
+  /** The HTTPS origins of a bank's present gateways. */
   public List<String> apis(String bank) {
-    return gatewayEntries(bank).stream().map(ProcessEntry::getApi).toList();
+    return gateways(bank).stream().map(address -> origin(bank, address)).toList();
+  }
+
+  /** Where the bank's node at this address serves HTTPS while it is a gateway. */
+  public String origin(String bank, String address) {
+    return config.getProcessesList().stream()
+        .filter(entry -> entry.getAddress().equals(address) && !entry.getApi().isEmpty())
+        .map(ProcessEntry::getApi)
+        .findFirst()
+        .orElse(Machine.at(bank, address).origin());
+  }
+
+  /** Asks a site who holds its seats. If it is silent, the answer is what this folder says. */
+  public Seating seating(String site) {
+    return finder(site).ask();
+  }
+
+  /** The gateways' addresses, for a caller that lives long and tries again. It never blocks. */
+  public Supplier<List<String>> followGateways(String bank) {
+    return finder(known(bank))::follow;
+  }
+
+  /** A client of the bank that follows its members, however long it lives. */
+  public BankClient client(String bank) {
+    return new BankClient(followGateways(bank), bank(bank), scheduler);
+  }
+
+  /** An operator's client that follows the coordinators. */
+  public ConsortiumClient consortium() {
+    return new ConsortiumClient(operator(), finder("")::follow, scheduler);
   }
 
   /** The PEM file of the authorities that verify the HTTPS origins. */
@@ -169,7 +204,7 @@ public final class ClusterFolder implements AutoCloseable {
   public <Q extends Message, R extends Message> R askMembers(
       String site, Network network, Method<Q, R> method, Q request) {
     Unavailable last = null;
-    for (String member : members(site)) {
+    for (String member : Seats.addresses(seating(site))) {
       try {
         return scheduler.join(network.call(member, method, request, MEMBER_TIMEOUT));
       } catch (Unavailable e) {
@@ -242,21 +277,21 @@ public final class ClusterFolder implements AutoCloseable {
     var network =
         new GrpcNetwork(credentials, Configs.routes(config.getRoutesList()), null, new Traffic());
     TrustKeeper.load(layout.revocations(site), credentials);
-    var _ = TrustKeeper.compare(credentials, network, members(site));
+    var _ = TrustKeeper.compare(credentials, network, finder(site).known());
     return network;
   }
 
-  private List<String> members(String site) {
-    return site.isEmpty() ? coordinators() : gateways(site);
-  }
-
-  private List<ProcessEntry> gatewayEntries(String bank) {
-    if (!layout.backup(bank).exist()) {
-      known(bank);
-    }
-    return config.getProcessesList().stream()
-        .filter(entry -> entry.getBank().equals(bank) && !entry.getApi().isEmpty())
-        .toList();
+  private MemberFinder finder(String site) {
+    return finders.computeIfAbsent(
+        site,
+        _ ->
+            new MemberFinder(
+                config.getProcessesList().stream()
+                    .filter(entry -> entry.getBank().equals(site))
+                    .toList(),
+                new SeatingFile(layout.seating(site)),
+                () -> holds(site) ? network(site) : backup(site),
+                scheduler));
   }
 
   /** Refuses a bank for which this folder has no key. */

@@ -5,6 +5,7 @@ import aloof.model.Unavailable;
 import aloof.proto.CertificateReport;
 import aloof.proto.ConsortiumOverview;
 import aloof.proto.ProcessEntry;
+import aloof.proto.SeatHolder;
 import aloof.task.Scheduler;
 import com.google.common.collect.Maps;
 import java.util.ArrayList;
@@ -31,10 +32,7 @@ public record ClusterStatus(
     SortedMap<String, GroupStatus> banks,
     List<String> certificates) {
   public static ClusterStatus ask(ClusterFolder cluster) {
-    List<ProcessEntry> members =
-        cluster.processes().stream()
-            .filter(entry -> entry.getBank().isEmpty() || !entry.getApi().isEmpty())
-            .toList();
+    List<ProcessEntry> members = members(cluster);
     var reports = cluster.askAll(members, StatusService.REPORT, StatusService.NOTHING);
     List<CertificateReport.Certificate> known = new ArrayList<>();
     cluster
@@ -59,20 +57,39 @@ public record ClusterStatus(
               + warnings.stream().map(warning -> "\n" + warning).collect(Collectors.joining()));
     }
     Optional<GroupStatus> ledger = Optional.ofNullable(banks.remove(""));
-    return new ClusterStatus(overview(cluster, banks), ledger, banks, warnings);
+    return new ClusterStatus(overview(cluster, members, banks), ledger, banks, warnings);
+  }
+
+  /** All sites are asked side by side, since each silent one costs seconds. */
+  private static List<ProcessEntry> members(ClusterFolder cluster) {
+    Scheduler scheduler = cluster.scheduler();
+    List<String> sites =
+        cluster.processes().stream().map(ProcessEntry::getBank).distinct().toList();
+    var asked = Maps.toMap(sites, site -> scheduler.fork("seating", () -> cluster.seating(site)));
+    List<ProcessEntry> members = new ArrayList<>();
+    asked.forEach(
+        (site, seating) -> {
+          for (SeatHolder holder : scheduler.join(seating).getHoldersList()) {
+            members.add(
+                ProcessEntry.newBuilder()
+                    .setBank(site)
+                    .setName(holder.getName())
+                    .setAddress(holder.getAddress())
+                    .build());
+          }
+        });
+    return members;
   }
 
   private static Optional<ConsortiumOverview> overview(
-      ClusterFolder cluster, Map<String, GroupStatus> banks) {
+      ClusterFolder cluster, List<ProcessEntry> members, Map<String, GroupStatus> banks) {
     Scheduler scheduler = cluster.scheduler();
     if (cluster.hasOperator()) {
-      ConsortiumClient client =
-          new ConsortiumClient(cluster.operator(), cluster.coordinators(), scheduler)
-              .withPatience(StatusService.PATIENCE);
+      ConsortiumClient client = cluster.consortium().withPatience(StatusService.PATIENCE);
       return answer(scheduler, scheduler.fork("overview", client::overview));
     }
     // A bank's leader holds its link to the coordinators.
-    return cluster.processes().stream()
+    return members.stream()
         .filter(entry -> leads(entry, banks))
         .findFirst()
         .flatMap(

@@ -75,6 +75,13 @@ public final class Configs {
         : OptionalLong.empty();
   }
 
+  /** Where a node serves its bank's people while it is a gateway. */
+  static String origin(ProcessConfig config) {
+    return "https://"
+        + HostAndPort.fromParts(
+            address(config.getAddress()).getHost(), config.getHttps().getPort());
+  }
+
   static Map<String, String> routes(List<DialRoute> routes) {
     Map<String, String> relays = new HashMap<>();
     routes.forEach(route -> relays.put(route.getAddress(), address(route.getVia()).toString()));

@@ -11,7 +11,7 @@ import java.util.OptionalLong;
 /**
  * A consortium to set up.
  *
- * @param machines in order; the first three of a bank become its gateways
+ * @param machines in order; the first three of a bank are its first gateways
  * @param local whether all run on this machine, listening on loopback only
  * @param recordTraffic whether gateways keep a copy of every cross-site message
  */
@@ -33,6 +33,15 @@ public record ConsortiumPlan(
 
     String address() {
       return HostAndPort.fromParts(host, port).toString();
+    }
+
+    static Machine at(String bank, String address) {
+      HostAndPort parts = Configs.address(address);
+      return new Machine(bank, parts.getHost(), parts.getPort());
+    }
+
+    String origin() {
+      return "https://" + HostAndPort.fromParts(host, httpsPort());
     }
 
     int metricsPort() {

@@ -22,29 +22,38 @@ public final class CoordinatorProcess {
   public static void start(Path configFile, @Nullable Path data) {
     ProcessContext context = new ProcessContext(configFile, data, List.of(Role.COORDINATOR));
     context.require(context.config.getBanksCount() > 0, "banks");
-    RatisLog log = context.newLog();
+    SeatKeeper seat = new SeatKeeper(context, tenure -> duties(context, tenure));
+    Monitor.start(
+        context,
+        () ->
+            seat.isSeated()
+                ? seat.lacking()
+                : Optional.of("The coordinator of this name has moved to another address."),
+        seat::addTo);
+    context.listen();
+    seat.start();
+  }
+
+  private static SeatKeeper.Duties duties(ProcessContext context, Tenure tenure) {
+    RatisLog log = tenure.log;
     Coordinator coordinator =
         new Coordinator(
             new Coordinator.Config(context.self.name(), context.schema, configuredBanks(context)),
             log,
             context.trust.keepIn(log),
-            context.endpoint,
-            context.scheduler);
-
-    context.endpoint.accept(Dialer.LINK, coordinator::accept);
-    StatusService.serveCoordinator(context.endpoint, log);
-    Monitor.start(
-        context,
-        () -> Readiness.lackingOf(log).or(() -> lacking(log, coordinator)),
-        metrics -> {
-          metrics.raft(log);
-          metrics.coordinator(coordinator);
-        });
-    context.listen();
-    log.start();
-    coordinator.start();
-    context.scheduler.start(
-        "trust the members", () -> coordinator.followAuthorities(context.credentials::trustBanks));
+            tenure,
+            tenure.scheduler);
+    tenure.accept(Dialer.LINK, coordinator::accept);
+    StatusService.serveCoordinator(tenure, log);
+    return new SeatKeeper.Duties(
+        () -> {
+          coordinator.start();
+          tenure.scheduler.start(
+              "trust the members",
+              () -> coordinator.followAuthorities(context.credentials::trustBanks));
+        },
+        () -> lacking(log, coordinator),
+        metrics -> metrics.coordinator(coordinator));
   }
 
   private static Optional<String> lacking(RatisLog log, Coordinator coordinator) {

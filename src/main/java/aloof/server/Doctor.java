@@ -7,6 +7,8 @@ import aloof.proto.CertificateReport;
 import aloof.proto.FromBank;
 import aloof.proto.PeerAddress;
 import aloof.proto.ProcessConfig;
+import aloof.proto.SeatHolder;
+import aloof.raft.Seats;
 import aloof.rpc.Credentials;
 import aloof.rpc.Dialer;
 import aloof.rpc.GrpcNetwork;
@@ -213,7 +215,9 @@ public final class Doctor {
               .toList();
       long opened = scheduler.nanos();
       List<Long> skews = new ArrayList<>();
-      for (PeerAddress member : config.getMembersList()) {
+      Seats seats = new Seats(ProcessContext.members(config.getMembersList()));
+      seats.learn(ProcessContext.seatingFile(data).read());
+      for (SeatHolder member : seats.current().getHoldersList()) {
         if (!member.getName().equals(credentials.self().name())) {
           try {
             long theirs =
@@ -228,7 +232,7 @@ public final class Doctor {
             skews.add((System.currentTimeMillis() - theirs) / 1000);
             report("peers", Verdict.OK, "%s answers.", member.getName());
           } catch (Unavailable | Refusal e) {
-            unreachable(member, e.getMessage());
+            unreachable(member.getName(), member.getAddress(), e.getMessage());
           }
         }
       }
@@ -236,7 +240,7 @@ public final class Doctor {
         PeerAddress coordinator = config.getCoordinators(i);
         if (scheduler.await(
             links.get(i).closed(), PATIENCE.minusNanos(scheduler.nanos() - opened))) {
-          unreachable(coordinator, links.get(i).closeReason());
+          unreachable(coordinator.getName(), coordinator.getAddress(), links.get(i).closeReason());
         } else {
           report("peers", Verdict.OK, "%s answers.", coordinator.getName());
         }
@@ -245,13 +249,13 @@ public final class Doctor {
     }
   }
 
-  private void unreachable(PeerAddress peer, @Nullable String why) {
+  private void unreachable(String name, String address, @Nullable String why) {
     report(
         "peers",
         Verdict.WARN,
         "Can't reach %s at %s: %s. If it runs, check firewalls, the proxy and both certificates.",
-        peer.getName(),
-        peer.getAddress(),
+        name,
+        address,
         String.valueOf(why).replaceFirst("\\.$", ""));
   }
 

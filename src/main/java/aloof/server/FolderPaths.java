@@ -63,6 +63,11 @@ public record FolderPaths(Path dir) {
     return dir.resolve("keys").resolve(bank + ".token");
   }
 
+  /** Who held a site's seats when a command last asked. */
+  Path seating(String site) {
+    return Path.of(client(site).stem() + ".seating");
+  }
+
   KeyFiles process(String name) {
     return new KeyFiles(dir.resolve("config").resolve(name));
   }

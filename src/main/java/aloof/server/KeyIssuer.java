@@ -150,12 +150,28 @@ public final class KeyIssuer {
     }
   }
 
+  /** Whether a node has the key of release 0.1.0 for one that is never a gateway. */
+  boolean hasPlainKey(ProcessEntry entry) {
+    KeyFiles files = layout.process(entry.getName());
+    return files.exist()
+        && Subject.of(Pem.readCertificates(files.certificate()).getFirst()).caller().role()
+            == Role.NODE;
+  }
+
+  /** A running process takes up a new key only in its old role. */
   void issue(ProcessEntry entry, boolean local) {
-    String site = entry.getBank();
-    boolean gateway = !entry.getApi().isEmpty();
-    Role role = site.isEmpty() ? Role.COORDINATOR : gateway ? Role.GATEWAY : Role.NODE;
-    write(layout.process(entry.getName()), issue(new Caller(role, site, entry.getName())));
-    if (gateway) {
+    issue(
+        entry,
+        entry.getBank().isEmpty()
+            ? Role.COORDINATOR
+            : hasPlainKey(entry) ? Role.NODE : Role.GATEWAY,
+        local);
+  }
+
+  void issue(ProcessEntry entry, Role role, boolean local) {
+    write(
+        layout.process(entry.getName()), issue(new Caller(role, entry.getBank(), entry.getName())));
+    if (role == Role.GATEWAY) {
       issueHttps(entry, local);
     }
   }

@@ -9,6 +9,8 @@ import aloof.model.Unavailable;
 import aloof.proto.ClusterConfig;
 import aloof.proto.ProcessConfig;
 import aloof.proto.ProcessEntry;
+import aloof.proto.SeatHolder;
+import aloof.raft.Seats;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.File;
 import java.io.IOException;
@@ -19,6 +21,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -76,6 +79,18 @@ public final class LocalCluster {
         Configs.read(layout.config(gateway.getName()), ProcessConfig.getDefaultInstance()));
   }
 
+  /** The members of a bank's Raft group, the longest seated first, as its nodes' folders say. */
+  public List<SeatHolder> gateways(String bank) {
+    List<ProcessEntry> nodes =
+        processes().stream().filter(entry -> entry.getBank().equals(bank)).toList();
+    Seats seats = new Seats(MemberFinder.founders(nodes));
+    nodes.forEach(
+        node -> seats.learn(ProcessContext.seatingFile(layout.data(node.getName())).read()));
+    return seats.current().getHoldersList().stream()
+        .sorted(Comparator.comparingLong(SeatHolder::getSince))
+        .toList();
+  }
+
   /** Sets up one more node for a bank, which the next {@link #up} starts. */
   public ProcessEntry add(String bank) {
     return new Setup(layout.dir()).add(FreePorts.place(List.of(bank)).getFirst());
@@ -96,6 +111,7 @@ public final class LocalCluster {
   /** Starts whatever is not running, and returns when everything is ready. */
   public void up() {
     new KeyIssuer(layout).addAuditors(config());
+    new Setup(layout.dir()).equipStandbys(name -> running(name).isEmpty());
     Map<String, Process> started = new HashMap<>();
     // Checked in every round, because a process killed a moment ago may still look alive.
     Consumer<List<ProcessEntry>> supervise =

@@ -8,9 +8,9 @@ import aloof.node.BankNode;
 import aloof.proto.BankHealth;
 import aloof.proto.HttpsConfig;
 import aloof.proto.ProcessConfig;
-import aloof.raft.RatisLog;
 import aloof.rpc.Dialer;
 import aloof.rpc.Role;
+import aloof.storage.catalog.Bank;
 import aloof.storage.catalog.BankConfig;
 import aloof.storage.load.BankClient;
 import aloof.storage.piece.FileDisk;
@@ -19,109 +19,73 @@ import aloof.web.TokenIssuer;
 import aloof.web.Web;
 import aloof.web.WebConfig;
 import aloof.web.WebState;
-import com.google.common.base.Suppliers;
-import com.google.common.net.HostAndPort;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Wires a bank's node to real sockets, disks and threads. A gateway has more parts than the rest.
- */
+/** Wires a bank's node to real sockets, disks and threads. While it has a seat, it is a gateway. */
 public final class NodeProcess {
   private final ProcessContext context;
   private final ProcessConfig config;
-  private volatile Optional<String> webLacks = Optional.of("Its HTTPS server is starting.");
+  private final BankNode node;
 
   private NodeProcess(ProcessContext context) {
     this.context = context;
     this.config = context.config;
+    this.node = newNode();
   }
 
   /** Starts a node, which runs until the JVM ends. */
   public static void start(Path configFile, @Nullable Path data) {
-    ProcessContext context = new ProcessContext(configFile, data, List.of(Role.NODE, Role.GATEWAY));
+    new NodeProcess(new ProcessContext(configFile, data, List.of(Role.NODE, Role.GATEWAY))).start();
+  }
+
+  private void start() {
     if (context.self.role() == Role.GATEWAY) {
-      new NodeProcess(context).startGateway();
-    } else {
-      new NodeProcess(context).startPlain();
+      context.require(config.getCoordinatorsCount() > 0, "coordinators");
+      context.require(config.getDisclosureCap() >= 0, "a disclosure_cap of 0 or more");
+      node.standBy(config.hasHttps());
     }
-  }
-
-  private void startPlain() {
-    BankNode node = newNode(null);
-    Monitor.start(context, () -> lacking(node), metrics -> metrics.node(node.report()));
-    context.listen();
-    node.start();
-  }
-
-  private void startGateway() {
-    context.require(config.getCoordinatorsCount() > 0, "coordinators");
-    context.require(config.getDisclosureCap() >= 0, "a disclosure_cap of 0 or more");
-    RatisLog log = context.newLog();
-    BankNode node = newNode(log);
-    WebState state = new WebState(log, context.scheduler, config.getHttps().getFirstTokenSha256());
-    new TokenIssuer(state, context.scheduler).serve(context.endpoint);
-    Gateway gateway = newGateway(log, node, state);
-    Gateways gateways = newGateways();
-    StatusService.serveGateway(context.endpoint, log, node.bank(), gateway);
+    SeatKeeper seat = new SeatKeeper(context, this::gatewayDuties);
     Monitor.start(
         context,
-        () ->
-            Readiness.lackingOf(log)
-                .or(() -> lacking(node))
-                .or(() -> lacking(gateway, node))
-                .or(() -> webLacks),
+        () -> seat.lacking().or(() -> lacking(node)),
         metrics -> {
           metrics.node(node.report());
-          metrics.raft(log);
-          metrics.gateway(gateway, node.bank().health());
+          seat.addTo(metrics);
         });
     context.listen();
-    log.start();
+    seat.start();
     node.start();
-    gateway.start();
-    context.scheduler.start(
-        "https", () -> serveWeb(Suppliers.memoize(() -> newWeb(state, gateway, node, gateways))));
   }
 
-  /**
-   * A member that can't serve its pages still stores, votes and searches. It keeps trying, as its
-   * port may be busy or its files half copied, and takes up a new certificate.
-   */
-  private void serveWeb(Supplier<Web> web) {
-    var keyFiles =
-        new WatchedFiles(
-            context.path(config.getHttps().getCertificate()),
-            context.path(config.getHttps().getKey()));
-    Optional<String> failure = Optional.empty();
-    while (true) {
-      try {
-        if (webLacks.isPresent()) {
-          web.get().listen();
-          webLacks = Optional.empty();
-        } else if (keyFiles.changed()) {
-          web.get().reloadCertificate();
-        }
-      } catch (RuntimeException e) {
-        String what = webLacks.isPresent() ? "start" : "take the new certificate";
-        Optional<String> reason =
-            Optional.of("Its HTTPS server can't " + what + ": " + e.getMessage());
-        if (!reason.equals(failure)) {
-          System.getLogger("aloof.server").log(System.Logger.Level.WARNING, reason.get(), e);
-        }
-        failure = reason;
-        webLacks = webLacks.flatMap(_ -> reason);
-      }
-      context.scheduler.sleep(ProcessContext.RELOAD);
-    }
+  private SeatKeeper.Duties gatewayDuties(Tenure tenure) {
+    node.takeSeat(tenure.log, tenure);
+    tenure.atEnd(node::leaveSeat);
+    Bank bank = node.bank();
+    WebState state =
+        new WebState(tenure.log, tenure.scheduler, config.getHttps().getFirstTokenSha256());
+    new TokenIssuer(state, tenure.scheduler).serve(tenure);
+    Gateway gateway = newGateway(tenure, bank, state);
+    Gateways gateways = newGateways(tenure);
+    StatusService.serveGateway(tenure, tenure.log, bank, gateway);
+    WebKeeper web =
+        new WebKeeper(context.files, () -> newWeb(tenure, state, gateway, bank, gateways));
+    tenure.atEnd(web::stop);
+    return new SeatKeeper.Duties(
+        () -> {
+          gateway.start();
+          context.scheduler.start("https", () -> web.serve(context.scheduler));
+          tenure.scheduler.start("succession", new Succession(context, tenure, bank)::runForever);
+        },
+        () -> lacking(node).or(() -> lacking(gateway, bank)).or(web::lacking),
+        metrics -> metrics.gateway(gateway, bank.health()));
   }
 
-  private Web newWeb(WebState state, Gateway gateway, BankNode node, Gateways gateways) {
+  private Web newWeb(Tenure tenure, WebState state, Gateway gateway, Bank bank, Gateways gateways) {
     return Web.create(
         new WebConfig(
             config.getListenHost(),
@@ -132,50 +96,44 @@ public final class NodeProcess {
                 context.path(config.getCertificate()),
                 context.path(config.getKey()),
                 context.path(config.getAuthorities())),
-            ProcessContext.addresses(config.getMembersList()),
+            context.seats::addresses,
             context.data.resolve("uploads"),
             context.data.resolve("views"),
             Optional.of(config.getHttps()).filter(HttpsConfig::hasOidc).map(HttpsConfig::getOidc),
             context::path),
         state,
         gateway,
-        node.bank(),
-        new BankClient(
-            ProcessContext.addresses(config.getMembersList()), context.network, context.scheduler),
+        bank,
+        new BankClient(context.seats::addresses, context.network, tenure.scheduler),
         gateways,
-        context.scheduler);
+        tenure.scheduler);
   }
 
-  private Gateways newGateways() {
-    String host = HostAndPort.fromString(config.getAddress()).getHost();
+  private Gateways newGateways(Tenure tenure) {
     return new Gateways(
-        "https://" + HostAndPort.fromParts(host, config.getHttps().getPort()),
+        Configs.origin(config),
         () ->
-            ProcessContext.addresses(config.getMembersList()).stream()
+            context.seats.addresses().stream()
                 .filter(member -> !member.equals(config.getAddress()))
                 .toList(),
-        context.endpoint,
+        tenure,
         context.network,
-        context.scheduler);
+        tenure.scheduler);
   }
 
-  private BankNode newNode(@Nullable RatisLog log) {
+  private BankNode newNode() {
     context.require(config.getFoundersCount() > 0, "founders");
     SortedMap<String, String> founders = new TreeMap<>();
     config.getFoundersList().forEach(peer -> founders.put(peer.getName(), peer.getAddress()));
     BankNode node =
         new BankNode(
-            new BankConfig(
-                context.self.bank(),
-                context.schema,
-                founders,
-                ProcessContext.addresses(config.getMembersList())),
+            new BankConfig(context.self.bank(), context.schema, founders, context.seats::addresses),
             context.self.name(),
             config.getAddress(),
             new FileDisk(context.data.resolve("pieces")),
             new FileDisk(context.data.resolve("index")),
             new Memory(),
-            log,
+            null,
             context.network,
             context.endpoint,
             context.scheduler);
@@ -183,23 +141,23 @@ public final class NodeProcess {
     return node;
   }
 
-  private Gateway newGateway(RatisLog log, BankNode node, RevokedTokens revoked) {
+  private Gateway newGateway(Tenure tenure, Bank bank, RevokedTokens revoked) {
     return new Gateway(
         new Gateway.Config(
             context.self.bank(),
             context.schema,
-            ProcessContext.addresses(config.getMembersList()),
+            context.seats::addresses,
             ProcessContext.addresses(config.getCoordinatorsList()),
             Configs.disclosureCap(config),
             context.data.resolve("disclosure-index")),
-        log,
-        node.bank(),
+        tenure.log,
+        bank,
         revoked,
-        (address, receiver) -> context.network.open(address, Dialer.LINK, receiver),
+        (address, receiver) -> tenure.own(context.network.open(address, Dialer.LINK, receiver)),
         context.network,
-        context.endpoint,
-        context.scheduler,
-        context.trust.keepIn(log),
+        tenure,
+        tenure.scheduler,
+        context.trust.keepIn(tenure.log),
         config.getRecordTraffic().isEmpty()
             ? _ -> {}
             : new TrafficRecord(context.path(config.getRecordTraffic())));
@@ -211,8 +169,8 @@ public final class NodeProcess {
         : Optional.of("It has not heard from its bank's catalog.");
   }
 
-  private static Optional<String> lacking(Gateway gateway, BankNode node) {
-    BankHealth health = node.bank().health();
+  private static Optional<String> lacking(Gateway gateway, Bank bank) {
+    BankHealth health = bank.health();
     if (!health.getReady()) {
       return Optional.of(health.getSummary());
     }

@@ -5,10 +5,12 @@ import aloof.model.Schema;
 import aloof.proto.CertificateReport;
 import aloof.proto.PeerAddress;
 import aloof.proto.ProcessConfig;
-import aloof.raft.BackupService;
+import aloof.proto.SeatHolder;
+import aloof.proto.Seating;
 import aloof.raft.Member;
-import aloof.raft.RaftConfig;
-import aloof.raft.RatisLog;
+import aloof.raft.SeatGossip;
+import aloof.raft.SeatingFile;
+import aloof.raft.Seats;
 import aloof.rpc.Caller;
 import aloof.rpc.Credentials;
 import aloof.rpc.GrpcEndpoint;
@@ -19,7 +21,10 @@ import aloof.task.ThreadScheduler;
 import java.lang.System.Logger.Level;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +47,8 @@ final class ProcessContext {
   final ThreadScheduler scheduler = new ThreadScheduler();
   final GrpcNetwork network;
   final GrpcEndpoint endpoint;
+  final Seats seats;
+  final SeatGossip gossip;
   private final CompletableFuture<?> revocationsFetched;
 
   /**
@@ -73,13 +80,18 @@ final class ProcessContext {
     network = files.network(credentials, traffic);
     endpoint = new GrpcEndpoint(credentials, config.getListenHost(), port, traffic);
     scheduler.start("heap", () -> HeapTrimmer.trimForever(scheduler));
+    SeatingFile seating = seatingFile(data);
+    seats = new Seats(members(config.getMembersList()));
+    seats.learn(seating.read());
+    gossip = new SeatGossip(seats, network);
+    gossip.serve(endpoint, self.bank().isEmpty() ? Role.COORDINATOR : Role.GATEWAY);
+    scheduler.start(
+        "gossip",
+        () -> gossip.spreadForever(member(), addresses(config.getFoundersList()), scheduler));
+    scheduler.start("note the seating", () -> keepWritten(seats, seating));
     trust =
         new TrustKeeper(
-            credentials,
-            data.resolve("revocations"),
-            addresses(config.getMembersList()),
-            network,
-            endpoint);
+            credentials, data.resolve("revocations"), seats::addresses, network, endpoint);
     revocationsFetched = trust.catchUp();
     endpoint.serve(
         Expiries.REPORT,
@@ -132,30 +144,54 @@ final class ProcessContext {
     return peers.stream().map(peer -> Configs.address(peer.getAddress()).toString()).toList();
   }
 
-  RatisLog newLog() {
-    List<Member> members =
-        config.getMembersList().stream()
-            .map(peer -> new Member(peer.getName(), peer.getAddress()))
-            .toList();
-    var log =
-        new RatisLog(
-            new RaftConfig(self.role(), self.name(), members, data.resolve("raft")),
-            network,
-            endpoint,
-            scheduler,
-            this::bytesBetweenCoordinators,
-            ProcessContext::stop);
-    BackupService.serve(endpoint, log);
-    return log;
+  static List<Member> members(List<PeerAddress> peers) {
+    return peers.stream()
+        .map(peer -> new Member(peer.getName(), Configs.address(peer.getAddress()).toString()))
+        .toList();
+  }
+
+  static SeatingFile seatingFile(Path data) {
+    return new SeatingFile(data.resolve("seating"));
+  }
+
+  Optional<SeatHolder> seatIn(Seating seating) {
+    return Seats.heldBy(member(), seating);
+  }
+
+  private Member member() {
+    return new Member(self.name(), config.getAddress());
+  }
+
+  /**
+   * Asks the site for its seating, and waits a moment. Members that were all replaced, and come
+   * back together with empty disks, would otherwise start a group of their own.
+   */
+  void awaitSeating() {
+    Set<String> others = new HashSet<>(seats.addresses());
+    others.addAll(addresses(config.getFoundersList()));
+    others.remove(config.getAddress());
+    scheduler.await(gossip.exchangeAll(others), RELOAD);
+  }
+
+  private void keepWritten(Seats followed, SeatingFile file) {
+    while (true) {
+      CompletableFuture<Void> change = followed.nextChange();
+      Seating known = followed.committed();
+      if (known.equals(file.read()) || file.write(known)) {
+        scheduler.join(change);
+      } else {
+        scheduler.sleep(RELOAD);
+      }
+    }
   }
 
   /** Halts, since shutdown hooks would wait for the thread that is calling. */
-  private static void stop(String reason) {
+  static void stop(String reason) {
     System.getLogger("aloof.server").log(System.Logger.Level.ERROR, reason);
     Runtime.getRuntime().halt(1);
   }
 
-  private long bytesBetweenCoordinators() {
+  long bytesBetweenCoordinators() {
     if (self.role() != Role.COORDINATOR) {
       return 0;
     }

@@ -8,6 +8,7 @@ import aloof.proto.ProcessConfig;
 import aloof.proto.ProcessEntry;
 import aloof.rpc.Authority;
 import aloof.rpc.Pem;
+import aloof.rpc.Role;
 import aloof.server.ConsortiumPlan.Machine;
 import aloof.server.FolderPaths.KeyFiles;
 import aloof.web.Tokens;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Writes a cluster's folder: a config for each process, and what commands need to reach them. */
@@ -67,7 +69,7 @@ public final class Setup {
           shared
               .computeIfAbsent(entry.getBank(), site -> siteConfig(site, plan, cluster, banks))
               .toBuilder();
-      recordTraffic(plan, entry, config);
+      recordTraffic(plan.recordTraffic(), entry, config);
       writeConfig(entry, config);
     }
     // Last, because it marks the folder as complete.
@@ -88,10 +90,35 @@ public final class Setup {
     return entry;
   }
 
+  /**
+   * Gives the chosen nodes what it takes to become a gateway, if they were set up without it. The
+   * settings are those of their bank's first node.
+   */
+  void equipStandbys(Predicate<String> chosen) {
+    ClusterConfig cluster = ClusterFolder.readConfig(layout);
+    for (ProcessEntry entry : keys.held(cluster)) {
+      if (entry.getApi().isEmpty() && keys.hasPlainKey(entry) && chosen.test(entry.getName())) {
+        ProcessConfig first = firstConfig(cluster, entry.getBank());
+        var config =
+            config(entry.getName()).toBuilder()
+                .setHttps(first.getHttps())
+                .clearCoordinators()
+                .addAllCoordinators(first.getCoordinatorsList())
+                .setProxy(first.getProxy())
+                .setProxyLogin(first.getProxyLogin());
+        Configs.disclosureCap(first).ifPresent(config::setDisclosureCap);
+        recordTraffic(!first.getRecordTraffic().isEmpty(), entry, config);
+        serveHttps(entry, config);
+        Configs.write(layout.config(entry.getName()), config.build());
+        keys.issue(entry, Role.GATEWAY, cluster.getLocal());
+      }
+    }
+  }
+
   /** Makes the gateways of the folder's banks dial out through an HTTP CONNECT proxy. */
   public void useProxy(HostAndPort proxy) {
     keys.held(ClusterFolder.readConfig(layout)).stream()
-        .filter(entry -> !entry.getApi().isEmpty())
+        .filter(entry -> !entry.getBank().isEmpty())
         .forEach(
             gateway ->
                 Configs.write(
@@ -128,6 +155,7 @@ public final class Setup {
     ClusterConfig before = ClusterFolder.readConfig(layout);
     ClusterConfig cluster = moved(before, plan);
     List<String> banks = writeAuthorities(plan, trusted);
+    equipStandbys(_ -> true);
     for (ProcessEntry entry : keys.held(cluster)) {
       if (!Files.exists(layout.config(entry.getName()))) {
         writeJoiner(entry, cluster);
@@ -147,10 +175,9 @@ public final class Setup {
                       .forEach(named -> peer.setAddress(named.getAddress())));
       if (entry.getBank().isEmpty()) {
         banks.stream().filter(bank -> !old.getBanksList().contains(bank)).forEach(config::addBanks);
-      }
-      if (!entry.getApi().isEmpty()) {
+      } else {
         plan.disclosureCap().ifPresent(config::setDisclosureCap);
-        recordTraffic(plan, entry, config);
+        recordTraffic(plan.recordTraffic(), entry, config);
         if (!entry.getAddress().equals(old.getAddress())) {
           keys.issueHttps(entry, cluster.getLocal());
         }
@@ -190,10 +217,13 @@ public final class Setup {
 
   private void writeJoiner(ProcessEntry entry, ClusterConfig cluster) {
     keys.issue(entry, cluster.getLocal());
-    writeConfig(
-        entry,
-        config(peers(cluster, entry.getBank()).getFirst().getName()).toBuilder()
-            .clearRecordTraffic());
+    var config = firstConfig(cluster, entry.getBank()).toBuilder();
+    recordTraffic(!config.getRecordTraffic().isEmpty(), entry, config);
+    writeConfig(entry, config);
+  }
+
+  private ProcessConfig firstConfig(ClusterConfig cluster, String site) {
+    return config(peers(cluster, site).getFirst().getName());
   }
 
   private ProcessConfig config(String name) {
@@ -201,20 +231,19 @@ public final class Setup {
   }
 
   private static void recordTraffic(
-      ConsortiumPlan plan, ProcessEntry entry, ProcessConfig.Builder config) {
-    if (plan.recordTraffic() && !entry.getApi().isEmpty()) {
+      boolean wanted, ProcessEntry entry, ProcessConfig.Builder config) {
+    if (wanted && !entry.getBank().isEmpty()) {
       config.setRecordTraffic("../traffic/" + entry.getName() + ".log");
     }
   }
 
   private static Machine machine(ProcessEntry entry) {
-    HostAndPort address = Configs.address(entry.getAddress());
-    return new Machine(entry.getBank(), address.getHost(), address.getPort());
+    return Machine.at(entry.getBank(), entry.getAddress());
   }
 
   private static void place(ProcessEntry entry, ProcessConfig.Builder config) {
     config.setAddress(entry.getAddress()).setMetricsPort(machine(entry).metricsPort());
-    if (!entry.getApi().isEmpty()) {
+    if (config.hasHttps()) {
       config.getHttpsBuilder().setPort(machine(entry).httpsPort());
     }
   }
@@ -253,7 +282,7 @@ public final class Setup {
     } else {
       entry.setName("%s-node-%02d".formatted(machine.bank(), number));
       if (founder && number <= GATEWAYS) {
-        entry.setApi("https://" + HostAndPort.fromParts(machine.host(), machine.httpsPort()));
+        entry.setApi(machine.origin());
       }
     }
     cluster.addProcesses(entry);
@@ -324,16 +353,19 @@ public final class Setup {
         .setCertificate(own.certificate().getFileName().toString())
         .setKey(own.key().getFileName().toString())
         .setData("../data/" + entry.getName());
-    if (entry.getApi().isEmpty()) {
-      config.clearHttps().clearDisclosureCap().clearCoordinators().clearProxy().clearProxyLogin();
-    } else {
-      KeyFiles https = layout.https(entry.getName());
-      config
-          .getHttpsBuilder()
-          .setCertificate(https.certificate().getFileName().toString())
-          .setKey(https.key().getFileName().toString());
+    if (config.hasHttps()) {
+      serveHttps(entry, config);
     }
     Configs.write(layout.config(entry.getName()), config.build());
+  }
+
+  private void serveHttps(ProcessEntry entry, ProcessConfig.Builder config) {
+    KeyFiles https = layout.https(entry.getName());
+    config
+        .getHttpsBuilder()
+        .setPort(machine(entry).httpsPort())
+        .setCertificate(https.certificate().getFileName().toString())
+        .setKey(https.key().getFileName().toString());
   }
 
   private static List<PeerAddress> peers(ClusterConfig cluster, String site) {

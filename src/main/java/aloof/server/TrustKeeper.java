@@ -21,6 +21,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,7 +41,7 @@ final class TrustKeeper {
 
   private final Credentials credentials;
   private final Path file;
-  private final List<String> members;
+  private final Supplier<List<String>> members;
   private final Network network;
   private volatile @Nullable TrustLog log;
   private int turn;
@@ -49,7 +50,7 @@ final class TrustKeeper {
   TrustKeeper(
       Credentials credentials,
       Path file,
-      List<String> members,
+      Supplier<List<String>> members,
       Network network,
       Endpoint endpoint) {
     this.credentials = credentials;
@@ -112,9 +113,13 @@ final class TrustKeeper {
     return joined;
   }
 
+  void leaveLog() {
+    log = null;
+  }
+
   /** For a process that has just started, and may have missed some. */
   CompletableFuture<?> catchUp() {
-    return compare(credentials, network, members);
+    return compare(credentials, network, members.get());
   }
 
   /** Doesn't wait for any peer. */
@@ -123,8 +128,9 @@ final class TrustKeeper {
     if (own != null) {
       credentials.learn(own.notes());
     } else {
-      turn = (turn + 1) % members.size();
-      var _ = fetch(credentials, network, List.of(members.get(turn)), List.of());
+      List<String> current = members.get();
+      turn = (turn + 1) % current.size();
+      var _ = fetch(credentials, network, List.of(current.get(turn)), List.of());
     }
     save();
   }

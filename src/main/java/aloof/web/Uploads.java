@@ -79,7 +79,7 @@ final class Uploads {
             .start();
     try {
       try (OutputStream in = process.getOutputStream()) {
-        Json.MAPPER.writeValue(in, new Job(config.identity(), config.members(), options));
+        Json.MAPPER.writeValue(in, new Job(config.identity(), config.members().get(), options));
       }
       if (!process.waitFor(LOAD_TIME) || process.exitValue() != 0) {
         throw new Unavailable(

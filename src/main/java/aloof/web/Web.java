@@ -97,6 +97,13 @@ public final class Web {
     server = started;
   }
 
+  /** Closes its port, if it is open. */
+  public void stop() {
+    if (server != null) {
+      server.stop();
+    }
+  }
+
   /** Reads the certificate and the key again, for the connections that follow. */
   public void reloadCertificate() {
     Objects.requireNonNull(server).reloadTls(tls(config));

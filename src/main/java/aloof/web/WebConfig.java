@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * Where a member serves its bank's people, and as whom. All files are PEM.
@@ -21,7 +22,7 @@ public record WebConfig(
     Path certificate,
     Path key,
     Identity identity,
-    List<String> members,
+    Supplier<List<String>> members,
     Path scratch,
     Path spool,
     Optional<OidcConfig> oidc,

@@ -97,7 +97,7 @@ class GatewayTest {
     gateway =
         new Gateway(
             new Gateway.Config(
-                "a", SCHEMA, members, List.of("c1", "c2"), OptionalLong.empty(), dir),
+                "a", SCHEMA, config::members, List.of("c1", "c2"), OptionalLong.empty(), dir),
             log,
             node.bank(),
             tokens,

@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.fail;
 
 import aloof.model.Refusal;
 import aloof.model.Unavailable;
+import aloof.proto.Seating;
 import aloof.rpc.Caller;
 import aloof.rpc.Endpoint;
 import aloof.rpc.Method;
@@ -53,20 +54,23 @@ final class TestGroup implements AutoCloseable {
     final String name;
     final Words words = new Words("words");
     final Words others = new Words("others");
+    final Seats seats = new Seats(names.stream().map(n -> new Member(n, n)).toList());
+    final SeatGossip gossip = new SeatGossip(seats, this);
     final RatisLog log;
     final Drawer drawer;
     final CompletableFuture<String> stopped = new CompletableFuture<>();
     private final Map<String, BiFunction<Caller, Message, Message>> handlers =
         new ConcurrentHashMap<>();
 
-    private Node(String name) {
+    private Node(String name, Seating known) {
       this.name = name;
-      List<Member> members = names.stream().map(n -> new Member(n, n)).toList();
+      seats.learn(known);
       RaftConfig config =
           new RaftConfig(
               Role.GATEWAY,
+              seats,
+              seats.current(),
               name,
-              members,
               folder(name),
               levels.getOrDefault(name, FeatureLevel.SUPPORTED));
       log = new RatisLog(config, this, this, scheduler, () -> 0, stopped::complete);
@@ -74,6 +78,7 @@ final class TestGroup implements AutoCloseable {
       log.register(drawer);
       log.register(words);
       log.register(others);
+      gossip.serve(this, Role.GATEWAY);
     }
 
     String add(String word) {
@@ -149,7 +154,11 @@ final class TestGroup implements AutoCloseable {
   }
 
   Node start(String name) {
-    Node node = new Node(name);
+    return start(name, Seating.getDefaultInstance());
+  }
+
+  Node start(String name, Seating known) {
+    Node node = new Node(name, known);
     running.put(name, node);
     node.log.start(scrubPause);
     return node;

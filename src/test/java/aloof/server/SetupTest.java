@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import aloof.model.Refusal;
 import aloof.model.Schema;
 import aloof.proto.ProcessConfig;
+import aloof.proto.ProcessEntry;
 import aloof.rpc.Authority;
 import aloof.rpc.Caller;
 import aloof.rpc.Credentials;
@@ -81,7 +82,7 @@ class SetupTest {
     FolderPaths layout = trial();
     assertEquals(Role.GATEWAY, credentials(layout, "north-node-03").self().role());
     assertEquals(
-        new Caller(Role.NODE, "north", "north-node-04"),
+        new Caller(Role.GATEWAY, "north", "north-node-04"),
         credentials(layout, "north-node-04").self());
     assertEquals("[::1]:9000", config(layout, "coordinator-3").getAddress());
     assertEquals(List.of("north", "south"), config(layout, "coordinator-1").getBanksList());
@@ -104,7 +105,7 @@ class SetupTest {
     try (var files = Files.walk(north.dir())) {
       var keys =
           files.map(f -> f.getFileName().toString()).filter(n -> n.endsWith(".key")).toList();
-      assertEquals(1 + 1 + 4 + 3, keys.size(), "authority, client, nodes and pages");
+      assertEquals(1 + 1 + 4 + 4, keys.size(), "authority, client, nodes and pages");
       assertTrue(keys.stream().allMatch(name -> name.startsWith("north")), keys::toString);
     }
     try (ClusterFolder folder = ClusterFolder.open(north.dir())) {
@@ -115,17 +116,37 @@ class SetupTest {
   }
 
   @Test
-  void anAddedMachineIsNeverAMemberAndChangesNoOtherConfig() throws IOException {
+  void anAddedMachineCanTakeOverAndChangesNoOtherConfig() throws IOException {
     FolderPaths layout = trial();
     ProcessConfig before = config(layout, "south-node-01");
     new Setup(layout.dir()).add(new Machine("south", "s2", 7400));
     ProcessConfig added = config(layout, "south-node-02");
-    assertEquals(Role.NODE, credentials(layout, "south-node-02").self().role());
+    assertEquals(Role.GATEWAY, credentials(layout, "south-node-02").self().role());
     assertEquals(before.getMembersList(), added.getMembersList());
-    assertFalse(added.hasHttps());
+    assertEquals("south-node-02.https.crt", added.getHttps().getCertificate());
+    assertEquals(before.getHttps().getFirstTokenSha256(), added.getHttps().getFirstTokenSha256());
+    assertEquals(before.getCoordinatorsList(), added.getCoordinatorsList());
     assertEquals(before, config(layout, "south-node-01"));
     refused("clashes", () -> new Setup(layout.dir()).add(new Machine("south", "s2", 7402)));
     refused("no authority", () -> new Setup(layout.dir()).add(new Machine("west", "w1", 7400)));
+  }
+
+  @Test
+  void aNodeOfTheFirstReleaseKeepsItsRoleUntilSetupIsRepeated() throws IOException {
+    FolderPaths layout = trial();
+    String name = "north-node-04";
+    ProcessConfig standby = config(layout, name);
+    KeyIssuer keys = new KeyIssuer(layout);
+    keys.issue(ProcessEntry.newBuilder().setBank("north").setName(name).build(), Role.NODE, false);
+    Configs.write(
+        layout.config(name),
+        standby.toBuilder().clearHttps().clearCoordinators().clearDisclosureCap().build());
+
+    keys.renew();
+    assertEquals(Role.NODE, credentials(layout, name).self().role());
+    new Setup(layout.dir()).write(plan(HOSTS), List.of());
+    assertEquals(Role.GATEWAY, credentials(layout, name).self().role());
+    assertEquals(standby, config(layout, name));
   }
 
   @Test

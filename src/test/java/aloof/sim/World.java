@@ -111,7 +111,7 @@ final class World {
                 new Gateway.Config(
                     name,
                     plan.schema(),
-                    config.members(),
+                    config::members,
                     coordinatorAddresses(),
                     plan.cap(),
                     Path.of("target", "never-written")),
@@ -173,7 +173,7 @@ final class World {
     }
 
     ScoreClient scores(SimProcess process) {
-      return new ScoreClient(asClient(process), config.members(), process);
+      return new ScoreClient(asClient(process), config::members, process);
     }
 
     private Network asClient(SimProcess process) {

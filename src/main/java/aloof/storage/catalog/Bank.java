@@ -9,6 +9,7 @@ import aloof.proto.CatalogCommand;
 import aloof.proto.CatalogHead;
 import aloof.proto.CatalogResult;
 import aloof.proto.LoadReceipt;
+import aloof.proto.MachineHealth;
 import aloof.proto.PositionMark;
 import aloof.proto.RecordQuery;
 import aloof.proto.RecordReply;
@@ -114,8 +115,22 @@ public final class Bank implements Machines {
 
   /** Never blocks. */
   public BankHealth health() {
-    return roster.health(
-        catalog.head(), placement(), catalog.partitions(), config.members().size());
+    return roster.health(catalog.head(), placement(), catalog.partitions(), config.members());
+  }
+
+  /** The part of the health that is quick to tell. */
+  public List<MachineHealth> machines() {
+    return roster.machines(placement(), config.members());
+  }
+
+  /** How long this member has listened in vain for a node. */
+  public Duration silence(String node) {
+    return roster.silence(node);
+  }
+
+  /** Whether a machine could take a member's place now. */
+  public static boolean canTakeOver(MachineHealth machine) {
+    return machine.getStandby() && machine.getUp() && !machine.getRetired() && !machine.getMember();
   }
 
   /** Whether the bank holds this record at the newest position that this member knows. */

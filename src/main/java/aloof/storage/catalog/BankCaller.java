@@ -23,6 +23,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * Blocking calls to a bank's machines. A busy machine gets all the time it needs, as long as it
@@ -49,18 +50,25 @@ public final class BankCaller {
   /** How long the catalog, or enough machines for a load, may be missing before a call fails. */
   public static final Duration PATIENCE = Duration.ofSeconds(30);
 
-  private final List<String> members;
+  private final Supplier<List<String>> members;
+  private final long favorite;
   private final Network network;
   private final Scheduler scheduler;
   private final Map<String, Long> failedAt = new ConcurrentHashMap<>();
   private long slowPingNanos;
 
-  public BankCaller(List<String> members, Network network, Scheduler scheduler) {
-    // Each caller has its own favorite, so that the members share the work.
-    this.members = new ArrayList<>(members);
-    Collections.rotate(this.members, Math.floorMod(scheduler.randomLong(), members.size()));
+  public BankCaller(Supplier<List<String>> members, Network network, Scheduler scheduler) {
+    this.members = members;
+    this.favorite = scheduler.randomLong();
     this.network = network;
     this.scheduler = scheduler;
+  }
+
+  /** Each caller has its own favorite, so that the members share the work. */
+  private List<String> members() {
+    List<String> order = new ArrayList<>(members.get());
+    Collections.rotate(order, Math.floorMod(favorite, order.size()));
+    return order;
   }
 
   public <Q extends Message, R extends Message> R call(
@@ -176,26 +184,26 @@ public final class BankCaller {
   /** Sends the request to every member, and waits a moment for their answers. */
   public <Q extends Message> void tellMembers(Method<Q, ?> method, Q request) {
     var replies =
-        members.stream().map(member -> network.call(member, method, request, MEMBER_TIMEOUT));
+        members().stream().map(member -> network.call(member, method, request, MEMBER_TIMEOUT));
     scheduler.await(
         CompletableFuture.allOf(replies.toArray(CompletableFuture<?>[]::new)), PING_AFTER);
   }
 
   private boolean mostMembersRun() {
     var pings =
-        members.stream()
+        members().stream()
             .map(member -> network.call(member, BankCalls.PING, BankCalls.VOID, MEMBER_TIMEOUT))
             .toList();
     pings.forEach(ping -> scheduler.await(ping, MEMBER_TIMEOUT));
     return 2 * pings.stream().filter(ping -> ping.state() == Future.State.SUCCESS).count()
-        > members.size();
+        > pings.size();
   }
 
   /** Asks the catalog's members in turn until one answers. The request must be safe to repeat. */
   public <Q extends Message, R extends Message> R askCatalog(Method<Q, R> method, Q request) {
     long start = scheduler.nanos();
     return new Failover<>(
-            scheduler, () -> doubtfulLast(members, this::suspected), Duration.ZERO, RETRY_PAUSE)
+            scheduler, () -> doubtfulLast(members(), this::suspected), Duration.ZERO, RETRY_PAUSE)
         .ask(
             member ->
                 CompletableFuture.completedFuture(call(member, method, request, MEMBER_TIMEOUT)),

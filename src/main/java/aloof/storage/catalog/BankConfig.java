@@ -3,13 +3,27 @@ package aloof.storage.catalog;
 import aloof.model.Schema;
 import java.util.List;
 import java.util.SortedMap;
+import java.util.function.Supplier;
 
 /**
  * What every node of a bank is told at its start.
  *
  * @param nodes the founding nodes' addresses by name. Their number fixes the partitions at the
  *     bank's very first start. Any other node joins by being started.
- * @param members the addresses of the nodes that hold the catalog
+ * @param currentMembers the addresses of the nodes that hold the catalog just now
  */
 public record BankConfig(
-    String bank, Schema schema, SortedMap<String, String> nodes, List<String> members) {}
+    String bank,
+    Schema schema,
+    SortedMap<String, String> nodes,
+    Supplier<List<String>> currentMembers) {
+  /** For a bank whose members never change. */
+  public BankConfig(
+      String bank, Schema schema, SortedMap<String, String> nodes, List<String> members) {
+    this(bank, schema, nodes, () -> members);
+  }
+
+  public List<String> members() {
+    return currentMembers.get();
+  }
+}

@@ -10,6 +10,7 @@ import aloof.proto.NodeHeartbeat;
 import aloof.proto.PartitionPieces;
 import aloof.task.Scheduler;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -91,8 +92,35 @@ public final class Roster {
             .toList();
   }
 
+  /**
+   * @param members the addresses of the catalog's members
+   */
+  List<MachineHealth> machines(Placement placement, List<String> members) {
+    List<MachineHealth> machines = new ArrayList<>();
+    for (BankMachine machine : placement.machines()) {
+      Heard last = heard.get(machine.getName());
+      NodeHeartbeat beat = last == null ? NodeHeartbeat.getDefaultInstance() : last.beat();
+      boolean member = members.contains(machine.getAddress());
+      machines.add(
+          MachineHealth.newBuilder()
+              .setName(machine.getName())
+              .setAddress(machine.getAddress())
+              .setUp(heardWithin(machine.getName(), DOWN_AFTER))
+              .setMember(member)
+              .setVoting(member && beat.getVoting())
+              .setStandby(beat.getStandby())
+              .setRetired(machine.getState() == BankMachine.State.RETIRED)
+              .setReport(beat.getReport())
+              .build());
+    }
+    return machines;
+  }
+
   BankHealth health(
-      CatalogHead head, Placement placement, List<PartitionPieces> partitions, int members) {
+      CatalogHead head,
+      Placement placement,
+      List<PartitionPieces> partitions,
+      List<String> members) {
     if (head.getRevision() == 0) {
       return BankHealth.newBuilder().setSummary("The bank's catalog is starting.").build();
     }
@@ -102,21 +130,8 @@ public final class Roster {
             .setPartitions(partitions.size())
             .setFewestCopies(placement.copies())
             .setOpenLoads(
-                (int)
-                    head.getOpenTicketsList().stream().filter(t -> !t.getKey().isEmpty()).count());
-    for (BankMachine machine : placement.machines()) {
-      Heard last = heard.get(machine.getName());
-      NodeHeartbeat beat = last == null ? NodeHeartbeat.getDefaultInstance() : last.beat();
-      health.addMachines(
-          MachineHealth.newBuilder()
-              .setName(machine.getName())
-              .setAddress(machine.getAddress())
-              .setUp(heardWithin(machine.getName(), DOWN_AFTER))
-              .setMember(beat.getMember())
-              .setVoting(beat.getVoting())
-              .setRetired(machine.getState() == BankMachine.State.RETIRED)
-              .setReport(beat.getReport()));
-    }
+                (int) head.getOpenTicketsList().stream().filter(t -> !t.getKey().isEmpty()).count())
+            .addAllMachines(machines(placement, members));
     List<MachineHealth> up =
         health.getMachinesList().stream().filter(MachineHealth::getUp).toList();
     var count = new CopyCount(placement, health.getMachinesList(), MachineHealth::getUp);
@@ -140,7 +155,8 @@ public final class Roster {
       return health.setSummary("The bank's machines are starting.").build();
     }
     long serving = up.stream().filter(node -> !node.getRetired()).count();
-    long spareMembers = up.stream().filter(MachineHealth::getVoting).count() - (members / 2 + 1);
+    long spareMembers =
+        up.stream().filter(MachineHealth::getVoting).count() - (members.size() / 2 + 1);
     return judge(health, placement.copies(), serving, spareMembers).build();
   }
 

@@ -14,11 +14,13 @@ import aloof.proto.CatalogUpdate;
 import aloof.proto.LoadNote;
 import aloof.proto.LoadReceipt;
 import aloof.proto.LoadsQuery;
+import aloof.proto.MachineHealth;
 import aloof.proto.NodeReport;
 import aloof.proto.RowExpiry;
 import aloof.proto.WriteTicket;
 import aloof.rpc.Method;
 import aloof.rpc.Network;
+import aloof.storage.catalog.Bank;
 import aloof.storage.catalog.BankCaller;
 import aloof.storage.catalog.BankCalls;
 import aloof.storage.catalog.BankSchemas;
@@ -31,6 +33,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Supplier;
 
 /**
  * A bank's storage, for its own staff's programs. Calls block through failovers, and throw {@link
@@ -63,6 +66,11 @@ public final class BankClient {
    * @param members the addresses of the nodes that hold the bank's catalog
    */
   public BankClient(List<String> members, Network network, Scheduler scheduler) {
+    this(() -> members, network, scheduler);
+  }
+
+  /** Follows the members as they change. */
+  public BankClient(Supplier<List<String>> members, Network network, Scheduler scheduler) {
     this(BUNDLE_UNDER_BYTES, new BankCaller(members, network, scheduler), scheduler);
   }
 
@@ -212,6 +220,26 @@ public final class BankClient {
       scheduler.sleep(Duration.ofMillis(500));
     }
     return health;
+  }
+
+  /** Waits until another machine votes in a retired member's place. False if none could. */
+  public boolean awaitSuccessor(String retired, Duration limit) {
+    long start = scheduler.nanos();
+    for (; ; scheduler.sleep(Duration.ofMillis(500))) {
+      List<MachineHealth> machines = health().getMachinesList();
+      if (machines.stream().anyMatch(m -> m.getMember() && m.getName().equals(retired))) {
+        if (machines.stream().noneMatch(Bank::canTakeOver)) {
+          return false;
+        }
+      } else if (machines.stream().noneMatch(m -> m.getMember() && m.getUp() && !m.getVoting())) {
+        return true;
+      }
+      if (scheduler.nanos() - start > limit.toNanos()) {
+        throw new Unavailable(
+            "No machine votes in the place of %s yet. The other members must be up."
+                .formatted(retired));
+      }
+    }
   }
 
   /** Newest first. */

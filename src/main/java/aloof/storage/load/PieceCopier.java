@@ -19,7 +19,7 @@ public final class PieceCopier {
   private final Scheduler scheduler;
 
   public PieceCopier(List<String> members, Network network, Scheduler scheduler) {
-    this.peers = new BankCaller(members, network, scheduler);
+    this.peers = new BankCaller(() -> members, network, scheduler);
     this.scheduler = scheduler;
   }
 
