@@ -19,12 +19,14 @@ import aloof.proto.RunRecord;
 import aloof.proto.RunRecord.Status;
 import aloof.proto.RunTally;
 import aloof.proto.SnapshotRecord.State;
+import aloof.proto.StandingQuestion;
 import aloof.proto.StartRun;
 import aloof.proto.TimeWindow;
 import aloof.raft.MemoryFiles;
 import aloof.testing.RandomMessages;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnknownFieldSet;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
@@ -401,6 +403,48 @@ class LedgerTest {
     assertEquals(Optional.of(ledger.run(one)), copy.latest());
     assertEquals(copy.latest(), copy.lastEnded());
     assertTrue(copy.standing(ledger.run(one)).isPresent());
+  }
+
+  @Test
+  void aRollingQuestionKeepsItsListsFromNightToNightAndInTheArchive() {
+    var asked = StandingQuestion.newBuilder().setTop(2).setNeighbors(3);
+    var schedule =
+        NightlySchedule.newBuilder()
+            .setTime("02:00")
+            .setZone("UTC")
+            .setDeadlineMillis(1000)
+            .setQuestion(Question.newBuilder().setTop(2).setNeighbors(3))
+            .addQuestions(asked.setName("full"))
+            .addQuestions(asked.setName("yesterday").setDays(1));
+    NightlySchedule planned = Nightly.planned(schedule.build(), 0);
+    apply(
+        LeaderTerm.command()
+            .setSettings(ChangeSettings.newBuilder().setKey("s").setSchedule(planned)));
+    LedgerCommand.Fire outdated = Nightly.next(planned.toBuilder().removeQuestions(1).build());
+    apply(LeaderTerm.command().setNow(outdated.getDueAt()).setFire(outdated));
+    assertEquals(List.of(), ledger.history().runs(1));
+
+    for (int night = 1; night <= 70; night++) {
+      LedgerCommand.Fire fire = Nightly.next(ledger.settings().getSchedule());
+      apply(LeaderTerm.command().setNow(fire.getDueAt()).setFire(fire));
+      pin(night);
+      apply(commit(2L * night - 1, LIST));
+      LedgerCommand.Builder windowed = commit(2L * night, LIST);
+      TimeWindow window = ledger.run(2L * night).getQuestion().getWindow();
+      assertEquals(Duration.ofDays(night - 1).toMillis(), window.getUntil());
+      windowed
+          .getCommitBuilder()
+          .getCertificatesBuilderList()
+          .forEach(each -> each.setWindow(window).setRecordsInWindow(1));
+      apply(windowed);
+    }
+    History history = ledger.history();
+    assertFalse(history.saveIndex().getArchiveList().isEmpty());
+    assertEquals(Optional.of(139L), latest());
+    assertEquals(Optional.of(ledger.run(140)), history.latest(history.standing().getLast()));
+    assertEquals(
+        Optional.of(ledger.run(6)),
+        history.committed(StandingQuestions.series(ledger.run(140)), 3));
   }
 
   @Test

@@ -233,6 +233,17 @@ class ApiTest {
 
   @Test
   @Order(1)
+  void aCompleteFeedIsKnownAtEveryGateway() {
+    assertFalse(admin.get("/v1/feed").ok().has("complete"));
+    admin.send("PUT", "/v1/feed", Map.of("complete", "2026-02-30")).is(400);
+    admin.send("PUT", "/v1/feed", Map.of("complete", "2026-02-03")).ok();
+    for (String origin : cluster.folder().apis("bank-01")) {
+      assertEquals("2026-02-03", admin.at(origin).get("/v1/feed").ok().path("complete").asString());
+    }
+  }
+
+  @Test
+  @Order(1)
   void aBanksCertificateIsUselessAtAnotherBank() throws Exception {
     assertTrue(Sockets.admitted(cluster, "bank-02", "bank-02"));
     assertFalse(Sockets.admitted(cluster, "bank-01", "bank-02"));
