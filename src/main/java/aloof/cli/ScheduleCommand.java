@@ -9,6 +9,7 @@ import aloof.proto.ConsortiumOverview;
 import aloof.proto.Feeds;
 import aloof.proto.NightlySchedule;
 import aloof.proto.StandingQuestion;
+import com.google.common.base.Preconditions;
 import com.google.common.base.Splitter;
 import java.util.ArrayList;
 import java.util.List;
@@ -92,6 +93,7 @@ final class ScheduleCommand extends OperatorCommand {
           parts.size() == 1
               ? Map.of()
               : Splitter.on(',').withKeyValueSeparator('=').split(parts.getLast());
+      Preconditions.checkArgument(!settings.keySet().containsAll(List.of("last", "days")));
       settings.forEach(
           (name, value) -> {
             switch (name) {
