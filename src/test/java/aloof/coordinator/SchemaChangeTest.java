@@ -231,6 +231,7 @@ class SchemaChangeTest {
     assertRerun(old);
 
     // The dropped feature comes back, and only the bank that has loaded without it is awaited.
+    cluster.run("schema", "--bank", "bank-01").ok();
     load("bank-01", 0, 7, "abe").ok();
     cluster.run("schema", "--set", file(first)).ok();
     Eventually.holds(
