@@ -92,7 +92,7 @@ public final class PlantedBugs {
               "a lost bank that uses its positions again",
               new Edit(
                   "gateway/Reporter.java",
-                  "bank.skipTo(known.getHighest() + SKIPPED_POSITIONS);",
+                  "bank.skipTo(known.getHighest() + Bank.SKIPPED_POSITIONS);",
                   "")),
           new Variant(
               "a lost bank whose cap starts anew",
