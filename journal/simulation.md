@@ -122,3 +122,9 @@ wave that asks a node again, and 100 seeds of 100 passed.
 Larger data would have made every seed slow. `SmallWaves` instead compiles the gateway with waves that start at one node, and
 there the planted bug fails 87 seeds of 100. Without the bug 200 seeds passed. It is a variant of its own, so that
 `SmallCells` still runs the product's wave sizes. `WavesTest` covers those sizes with 30 nodes, four of which die between waves.
+
+## Ten thousand seeds with regions
+
+Seeds 0 to 9,999 passed on the rebuilt solver at commit 2cd9070, with 62,096 lists checked. In 4,699 of them a tight group settled records.
+A record lost between its shard and its region is caught at seed 0 by the gateway's count, and without that count at seed 2 by brute force.
+Of the solver's planted bugs that we ran, the triangle bound's missing margin lasted longest, until seed 240.
