@@ -108,7 +108,7 @@ class RunFaultsTest {
     assertTrue(stranger.err().contains("No coordinator can be reached"), stranger.err());
     assertFalse(stranger.err().contains("Exception"), stranger.err());
     cluster.run("disclosures", "--bank", "bank-01").ok();
-    assertFalse(run.isDone());
+    assertFalse(run.isDone(), () -> run.join().toString());
     cluster.up();
     assertWhole(run);
   }

@@ -88,6 +88,10 @@ public final class TestCluster implements AutoCloseable {
 
   public void pause(String name) {
     signal("STOP", name);
+    // On a busy machine a process goes on answering for a while after the signal has been sent.
+    var state = new ProcessBuilder("ps", "-o", "state=", "-p", Long.toString(pid(name)));
+    Eventually.holds(
+        name + " has stopped", () -> Aloof.start(state).join().out().strip().matches("[TZ].*|"));
   }
 
   public void resume(String name) {
