@@ -47,3 +47,22 @@ The parts start and stop inside the running process (`Tenure`), because a local 
 restart it, and the node may be searching. The web server was first stopped by an interrupt. In the first run of
 `TakeoverTest`, a wiped first member that lost its seat just after its start kept its port open. We took the cause to be
 an interrupt lost during the server's start, and it now waits for a flag.
+
+## Coordinators
+
+A coordinator keeps its name and key, and its seat goes to a new address. The old process is shut out like any old
+holder, because the address is part of the seating.
+
+Banks keep the moved addresses in their own log, not in a file, so that a node that takes over has them. At first only
+the leader was to send them. Writing the manual showed the hole: a bank that was away would dial two followers for ever
+while the moved one led. Now every coordinator answers a hello with the seating. A bank takes a follower's only if it is
+newer, and the leader's always, since a restored ledger counts its versions anew.
+
+## Tests
+
+`HandoverTest` runs real Ratis servers: all three members replaced, a replaced leader that never heard of it, and an old
+disk beside the replaced member. `TakeoverTest` does it on real processes while loads and runs go on. The simulation
+does not cover a handover, since it stands in for Ratis. How long a handover pauses a bank was not measured.
+
+Reading the code again found one deadlock that no test had: the leader tried the seats in order and stopped at the first
+failure, so a retired member that waited for a lost one kept that one from being replaced.

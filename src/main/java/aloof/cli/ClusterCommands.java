@@ -11,6 +11,7 @@ final class ClusterCommands {
           CheckoutCommand.Release.class,
           LocalCommand.class,
           SetupCommand.class,
+          CoordinatorsCommand.class,
           RevokeCommand.class,
           BackupCommands.Save.class,
           BackupCommands.PutBack.class,

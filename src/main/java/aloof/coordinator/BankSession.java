@@ -14,6 +14,7 @@ import aloof.proto.LinkHello;
 import aloof.proto.PositionMark;
 import aloof.proto.RunAccount;
 import aloof.proto.RunRecord;
+import aloof.proto.Seating;
 import aloof.proto.SnapshotRecord;
 import aloof.proto.SyncReply;
 import aloof.proto.SyncRequest;
@@ -123,8 +124,13 @@ final class BankSession {
   }
 
   private void feed(Session fed) {
+    Seating told = Seating.getDefaultInstance();
     while (fed.isOpen() && lead.holds()) {
       try {
+        if (!lead.seating().equals(told)) {
+          told = lead.seating();
+          fed.link.send(ToBank.newBuilder().setCoordinators(told).build());
+        }
         feedOnce(fed);
         fed.broken = null;
       } catch (CancellationException e) {

@@ -10,6 +10,7 @@ import aloof.proto.FromBank;
 import aloof.proto.LeaderReply;
 import aloof.proto.LeaderRequest;
 import aloof.proto.LedgerCommand;
+import aloof.proto.Seating;
 import aloof.proto.ToBank;
 import aloof.raft.ReplicatedLog;
 import aloof.rpc.Endpoint;
@@ -88,6 +89,10 @@ public final class Coordinator {
       }
       scheduler.join(change);
     }
+  }
+
+  Seating seating() {
+    return log.seating();
   }
 
   public boolean leading() {

@@ -7,6 +7,7 @@ import aloof.model.Unavailable;
 import aloof.proto.FromBank;
 import aloof.proto.LinkHello;
 import aloof.proto.SchemaVersion;
+import aloof.proto.Seating;
 import aloof.proto.ToBank;
 import aloof.rpc.Dialer;
 import aloof.rpc.Link;
@@ -62,6 +63,11 @@ final class InboundLink implements Consumer<FromBank> {
 
   private void admit(FromBank message) {
     LinkHello hello = message.getHello();
+    Seating seating = coordinator.seating();
+    if (seating.getVersion() > 0) {
+      // The leader may be at an address that the bank has not heard of.
+      link.send(ToBank.newBuilder().setCoordinators(seating).build());
+    }
     Leader leader = coordinator.awaitLeader(link.closed(), HOLD);
     if (leader == null) {
       link.close();

@@ -6,6 +6,7 @@ import aloof.ledger.Schemas;
 import aloof.model.Refusal;
 import aloof.model.Unavailable;
 import aloof.proto.LedgerCommand;
+import aloof.proto.Seating;
 import aloof.raft.FeatureLevel;
 import aloof.raft.ReplicatedLog;
 import aloof.solve.coordinator.HintStore;
@@ -54,6 +55,10 @@ public final class LeaderTerm {
     this.scheduler = scheduler;
 
     this.settledAt = scheduler.now().plus(SETTLING).toEpochMilli();
+  }
+
+  Seating seating() {
+    return log.seating();
   }
 
   boolean holds() {

@@ -122,8 +122,22 @@ public final class Gateway {
     feed = new Feed(log, endpoint, scheduler);
     log.register(feed);
     Reporter reporter = new Reporter(log, bank, privacy, revoked, feed);
+    CoordinatorBook coordinators = new CoordinatorBook(log, config.coordinators());
+    log.register(coordinators);
+    endpoint.serve(CoordinatorBook.READ, (_, _) -> coordinators.told());
     uplink =
-        new Uplink(config, log, history, host, accounts, trust, reporter, dialer, scheduler, tap);
+        new Uplink(
+            config,
+            coordinators,
+            log,
+            history,
+            host,
+            accounts,
+            trust,
+            reporter,
+            dialer,
+            scheduler,
+            tap);
     bank.onMove(uplink::moved);
     live = new LiveRuns(history, consortium, scheduler);
     endpoint.serve(RELAY, (_, request) -> uplink.ask(request));

@@ -11,6 +11,7 @@ import aloof.proto.LeaderReply;
 import aloof.proto.LeaderRequest;
 import aloof.proto.LinkHello;
 import aloof.proto.PositionMark;
+import aloof.proto.Seating;
 import aloof.proto.ToBank;
 import aloof.raft.ReplicatedLog;
 import aloof.rpc.Dialer;
@@ -41,6 +42,7 @@ final class Uplink {
   private static final Duration REDIAL_AFTER_REFUSAL = Duration.ofSeconds(3);
 
   private final Gateway.Config config;
+  private final CoordinatorBook coordinators;
   private final ReplicatedLog log;
   private final History history;
   private final RunHost host;
@@ -59,6 +61,7 @@ final class Uplink {
 
   Uplink(
       Gateway.Config config,
+      CoordinatorBook coordinators,
       ReplicatedLog log,
       History history,
       RunHost host,
@@ -69,6 +72,7 @@ final class Uplink {
       Scheduler scheduler,
       Consumer<Crossing> tap) {
     this.config = config;
+    this.coordinators = coordinators;
     this.log = log;
     this.history = history;
     this.host = host;
@@ -159,7 +163,7 @@ final class Uplink {
     try {
       while (log.leaderTerm() == term) {
         CompletableFuture<Void> change = changed.next();
-        for (String address : config.coordinators()) {
+        for (String address : coordinators.addresses()) {
           Connection tried = tries.get(address);
           if (tried != null && tried.welcome != null && !tried.isClosed()) {
             return tries.remove(address);
@@ -271,6 +275,15 @@ final class Uplink {
       link.close();
     }
 
+    private void note(Seating seating, boolean fromLeader) {
+      try {
+        coordinators.note(seating, fromLeader);
+      } catch (Unavailable _) {
+        // The next link brings it again.
+        link.close();
+      }
+    }
+
     private void receive(ToBank message) {
       try {
         tap.accept(crossing().setReceived(message).build());
@@ -281,6 +294,9 @@ final class Uplink {
       if (message.hasWelcome()) {
         welcome = message.getWelcome();
         changed.fire();
+      } else if (message.hasCoordinators()) {
+        boolean fromLeader = welcome != null;
+        scheduler.start("note the coordinators", () -> note(message.getCoordinators(), fromLeader));
       } else if (welcome == null) {
         refusal = message.hasLeft() ? LinkTrouble.LEFT : message.getRefusal();
         if (message.hasLeft()) {
@@ -290,6 +306,7 @@ final class Uplink {
       } else if (message.hasSync() || message.hasSolve()) {
         accounts.begin(message.getSync().getPage().getRunsList());
         scheduler.start("answer the coordinator", () -> host.answer(message, egress, this::report));
+
       } else if (message.hasTrust()) {
         revocations().receive(message.getTrust());
       } else {

@@ -343,6 +343,11 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
   }
 
   @Override
+  public Seating seating() {
+    return config.seats().committed();
+  }
+
+  @Override
   public boolean voting() {
     return health().voting();
   }

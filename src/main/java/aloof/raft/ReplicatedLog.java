@@ -1,5 +1,6 @@
 package aloof.raft;
 
+import aloof.proto.Seating;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.Optional;
@@ -42,6 +43,11 @@ public interface ReplicatedLog {
    */
   default long replicationBytes() {
     return 0;
+  }
+
+  /** Who holds the group's seats, or an empty seating if they are as it was founded. */
+  default Seating seating() {
+    return Seating.getDefaultInstance();
   }
 
   /** A number that changes just before a backup replaces the machines' state. */

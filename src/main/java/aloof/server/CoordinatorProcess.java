@@ -45,6 +45,7 @@ public final class CoordinatorProcess {
             tenure.scheduler);
     tenure.accept(Dialer.LINK, coordinator::accept);
     StatusService.serveCoordinator(tenure, log);
+    CoordinatorMove.serve(tenure);
     return new SeatKeeper.Duties(
         () -> {
           coordinator.start();

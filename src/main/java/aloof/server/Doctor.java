@@ -1,21 +1,25 @@
 package aloof.server;
 
+import aloof.gateway.CoordinatorBook;
 import aloof.kernel.VectorSupport;
 import aloof.model.Refusal;
 import aloof.model.Unavailable;
 import aloof.proto.CertificateReport;
 import aloof.proto.FromBank;
-import aloof.proto.PeerAddress;
 import aloof.proto.ProcessConfig;
 import aloof.proto.SeatHolder;
+import aloof.proto.Seating;
 import aloof.raft.Seats;
 import aloof.rpc.Credentials;
 import aloof.rpc.Dialer;
 import aloof.rpc.GrpcNetwork;
 import aloof.rpc.KeyChain;
 import aloof.rpc.Link;
+import aloof.rpc.Network;
 import aloof.rpc.Traffic;
+import aloof.task.Scheduler;
 import aloof.task.ThreadScheduler;
+import com.google.common.collect.Maps;
 import com.google.errorprone.annotations.FormatMethod;
 import com.google.errorprone.annotations.FormatString;
 import com.google.protobuf.Empty;
@@ -29,8 +33,12 @@ import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermission;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -208,15 +216,18 @@ public final class Doctor {
   private void peers(Credentials credentials) {
     try (var scheduler = new ThreadScheduler();
         GrpcNetwork network = files.network(credentials, new Traffic())) {
-      // A coordinator says nothing before the hello, so these links carry no message.
-      List<Link<FromBank>> links =
-          config.getCoordinatorsList().stream()
-              .map(peer -> network.open(peer.getAddress(), Dialer.LINK, _ -> {}))
-              .toList();
-      long opened = scheduler.nanos();
-      List<Long> skews = new ArrayList<>();
       Seats seats = new Seats(ProcessContext.members(config.getMembersList()));
       seats.learn(ProcessContext.seatingFile(data).read());
+      Map<String, String> coordinators = coordinators(seats, network, scheduler);
+      // A coordinator says nothing before the hello, so these links carry no message.
+      Map<String, Link<FromBank>> links =
+          Maps.toMap(
+              coordinators.keySet(),
+              name ->
+                  network.open(
+                      Objects.requireNonNull(coordinators.get(name)), Dialer.LINK, _ -> {}));
+      long opened = scheduler.nanos();
+      List<Long> skews = new ArrayList<>();
       for (SeatHolder member : seats.current().getHoldersList()) {
         if (!member.getName().equals(credentials.self().name())) {
           try {
@@ -236,17 +247,38 @@ public final class Doctor {
           }
         }
       }
-      for (int i = 0; i < links.size(); i++) {
-        PeerAddress coordinator = config.getCoordinators(i);
-        if (scheduler.await(
-            links.get(i).closed(), PATIENCE.minusNanos(scheduler.nanos() - opened))) {
-          unreachable(coordinator.getName(), coordinator.getAddress(), links.get(i).closeReason());
-        } else {
-          report("peers", Verdict.OK, "%s answers.", coordinator.getName());
-        }
-      }
+      links.forEach(
+          (name, link) -> {
+            if (scheduler.await(link.closed(), PATIENCE.minusNanos(scheduler.nanos() - opened))) {
+              unreachable(name, Objects.requireNonNull(coordinators.get(name)), link.closeReason());
+            } else {
+              report("peers", Verdict.OK, "%s answers.", name);
+            }
+          });
       clock(skews);
     }
+  }
+
+  /** The config's addresses by name, with the moves that any of the bank's gateways knows of. */
+  private Map<String, String> coordinators(Seats seats, Network network, Scheduler scheduler) {
+    Map<String, String> addresses = new LinkedHashMap<>();
+    config.getCoordinatorsList().forEach(peer -> addresses.put(peer.getName(), peer.getAddress()));
+    if (!addresses.isEmpty()) {
+      seats.addresses().stream()
+          .map(
+              gateway ->
+                  network
+                      .call(gateway, CoordinatorBook.READ, Empty.getDefaultInstance(), PATIENCE)
+                      .exceptionally(_ -> Seating.getDefaultInstance()))
+          .toList()
+          .stream()
+          .map(scheduler::join)
+          .max(Comparator.comparingLong(Seating::getVersion))
+          .map(CoordinatorBook::moved)
+          .orElseThrow()
+          .forEach(moved -> addresses.put(moved.getName(), moved.getAddress()));
+    }
+    return addresses;
   }
 
   private void unreachable(String name, String address, @Nullable String why) {

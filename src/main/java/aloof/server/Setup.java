@@ -163,16 +163,7 @@ public final class Setup {
       }
       ProcessConfig old = config(entry.getName());
       ProcessConfig.Builder config = old.toBuilder().setSchema(cluster.getSchema());
-      Stream.of(
-              config.getMembersBuilderList(),
-              config.getFoundersBuilderList(),
-              config.getCoordinatorsBuilderList())
-          .flatMap(List::stream)
-          .forEach(
-              peer ->
-                  cluster.getProcessesList().stream()
-                      .filter(named -> named.getName().equals(peer.getName()))
-                      .forEach(named -> peer.setAddress(named.getAddress())));
+      readdress(config, cluster);
       if (entry.getBank().isEmpty()) {
         banks.stream().filter(bank -> !old.getBanksList().contains(bank)).forEach(config::addBanks);
       } else {
@@ -192,6 +183,52 @@ public final class Setup {
     }
     Configs.write(layout.cluster(), cluster);
     return keys.held(cluster);
+  }
+
+  private static void readdress(ProcessConfig.Builder config, ClusterConfig cluster) {
+    Stream.of(
+            config.getMembersBuilderList(),
+            config.getFoundersBuilderList(),
+            config.getCoordinatorsBuilderList())
+        .flatMap(List::stream)
+        .forEach(
+            peer ->
+                cluster.getProcessesList().stream()
+                    .filter(named -> named.getName().equals(peer.getName()))
+                    .forEach(named -> peer.setAddress(named.getAddress())));
+  }
+
+  /** The folder's machines with one coordinator elsewhere. It writes nothing. */
+  ClusterConfig withCoordinatorAt(String name, Machine place) {
+    ClusterConfig before = ClusterFolder.readConfig(layout);
+    if (peers(before, "").stream().noneMatch(peer -> peer.getName().equals(name))) {
+      throw new Refusal("There is no coordinator '" + name + "'.");
+    }
+    var cluster = before.toBuilder().clearProcesses();
+    for (ProcessEntry entry : before.getProcessesList()) {
+      append(
+          cluster,
+          entry.getName().equals(name) ? place : machine(entry),
+          !entry.getApi().isEmpty());
+    }
+    return cluster.build();
+  }
+
+  /**
+   * Writes the coordinators' addresses into cluster.conf and those of their configs that are here.
+   */
+  void writeCoordinators(ClusterConfig cluster) {
+    for (ProcessEntry entry : cluster.getProcessesList()) {
+      if (entry.getBank().isEmpty() && Files.exists(layout.config(entry.getName()))) {
+        ProcessConfig.Builder config = config(entry.getName()).toBuilder();
+        readdress(config, cluster);
+        if (!entry.getAddress().equals(config.getAddress())) {
+          place(entry, config);
+        }
+        Configs.write(layout.config(entry.getName()), config.build());
+      }
+    }
+    Configs.write(layout.cluster(), cluster);
   }
 
   /** The machines that the plan lacks stay, and its further ones are added. */

@@ -9,7 +9,9 @@ import aloof.raft.Member;
 import aloof.storage.catalog.Bank;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -25,6 +27,7 @@ final class Succession {
   private final Tenure tenure;
   private final Bank bank;
   private final Duration patience;
+  private final Map<SeatHolder, String> obstacles = new HashMap<>();
   private long announced;
 
   Succession(ProcessContext context, Tenure tenure, Bank bank) {
@@ -37,19 +40,10 @@ final class Succession {
   }
 
   void runForever() {
-    String lastProblem = "";
     while (true) {
-      try {
-        announce();
-        if (tenure.log.leaderTerm() != 0) {
-          context.seats.current().getHoldersList().forEach(this::review);
-        }
-      } catch (Unavailable | Refusal e) {
-        String problem = String.valueOf(e.getMessage());
-        if (!problem.equals(lastProblem)) {
-          LOG.log(Level.WARNING, "A seat can't be handed over yet. " + problem);
-        }
-        lastProblem = problem;
+      announce();
+      if (tenure.log.leaderTerm() != 0) {
+        context.seats.current().getHoldersList().forEach(this::review);
       }
       tenure.scheduler.sleep(PAUSE);
     }
@@ -97,8 +91,17 @@ final class Succession {
         .findFirst();
   }
 
+  /** A failure must not hold up the other seats: this one may be waiting for one of them. */
   private void handOver(SeatHolder holder, String why, MachineHealth next) {
-    tenure.log.handOver(holder.getName(), new Member(next.getName(), next.getAddress()));
+    try {
+      tenure.log.handOver(holder.getName(), new Member(next.getName(), next.getAddress()));
+    } catch (Unavailable | Refusal e) {
+      String obstacle = String.valueOf(e.getMessage());
+      if (!obstacle.equals(obstacles.put(holder, obstacle))) {
+        LOG.log(Level.WARNING, "A seat can't be handed over yet. " + obstacle);
+      }
+      return;
+    }
     LOG.log(
         Level.WARNING,
         "%s %s. Its seat has gone to %s at %s."

@@ -31,6 +31,7 @@ import aloof.proto.Question;
 import aloof.proto.RunAccount;
 import aloof.proto.RunRecord;
 import aloof.proto.RunTally;
+import aloof.proto.Seating;
 import aloof.proto.SnapshotRecord;
 import aloof.proto.SyncRequest;
 import aloof.proto.ToBank;
@@ -50,6 +51,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
@@ -160,6 +162,24 @@ class GatewayTest {
     assertEquals(1, hello.getRevision());
     assertEquals(7, hello.getLedgerId());
     assertTrue(gateway.bankLinked());
+  }
+
+  private void tellMoved(String coordinator, long version, String address) {
+    var seating = Seating.newBuilder().setVersion(version);
+    seating.addHoldersBuilder().setName("c3").setAddress(address).setSince(version);
+    dials.get(coordinator).receiver.accept(ToBank.newBuilder().setCoordinators(seating).build());
+    sim.runFor(Duration.ofSeconds(1));
+  }
+
+  @Test
+  void findsAMovedLeaderThroughAFollowerAndIgnoresOlderNews() {
+    leader.link.close();
+    sim.runFor(Duration.ofSeconds(1));
+    tellMoved("c1", 2, "new:7400");
+    tellMoved("c2", 1, "old:7400");
+    welcome("new:7400");
+    assertTrue(gateway.linked());
+    assertEquals(Set.of("c1", "c2", "new:7400"), dials.keySet());
   }
 
   @Test

@@ -5,13 +5,17 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import aloof.model.Schema;
+import aloof.testing.Aloof;
 import aloof.testing.Eventually;
 import aloof.testing.Https;
 import aloof.testing.LoadsAndRuns;
+import aloof.testing.Result;
 import aloof.testing.Takeovers;
 import aloof.testing.TestCluster;
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
@@ -107,6 +111,46 @@ class TakeoverTest {
           api(cluster, "GET", "/v1/disclosures/runs/" + early + "?format=json", admin, ""));
       assertTrue(api(cluster, "GET", "/v1/access-log", admin, "").toString().contains("Ann"));
       assertTrue(cluster.run("policy", "--bank", BANK, "--json").ok().out().contains("987654"));
+    }
+  }
+
+  @Test
+  void allCoordinatorsMoveAndNoBankIsEditedOrRestarted() throws IOException {
+    try (TestCluster cluster = create(3, 1)) {
+      cluster.up();
+      Takeovers takeovers = new Takeovers(cluster);
+      Path lone = cluster.local().layout().config("bank-02-node-01");
+      String config = Files.readString(lone);
+      long pid = cluster.pid("bank-02-node-01");
+      List<String> first = cluster.folder().coordinators();
+
+      LoadsAndRuns work = new LoadsAndRuns(cluster);
+      try (work) {
+        cluster
+            .run("coordinators", "--move", "coordinator-4", "--to", TestPorts.freeAddress())
+            .exits(2);
+        cluster.run("coordinators", "--move", "coordinator-1", "--to", first.get(1)).exits(2);
+        cluster.kill("coordinator-1");
+        Result early =
+            cluster.run("coordinators", "--move", "coordinator-2", "--to", TestPorts.freeAddress());
+        assertTrue(early.err().contains("only while coordinator-1 votes"), early::err);
+
+        takeovers.moveCoordinator("coordinator-1");
+        takeovers.moveCoordinator("coordinator-2");
+        work.awaitList();
+      }
+
+      takeovers.moveCoordinator("coordinator-3");
+      work.loadAndRun();
+      assertTrue(Collections.disjoint(first, cluster.folder().coordinators()));
+      assertEquals(config, Files.readString(lone));
+      assertEquals(pid, cluster.pid("bank-02-node-01"));
+      String advice = Aloof.run("doctor", lone).out();
+      assertTrue(advice.contains("coordinator-3 answers"), advice);
+
+      cluster.local().down();
+      cluster.up();
+      work.loadAndRun();
     }
   }
 

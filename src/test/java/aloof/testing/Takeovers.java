@@ -8,6 +8,7 @@ import aloof.proto.ProcessEntry;
 import aloof.server.ClusterStatus;
 import aloof.server.Configs;
 import aloof.server.GroupStatus;
+import aloof.server.TestPorts;
 import java.nio.file.Path;
 import java.util.List;
 
@@ -47,6 +48,18 @@ public record Takeovers(TestCluster cluster) {
     String said = cluster.run("machines", "--bank", bank, "--retire", name).ok().err();
     assertTrue(said.contains(name + " can be switched off"), said);
     awaitSuccessor(bank, name);
+  }
+
+  /**
+   * Moves a coordinator, running or not, to a free port, and starts it there with an empty disk.
+   */
+  public void moveCoordinator(String name) {
+    cluster.run("coordinators", "--move", name, "--to", TestPorts.freeAddress()).ok();
+    cluster.wipe(name);
+    cluster.local().start(name);
+    Eventually.holds(
+        name + " at its new address",
+        () -> voters(ClusterStatus.ask(cluster.folder()).ledger().orElseThrow()).size() == 3);
   }
 
   private void awaitSuccessor(String bank, String name) {
