@@ -2,6 +2,7 @@ package aloof.coordinator;
 
 import aloof.ledger.History;
 import aloof.ledger.Stored;
+import aloof.model.Entry;
 import aloof.model.Refusal;
 import aloof.model.Unavailable;
 import aloof.proto.LedgerCommand;
@@ -254,6 +255,11 @@ final class RunDriver implements RunKeeper {
   @Override
   public int round() {
     return lead.ledger.saved(id).round();
+  }
+
+  @Override
+  public List<Entry> precedent() {
+    return Precedents.list(run, lead.history);
   }
 
   @Override

@@ -10,6 +10,7 @@ import aloof.proto.RungCount;
 import aloof.solve.plan.Planner;
 import aloof.solve.plan.Step;
 import aloof.solve.protocol.Codec;
+import aloof.solve.region.RegionMap;
 import aloof.task.Scheduler;
 import aloof.task.ThreadScheduler;
 import com.google.common.collect.Sets;
@@ -113,7 +114,11 @@ class RandomPlansTest {
         request -> {
           var changed = request.toBuilder();
           if (request.hasSurvey()) {
-            changed.getSurveyBuilder().setGroupsFirst(groupsFirst).setSteady(random.nextBoolean());
+            changed
+                .getSurveyBuilder()
+                .setGroupsFirst(groupsFirst)
+                .setSteady(random.nextBoolean())
+                .setGroupsFill(groupsFirst && random.nextBoolean());
           }
           return changed.build();
         };
@@ -121,12 +126,12 @@ class RandomPlansTest {
         request -> {
           var changed = request.toBuilder();
           if (request.hasClimb()) {
-            List<double[]> centers =
+            List<double[]> poles =
                 new Random(shifting ? random.nextLong() : map)
-                    .ints(request.getClimb().getGroups(), 0, places.size())
+                    .ints(RegionMap.poles(request.getClimb().getGroups()), 0, places.size())
                     .mapToObj(places::get)
                     .toList();
-            changed.getClimbBuilder().setCenters(Codec.points(centers));
+            changed.getClimbBuilder().setPoles(Codec.points(poles));
           } else if (request.getRelay().hasRefine()) {
             changed.getRelayBuilder().getRefineBuilder().setGather(gather);
           } else if (request.hasPull()

@@ -85,13 +85,13 @@ class RunEndTest {
 
   @Test
   void aRecordThatNeverReachesItsRegionFailsTheRun() {
-    // With equal centers, all records go to the first node's region.
-    Points centers = Codec.points(Collections.nCopies(2, new double[Generator.FEATURES]));
+    // With equal poles, all records go to the first node's region.
+    Points poles = Codec.points(Collections.nCopies(2, new double[Generator.FEATURES]));
     consortium.meddler =
         request ->
             request.hasClimb()
                 ? request.toBuilder()
-                    .setClimb(request.getClimb().toBuilder().setCenters(centers))
+                    .setClimb(request.getClimb().toBuilder().setPoles(poles))
                     .build()
                 : request;
     AtomicBoolean lost = new AtomicBoolean();

@@ -217,6 +217,11 @@ public final class Index {
     return pieces.point(ref, base.scales());
   }
 
+  /** Starts to fetch a live record's values, if they are not in memory. */
+  public void expect(int ref) {
+    pieces.expect(ref);
+  }
+
   /** Some live records' defining squared distances from a point, in a list that may be changed. */
   List<Search.Neighbor> measure(int[] refs, double[] point) {
     for (int ref : refs) {

@@ -1,8 +1,10 @@
 package aloof.solve.coordinator;
 
 import aloof.proto.Question;
+import aloof.proto.RungCount;
 import aloof.proto.SurveyReply;
 import aloof.solve.protocol.Offer;
+import aloof.solve.protocol.Tallies;
 import java.util.Arrays;
 import java.util.List;
 
@@ -21,6 +23,8 @@ final class Batches {
   private final Standings standings;
   private final int[] least;
   private double[] lastVerdicts = {};
+  private long settledByCandidates;
+  private int dealtUnordered;
   private boolean unordered;
 
   private boolean groupsFirst;
@@ -34,15 +38,20 @@ final class Batches {
   /**
    * The most that the next batch may hold. Past 1.25 top it grows only with the records already
    * scored, so that an outage can't become a mass disclosure. Groups' nominees all have to leave,
-   * so their batches grow as fast as that allows.
+   * so their batches grow as fast as that allows. So do those of candidates that neither raise the
+   * cut-off nor settle other records.
    */
   int size(int scored, int limit) {
     int top = question.getTop();
     int listed = standings.best().size();
+    boolean hurried = groupsFirst || (steady() && FEW * settledByCandidates < scored);
+    // Once the groups are through, their number says nothing of how many others must leave.
+    int grown = unordered ? scored : Math.max(Math.min(scored, 2 * top), scored - dealtUnordered);
+
     int size =
         question.getMethod() == Question.Method.CLASSIC
             ? (question.getBatch() > 0 ? question.getBatch() : Math.clamp(top, 100, 1000))
-            : Math.max(top - listed, 4 + Math.clamp(top, scored / (unordered ? 2 : 5), scored / 2));
+            : Math.max(top - listed, 4 + Math.clamp(top, grown / (hurried ? 2 : 5), grown / 2));
     return Math.min(limit, listed < top ? Math.min(size, top + top / 4 - listed) : size);
   }
 
@@ -61,7 +70,10 @@ final class Batches {
     List<Pending> groups = batch.stream().filter(pending -> pending.group).toList();
     long ordinary =
         groups.stream().filter(pending -> pending.bound < pending.homeBound / 2).count();
-    groupsFirst |= 2 * ordinary > groups.size() && FEW * ordinary > batch.size();
+    if (!groupsFirst && 2 * ordinary > groups.size() && FEW * ordinary > batch.size()) {
+      groupsFirst = true;
+      unordered = true;
+    }
   }
 
   /** Whether the last batch, taken in the order of the bounds, hardly changed the list. */
@@ -70,6 +82,11 @@ final class Batches {
         && !unordered
         && 2 * lastVerdicts.length >= question.getTop()
         && FEW * above(lastVerdicts, standings.score()) < question.getTop();
+  }
+
+  /** See {@code Survey.groups_fill}. */
+  boolean groupsFill() {
+    return groupsFirst && unordered;
   }
 
   /** See {@code Survey.groups_first}. */
@@ -109,6 +126,12 @@ final class Batches {
                     .filter(Offer::isUnordered)
                     .count()
             > size;
+    settledByCandidates =
+        surveys.stream()
+            .flatMap(survey -> survey.getRungsList().stream())
+            .filter(rung -> List.of(Tallies.FOREIGN, Tallies.TRIANGLE).contains(rung.getName()))
+            .mapToLong(RungCount::getSettled)
+            .sum();
     boolean cutShort = false;
     for (int dealt = 0; dealt < size; dealt++) {
       int bank = next(surveys, counts, again);
@@ -127,6 +150,7 @@ final class Batches {
       cutShort |=
           counts[bank] == wanted(bank, size) && surveys.get(bank).getMore() && dealt > size / 2;
     }
+    dealtUnordered += unordered ? Arrays.stream(counts).sum() : 0;
     for (int b = 0; b < counts.length; b++) {
       least[b] = unordered ? 0 : (counts[b] == surveys.get(b).getBoundsCount() ? 3 : 2) * counts[b];
     }

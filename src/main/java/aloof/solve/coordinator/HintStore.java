@@ -1,10 +1,14 @@
 package aloof.solve.coordinator;
 
+import aloof.model.Entry;
 import aloof.proto.Question;
 import aloof.proto.TimeWindow;
 import aloof.task.Scheduler;
 import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.SequencedMap;
+import java.util.function.Supplier;
 
 /** What a leading coordinator carries from run to run, in memory. Losing it costs time. */
 public final class HintStore {
@@ -24,13 +28,16 @@ public final class HintStore {
     salts = new Salts(scheduler);
   }
 
-  synchronized Hints recall(Question question) {
+  /** A new leader, or a window that has moved, gets its floor from a committed list. */
+  synchronized Hints recall(Question question, Supplier<List<Entry>> precedent) {
     if (question.getMethod() == Question.Method.AUDIT) {
       return Hints.ofAudit(question);
     }
-    return question.getCold()
-        ? Hints.NONE
-        : precedents.getOrDefault(new Kind(question), Hints.NONE);
+    if (question.getCold() || question.getMethod() != Question.Method.LADDER) {
+      return Hints.NONE;
+    }
+    Hints known = precedents.get(new Kind(question));
+    return known != null ? known : Hints.of(question, precedent.get(), Map.of());
   }
 
   synchronized void keep(Question question, Hints precedent) {

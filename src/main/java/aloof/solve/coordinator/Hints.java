@@ -18,6 +18,9 @@ record Hints(double floor, Map<Long, Double> squares) {
   /** When 2% of a list of 1,000 change, its cut-off moves by about six places. This allows 20. */
   private static final int ENTRIES_A_PLACE = 50;
 
+  /** A window's list is all new each night, which moves it by about 45 places. This allows 125. */
+  private static final int WINDOW_ENTRIES_A_PLACE = 8;
+
   /**
    * An audit expects the list that it checks. Without this floor, its random sample would fill the
    * first batch before there is a cut-off.
@@ -26,9 +29,14 @@ record Hints(double floor, Map<Long, Double> squares) {
     return new Hints(question.getAudit().getFloor(), Map.of());
   }
 
-  static Hints of(List<Entry> list, Map<Long, Double> squares) {
+  static Hints of(Question question, List<Entry> list, Map<Long, Double> squares) {
+    if (list.isEmpty()) {
+      return NONE;
+    }
+    int places = list.size() / (question.hasWindow() ? WINDOW_ENTRIES_A_PLACE : ENTRIES_A_PLACE);
+
     double cutoff = list.getLast().score();
-    double higher = list.get(list.size() - 1 - list.size() / ENTRIES_A_PLACE).score();
+    double higher = list.get(list.size() - 1 - places).score();
     return new Hints(Math.max(0, cutoff - (higher - cutoff)), squares);
   }
 }

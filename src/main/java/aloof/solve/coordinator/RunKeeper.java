@@ -1,6 +1,8 @@
 package aloof.solve.coordinator;
 
+import aloof.model.Entry;
 import aloof.proto.Progress;
+import java.util.List;
 
 /** What a {@link RunSolver} needs from the coordinator that hosts it. */
 public interface RunKeeper {
@@ -12,6 +14,11 @@ public interface RunKeeper {
 
   /** The last round saved, or 0. */
   int round();
+
+  /** A committed list of a like question, or an empty one. */
+  default List<Entry> precedent() {
+    return List.of();
+  }
 
   /** For display only. Never blocks. */
   void report(Progress progress);

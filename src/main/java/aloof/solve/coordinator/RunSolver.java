@@ -77,7 +77,7 @@ public final class RunSolver {
     this.question = question;
     this.keeper = keeper;
     this.hintStore = hintStore;
-    hints = hintStore.recall(question);
+    hints = hintStore.recall(question, keeper::precedent);
     floor = hints.floor();
     names = banks.names();
     exchange = new Exchange(question, banks, keeper, scheduler, this::report);
@@ -146,6 +146,7 @@ public final class RunSolver {
                                 .setFloor(floor)
                                 .setSteady(batches.steady())
                                 .setGroupsFirst(batches.groupsFirst())
+                                .setGroupsFill(batches.groupsFill())
                                 .setSenders(senders.cardinality())
                                 .addAllListed(tokens(standings.best(), b)))),
             BankReply::getSurvey);
@@ -275,8 +276,8 @@ public final class RunSolver {
       return Optional.empty();
     }
     tally(Lists.transform(replies, CertifyReply::getRungsList));
-    if (question.getMethod() == Question.Method.LADDER && !list.isEmpty()) {
-      hintStore.keep(question, Hints.of(list, squares));
+    if (question.getMethod() == Question.Method.LADDER) {
+      hintStore.keep(question, Hints.of(question, list, squares));
     }
     return Optional.of(
         new Outcome.Proposal(list, replies.stream().map(CertifyReply::getCertificate).toList()));

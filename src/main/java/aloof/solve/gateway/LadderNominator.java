@@ -32,6 +32,9 @@ final class LadderNominator implements Nominator {
   /** Regions gather tight groups once one probed record in this many lies in one. */
   private static final int RARE = 8;
 
+  /** The records from each shard that show whether most join groups. */
+  private static final int FIRST_GATHERING = 8192;
+
   private final BankView view;
   private final Forecast forecast;
   private final NodeTree tree;
@@ -67,12 +70,18 @@ final class LadderNominator implements Nominator {
     if (groupsFirst != survey.getGroupsFirst()) {
       groupsFirst = survey.getGroupsFirst();
       reached = 0;
+      if (groupsFirst && tree.rest() < Double.POSITIVE_INFINITY) {
+        gather(survey);
+      }
     }
     Beam beam =
         new Beam(
             survey.getWanted(),
             view.shards().groups(),
-            survey.getFloor() > view.cutoff().score() || survey.getSteady());
+            survey.getFloor() > view.cutoff().score()
+                || survey.getSteady()
+                // Narrow passes only serve to find better records than those known.
+                || (!bounds.isEmpty() && tree.rest() <= bounds.getFirst()));
     while (true) {
       Optional<Nominees> nominees = pass(survey, beam);
       if (nominees.isPresent()) {
@@ -81,23 +90,52 @@ final class LadderNominator implements Nominator {
     }
   }
 
+  /**
+   * Sets records aside for as long as many of them join groups, which costs no search. All banks do
+   * that in one round, where each would otherwise keep the others waiting in a round of its own.
+   */
+  private void gather(Survey survey) {
+    double floor = Math.max(lowest(survey), tree.rest() / STRIDE);
+    for (int beam = FIRST_GATHERING;
+        tree.rest() >= floor;
+        beam = Math.min(Beam.MAX, Beam.WIDENING * beam)) {
+      RegionReport before = report();
+      climb(floor, beam);
+      var _ = refine(Refine.newBuilder().setFloor(floor).setWanted(survey.getWanted()));
+      if (!roomy()
+          || RARE * (report().getJoined() - before.getJoined())
+              < report().getReceived() - before.getReceived()) {
+        return;
+      }
+    }
+    reached = floor;
+  }
+
+  private double lowest(Survey survey) {
+    return Math.max(view.cutoff().score(), survey.getFloor());
+  }
+
+  private boolean roomy() {
+    return report().getFullest() * view.schema().size() < MAX_REGION_VALUES;
+  }
+
   /** The shards climb and then the regions refine. Empty if another pass is needed. */
   private Optional<Nominees> pass(Survey survey, Beam beam) {
-    double lowest = Math.max(view.cutoff().score(), survey.getFloor());
+    double lowest = lowest(survey);
     double goal = Math.max(lowest, bar(survey, beam.place()));
     // A wide beam that runs out of groups would drag all the ordinary records up the ladder.
     double floor =
         groupsFirst && tree.rest() < Double.POSITIVE_INFINITY
             ? Math.max(goal, tree.rest() / STRIDE)
             : goal;
-    boolean roomy = report().getFullest() * view.schema().size() < MAX_REGION_VALUES;
+    boolean roomy = roomy();
     boolean climbing = roomy && tree.rest() >= floor;
     if (climbing) {
       climb(floor, beam.climb());
     }
     // Records that join groups cost next to nothing, however many they are.
     boolean absorbed = groupsFirst && 2 * report().getJoined() > report().getReceived();
-    boolean spent = !roomy || (beam.width() > effort && !absorbed);
+    boolean spent = !roomy || beam.stalled() || (beam.width() > effort && !absorbed);
     // Dear steps wait until the shards hold nothing better, or most would go to records that are
     // overtaken.
     boolean readying = spent || tree.rest() < goal;
@@ -105,15 +143,22 @@ final class LadderNominator implements Nominator {
         refine(
             Refine.newBuilder()
                 .setFloor(spent ? lowest : floor)
-                .setBreadth(beam.breadth(spent))
-                .setDepth(readying ? beam.depth() : 0)
+                .setGroupsFill(survey.getGroupsFill())
+                .setBreadth(
+                    beam.breadth(
+                        spent
+                            || (survey.getGroupsFill()
+                                && Offer.isUnordered(report().getFrontier()))))
+                .setDepth(readying ? beam.depth(spent) : 0)
                 .setWanted(survey.getWanted()));
     reached = readying && !spent ? floor : 0;
 
     double frontier = Math.max(rest, report().getFrontier());
     if (frontier < lowest
-        || (offers.size() == survey.getWanted() && offers.getLast().priority() >= frontier)
-        || (spent && !offers.isEmpty())) {
+        // One unordered offer is as good as another.
+        || (offers.size() == survey.getWanted()
+            && Offer.blurred(offers.getLast().priority()) >= Offer.blurred(frontier))
+        || ((spent || (readying && enoughGroups(survey, beam, frontier))) && !offers.isEmpty())) {
       return Optional.of(finish(rest, spent));
     }
     if (readying) {
@@ -127,13 +172,18 @@ final class LadderNominator implements Nominator {
     return Optional.empty();
   }
 
+  /** Other banks' groups fill the batch, so one that has few needn't look further. */
+  private static boolean enoughGroups(Survey survey, Beam beam, double frontier) {
+    return survey.getGroupsFill() && (beam.deepened() || !Offer.isUnordered(frontier));
+  }
+
   private RegionReport report() {
     return last.getReport();
   }
 
   /** The bound that this survey's offers are likely to stay above, or 0. */
   private double bar(Survey survey, int place) {
-    if (reached > 0 && Offer.isUnordered(report().getFrontier())) {
+    if (reached > 0 && (survey.getGroupsFill() || Offer.isUnordered(report().getFrontier()))) {
       // The waiting groups fill the batch.
       return reached;
     }
@@ -173,7 +223,7 @@ final class LadderNominator implements Nominator {
         () ->
             String.format(
                 Locale.ROOT,
-                "%s: floor %.4g, breadth %d, depth %d, rest %.4g, frontier %.4g, offers %d of %d, open %d of %d, probed %d, tight %d",
+                "%s: floor %.4g, breadth %d, depth %d, rest %.4g, frontier %.4g, offers %d of %d, open %d of %d, fullest %d, joined %d, probed %d, tight %d",
                 view.bank(),
                 order.getFloor(),
                 order.getBreadth(),
@@ -184,6 +234,8 @@ final class LadderNominator implements Nominator {
                 order.getWanted(),
                 report().getOpen(),
                 report().getReceived(),
+                report().getFullest(),
+                report().getJoined(),
                 report().getProbed(),
                 report().getTight()));
     return standing.rest();

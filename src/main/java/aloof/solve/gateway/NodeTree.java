@@ -42,7 +42,7 @@ final class NodeTree {
   private final SerialQueue turns;
 
   private final List<List<Shards.Reply>> answers;
-  private Points centers = Points.getDefaultInstance();
+  private Points poles = Points.getDefaultInstance();
   private volatile ShardRoster roster = ShardRoster.getDefaultInstance();
 
   NodeTree(BankView view, long term) {
@@ -93,13 +93,13 @@ final class NodeTree {
   void divide(double floor) {
     turns.take(
         () ->
-            centers.getSerializedSize() > 0
+            poles.getSerializedSize() > 0
                 ? roster
                 : ask(group -> group == 0, ShardClimb.newBuilder().setFloor(floor).setTrain(true)));
   }
 
   private ShardRoster ask(IntPredicate chosen, ShardClimb.Builder order) {
-    order.setGroups(answers.size()).setCenters(centers);
+    order.setGroups(answers.size()).setPoles(poles);
     List<List<Shards.Reply>> replies =
         view.shards()
             .ask(
@@ -109,7 +109,7 @@ final class NodeTree {
     for (int group = 0; group < answers.size(); group++) {
       if (!replies.get(group).isEmpty()) {
         answers.set(group, replies.get(group));
-        centers = order.getTrain() ? replies.get(group).getFirst().message().getCenters() : centers;
+        poles = order.getTrain() ? replies.get(group).getFirst().message().getPoles() : poles;
       }
       for (Shards.Reply reply : answers.get(group)) {
         next.addMembersBuilder()

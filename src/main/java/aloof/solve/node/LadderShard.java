@@ -24,6 +24,7 @@ import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -109,21 +110,21 @@ final class LadderShard implements Climber.Plan {
   }
 
   /** Sets about {@code beam} records aside, and says whether more are at or over the floor. */
-  boolean climb(double floor, int beam, List<double[]> centers) {
-    hand(take(floor, beam), centers);
+  boolean climb(double floor, int beam, List<double[]> poles) {
+    hand(take(floor, beam), poles);
     return stand().getRest() >= Math.max(floor, cutoff.score());
   }
 
-  /** Chooses the regions' centers from its next records: each shard is a sample of its bank. */
+  /** Chooses the regions' poles from its next records: each shard is a sample of its bank. */
   List<double[]> train(ShardClimb order) {
     List<Handed> sample = take(order.getFloor(), RegionMap.SAMPLE * logs.size());
-    List<double[]> centers =
+    List<double[]> poles =
         sample.isEmpty()
             ? List.of()
             : RegionMap.train(
                 sample.stream().map(item -> index.point(item.ref)).toList(), logs.size());
-    hand(sample, centers);
-    return centers;
+    hand(sample, poles);
+    return poles;
   }
 
   private List<Handed> take(double floor, int beam) {
@@ -148,11 +149,15 @@ final class LadderShard implements Climber.Plan {
     return taken;
   }
 
-  private void hand(List<Handed> items, List<double[]> centers) {
-    RegionMap map = new RegionMap(centers);
+  private void hand(List<Handed> items, List<double[]> poles) {
+    // A disk serves many reads at once far faster than one after the other.
+    items.sort(Comparator.comparingInt(Handed::ref));
+    items.forEach(item -> index.expect(item.ref));
+    RegionMap map = new RegionMap(poles);
+
     int[] regions =
         items.stream()
-            .mapToInt(item -> centers.isEmpty() ? group : map.regionOf(index.point(item.ref)))
+            .mapToInt(item -> poles.isEmpty() ? group : map.regionOf(index.point(item.ref)))
             .toArray();
     Tallies all = new Tallies();
     climber

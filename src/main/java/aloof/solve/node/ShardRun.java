@@ -20,6 +20,7 @@ import aloof.solve.protocol.Codec;
 import aloof.solve.protocol.Cutoff;
 import aloof.solve.protocol.RunScheduler;
 import aloof.solve.protocol.Tallies;
+import aloof.solve.region.RegionMap;
 import aloof.task.SerialQueue;
 import com.google.common.collect.Lists;
 import java.util.List;
@@ -32,7 +33,7 @@ public final class ShardRun {
   public static final String INDEX = "index";
 
   /** Records to set aside in one turn, so that searches needn't wait for a whole climb. */
-  private static final int TURN_BEAM = 4096;
+  private static final int TURN_BEAM = 32_768;
 
   private final Question question;
   private final Schema schema;
@@ -125,20 +126,20 @@ public final class ShardRun {
 
   private ShardReply.Builder climb(ShardClimb order) {
     LadderShard shard = inTurn(() -> ladder(order));
-    List<double[]> centers =
+    List<double[]> poles =
         order.getTrain()
             ? inTurn(() -> shard.train(order))
             : Codec.points(
-                order.getCenters(),
-                order.getCenters().getSerializedSize() == 0 ? 0 : order.getGroups());
+                order.getPoles(),
+                order.getPoles().getSerializedSize() == 0 ? 0 : RegionMap.poles(order.getGroups()));
     boolean more = true;
     for (int left = order.getBeam(); left > 0 && more; left -= TURN_BEAM) {
       int beam = Math.min(left, TURN_BEAM);
-      more = inTurn(() -> shard.climb(order.getFloor(), beam, centers));
+      more = inTurn(() -> shard.climb(order.getFloor(), beam, poles));
     }
     return tallies()
         .setStand(shard.stand())
-        .setCenters(Codec.points(order.getTrain() ? centers : List.of()));
+        .setPoles(Codec.points(order.getTrain() ? poles : List.of()));
   }
 
   /** A new gateway may have other groups, and then other regions. */

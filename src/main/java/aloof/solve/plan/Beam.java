@@ -12,17 +12,25 @@ public final class Beam {
   public static final int WIDENING = 4;
   public static final int MAX = 1 << 17;
 
+  /** A pass that probes for fewer records in each region mostly pays for its calls. */
+  private static final int LEAST_BREADTH = 24;
+
   private final int first;
+  private final int least;
+  private final int firstDepth;
   private int width;
   private int depth;
   private int place;
+  private int deepened;
 
   /** {@code wide} is for a survey whose floor limits the work by itself. */
   public Beam(int wanted, int groups, boolean wide) {
     int share = Math.ceilDiv(2 * wanted, groups);
     first = Math.max(4 * Math.min(groups, 64), share);
+    least = Math.min(first, Math.max(LEAST_BREADTH, share));
     width = wide ? ORDINARY : 1;
-    depth = share + 4;
+    firstDepth = share + 4;
+    depth = firstDepth;
     place = wanted + wanted / 2;
   }
 
@@ -38,12 +46,12 @@ public final class Beam {
 
   /** The records that each region probes the bank for. A survey's last pass needs only a few. */
   public int breadth(boolean last) {
-    return 2 * (last ? first : climb());
+    return 2 * (last ? least : climb());
   }
 
   /** The records that each region readies for disclosure. */
-  public int depth() {
-    return depth;
+  public int depth(boolean last) {
+    return last ? Math.min(depth, 2 * firstDepth) : depth;
   }
 
   /**
@@ -64,6 +72,19 @@ public final class Beam {
   /** For when too few of the readied records stayed ahead. */
   public void deepen() {
     depth = Math.min(MAX, WIDENING * depth);
-    place = Math.min(MAX, 2 * place);
+    place = Math.min(MAX, WIDENING * place);
+    deepened++;
+  }
+
+  public boolean deepened() {
+    return deepened > 0;
+  }
+
+  /**
+   * Whether readying has fallen short twice. It then lowers bounds about as fast as passes lower
+   * the floor, and the exact order of the offers would take ten passes more.
+   */
+  public boolean stalled() {
+    return deepened > 1;
   }
 }

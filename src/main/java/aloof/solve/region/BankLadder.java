@@ -79,8 +79,8 @@ final class BankLadder {
     search.widen(meetIfCheaper(left, wave(all, left.size())), region, all, costs.homeCells(0));
   }
 
-  /** Does all that is worth doing before these records leave. They must have been probed for. */
-  void ready(List<OpenRecord> records) {
+  /** Searches as hard as pays before these records leave. They must have been probed for. */
+  void deepen(List<OpenRecord> records) {
     for (int d = 0; d < DEPTHS.size(); d++) {
       int depth = d + 1;
       List<OpenRecord> left =
@@ -105,6 +105,10 @@ final class BankLadder {
             chosen.forEach(record -> record.depth = depth);
           });
     }
+  }
+
+  /** Has these records meet all the verdicts so far. */
+  void meet(List<OpenRecord> records) {
     List<OpenRecord> behind =
         records.stream().filter(open).filter(record -> record.seen < verdicts.size()).toList();
     observed(Step.MEET_CANDIDATES, behind, chosen -> verdicts.meet(chosen, floor));

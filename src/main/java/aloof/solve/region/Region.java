@@ -54,6 +54,8 @@ public final class Region {
   private final Set<RecordId> left = new HashSet<>();
 
   private boolean groupsFirst;
+  private double unorderedRatio;
+
   private int seed;
   private int candidates;
   private long probed;
@@ -88,6 +90,8 @@ public final class Region {
     double floor = Math.max(order.getFloor(), cutoff.score());
     int all = peers.groups();
     groupsFirst = order.getGroupsFirst();
+    // While groups fill the batches, the floor itself is a third of the first groups' bounds.
+    unorderedRatio = order.getGroupsFill() ? 1 : UNORDERED_RATIO;
     seed = order.getSeed();
     Predicate<OpenRecord> open = record -> record.bound >= floor && isFree(record);
     Predicate<OpenRecord> done =
@@ -121,7 +125,9 @@ public final class Region {
     List<OpenRecord> ready =
         best(open.and(unordered.or(record -> record.probed == all)), floor, order.getDepth());
     probe(ladder, ready, all);
-    ladder.ready(ready);
+    // A probe finds nearly all of a tight group, and no search gets past the gap around it.
+    ladder.deepen(ready.stream().filter(unordered.negate()).toList());
+    ladder.meet(ready);
     groups.update(done, floor);
 
     sweep();
@@ -172,7 +178,7 @@ public final class Region {
   }
 
   private OpenRecord ranked(OpenRecord record, double floor) {
-    boolean unordered = groupsFirst && record.bound > UNORDERED_RATIO * floor && record.tight(k);
+    boolean unordered = groupsFirst && record.bound > unorderedRatio * floor && record.tight(k);
     record.priority =
         unordered
             ? Offer.unordered(

@@ -1,6 +1,5 @@
 package aloof.solve.region;
 
-import aloof.kernel.FilteredPoints;
 import aloof.model.Score;
 import aloof.task.Scheduler;
 import com.google.common.collect.Lists;
@@ -28,7 +27,7 @@ final class TightGroups {
 
   private final int k;
   private final Scheduler scheduler;
-  private final FilteredPoints points = new FilteredPoints();
+  private final NomineeSearch points = new NomineeSearch();
 
   /** Also those that are settled, since they still bound the records that arrive near them. */
   private final List<OpenRecord> nominees = new ArrayList<>();
@@ -59,47 +58,19 @@ final class TightGroups {
     return List.copyOf(told.keySet());
   }
 
-  private final class Nearest implements FilteredPoints.Query {
-    final OpenRecord record;
-    double square;
-    int nominee = -1;
-
-    Nearest(OpenRecord record) {
-      this.record = record;
-      square = record.reach(k) * record.reach(k);
-    }
-
-    @Override
-    public double[] point() {
-      return record.point;
-    }
-
-    @Override
-    public double limit() {
-      return square;
-    }
-
-    @Override
-    public void visit(int place, double found) {
-      if (found < square) {
-        square = found;
-        nominee = place;
-      }
-    }
-  }
-
-  /** Has each record wait for the nearest nominee in its reach, or become one. */
+  /** Has each record wait for a nominee in its reach, or become one. */
   void join(List<OpenRecord> records) {
     for (List<OpenRecord> round : Lists.partition(records, BATCH * scheduler.cores())) {
-      List<Nearest> searches = round.stream().map(Nearest::new).toList();
-      List<List<Nearest>> parts = Lists.partition(searches, BATCH);
+      List<NomineeSearch.Query> queries =
+          round.stream().map(record -> new NomineeSearch.Query(record, record.reach(k))).toList();
+      List<List<NomineeSearch.Query>> parts = Lists.partition(queries, BATCH);
       int known = size();
-      scheduler.parallel(parts.size(), part -> points.within(parts.get(part), 0, known));
-      for (Nearest search : searches) {
-        if (search.nominee < 0) {
-          points.within(List.of(search), known, size());
+      scheduler.parallel(parts.size(), part -> points.search(parts.get(part)));
+      for (NomineeSearch.Query query : queries) {
+        if (query.place < 0) {
+          points.searchFrom(known, List.of(query));
         }
-        place(search.record, search.nominee, search.square);
+        place(query.record, query.place, query.square);
       }
     }
   }
