@@ -11,6 +11,7 @@ import aloof.server.LocalCluster;
 import aloof.testing.Aloof;
 import aloof.testing.Eventually;
 import aloof.testing.Result;
+import aloof.testing.Takeovers;
 import aloof.testing.TestCluster;
 import com.google.common.collect.ObjectArrays;
 import java.io.IOException;
@@ -45,6 +46,7 @@ class ConsortiumLifeTest {
             SchemaFile.read(schema(1), false), List.of(5, 1, 1), OptionalLong.empty(), false));
     try (TestCluster created = new TestCluster(dir.resolve("cluster"))) {
       cluster = created;
+      new Takeovers(cluster).hasten();
       cluster.up();
       try (Routine started = new Routine(cluster)) {
         routine = started;
@@ -53,6 +55,7 @@ class ConsortiumLifeTest {
         aBankLeavesInMidRun();
         aScaleChanges();
         aFeatureIsAdded();
+        membersAreLost();
         aBankIsRestored();
         aKeyIsRevoked();
         allCertificatesAreRenewed();
@@ -133,6 +136,15 @@ class ConsortiumLifeTest {
       Aloof.run(ObjectArrays.concat(setup, options, Object.class)).ok();
     }
     return out;
+  }
+
+  private void membersAreLost() {
+    Takeovers takeovers = new Takeovers(cluster);
+    for (String gateway : List.of(BANK + "-node-01", BANK + "-node-02")) {
+      takeovers.loseGateway(BANK, gateway);
+      takeovers.retire(BANK, gateway);
+      routine.nextList();
+    }
   }
 
   private void aBankIsRestored() {
