@@ -1,10 +1,8 @@
 package aloof.solve.coordinator;
 
 import aloof.proto.Question;
-import aloof.proto.RungCount;
 import aloof.proto.SurveyReply;
 import aloof.solve.protocol.Offer;
-import aloof.solve.protocol.Tallies;
 import java.util.Arrays;
 import java.util.List;
 
@@ -23,7 +21,6 @@ final class Batches {
   private final Standings standings;
   private final int[] least;
   private double[] lastVerdicts = {};
-  private long settledByCandidates;
   private int dealtUnordered;
   private boolean unordered;
 
@@ -38,20 +35,18 @@ final class Batches {
   /**
    * The most that the next batch may hold. Past 1.25 top it grows only with the records already
    * scored, so that an outage can't become a mass disclosure. Groups' nominees all have to leave,
-   * so their batches grow as fast as that allows. So do those of candidates that neither raise the
-   * cut-off nor settle other records.
+   * so their batches grow as fast as that allows.
    */
   int size(int scored, int limit) {
     int top = question.getTop();
     int listed = standings.best().size();
-    boolean hurried = groupsFirst || (steady() && FEW * settledByCandidates < scored);
     // Once the groups are through, their number says nothing of how many others must leave.
     int grown = unordered ? scored : Math.max(Math.min(scored, 2 * top), scored - dealtUnordered);
 
     int size =
         question.getMethod() == Question.Method.CLASSIC
             ? (question.getBatch() > 0 ? question.getBatch() : Math.clamp(top, 100, 1000))
-            : Math.max(top - listed, 4 + Math.clamp(top, grown / (hurried ? 2 : 5), grown / 2));
+            : Math.max(top - listed, 4 + Math.clamp(top, grown / (groupsFirst ? 2 : 5), grown / 2));
     return Math.min(limit, listed < top ? Math.min(size, top + top / 4 - listed) : size);
   }
 
@@ -126,12 +121,6 @@ final class Batches {
                     .filter(Offer::isUnordered)
                     .count()
             > size;
-    settledByCandidates =
-        surveys.stream()
-            .flatMap(survey -> survey.getRungsList().stream())
-            .filter(rung -> List.of(Tallies.FOREIGN, Tallies.TRIANGLE).contains(rung.getName()))
-            .mapToLong(RungCount::getSettled)
-            .sum();
     boolean cutShort = false;
     for (int dealt = 0; dealt < size; dealt++) {
       int bank = next(surveys, counts, again);

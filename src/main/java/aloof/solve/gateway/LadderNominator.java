@@ -78,10 +78,7 @@ final class LadderNominator implements Nominator {
         new Beam(
             survey.getWanted(),
             view.shards().groups(),
-            survey.getFloor() > view.cutoff().score()
-                || survey.getSteady()
-                // Narrow passes only serve to find better records than those known.
-                || (!bounds.isEmpty() && tree.rest() <= bounds.getFirst()));
+            survey.getFloor() > view.cutoff().score() || survey.getSteady());
     while (true) {
       Optional<Nominees> nominees = pass(survey, beam);
       if (nominees.isPresent()) {

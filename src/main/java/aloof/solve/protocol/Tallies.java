@@ -7,10 +7,6 @@ import java.util.Map;
 
 /** Sums of {@link RungCount}s by name, in order of first mention. */
 public final class Tallies {
-  // The rungs on which candidates settle other records.
-  public static final String FOREIGN = "foreign candidates";
-  public static final String TRIANGLE = "triangle";
-
   private final Map<String, RungCount> byName = new LinkedHashMap<>();
 
   public synchronized Tallies add(String name, long settled, long open, long nanos) {
