@@ -70,6 +70,7 @@ class ApiTest {
           Map.entry("GET /v1/results/{run}/review", "analyst"),
           Map.entry("GET /v1/results/{run}/export", "analyst"),
           Map.entry("GET /v1/results/{run}/record", "analyst"),
+          Map.entry("POST /v1/scores", "analyst"),
           Map.entry("GET /v1/verdicts", "analyst"),
           Map.entry("GET /v1/verdicts/record", "analyst"),
           Map.entry("GET /v1/results/{run}/next", "analyst"),
@@ -686,6 +687,13 @@ class ApiTest {
 
   @Test
   @Order(3)
+  void anOwnRecordIsScoredOnRequest() {
+    assertTrue(
+        admin.send("POST", "/v1/scores", Map.of("id", LONG)).ok().path("score").asDouble() > 0);
+  }
+
+  @Test
+  @Order(4)
   void aKeyCutsOneSnapshotAndARunCanBeCancelled() {
     JsonNode snapshot = admin.send("POST", "/v1/snapshots?key=k", "").is(201).json();
     assertEquals(snapshot, admin.send("POST", "/v1/snapshots?key=k", "").is(201).json());
@@ -715,7 +723,7 @@ class ApiTest {
   }
 
   @Test
-  @Order(4)
+  @Order(5)
   void twoHundredReadersGetTheListWithAllOtherSitesAndOneMemberDown() throws Exception {
     String list = admin.get("/v1/results/latest").is(200).text();
     admin.send("PUT", "/v1/verdicts" + Http.id(MARKUP), Map.of("verdict", "fraud")).ok();
@@ -743,7 +751,7 @@ class ApiTest {
   }
 
   @Test
-  @Order(5)
+  @Order(6)
   void everyDescribedOperationHasBeenSeenToWork() {
     assertEquals(
         6,
@@ -753,6 +761,7 @@ class ApiTest {
             .ok()
             .path("features")
             .size());
+
     // SignInTest has a provider, and so a session to end.
     assertEquals("[DELETE /v1/sessions/{session}]", admin.described().neverSucceeded().toString());
   }

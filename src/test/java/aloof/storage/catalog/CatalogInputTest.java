@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import aloof.model.Refusal;
 import aloof.proto.CatalogCommand;
+import aloof.proto.SchemaChange;
 import aloof.testing.RandomMessages;
 import java.util.List;
 import java.util.Random;
@@ -25,6 +26,8 @@ class CatalogInputTest {
         try {
           // CatalogService lets nobody send these.
           if (!command.hasPresent()
+              && !(command.hasSchema()
+                  && command.getSchema().getKindCase() == SchemaChange.KindCase.KIND_NOT_SET)
               && command.getKindCase() != CatalogCommand.KindCase.KIND_NOT_SET) {
             catalog.apply(i, command.toByteString());
             applied++;
