@@ -8,7 +8,9 @@ import aloof.proto.Question;
 import aloof.proto.RunAccount.Rule;
 import aloof.proto.RunRecord;
 import aloof.proto.StandingQuestion;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
@@ -106,18 +108,13 @@ public final class Admission {
   /** The same member's scores in the 24 hours before this one. Refused ones took nothing. */
   private long earlierScores(RunRecord run) {
     long start = run.getRequestedAt() - RunLimits.DAY.toMillis();
-    long scores = 0;
-    for (long id = run.getQuestion().getRun() - 1; id > 0; id--) {
-      RunRecord earlier = history.run(id).orElse(run);
-      if (earlier.getRequestedAt() <= start) {
-        break;
-      }
-      if (earlier.getQuestion().getMethod() == Question.Method.SCORE
-          && earlier.getRequestedBy().equals(run.getRequestedBy())
-          && earlier.getStatus() != RunRecord.Status.REFUSED) {
-        scores++;
-      }
-    }
-    return scores;
+    List<RunRecord> recent = new ArrayList<>();
+    history.walkRuns(other -> other.getRequestedAt() > start && recent.add(other));
+    return recent.stream()
+        .filter(other -> other.getQuestion().getRun() < run.getQuestion().getRun())
+        .filter(other -> other.getQuestion().getMethod() == Question.Method.SCORE)
+        .filter(other -> other.getRequestedBy().equals(run.getRequestedBy()))
+        .filter(other -> other.getStatus() != RunRecord.Status.REFUSED)
+        .count();
   }
 }

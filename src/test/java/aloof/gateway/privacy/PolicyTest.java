@@ -93,6 +93,20 @@ class PolicyTest {
     assertEquals(Rule.ADMITTED, judge("b", score));
   }
 
+  /** A bank that has joined lacks the earlier runs, and a restored ledger skips numbers. */
+  @Test
+  void runsThatTheBankNeverHeardOfAreNoScores() {
+    Question.Builder score =
+        Question.newBuilder().setMethod(Question.Method.SCORE).setNeighbors(50);
+    bank.set(new Policy.Edit(null, null, null, 2L, null, null, null));
+    RunRecord first = bank.alongside("b", score);
+    bank.history.change(
+        first.toBuilder().setQuestion(score.clone().setRun(1000)).setRequestedBy("c"));
+    assertEquals(Rule.ADMITTED, judge("b", score));
+    assertEquals(Rule.SCORES_USED, judge("b", score));
+    assertEquals(Rule.ADMITTED, bank.privacy.admission().judge(first));
+  }
+
   @Test
   void everyChangeIsLoggedOnceWithItsAuthorTimeAndValues() {
     bank.set(Policy.Edit.ofCap(100L));
