@@ -101,11 +101,13 @@ public final class Roster {
       Heard last = heard.get(machine.getName());
       NodeHeartbeat beat = last == null ? NodeHeartbeat.getDefaultInstance() : last.beat();
       boolean member = members.contains(machine.getAddress());
+      // A node that has moved is not up at its old address, which is listed until it is taken in.
+      boolean there = beat.getAddress().equals(machine.getAddress());
       machines.add(
           MachineHealth.newBuilder()
               .setName(machine.getName())
               .setAddress(machine.getAddress())
-              .setUp(heardWithin(machine.getName(), DOWN_AFTER))
+              .setUp(there && heardWithin(machine.getName(), DOWN_AFTER))
               .setMember(member)
               .setVoting(member && beat.getVoting())
               .setStandby(beat.getStandby())

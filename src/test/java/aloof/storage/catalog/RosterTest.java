@@ -5,8 +5,10 @@ import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import aloof.proto.BankLayout;
 import aloof.proto.NodeHeartbeat;
 import aloof.sim.Simulation;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class RosterTest {
@@ -41,5 +43,19 @@ class RosterTest {
     assertTrue(roster.isUp("node"));
     listen(2);
     assertFalse(roster.isUp("node"));
+  }
+
+  /** Otherwise a member's seat would be handed to the address that it has left. */
+  @Test
+  void aNodeThatHasMovedIsUpOnlyAtItsNewAddress() {
+    roster.hear("node", NodeHeartbeat.newBuilder().setAddress("new:1").build());
+    assertFalse(isUpAt("old:1"));
+    assertTrue(isUpAt("new:1"));
+  }
+
+  private boolean isUpAt(String address) {
+    var layout = BankLayout.newBuilder();
+    layout.addMachinesBuilder().setName("node").setAddress(address);
+    return roster.machines(new Placement(layout.build()), List.of()).getFirst().getUp();
   }
 }
