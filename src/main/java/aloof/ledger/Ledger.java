@@ -540,6 +540,11 @@ public final class Ledger implements StateMachine {
         || (fire.hasBasis() && !fire.getBasis().equals(schedule))) {
       return;
     }
+    Feeds feeds = fire.getFeedDay().isEmpty() ? null : members.feeds(fire.getFeedDay());
+    // The leader saw every feed complete, but a bank was admitted or put back before this entry.
+    if (feeds != null && feeds.getLateCount() > 0 && now < fire.getWaitsUntil()) {
+      return;
+    }
     NightlySchedule.Builder next =
         schedule.toBuilder()
             .setNextAt(fire.getNextAt())
@@ -550,7 +555,6 @@ public final class Ledger implements StateMachine {
     long deadline =
         Math.max(fire.getDueAt(), Math.min(now, fire.getWaitsUntil()))
             + schedule.getDeadlineMillis();
-    Feeds feeds = fire.getFeedDay().isEmpty() ? null : members.feeds(fire.getFeedDay());
     SnapshotRecord snapshot = snapshot(newSnapshot("", now, deadline, feeds));
     List<Long> runs = new ArrayList<>();
     for (StandingQuestion standing : StandingQuestions.of(settings, history)) {

@@ -448,6 +448,35 @@ class LedgerTest {
   }
 
   @Test
+  void aNightWaitsForABankThatWasAdmittedAsItWasAboutToBegin() {
+    var schedule =
+        NightlySchedule.newBuilder()
+            .setTime("02:00")
+            .setWaitUntil("04:00")
+            .setZone("UTC")
+            .setDeadlineMillis(1000)
+            .setQuestion(Question.newBuilder().setTop(2).setNeighbors(3));
+    NightlySchedule planned = Nightly.planned(schedule.build(), 0);
+    apply(
+        LeaderTerm.command()
+            .setSettings(ChangeSettings.newBuilder().setKey("s").setSchedule(planned)));
+    LedgerCommand.Fire fire = Nightly.next(planned);
+    for (String bank : List.of("a", "b")) {
+      var report = LedgerCommand.Report.newBuilder().setBank(bank).setVersion(1);
+      report.getReportBuilder().setFeedDay(fire.getFeedDay());
+      apply(LeaderTerm.command().setReport(report));
+    }
+    var admit = ChangeSettings.newBuilder().setKey("admit");
+    admit.getAdmitBuilder().setName("c");
+    apply(LeaderTerm.command().setSettings(admit));
+
+    apply(LeaderTerm.command().setNow(fire.getDueAt()).setFire(fire));
+    assertEquals(List.of(), ledger.history().runs(1));
+    apply(LeaderTerm.command().setNow(fire.getWaitsUntil()).setFire(fire));
+    assertEquals(List.of("c"), ledger.run(1).getFeeds().getLateList());
+  }
+
+  @Test
   void keysAndListsOfArchivedRunsStillCount() {
     long first = pinnedRun("first");
     apply(commit(first, LIST));
