@@ -19,7 +19,7 @@ public final class SmallWaves {
               "solve/protocol/FanOut.java", "this.batchLimit = batchLimit", "this.batchLimit = 50"),
           new Edit(
               "solve/region/Inbox.java", "this.batchLimit = batchLimit", "this.batchLimit = 20"),
-          new Edit("solve/node/ShardRun.java", "TURN_BEAM = 4096", "TURN_BEAM = 5"),
+          new Edit("solve/node/ShardRun.java", "TURN_BEAM = 32_768", "TURN_BEAM = 5"),
           new Edit("solve/region/JudgedCandidates.java", "PORTION = 8192", "PORTION = 7"));
 
   private SmallWaves() {}
