@@ -145,6 +145,9 @@ class ConsortiumLifeTest {
       takeovers.retire(BANK, gateway);
       routine.nextList();
     }
+    cluster.kill("coordinator-1");
+    takeovers.moveCoordinator("coordinator-1");
+    routine.nextList();
   }
 
   private void aBankIsRestored() {
