@@ -44,8 +44,9 @@ final class CatalogRestore {
         .setRevision(Math.max(head.getRevision(), old.getRevision()) + 1)
         .setHistory(head.getHistory() + 1)
         .setLayout(head.getLayout())
-        // Loads after the backup may have been acknowledged and never reported.
-        .setPosition(Math.max(head.getPosition(), old.getPosition() + Bank.SKIPPED_POSITIONS))
+        // Loads after the backup may have been acknowledged and never reported. And the position
+        // must rise, or a node that still knows the bank as empty would answer for it with no rows.
+        .setPosition(Math.max(head.getPosition() + 1, old.getPosition() + Bank.SKIPPED_POSITIONS))
         .setLastSnapshot(Math.max(head.getLastSnapshot(), old.getLastSnapshot()))
         .clearOpenTickets();
     restored.getPartitionsBuilderList().forEach(PartitionPieces.Builder::clearDetours);
