@@ -45,6 +45,15 @@ of one that the banks have pinned: a list without the loads since. Rebuilding th
 nothing, but no bank has all of it, and the ledger would have to trust them. It skips ahead instead. A jump by a million
 fails when one backup is restored twice, which `BackupTest` does, so the numbers come from the clock. They are ugly.
 
+## A restore always raises the position
+
+`ConsortiumLifeTest` once got a committed list over 139 of a bank's records, about four fifths, just after that bank of five
+machines was restored. The cause was found by reading. An emptied bank skips to a million past what it had reported, and a
+restore went to a million past the backup, or stayed where it was. With a backup that is up to date these are the same
+position. A node fetches the catalog when it is asked for a position that it has not reached, so until its next heartbeat it
+answered from the empty bank's. The position now rises by at least one. Sending the catalog's history with each of the solver's
+calls would also do, but changes the protocol for what one position gives.
+
 ## Who may
 
 A loader can't read values, and an auditor can't read verdicts. A backup reads both, and a restore sets the policy. So it
