@@ -51,7 +51,8 @@ fails when one backup is restored twice, which `BackupTest` does, so the numbers
 machines was restored. The cause was found by reading. An emptied bank skips to a million past what it had reported, and a
 restore went to a million past the backup, or stayed where it was. With a backup that is up to date these are the same
 position. A node fetches the catalog when it is asked for a position that it has not reached, so until its next heartbeat it
-answered from the empty bank's. The position now rises by at least one. Sending the catalog's history with each of the solver's
+answered from the empty bank's. The position now rises by at least one. Set up so in a simulated bank, a node read
+0 of 175 rows before that change, and all after it. Sending the catalog's history with each of the solver's
 calls would also do, but changes the protocol for what one position gives.
 
 ## Who may
