@@ -22,7 +22,7 @@ times moved by a factor of three from hour to hour, so we steered by counts, whi
 ## Nothing moves until it pays
 
 A record's region is its own node's until the probes show tight groups. Only then does one shard train a center for each node, from 48 of
-its open records a center, and later records go to their nearest center. Earlier ones stay where they are. That is safe because answers of
+its open records a center, and later records go to their nearest center. (Planes [later replaced the centers](large-banks.md).) Earlier ones stay where they are. That is safe because answers of
 different regions are never merged, so no record has to be in exactly one. It also means that no map needs to be agreed on or kept
 across a failover. `cards` and `gauss` move nothing.
 
