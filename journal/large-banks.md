@@ -44,6 +44,8 @@ The rounds are also set by the rule that a batch is at most half of what has bee
 
 A pass in the large bank takes 3 to 8 s however little it does, since each search by a few queries reads the whole index. A survey took ten passes to put 76 offers in
 exact order, and none of them was dealt. A survey now ends once readying has fallen short twice, which made that 5 passes and 39 s instead of 10 and 62 s.
+The run then committed in 401 s, of which 298 were surveys. The median node computed for 140 s, so even perfect overlap would miss two minutes: 4.1 million records
+need probes of their bank, at about 100 µs on each node that is asked.
 
 Two more changes were built and taken out, in the commit after `535d3d6`. Both made hopeless runs disclose more before they gave up, in the forecast's test
 with 60,000 records and caps that add up to 3,600:
@@ -58,3 +60,11 @@ with 60,000 records and caps that add up to 3,600:
 
 After all processes restarted, the coordinator had no floor, so each bank first probed 14,400 records on all its nodes and later went 15% under the
 final cut-off. A rolling window never had one, since its times change. The floor now comes from the last committed list of a like question.
+That was not enough at full size. The first run after a restart took 17 to 21 s against 6: the radii and the salts that key the nodes' notes on candidates are
+lost with the coordinator, so every candidate is probed for and searched anew, by code that is only partly compiled. The median node computed for 4.5 s and the slowest for 13.
+
+## One machine got slower
+
+In alternation with 0.1.0 on 84 nodes that share 32 cores, `cards` takes 5.1 to 5.2 s cold against 3.6 to 4.4, and 1.5 s warm against 0.9. We have not
+profiled the difference. The warm run has four rounds instead of two, which is the price of disclosing no more than a cold one. Each pass also has more calls, and each block of the
+index is now copied and checked as it is read.

@@ -3,7 +3,7 @@
 ## The steps
 
 We grew in steps: about 90 one-core machines with one bank of 60, then 140 in uneven banks, then all 840. The
-figures are in [docs/figures.md](../docs/figures.md).
+figures are in [those of 0.1.0](figures-of-0.1.0.md).
 
 ## Bottlenecks met at 90 machines
 

@@ -29,7 +29,7 @@ The leading coordinator keeps both, in memory, as guesses.
 | After | 4 | 17 | 20.6 | 4,619 |
 
 The price is 3% more disclosures on `planted`, since records in one batch can't settle each other. Times are in
-[the figures](../docs/figures.md).
+[the figures](figures-of-0.1.0.md).
 
 ## Options
 

@@ -43,7 +43,7 @@ and clusters. The load average was between 60 and 175, so the tails say little a
 That missed the target during runs, and was not profiled. Reading the code showed one way in which the
 design adds to a tail: once a catch-up takes over 125 ms, every reader waits for it. A busy member now accepts
 state up to a second old, and only a request after a pause waits. A test on simulated time shows that readers
-no longer wait for catch-ups of 400 ms. The table predates that change; docs/figures.md has current figures.
+no longer wait for catch-ups of 400 ms. The table predates that change; [the figures of 0.1.0](figures-of-0.1.0.md) are later.
 
 ## Reading your own writes
 

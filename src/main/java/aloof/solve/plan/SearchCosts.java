@@ -30,7 +30,7 @@ public record SearchCosts(long records, int groups, int k, double beyondReach) {
   /** The deepest probe takes one cell in this many, and each one before it as few again. */
   private static final int DEEPENING = 5;
 
-  // Measured. They only choose between steps, so an error costs time and never changes a list.
+  // Estimates (journal/planner.md). They only choose between steps, so none can change a list.
   private static final double PER_CALL = 400;
   private static final double PER_QUERY = 10;
   private static final double PER_CELL = 1.5;
