@@ -41,3 +41,7 @@ moves first can retire the owner. No rule can tell the two apart, so that case e
   keeps trying.
 
 Expiry alone breaks no open connection between servers, so a missed date degrades a site and doesn't stop it at once.
+
+A site's renewal at first gave new keys to revoked machines too, which the documented copy loop would have delivered. It now
+skips each key that the folder's own copy of the revocations covers, so it still needs no running cluster. `--name` remains
+the way back in: a stolen key and a retired machine are revoked alike, and only the administrator can tell them apart.

@@ -146,7 +146,8 @@ final class SetupCommand {
       name = "renew",
       description = {
         "Replaces the site's keys and certificates. Running processes take up the new files.",
-        "The old ones count until 'aloof revoke --superseded'."
+        "The old ones count until 'aloof revoke --superseded'.",
+        "A revoked key is replaced only with --name."
       })
   void renew(
       @Parameters(paramLabel = "DIR") Path dir,
@@ -163,6 +164,12 @@ final class SetupCommand {
       issuer.rotateAuthorities();
     }
     print(name == null ? issuer.renew() : issuer.renew(name));
+    List<String> skipped = name == null ? issuer.revoked() : List.of();
+    if (!skipped.isEmpty()) {
+      System.err.println(
+          "Skipped as revoked: %s. To let one in again, renew it with --name."
+              .formatted(String.join(", ", skipped)));
+    }
     List<String> others = issuer.keysGivenOut();
     if (name == null && !others.isEmpty()) {
       System.err.println("Renew these with 'aloof setup key': " + String.join(", ", others) + ".");

@@ -110,7 +110,7 @@ public final class Trust {
         retired.stream().filter(old -> Authority.bankOf(old).equals(site)).toList(), chain);
   }
 
-  boolean revokes(X509Certificate certificate) {
+  public boolean revokes(X509Certificate certificate) {
     if (effective.isEmpty()) {
       return false;
     }

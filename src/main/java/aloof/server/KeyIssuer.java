@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 
 /**
  * Makes the keys and certificates in a cluster's folder, for the sites whose authority is there.
@@ -51,12 +52,34 @@ public final class KeyIssuer {
     return certificateOf(site);
   }
 
-  /** Replaces the keys of the processes and clients of every site held. */
+  /**
+   * Replaces the keys of the processes and clients of every site held, except the revoked: a new
+   * key would let a retired or stolen machine in again.
+   */
   public List<ProcessEntry> renew() {
-    return issueAll(ClusterFolder.readConfig(layout));
+    return issueAllBut(revoked(), ClusterFolder.readConfig(layout));
   }
 
-  /** Replaces the keys of one process, or one of the folder's own. */
+  /** The processes and clients whose present keys have been revoked from this folder. */
+  public List<String> revoked() {
+    ClusterConfig cluster = ClusterFolder.readConfig(layout);
+    return sites(cluster).stream()
+        .filter(site -> Files.exists(layout.revocations(site)))
+        .flatMap(site -> revoked(site, cluster.getProcessesList()))
+        .toList();
+  }
+
+  private Stream<String> revoked(String site, List<ProcessEntry> processes) {
+    Credentials credentials = temporaryCredentials(site);
+    TrustKeeper.load(layout.revocations(site), credentials);
+    return ownCertificates(site, processes).stream()
+        .filter(Files::exists)
+        .map(file -> Pem.readCertificates(file).getFirst())
+        .filter(credentials.trust()::revokes)
+        .map(certificate -> Subject.of(certificate).name());
+  }
+
+  /** Replaces the keys of one process, or one of the folder's own, even if revoked. */
   public List<ProcessEntry> renew(String name) {
     ClusterConfig cluster = ClusterFolder.readConfig(layout);
     List<ProcessEntry> named =
@@ -133,10 +156,16 @@ public final class KeyIssuer {
 
   /** Issues new certificates to the processes and the clients of every site held. */
   List<ProcessEntry> issueAll(ClusterConfig cluster) {
-    List<ProcessEntry> own = held(cluster);
+    return issueAllBut(List.of(), cluster);
+  }
+
+  private List<ProcessEntry> issueAllBut(List<String> skipped, ClusterConfig cluster) {
+    List<ProcessEntry> own =
+        held(cluster).stream().filter(entry -> !skipped.contains(entry.getName())).toList();
     own.parallelStream().forEach(entry -> issue(entry, cluster.getLocal()));
     sites(cluster).stream()
         .flatMap(site -> clients(site).stream())
+        .filter(client -> !skipped.contains(client.name()))
         .forEach(client -> write(layout.keyOf(client), issue(client)));
     return own;
   }
@@ -200,11 +229,7 @@ public final class KeyIssuer {
   /** The newest certificate that the site has given to each holder, by name. */
   SortedMap<String, X509Certificate> current(String site, List<ProcessEntry> processes) {
     authority(site);
-    List<Path> files = new ArrayList<>();
-    processes.stream()
-        .filter(entry -> entry.getBank().equals(site))
-        .forEach(entry -> files.add(layout.process(entry.getName()).certificate()));
-    clients(site).forEach(client -> files.add(layout.keyOf(client).certificate()));
+    List<Path> files = new ArrayList<>(ownCertificates(site, processes));
     files.addAll(issued(site));
     SortedMap<String, X509Certificate> current = new TreeMap<>();
     for (Path file : files) {
@@ -212,6 +237,16 @@ public final class KeyIssuer {
       current.put(Subject.of(certificate).name(), certificate);
     }
     return current;
+  }
+
+  private List<Path> ownCertificates(String site, List<ProcessEntry> processes) {
+    return Stream.concat(
+            processes.stream()
+                .filter(entry -> entry.getBank().equals(site))
+                .map(entry -> layout.process(entry.getName())),
+            clients(site).stream().map(layout::keyOf))
+        .map(KeyFiles::certificate)
+        .toList();
   }
 
   private List<Path> issued(String site) {

@@ -10,6 +10,8 @@ import aloof.model.Refusal;
 import aloof.model.Schema;
 import aloof.proto.ProcessConfig;
 import aloof.proto.ProcessEntry;
+import aloof.proto.Revocation;
+import aloof.proto.TrustNote;
 import aloof.rpc.Authority;
 import aloof.rpc.Caller;
 import aloof.rpc.Credentials;
@@ -159,6 +161,34 @@ class SetupTest {
     assertEquals(old.self(), renewed.self());
     assertNotEquals(old.certificate().getPublicKey(), renewed.certificate().getPublicKey());
     assertEquals(authorities, Files.readString(layout.authorities()));
+  }
+
+  @Test
+  void aRevokedKeyIsRenewedOnlyByName() throws IOException {
+    FolderPaths layout = trial();
+    String name = "north-node-04";
+    KeyIssuer keys = new KeyIssuer(layout);
+    var revocation =
+        Revocation.newBuilder()
+            .setName(name)
+            .setSerial(Authority.serialOf(credentials(layout, name).certificate()));
+    TrustKeeper.store(
+        layout.revocations("north"),
+        List.of(
+            keys.authority("north").sign(TrustNote.newBuilder().addRevoked(revocation).build())));
+    List<Path> files = List.of(layout.process(name).key(), layout.https(name).key());
+    List<String> before = read(files);
+
+    List<ProcessEntry> renewed = keys.renew();
+    assertEquals(7, renewed.size());
+    keys.rotateAuthorities();
+    assertEquals(renewed, keys.renew());
+    assertEquals(before, read(files));
+    assertEquals(List.of(name), keys.revoked());
+
+    keys.renew(name);
+    assertNotEquals(before, read(files));
+    assertEquals(8, keys.renew().size());
   }
 
   @Test
