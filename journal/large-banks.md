@@ -65,6 +65,6 @@ lost with the coordinator, so every candidate is probed for and searched anew, b
 
 ## One machine got slower
 
-In alternation with 0.1.0 on 84 nodes that share 32 cores, `cards` takes 5.1 to 5.2 s cold against 3.6 to 4.4, and 1.5 s warm against 0.9. We have not
+In alternation with 0.1.0 on 84 nodes that share 32 cores, `cards` takes 5.1 to 5.2 s cold against 3.6 to 4.4, and 1.5 s warm against 0.9. A first run of `planted` took 17.7 s against 10.7. We have not
 profiled the difference. The warm run has four rounds instead of two, which is the price of disclosing no more than a cold one. Each pass also has more calls, and each block of the
 index is now copied and checked as it is read.
