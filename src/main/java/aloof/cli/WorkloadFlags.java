@@ -14,7 +14,7 @@ import picocli.CommandLine.Option;
 class WorkloadFlags extends ShapeFlags {
   static final String NAMES =
       "cards, planted, gauss, uniform, duplicates, one-hot, timestamp, tiny-bank, segments,"
-          + " niches or copies.";
+          + " niches, copies or plans.";
   private static final Pattern SLICE = Pattern.compile("(\\d{1,6})/(\\d{1,6})");
 
   @Option(

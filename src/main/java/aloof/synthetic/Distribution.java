@@ -32,6 +32,7 @@ final class Distribution {
   private final Weights[] groups;
   private final StratifiedMarks plants;
   private final StratifiedMarks visitors;
+  private final Plans plans;
   private final @Nullable SmallGroups smallGroups;
 
   Distribution(Workload workload, long seed, long[] bankSizes) {
@@ -50,10 +51,12 @@ final class Distribution {
     plants =
         StratifiedMarks.of(~seed, workload == Workload.DUPLICATES ? TIED_RECORDS : PLANTS, records);
     visitors = StratifiedMarks.of(~seed - 1, Math.min(VISITORS, records / 10), records);
+    plans = new Plans(~seed - 3, records);
     smallGroups =
         switch (workload) {
           case NICHES -> new Niches(~seed - 2, bankSizes);
           case COPIES -> new Copies(~seed - 2, bankSizes);
+          case PLANS -> new CrowdedTies(~seed - 2, bankSizes);
           default -> null;
         };
   }
@@ -90,6 +93,7 @@ final class Distribution {
         Groups.drift(day, into);
       }
       case DUPLICATES -> duplicate(bank, position, day, dice, into);
+      case PLANS -> plans.draw(dice, into);
       case ONE_HOT -> oneHot(dice, into);
       case TIMESTAMP -> {
         card(bank, day, dice, into);

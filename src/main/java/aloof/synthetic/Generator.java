@@ -72,7 +72,10 @@ public final class Generator {
     return banks;
   }
 
-  /** The number of niches, or of groups of equal records in {@code copies}. Otherwise 0. */
+  /**
+   * The number of niches, or of groups of equal records in {@code copies} and {@code plans}.
+   * Otherwise 0.
+   */
   public long groups() {
     return distribution.smallGroups().map(SmallGroups::count).orElse(0L);
   }

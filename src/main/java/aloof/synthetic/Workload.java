@@ -16,7 +16,8 @@ public enum Workload {
   TINY_BANK,
   SEGMENTS,
   NICHES,
-  COPIES;
+  COPIES,
+  PLANS;
 
   /** The workload with this name on the command line, such as {@code one-hot}. */
   public static Workload named(String name) {

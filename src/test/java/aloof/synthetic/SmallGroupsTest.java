@@ -114,6 +114,55 @@ class SmallGroupsTest {
     assertEquals(4000, new Generator(Workload.COPIES, 3, 4_200_000_000L, 14, uneven).groups());
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 150})
+  void plansTieAt400AroundGroupsThatSpanAllBanks(int night) {
+    var data = new Generator(Workload.PLANS, 3, 5200, 14, true);
+    List<Member> all = new ArrayList<>();
+    for (int bank = 0; bank < data.banks(); bank++) {
+      for (long seat = 0; seat < data.count(bank); seat++) {
+        long row = data.firstRow(bank, night) + seat;
+        all.add(new Member(bank, row, GeneratorTest.rows(data, bank, row, 1)));
+      }
+    }
+    List<float[]> pooled = all.stream().map(Member::values).toList();
+    List<List<Member>> points =
+        groupsWithin(0, all.stream().filter(member -> member.values()[0] > 2).toList());
+
+    List<List<Member>> groups = points.stream().filter(group -> group.size() > 1).toList();
+    assertEquals(20, groups.size());
+    for (List<Member> group : groups) {
+      assertTrue(group.size() >= 51 && group.size() <= 54);
+      assertEquals(14, held(group).length);
+    }
+    double[] scores =
+        points.parallelStream()
+            .filter(group -> group.size() == 1)
+            .mapToDouble(single -> GeneratorTest.score(single.getFirst().values(), pooled))
+            .toArray();
+    assertEquals(12 * 76, Arrays.stream(scores).filter(score -> score == 400).count());
+    assertEquals(8 * 76, Arrays.stream(scores).filter(score -> score > 400).count());
+  }
+
+  @Test
+  void plansRepeatWithVeryUnevenPopularityAtFullSize() {
+    var data = new Generator(Workload.PLANS, 3, 4_200_000_000L, 14, true);
+    List<Member> rows =
+        LongStream.range(0, 4000)
+            .mapToObj(row -> new Member(0, row, GeneratorTest.rows(data, 0, row, 1)))
+            .toList();
+    assertEquals(320, data.groups());
+    // The first plan has 15% of the repeats, and log 2 / log 70 million of the others.
+    double first = 4000 * (0.15 + 0.85 * 0.038);
+    assertEquals(0.45 * first, largest(groupsWithin(0, rows)), 50);
+    assertEquals(0.53 * first, largest(groupsWithin(1e-6, rows)), 50);
+    assertEquals(0.75 * first, largest(groupsWithin(0.1, rows)), 60);
+  }
+
+  private static int largest(List<List<Member>> groups) {
+    return groups.stream().mapToInt(List::size).max().orElseThrow();
+  }
+
   @Test
   void aRosterRepeatsItsPeriodAndPassesOnWhatABankCannotHold() {
     long[] sizes = {7, 1000};
