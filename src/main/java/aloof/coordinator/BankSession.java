@@ -330,6 +330,7 @@ final class BankSession {
     return a.toBuilder()
         .mergeFrom(b)
         .setDisclosedRecords(Math.max(a.getDisclosedRecords(), b.getDisclosedRecords()))
+        .setNewRecords(Math.max(a.getNewRecords(), b.getNewRecords()))
         .setRecordsInDay(Math.max(a.getRecordsInDay(), b.getRecordsInDay()))
         .setBytesSent(Math.max(a.getBytesSent(), b.getBytesSent()))
         .setBytesReceived(Math.max(a.getBytesReceived(), b.getBytesReceived()))
@@ -347,6 +348,7 @@ final class BankSession {
     RunAccount counted =
         RunAccount.newBuilder()
             .setDisclosedRecords(earlier.getDisclosedRecords())
+            .setNewRecords(earlier.getNewRecords())
             .setRecordsInDay(earlier.getRecordsInDay())
             .setBytesSent(earlier.getBytesSent() + here.received())
             .setBytesReceived(earlier.getBytesReceived() + here.sent())
@@ -355,6 +357,7 @@ final class BankSession {
     return BankTally.newBuilder()
         .setBank(bank)
         .setDisclosedRecords(best.getDisclosedRecords())
+        .setNewRecords(best.getNewRecords())
         .setRecordsInDay(best.getRecordsInDay())
         .setBytesSent(best.getBytesSent())
         .setBytesReceived(best.getBytesReceived())

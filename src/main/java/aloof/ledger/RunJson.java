@@ -70,6 +70,8 @@ public final class RunJson {
       @JsonPropertyDescription("The part of crossSiteBytes between the coordinators.")
           long replicationBytes,
       long disclosedRecords,
+      @JsonPropertyDescription("Those that had not left before, with these values, to all members.")
+          long newlyDisclosedRecords,
       List<BankShare> banks,
       @JsonPropertyDescription("The cut-off after each round that had one.") List<Double> cutoffs,
       List<Rung> rungs,
@@ -96,7 +98,12 @@ public final class RunJson {
   public record Audited(String run, long sample) {}
 
   public record BankShare(
-      String bank, long records, long bytesSent, long bytesReceived, long disclosedRecords) {}
+      String bank,
+      long records,
+      long bytesSent,
+      long bytesReceived,
+      long disclosedRecords,
+      long newlyDisclosedRecords) {}
 
   public record Rung(String name, long settled, long open, double seconds) {}
 
@@ -172,6 +179,7 @@ public final class RunJson {
         RunResult.crossSiteBytes(run),
         run.getTally().getReplicationBytes(),
         RunResult.disclosedRecords(run),
+        RunResult.newRecords(run),
         run.getTally().getBanksList().stream().map(RunJson::bank).toList(),
         progress.getCutoffsList(),
         progress.getRungsList().stream().map(RunJson::rung).toList(),
@@ -218,7 +226,8 @@ public final class RunJson {
         bank.getRecords(),
         bank.getBytesSent(),
         bank.getBytesReceived(),
-        bank.getDisclosedRecords());
+        bank.getDisclosedRecords(),
+        RunResult.newRecords(bank));
   }
 
   private static Rung rung(RungCount rung) {

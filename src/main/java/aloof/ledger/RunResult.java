@@ -36,6 +36,15 @@ public record RunResult(RunRecord run, List<Entry> list, boolean textIds) {
     return sum(run, BankTally::getDisclosedRecords);
   }
 
+  /** A run of an earlier release didn't tell them apart, so all of its records count. */
+  public static long newRecords(BankTally bank) {
+    return bank.hasNewRecords() ? bank.getNewRecords() : bank.getDisclosedRecords();
+  }
+
+  public static long newRecords(RunRecord run) {
+    return sum(run, RunResult::newRecords);
+  }
+
   /** From the request to the end. For a running run, to the time at which it was last seen. */
   public static double seconds(RunRecord run) {
     return Math.max(0, run.getEndedAt() - run.getRequestedAt()) / 1000.0;

@@ -16,11 +16,14 @@ public final class FeatureLevel implements StateMachine {
   /** The commands of release 0.1.0. */
   public static final int FIRST = 1;
 
-  /** The commands that the release after it added. */
+  /** The commands that release 0.2.0 added. */
   public static final int SECOND = 2;
 
+  /** The commands that release 0.3.0 added. */
+  public static final int THIRD = 3;
+
   /** The highest level that this release can apply. */
-  public static final int SUPPORTED = SECOND;
+  public static final int SUPPORTED = THIRD;
 
   private final int supported;
   private volatile int level = FIRST;

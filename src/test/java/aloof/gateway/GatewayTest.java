@@ -43,6 +43,7 @@ import aloof.rpc.Role;
 import aloof.sim.SimNetwork;
 import aloof.sim.SimProcess;
 import aloof.sim.Simulation;
+import aloof.solve.gateway.DisclosureLog.Candidate;
 import aloof.solve.protocol.BrokenInvariant;
 import aloof.storage.catalog.BankConfig;
 import aloof.storage.piece.FileDisk;
@@ -232,7 +233,14 @@ class GatewayTest {
     sync();
     process.start(
         "disclose",
-        () -> gateway.privacy().limits().record(1, List.of(RecordId.of(1), RecordId.of(2)), 9));
+        () ->
+            gateway
+                .privacy()
+                .limits()
+                .record(
+                    1,
+                    List.of(new Candidate(RecordId.of(1), 0), new Candidate(RecordId.of(2), 0)),
+                    9));
     leader.link.close();
     sim.runFor(Duration.ofSeconds(10));
     assertEquals(2, RunResult.disclosedRecords(gateway.result(1).orElseThrow().run()));

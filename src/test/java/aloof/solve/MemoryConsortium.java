@@ -20,6 +20,7 @@ import aloof.solve.coordinator.RunKeeper;
 import aloof.solve.coordinator.RunSolver;
 import aloof.solve.gateway.BankSolver;
 import aloof.solve.gateway.DisclosureLog;
+import aloof.solve.gateway.DisclosureLog.Candidate;
 import aloof.solve.gateway.Machines;
 import aloof.solve.node.NodeSolver;
 import aloof.solve.plan.MeasuredPlanner;
@@ -105,6 +106,8 @@ final class MemoryConsortium implements Banks {
 
   private final Scheduler scheduler;
   private final Map<String, Set<RecordId>> disclosed = new ConcurrentHashMap<>();
+  private final Map<String, Set<Candidate>> leftNow = new ConcurrentHashMap<>();
+  private final Map<String, Set<Candidate>> leftEarlier = new ConcurrentHashMap<>();
   private final LongAdder bytes = new LongAdder();
   private final HintStore hindsight;
   private long runs;
@@ -199,6 +202,11 @@ final class MemoryConsortium implements Banks {
       }
 
       @Override
+      public boolean isNew(long run, RecordId id, long fingerprint) {
+        return !leftEarlier.getOrDefault(bank, Set.of()).contains(new Candidate(id, fingerprint));
+      }
+
+      @Override
       public Optional<String> chargePoints(long run, long total) {
         return Optional.empty();
       }
@@ -214,12 +222,13 @@ final class MemoryConsortium implements Banks {
       }
 
       @Override
-      public int record(long run, List<RecordId> ids, long records) {
+      public int record(long run, List<Candidate> batch, long records) {
         long most = room(run, records).most();
         Set<RecordId> out = disclosed.computeIfAbsent(bank, _ -> new LinkedHashSet<>());
         int taken = 0;
-        while (taken < ids.size() && (out.size() < most || out.contains(ids.get(taken)))) {
-          out.add(ids.get(taken++));
+        while (taken < batch.size() && (out.size() < most || out.contains(batch.get(taken).id()))) {
+          out.add(batch.get(taken).id());
+          leftNow.computeIfAbsent(bank, _ -> ConcurrentHashMap.newKeySet()).add(batch.get(taken++));
         }
         return taken;
       }
@@ -286,6 +295,7 @@ final class MemoryConsortium implements Banks {
   Result run(Question.Builder question) {
     runs++;
     disclosed.clear();
+    leftNow.forEach((bank, all) -> leftEarlier.put(bank, Set.copyOf(all)));
     bytes.reset();
     Progress[] last = {Progress.getDefaultInstance()};
     RunKeeper keeper =

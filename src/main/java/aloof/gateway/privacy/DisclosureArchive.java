@@ -29,9 +29,15 @@ final class DisclosureArchive {
   private final List<Volume> volumes = new ArrayList<>();
   private final List<DisclosureBatch> open = new ArrayList<>();
   private final NavigableMap<Long, Run> runs = new TreeMap<>();
+  private int edition;
 
   DisclosureArchive(BulkFiles files) {
     this.files = files;
+  }
+
+  /** Changes when a saved state replaces the batches, which may then be those of another log. */
+  synchronized int edition() {
+    return edition;
   }
 
   /** The number of batches. */
@@ -61,6 +67,11 @@ final class DisclosureArchive {
   /** How many distinct records left in a run. */
   long count(long run) {
     return run(run).map(Run::getRecords).orElse(0L);
+  }
+
+  /** How many of them were new. */
+  long countNew(long run) {
+    return run(run).map(Run::getNewRecords).orElse(0L);
   }
 
   /** The runs in which something left, newest first. */
@@ -140,6 +151,7 @@ final class DisclosureArchive {
                         .setFirstBatch(number));
     total
         .setRecords(total.getRecords() + batch.getIdsCount())
+        .setNewRecords(total.getNewRecords() + batch.getNewPlacesCount())
         .setLastAt(batch.getAt())
         .setLastBatch(number);
     runs.put(batch.getRun(), total.build());
@@ -176,6 +188,7 @@ final class DisclosureArchive {
   }
 
   synchronized void restore(DisclosureState state) {
+    edition++;
     volumes.clear();
     open.clear();
     runs.clear();

@@ -33,7 +33,7 @@ import java.util.TreeMap;
  */
 final class Disclosures {
   static final int FIRST_FORMAT = 1;
-  private static final int FORMAT = 2;
+  private static final int FORMAT = 3;
   private static final String NAME = "disclosures";
   private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(10);
   private static final ByteString LOGGED = ByteString.copyFromUtf8("logged");
@@ -96,7 +96,7 @@ final class Disclosures {
   private ByteString submit(DisclosureCommand.Builder command) {
     return log.submit(
         machine,
-        FeatureLevel.SECOND,
+        FeatureLevel.THIRD,
         command.setFormat(FORMAT).build().toByteString(),
         WRITE_TIMEOUT);
   }
@@ -195,7 +195,7 @@ final class Disclosures {
 
   private static void checkFormat(int format) {
     Preconditions.checkState(
-        format == FIRST_FORMAT || format == FORMAT,
+        format >= FIRST_FORMAT && format <= FORMAT,
         "The disclosure log has format %s, which this release can't read.",
         format);
   }

@@ -104,7 +104,8 @@ record IdIndex(Path folder) {
         IndexWriter writer = new IndexWriter(directory, config)) {
       for (DisclosureBatch batch : batches) {
         Document document = new Document();
-        document.add(new StoredField(BATCH, batch.toBuilder().clearIds().build().toByteArray()));
+        var heading = batch.toBuilder().clearIds().clearNewPlaces().clearFingerprints();
+        document.add(new StoredField(BATCH, heading.build().toByteArray()));
         batch
             .getIdsList()
             .forEach(id -> document.add(new StringField(ID, term(id), Field.Store.NO)));

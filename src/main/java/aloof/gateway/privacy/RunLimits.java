@@ -5,6 +5,7 @@ import aloof.ledger.Ledger;
 import aloof.model.Limits;
 import aloof.model.RecordId;
 import aloof.model.Unavailable;
+import aloof.proto.BankTally;
 import aloof.proto.DisclosureBatch;
 import aloof.proto.DisclosureState;
 import aloof.proto.PolicyReport;
@@ -13,11 +14,13 @@ import aloof.proto.RunRecord;
 import aloof.solve.gateway.DisclosureLog;
 import aloof.task.Scheduler;
 import aloof.task.SerialQueue;
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.LinkedHashSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -52,16 +55,18 @@ public final class RunLimits implements DisclosureLog {
     }
   }
 
-  /** The windows of a running run, and the lost entries that counted when it began. */
-  private record Windows(Window own, Window day, long lostInDay, long lostInMonth) {}
+  /** A running run's members and windows, and the lost entries that counted when it began. */
+  private record Windows(
+      Set<String> members, Window own, Window day, long lostInDay, long lostInMonth) {}
 
   private record Size(long records, long most) {}
 
-  /** The first {@code length} ids may leave once {@code fresh} is logged at this version. */
-  private record Clearance(int length, Set<ByteString> fresh, long version) {}
+  /** The first {@code length} candidates may leave once the batch is logged at this version. */
+  private record Clearance(int length, DisclosureBatch.Builder batch, long version) {}
 
   private final Disclosures disclosures;
   private final DisclosureArchive archive;
+  private final Departures departures;
   private final History history;
   private final LostEntries lost;
   private final Supplier<Policy> policy;
@@ -91,6 +96,7 @@ public final class RunLimits implements DisclosureLog {
       Scheduler scheduler) {
     this.disclosures = disclosures;
     this.archive = disclosures.archive();
+    this.departures = new Departures(archive);
     this.history = history;
     this.lost = lost;
     this.policy = policy;
@@ -121,9 +127,18 @@ public final class RunLimits implements DisclosureLog {
 
   @Override
   public boolean isFree(long run, RecordId id) {
-    Windows known = windows.get(run);
-    Windows counted = known != null ? known : counting.take(() -> advance(run));
+    Windows counted = counted(run);
     return counted.day().contains(id.bytes()) || counted.own().contains(id.bytes());
+  }
+
+  @Override
+  public boolean isNew(long run, RecordId id, long fingerprint) {
+    return departures.isNew(run, counted(run).members(), id.bytes(), fingerprint);
+  }
+
+  private Windows counted(long run) {
+    Windows known = windows.get(run);
+    return known != null ? known : counting.take(() -> advance(run));
   }
 
   @Override
@@ -140,16 +155,14 @@ public final class RunLimits implements DisclosureLog {
   }
 
   @Override
-  public int record(long run, List<RecordId> ids, long records) {
+  public int record(long run, List<Candidate> candidates, long records) {
     long snapshot = known(run).getQuestion().getSnapshot();
     return writing.take(
         () -> {
           while (true) {
-            Clearance cleared = counting.take(() -> clear(run, ids, records));
-            var batch = DisclosureBatch.newBuilder().setRun(run).setSnapshot(snapshot).setAt(now());
-            if (cleared.fresh().isEmpty()
-                || disclosures.append(
-                    batch.addAllIds(cleared.fresh()).build(), cleared.version())) {
+            Clearance cleared = counting.take(() -> clear(run, candidates, records));
+            var batch = cleared.batch().setRun(run).setSnapshot(snapshot).setAt(now());
+            if (batch.getIdsCount() == 0 || disclosures.append(batch.build(), cleared.version())) {
               var _ = counting.take(() -> advance(run));
               return cleared.length();
             }
@@ -174,7 +187,10 @@ public final class RunLimits implements DisclosureLog {
   /** The run's figures that the coordinator is told. */
   public RunAccount.Builder account(long run) {
     RunAccount.Builder account =
-        RunAccount.newBuilder().setRun(run).setDisclosedRecords(count(run));
+        RunAccount.newBuilder()
+            .setRun(run)
+            .setDisclosedRecords(count(run))
+            .setNewRecords(archive.countNew(run));
     Windows counted = windows.get(run);
     if (counted != null) {
       account.setRecordsInDay(counted.day().size() + counted.lostInDay());
@@ -216,32 +232,39 @@ public final class RunLimits implements DisclosureLog {
               if (windows.isEmpty()) {
                 day = null;
                 month = null;
+                departures.advance(); // So that no run waits for the whole log to be read.
               }
               return true;
             });
     points.flush();
   }
 
-  private Clearance clear(long run, List<RecordId> ids, long records) {
+  private Clearance clear(long run, List<Candidate> candidates, long records) {
     // Read first, so that the limits can only be newer than the version, which then fails.
     long version = disclosures.version();
     List<Limit> limits = limits(run, records);
     Window own = limits.getFirst().counted();
     long[] room = limits.stream().mapToLong(Limit::room).toArray();
-    Set<ByteString> fresh = new LinkedHashSet<>();
-    for (int length = 0; length < ids.size(); length++) {
-      ByteString id = ids.get(length).bytes();
-      if (own.contains(id) || fresh.contains(id)) {
+    Set<String> members = counted(run).members();
+    var batch = DisclosureBatch.newBuilder().addAllRecipients(members);
+    Set<ByteString> taken = new HashSet<>();
+    for (int length = 0; length < candidates.size(); length++) {
+      Candidate candidate = candidates.get(length);
+      ByteString id = candidate.id().bytes();
+      if (own.contains(id) || !taken.add(id)) {
         continue;
       }
       for (int l = 0; l < room.length; l++) {
         if (!limits.get(l).counted().contains(id) && --room[l] < 0) {
-          return new Clearance(length, fresh, version);
+          return new Clearance(length, batch, version);
         }
       }
-      fresh.add(id);
+      if (departures.isNew(run, members, id, candidate.fingerprint())) {
+        batch.addNewPlaces(batch.getIdsCount()).addFingerprints(candidate.fingerprint());
+      }
+      batch.addIds(id);
     }
-    return new Clearance(ids.size(), fresh, version);
+    return new Clearance(candidates.size(), batch, version);
   }
 
   /** The limits as they stand now. The first is the one on the run's own records. */
@@ -279,15 +302,22 @@ public final class RunLimits implements DisclosureLog {
       long first = archive.run(run).map(DisclosureState.Run::getFirstBatch).orElse(next);
       counted =
           new Windows(
+              members(record),
               new Window(first, EVER, other -> other == run),
               isScheduled(record) ? new Window(0, DAY, countedAgainst(record)) : day(),
               lost.inDay(now(), countedAgainst(record)),
               lost.since(now() - MONTH.toMillis(), _ -> true));
     }
+    departures.advance();
     counted.own().advance(archive, now());
     counted.day().advance(archive, now());
     windows.put(run, counted);
     return counted;
+  }
+
+  /** In name order. */
+  private static Set<String> members(RunRecord run) {
+    return ImmutableSet.copyOf(Lists.transform(run.getTally().getBanksList(), BankTally::getBank));
   }
 
   /** The runs that use up a run's 24 hours: all but, for a scheduled one, earlier nights. */

@@ -236,8 +236,9 @@ final class BankRun {
       return reply.build();
     }
     List<Offer> chosen = Shadows.choose(attempt.offered, disclose.getCount(), attempt.unjudged());
-    if (log.record(question.getRun(), Lists.transform(chosen, Offer::id), view.records())
-        < chosen.size()) {
+    List<DisclosureLog.Candidate> batch =
+        chosen.stream().map(o -> DisclosureLog.Candidate.of(o.id(), o.record().point())).toList();
+    if (log.record(question.getRun(), batch, view.records()) < chosen.size()) {
       hopeless.accept(reached(room().limit()));
       return reply.build();
     }

@@ -1,6 +1,9 @@
 package aloof.solve.gateway;
 
 import aloof.model.RecordId;
+import com.google.common.hash.Hashing;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.List;
 import java.util.Optional;
 
@@ -21,6 +24,17 @@ public interface DisclosureLog {
    */
   record Room(long fresh, long most, String limit) {}
 
+  /** A record with the values that would leave. */
+  record Candidate(RecordId id, long fingerprint) {
+    /** {@code point} is as it travels, so a schema that adds or rescales a feature changes it. */
+    public static Candidate of(RecordId id, double[] point) {
+      // Logs keep these for good, so the function and the byte order must never change.
+      var bytes = ByteBuffer.allocate(Double.BYTES * point.length).order(ByteOrder.LITTLE_ENDIAN);
+      bytes.asDoubleBuffer().put(point);
+      return new Candidate(id, Hashing.farmHashFingerprint64().hashBytes(bytes.array()).asLong());
+    }
+  }
+
   /**
    * Cheap. Call it before the bank's first reply in a run: that reply then tells the coordinator,
    * which ends a run whose {@code top} is beyond all banks' caps before anything has left.
@@ -33,6 +47,14 @@ public interface DisclosureLog {
   /** Whether the limits already count this record, in this run or another. One hash lookup. */
   boolean isFree(long run, RecordId id);
 
+  /**
+   * A record is new unless it has left in another run with these values, to all of this run's
+   * members. So logging it in this run doesn't change the answer. One hash lookup.
+   *
+   * @param fingerprint as in {@link Candidate#of}
+   */
+  boolean isNew(long run, RecordId id, long fingerprint);
+
   /** How many distinct records this run has disclosed. */
   long count(long run);
 
@@ -40,11 +62,11 @@ public interface DisclosureLog {
   List<RecordId> ids(long run);
 
   /**
-   * Logs the longest prefix of {@code ids} that the limits allow, and returns its length. Only
+   * Logs the longest prefix of {@code batch} that the limits allow, and returns its length. Only
    * those may leave; if some may not, {@link #room} names the limit. It takes one Raft write, or
    * none if the run has logged them all before.
    */
-  int record(long run, List<RecordId> ids, long records);
+  int record(long run, List<Candidate> batch, long records);
 
   /**
    * Charges for other banks' points before they are answered. {@code total} is the run's count so

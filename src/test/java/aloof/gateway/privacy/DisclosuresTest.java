@@ -159,7 +159,7 @@ class DisclosuresTest {
 
   @Test
   void aPastedTextIdIsFoundAndAnUnknownOneIsToldApart() {
-    List<RecordId> left = List.of(RecordId.of("007"), RecordId.of("a,b"));
+    var left = TestBank.candidates(List.of(RecordId.of("007"), RecordId.of("a,b")));
     bank.privacy.limits().record(bank.run("operator"), left, RECORDS);
     Set<RecordId> stored = Set.of(RecordId.of("008"), RecordId.of("'a,b"));
     var reports =

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import aloof.model.RecordId;
+import aloof.solve.gateway.DisclosureLog.Candidate;
 import aloof.solve.gateway.DisclosureLog.Room;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -80,6 +81,33 @@ class RunLimitsTest {
       }
       assertEquals(allowed, bank.record(bank.run("operator"), asked), "step " + step);
     }
+  }
+
+  /** Lets record 7 leave with these values in a run of these members. Was it new? */
+  private boolean leavesAsNew(List<String> members, double... values) {
+    bank.members = members;
+    long run = bank.run("operator");
+    RunLimits limits = bank.privacy.limits();
+    Candidate candidate = Candidate.of(RecordId.of(7), values);
+    boolean isNew = limits.isNew(run, candidate.id(), candidate.fingerprint());
+    assertEquals(1, limits.record(run, List.of(candidate), RECORDS));
+    assertEquals(isNew, limits.isNew(run, candidate.id(), candidate.fingerprint()));
+    assertEquals(isNew ? 1 : 0, limits.account(run).getNewRecords());
+    assertTrue(limits.isNew(run, RecordId.of(8), candidate.fingerprint()));
+    return isNew;
+  }
+
+  @Test
+  void aRecordIsNewUnlessItHasLeftWithTheseValuesToAllOfTheseMembers() {
+    assertTrue(leavesAsNew(List.of("a", "b"), 1, 2));
+    bank.pass(Duration.ofDays(400));
+    bank.restart();
+    assertFalse(leavesAsNew(List.of("a", "b"), 1, 2));
+    assertTrue(leavesAsNew(List.of("a", "b"), 1, 3), "other values");
+    assertTrue(leavesAsNew(List.of("a", "b"), 1, 2, 0), "another feature");
+    assertFalse(leavesAsNew(List.of("a"), 1, 2), "its first values again, to fewer members");
+    assertTrue(leavesAsNew(List.of("a", "c"), 1, 2), "another member");
+    assertFalse(leavesAsNew(List.of("a", "b", "c"), 1, 2), "each has had it");
   }
 
   @Test

@@ -5,10 +5,12 @@ import aloof.model.RecordId;
 import aloof.model.Schema;
 import aloof.proto.Question;
 import aloof.proto.RunRecord;
+import aloof.proto.RunTally;
 import aloof.raft.BulkFiles;
 import aloof.raft.MemoryFiles;
 import aloof.raft.ReplicatedLog;
 import aloof.raft.StateMachine;
+import aloof.solve.gateway.DisclosureLog.Candidate;
 import aloof.task.Scheduler;
 import aloof.task.ThreadScheduler;
 import com.google.protobuf.ByteString;
@@ -33,6 +35,7 @@ final class TestBank implements ReplicatedLog, Scheduler {
   final List<ByteString> commands = new ArrayList<>();
   final Path folder;
   BulkFiles files = new MemoryFiles();
+  List<String> members = List.of("a", "b");
   StateMachine machine;
   Privacy privacy;
 
@@ -76,8 +79,11 @@ final class TestBank implements ReplicatedLog, Scheduler {
   RunRecord alongside(String askedBy, Question.Builder question) {
     long id = history.runs(1).stream().mapToLong(run -> run.getQuestion().getRun()).sum() + 1;
     boolean cuts = question.getSnapshot() == 0;
+    var tally = RunTally.newBuilder();
+    members.forEach(member -> tally.addBanksBuilder().setBank(member));
     history.change(
         RunRecord.newBuilder()
+            .setTally(tally)
             .setQuestion(
                 question.clone().setRun(id).setSnapshot(cuts ? id : question.getSnapshot()))
             .setOwnSnapshot(cuts)
@@ -88,7 +94,12 @@ final class TestBank implements ReplicatedLog, Scheduler {
 
   /** How many of these ids may leave. */
   int record(long run, long... ids) {
-    return privacy.limits().record(run, ids(ids), RECORDS);
+    return privacy.limits().record(run, candidates(ids(ids)), RECORDS);
+  }
+
+  /** All with the same values. */
+  static List<Candidate> candidates(List<RecordId> ids) {
+    return ids.stream().map(id -> new Candidate(id, 0)).toList();
   }
 
   static List<RecordId> ids(long... ids) {
