@@ -14,7 +14,7 @@ final class AllowedFields {
       List.of(
           // Envelopes, versions and counts.
           "FromBank call accounts hello synced solved fault request report broken",
-          "RunAccount run records_in_day disclosed_records bytes_sent bytes_received declined records most_disclosed",
+          "RunAccount run records_in_day disclosed_records bytes_sent bytes_received declined records most_disclosed new_records",
           "LinkHello version term schema ledger_id revision",
           "SchemaMessage names scales text_ids",
           "SyncReply revision pins",
