@@ -4,6 +4,7 @@ import static aloof.ingest.Scanned.AB;
 import static aloof.ingest.Scanned.options;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import aloof.ingest.sql.Database;
 import aloof.model.Schema;
 import aloof.server.Launcher;
 import aloof.storage.piece.Batch;
@@ -29,6 +30,11 @@ class MariaDbTest extends ServerCases {
   @Override
   String localTime() {
     return "datetime(6)";
+  }
+
+  @Override
+  String ifEncrypted() {
+    return "information_schema.session_status WHERE variable_name = 'Ssl_cipher' AND variable_value <> ''";
   }
 
   @Override
@@ -59,6 +65,15 @@ class MariaDbTest extends ServerCases {
     assertEquals(
         List.of("1:[8.0, 1.0]"),
         inBerlin("SELECT 1 AS id, hour(stamped) AS a, 1 AS b FROM kinds", AB, options()).rows);
+  }
+
+  @Test
+  void aSettingThatUnderminesTlsIsCaughtOnTheConnection() {
+    String host = "address=(host=127.0.0.1)(port=" + database.port + ")(sslMode=disable)";
+    Database undermined = TestDatabase.at(database.url(host));
+    Scanned.assertRefused(
+        "without TLS",
+        () -> TestDatabase.read(undermined, "SELECT 1 AS id, 2 AS a, 3 AS b", AB, options()));
   }
 
   @Test

@@ -1,8 +1,13 @@
 package aloof.ingest;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import aloof.ingest.sql.Database;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import org.h2.tools.Server;
+import org.junit.jupiter.api.Test;
 
 /** H2 stands for the databases that are reached by plain JDBC. */
 class OtherDatabaseTest extends WatermarkCases {
@@ -33,5 +38,30 @@ class OtherDatabaseTest extends WatermarkCases {
   @Override
   String series(int count) {
     return "(SELECT X AS g FROM SYSTEM_RANGE(1, " + count + ")) s";
+  }
+
+  /** 127.1 is this machine, under a name that the loader takes for another's. */
+  @Test
+  void anotherMachineIsNotReadWithoutTlsUnlessThatIsAccepted() throws SQLException {
+    System.setProperty("h2.bindAddress", "127.0.0.1");
+    Server server = Server.createTcpServer("-tcpPort", "" + database.port).start();
+    try {
+      database.execute();
+      assertEquals(1, rowsOverTcp("localhost", null));
+      assertEquals(1, rowsOverTcp("127.1", Database.Tls.OFF));
+      Scanned.assertRefused("without TLS", () -> rowsOverTcp("127.1", null));
+      Scanned.assertRefused("without TLS", () -> rowsOverTcp("localhost", Database.Tls.ENCRYPT));
+    } finally {
+      server.stop();
+    }
+  }
+
+  private int rowsOverTcp(String host, Database.Tls tls) {
+    String url = database.url().replace("h2:", "h2:tcp://" + host + ":" + database.port + "/");
+    var served =
+        new Database(
+            url, TestDatabase.USER, TestDatabase.PASSWORD, null, tls, null, Database.DEFAULT_TIMEOUT);
+    String sql = "SELECT 1 AS id, 2 AS a, 3 AS b";
+    return TestDatabase.read(served, sql, Scanned.AB, Scanned.options()).rows.size();
   }
 }

@@ -26,6 +26,11 @@ class PostgresTest extends ServerCases {
   }
 
   @Override
+  String ifEncrypted() {
+    return "pg_stat_ssl WHERE pid = pg_backend_pid() AND ssl";
+  }
+
+  @Override
   String series(int count) {
     return "generate_series(1, " + count + ") g";
   }

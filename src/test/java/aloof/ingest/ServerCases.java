@@ -22,10 +22,15 @@ import java.util.Set;
 import java.util.TimeZone;
 import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What must hold for the database servers whose drivers are included. */
 abstract class ServerCases extends WatermarkCases {
   private static final String ONE_ROW = "SELECT 1 AS id, 2 AS a, 3 AS b";
+
+  /** A table and a condition that give one row if the session has TLS. */
+  abstract String ifEncrypted();
 
   private static Scanned read(Database database) {
     return TestDatabase.read(database, ONE_ROW, Scanned.AB, ReadOptions.DEFAULT);
@@ -79,6 +84,42 @@ abstract class ServerCases extends WatermarkCases {
     assertRefused(
         "--jdbc-ca",
         () -> read(with("127.0.0.1:" + database.port, null, database.authority, timeout)));
+  }
+
+  /** The server's certificate is from an unknown authority, so a check shows as a refusal. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ssl",
+        "ssl=true",
+        "useSSL=true",
+        "requireSSL=true",
+        "sslmode=verify-full",
+        "sslMode=VERIFY_IDENTITY",
+        "tcpKeepAlive=true&ssl-mode=verify_ca&tcpNoDelay=true"
+      })
+  void anAddressThatAsksForTlsGetsItInAnySpelling(String settings) {
+    String url = database.url("localhost:" + database.port) + "?" + settings;
+    assertRefused("--jdbc-ca", () -> read(TestDatabase.at(url)));
+    var trusting =
+        new Database(
+            url,
+            TestDatabase.USER,
+            TestDatabase.PASSWORD,
+            null,
+            null,
+            database.authority,
+            Database.DEFAULT_TIMEOUT);
+    assertEquals(1, read(trusting).rows.size());
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"sslMode=PREFERRED", "sslmode=allow", "useSSL=true&verifyServerCertificate=false"})
+  void anAddressMayAskForEncryptionAlone(String settings) {
+    String sql = "SELECT 1 AS id, 2 AS a, 3 AS b FROM " + ifEncrypted();
+    Database asking = TestDatabase.at(database.url() + "?" + settings);
+    assertEquals(1, TestDatabase.read(asking, sql, Scanned.AB, ReadOptions.DEFAULT).rows.size());
   }
 
   @Test

@@ -26,10 +26,11 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How to reach a database. Settings in the address overrule those made here.
+ * How to reach a database. Settings in the address overrule those made here, except for TLS.
  *
  * @param driverJar a JDBC driver besides those that are included
- * @param tls null for the default: {@link Tls#VERIFY}, unless the database is on this machine
+ * @param tls null for what the address asks for, or else {@link Tls#VERIFY} unless the database
+ *     is on this machine
  * @param authorities a PEM file that verifies the server, or null for the driver's and the JDK's
  * @param timeout how long the database may be silent
  */
@@ -50,12 +51,15 @@ public record Database(
   private static final Pattern ON_THIS_MACHINE =
       Pattern.compile(
           "(?i)jdbc:\\w+:(//(localhost|127(\\.\\d+){3}|\\[::1])(:\\d+)?(/[^?]*)?|[^/?:]*)(\\?(?!.*host=).*)?");
-  private static final Pattern TLS_IN_URL =
-      Pattern.compile("(?i).*[?&](sslmode|ssl|useSSL)(=.*|&.*)?");
+  private static final Pattern OTHER_ON_THIS_MACHINE =
+      Pattern.compile("(?i)[^/@]*(//|@|@//)(localhost|127(\\.\\d+){3}|\\[::1])([:;/][^,]*)?");
+  private static final Pattern INCLUDED = Pattern.compile("jdbc:(postgresql|mysql|mariadb):.*");
 
   public enum Tls {
     /** Encrypt, and check the server's certificate and name. */
     VERIFY("verify-full", "VERIFY_IDENTITY"),
+    /** The same, under any name. */
+    AUTHORITY("verify-ca", "VERIFY_CA"),
     ENCRYPT("require", "REQUIRED"),
     OFF("disable", "DISABLED");
 
@@ -74,25 +78,46 @@ public record Database(
           "A password in the JDBC address shows in process lists; use --jdbc-password-file or"
               + " ALOOF_JDBC_PASSWORD.");
     }
-    if ((tls != null || authorities != null)
-        && (!url.matches("jdbc:(postgresql|mysql|mariadb):.*")
-            || TLS_IN_URL.matcher(url).matches())) {
+    boolean verifies = tls == Tls.VERIFY || tls == Tls.AUTHORITY;
+    if ((verifies || authorities != null) && !INCLUDED.matcher(url).matches()) {
       throw new Refusal(
-          "--jdbc-tls and --jdbc-ca are for PostgreSQL, MySQL and MariaDB, with an address that"
-              + " doesn't set the TLS mode itself.");
+          "Only with PostgreSQL, MySQL and MariaDB can aloof verify the server. Use the other"
+              + " driver's own settings in the address.");
     }
-    if (authorities != null
-        && ((tls != null && tls != Tls.VERIFY) || !Files.isReadable(authorities))) {
+    Tls asked = new AddressTls(url).mode();
+    if (tls == Tls.OFF && asked != null && asked != Tls.OFF && INCLUDED.matcher(url).matches()) {
+      throw new Refusal("The JDBC address asks for TLS, and --jdbc-tls turns it off.");
+    }
+    if (authorities != null && ((tls != null && !verifies) || !Files.isReadable(authorities))) {
       throw new Refusal("--jdbc-ca needs a file that can be read, and --jdbc-tls verify.");
     }
   }
 
+  /** Whatever the driver made of its settings, a connection that should have TLS has it. */
   Connection connect() throws SQLException {
+    Tls mode = effectiveTls();
+    if (mode == null || mode == Tls.OFF) {
+      return open();
+    }
+    try (var watch = new SocketWatch()) {
+      Connection connection = open();
+      if (watch.sawPlainText()) {
+        connection.close();
+        throw new Refusal(
+            "The driver connected without TLS, so no row was read, but the login may have been"
+                + " seen. Turn TLS on in the JDBC address, or accept this with --jdbc-tls off.");
+      }
+      return connection;
+    }
+  }
+
+  private Connection open() throws SQLException {
     DriverManager.setLoginTimeout((int) connectTimeout().toSeconds());
     // MariaDB's driver would print each error, with any value in it.
     System.setProperty("mariadb.logging.disable", "true");
+    String given = INCLUDED.matcher(url).matches() ? new AddressTls(url).rest() : url;
     // It speaks to MySQL too, but leaves that scheme to MySQL's own driver.
-    for (String address : List.of(url, url.replaceFirst("^jdbc:mysql:", "jdbc:mariadb:"))) {
+    for (String address : List.of(given, given.replaceFirst("^jdbc:mysql:", "jdbc:mariadb:"))) {
       for (Driver driver : ServiceLoader.load(Driver.class, drivers())) {
         if (driver.acceptsURL(address)) {
           return Objects.requireNonNull(driver.connect(address, properties()));
@@ -108,12 +133,22 @@ public record Database(
     return Comparators.max(Duration.ofSeconds(1), Comparators.min(timeout, CONNECT_TIMEOUT));
   }
 
-  /** Null to leave it to the driver and the address. */
+  /** Null to leave it to the driver. */
   @Nullable Tls effectiveTls() {
-    if (tls != null || TLS_IN_URL.matcher(url).matches()) {
+    if (tls != null) {
       return tls;
     }
-    return authorities == null && ON_THIS_MACHINE.matcher(url).matches() ? null : Tls.VERIFY;
+    Tls asked = new AddressTls(url).mode();
+    if (authorities != null) {
+      return asked == Tls.AUTHORITY ? asked : Tls.VERIFY;
+    }
+    return asked != null || isOnThisMachine() ? asked : Tls.VERIFY;
+  }
+
+  private boolean isOnThisMachine() {
+    return (INCLUDED.matcher(url).matches() ? ON_THIS_MACHINE : OTHER_ON_THIS_MACHINE)
+        .matcher(url)
+        .matches();
   }
 
   private Properties properties() {
@@ -143,7 +178,7 @@ public record Database(
     }
     if (authorities != null) {
       settings.put("sslrootcert", authorities.toString());
-    } else if (mode == Tls.VERIFY
+    } else if ((mode == Tls.VERIFY || mode == Tls.AUTHORITY)
         && !url.contains("sslrootcert")
         && !Files.exists(Path.of(System.getProperty("user.home"), ".postgresql", "root.crt"))) {
       settings.put("sslfactory", "org.postgresql.ssl.DefaultJavaSSLFactory");
@@ -170,7 +205,7 @@ public record Database(
       settings.put("serverSslCert", authorities.toString());
     }
     // Without TLS, MySQL's login takes the server's key on trust.
-    if (mode == Tls.OFF || ON_THIS_MACHINE.matcher(url).matches()) {
+    if (mode == Tls.OFF || isOnThisMachine()) {
       settings.put("allowPublicKeyRetrieval", "true");
     }
     return settings;

@@ -18,7 +18,18 @@ class DatabaseTest {
           jdbc:postgresql://localhost:5432,warehouse.example:5432/cards | VERIFY
           jdbc:postgresql://localhost/cards?PGHOST=warehouse.example | VERIFY
           jdbc:postgresql://warehouse.example/cards?sslrootcert=ca.pem | VERIFY
-          jdbc:postgresql://warehouse.example/cards?sslmode=require |
+          jdbc:postgresql://warehouse.example/cards?sslmode=require | ENCRYPT
+          jdbc:postgresql://warehouse.example/cards?ssl=true&sslmode=verify-ca | AUTHORITY
+          jdbc:postgresql://warehouse.example/cards?sslmode=prefer | ENCRYPT
+          jdbc:postgresql://warehouse.example/cards?sslmode=disable | OFF
+          jdbc:postgresql://warehouse.example/cards?sslmode=disabel | VERIFY
+          jdbc:mysql://warehouse.example/cards?useSSL=false | OFF
+          jdbc:mysql://warehouse.example/cards?useSSL=true&verifyServerCertificate=false | ENCRYPT
+          jdbc:mysql://localhost/cards?ssl | VERIFY
+          jdbc:sqlserver://warehouse.example;databaseName=cards | VERIFY
+          jdbc:sqlserver://localhost:1433;encrypt=true | VERIFY
+          jdbc:sqlserver://localhost:1433;databaseName=cards |
+          jdbc:oracle:thin:@localhost:1521/cards |
           jdbc:postgresql://localhost/cards |
           jdbc:postgresql:cards |
           jdbc:mariadb://127.0.0.1:3306/cards?tcpKeepAlive=true |
