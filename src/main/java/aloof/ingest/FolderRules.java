@@ -30,7 +30,16 @@ final class FolderRules {
   private static final Pattern TRANSACTIONAL =
       Pattern.compile("base_\\d{7}(_v\\d+)?|(delete_)?delta_\\d{7}_\\d{7}.*|ducklake-[\\w-]{36}.*");
 
+  /** Of Spark, Hadoop, Glue and Hive. Parquet always has a footer, so an empty one has failed. */
+  private static final Pattern TEXT_PART =
+      Pattern.compile("(?!.*\\.parquet$)((.*[-_])?part[-_.].*|\\d{6}_\\d.*)");
+
   private FolderRules() {}
+
+  /** A job leaves these for its parts without rows. Any other empty file may be a failed export. */
+  static boolean isEmptyPart(Path file) {
+    return TEXT_PART.matcher(String.valueOf(file.getFileName())).matches() && Formats.isEmpty(file);
+  }
 
   /** The files and folders to read, in name order. */
   static List<Path> dataIn(Path folder, Consumer<String> notes) throws IOException {

@@ -68,6 +68,15 @@ final class Formats {
     }
   }
 
+  /** Whether the file has no bytes, or none once it is decompressed. */
+  static boolean isEmpty(Path file) {
+    try (var raw = new BufferedInputStream(Files.newInputStream(file))) {
+      return Files.size(file) < MAGIC_BYTES && decompress(raw).read() < 0;
+    } catch (IOException | RuntimeException e) {
+      throw FileErrors.unreadable(file, e);
+    }
+  }
+
   /** The JDK's gzip would end quietly at a damaged member, and drop all that follows. */
   private static InputStream decompress(BufferedInputStream raw) throws IOException {
     String magic = peek(raw);
@@ -77,7 +86,8 @@ final class Formats {
           .setDecompressConcatenated(true)
           .get();
     }
-    if (magic.matches("(?s)BZh\\d1AY&SY.*")) {
+    // The second is the end mark, which comes first if there is nothing before it.
+    if (magic.matches("(?s)BZh\\d(1AY&SY|\27rE8P\220).*")) {
       return new BZip2CompressorInputStream(raw, true);
     }
     return magic.startsWith("(\265/\375") ? new ZstdInputStream(raw) : raw;

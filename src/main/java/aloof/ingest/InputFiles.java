@@ -26,7 +26,22 @@ public record InputFiles(List<Path> files) {
       }
     }
     refusePartsOfTables(files);
-    return new InputFiles(List.copyOf(files));
+    List<Path> filled = files.stream().filter(file -> !FolderRules.isEmptyPart(file)).toList();
+    if (filled.isEmpty() || filled.size() == files.size()) {
+      return new InputFiles(List.copyOf(files));
+    }
+    notes.accept(
+        "Note: skipping the empty parts, %d of %d files."
+            .formatted(files.size() - filled.size(), files.size()));
+    return new InputFiles(filled);
+  }
+
+  /** For a receipt. */
+  public String name() {
+    Path first = files.getFirst().normalize();
+    int names = first.getNameCount();
+    return first.subpath(Math.max(0, names - 2), names)
+        + (files.size() > 1 ? " and " + (files.size() - 1) + " more" : "");
   }
 
   /** A part of a lake's table has the same flaw as the whole, also when reached by a link. */

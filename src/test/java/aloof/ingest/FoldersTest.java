@@ -11,6 +11,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.zip.GZIPOutputStream;
+import org.apache.commons.compress.compressors.bzip2.BZip2CompressorOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -77,6 +79,27 @@ class FoldersTest {
     Files.createSymbolicLink(links.resolve("day"), file.getParent());
     for (Path part : List.of(dir, dir.resolve("table"), file.getParent(), file, link, links)) {
       assertRefused(kind + " table", () -> Scanned.of(AB, part));
+    }
+  }
+
+  @Test
+  void aJobsEmptyPartsArePassedOverButNoOtherEmptyFile() throws IOException {
+    Path full = write("day=1/part-00001-5f0c-c000.csv", ROW);
+    Path empty = write("day=1/part-00000-5f0c-c000.csv", "");
+    write("day=2/part-r-00000", "");
+    write("day=2/000001_0", "");
+    new GZIPOutputStream(Files.newOutputStream(write("day=2/part-00001.csv.gz", ""))).close();
+    new BZip2CompressorOutputStream(Files.newOutputStream(write("day=2/part-00002.csv.bz2", "")))
+        .close();
+    Scanned scanned = Scanned.of(AB, dir);
+    assertEquals(List.of("1:[1.0, 1.0]"), scanned.rows);
+    assertEquals(List.of("Note: skipping the empty parts, 5 of 6 files."), scanned.notes);
+    assertEquals(List.of(full), InputFiles.of(List.of(empty, full), _ -> {}).files());
+    assertRefused("is empty", () -> Scanned.of(AB, empty));
+    for (String name : List.of("monday.csv", "part-00002.snappy.parquet")) {
+      Path failed = write(name, "");
+      assertRefused("is empty", () -> Scanned.of(AB, dir));
+      Files.delete(failed);
     }
   }
 
