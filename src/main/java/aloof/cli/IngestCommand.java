@@ -62,6 +62,7 @@ final class IngestCommand extends LoadCommand {
     Slice.Span arrivals = slice.arrivals(night);
     Slice.Span deletions = slice.deletions(night);
     load(
+        "generated " + synthetic.workload,
         LoadProgress.ofRows(bank, (loads ? arrivals.rows() : 0) + (deletes ? deletions.rows() : 0)),
         loader -> {
           List<Receipt> receipts = new ArrayList<>();

@@ -69,23 +69,28 @@ abstract class LoadCommand implements Runnable {
     if (files != null && sql == null) {
       InputFiles input = InputFiles.of(files, System.err::println);
       load(
+          input.name(),
           LoadProgress.ofBytes(bank, input.bytes()),
           loader -> List.of(loader.files(input, options)));
     } else if (sql != null && files == null) {
       SqlSource source = sql.source();
       Path marks = cluster.dir().resolve(LOADS).resolve(bank);
-      load(LoadProgress.ofRows(bank, -1), loader -> List.of(loader.query(source, marks, options)));
+      // Drivers take secrets among an address's settings.
+      load(
+          source.database().url().replaceFirst("[?;].*", ""),
+          LoadProgress.ofRows(bank, -1),
+          loader -> List.of(loader.query(source, marks, options)));
     } else {
       throw new Refusal("Name either files to read or a database with --jdbc.");
     }
   }
 
-  void load(LoadProgress progress, Function<Loader, List<Receipt>> work) {
+  void load(String source, LoadProgress progress, Function<Loader, List<Receipt>> work) {
     String day = completes == null ? "" : Feed.check(completes, Instant.now());
     List<Receipt> receipts;
     try (progress;
         ClusterFolder folder = cluster.open()) {
-      var client = folder.client(bank);
+      var client = folder.client(bank).from(source);
       LoadKeys keys =
           key != null
               ? LoadKeys.given(key)

@@ -65,7 +65,7 @@ final class StoreCommands {
         return;
       }
       System.out.println(
-          "position  time                          rows          new     replaced      deleted  key");
+          "position  time                          rows          new     replaced      deleted  key, source and author");
       for (LoadReceipt receipt : receipts) {
 
         System.out.println(
@@ -77,7 +77,9 @@ final class StoreCommands {
                 receipt.getAdded(),
                 receipt.getDeletion() ? 0 : receipt.getReplaced(),
                 deleted(receipt),
-                RunPrinter.printable(receipt.getKey())));
+                RunPrinter.printable(
+                    String.join("  ", receipt.getKey(), receipt.getSource(), receipt.getBy())
+                        .strip())));
       }
       open.forEach(key -> System.out.println("Unfinished: " + RunPrinter.printable(key)));
     }
@@ -88,14 +90,26 @@ final class StoreCommands {
 
     private static Map<String, Object> json(LoadReceipt receipt) {
       return ImmutableMap.of(
-          "key", receipt.getKey(),
-          "position", receipt.getPosition(),
-          "time", Instant.ofEpochMilli(receipt.getTimeMillis()).toString(),
-          "rows", receipt.getRows(),
-          "new", receipt.getAdded(),
-          "replaced", receipt.getDeletion() ? 0 : receipt.getReplaced(),
-          "deleted", deleted(receipt),
-          "digest", receipt.getDigest());
+          "key",
+          receipt.getKey(),
+          "position",
+          receipt.getPosition(),
+          "time",
+          Instant.ofEpochMilli(receipt.getTimeMillis()).toString(),
+          "rows",
+          receipt.getRows(),
+          "new",
+          receipt.getAdded(),
+          "replaced",
+          receipt.getDeletion() ? 0 : receipt.getReplaced(),
+          "deleted",
+          deleted(receipt),
+          "digest",
+          receipt.getDigest(),
+          "source",
+          receipt.getSource(),
+          "by",
+          receipt.getBy());
     }
   }
 
@@ -119,6 +133,7 @@ final class StoreCommands {
     @Override
     void call(BankClient client) {
       Receipt receipt = Receipt.of(client.undo(key));
+      receipt.warnings().forEach(warning -> System.err.println("Warning: " + warning));
       System.out.println(
           json ? JsonMapper.shared().writeValueAsString(receipt.json()) : receipt.sentence());
     }

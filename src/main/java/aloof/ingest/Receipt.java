@@ -6,6 +6,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonPropertyDescription;
 import com.fasterxml.jackson.annotation.JsonTypeName;
+import com.google.common.base.Strings;
 import com.google.errorprone.annotations.FormatMethod;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -51,17 +52,29 @@ public record Receipt(
       @Nullable Long deleted,
       @JsonPropertyDescription("Of an undo: the position of the load that it took back.")
           @Nullable Long undoes,
+      @JsonPropertyDescription("Of an undo: the replaced rows that were the same before the load.")
+          @Nullable Long unchanged,
       @JsonPropertyDescription("The load is in every snapshot cut after this answer.")
           @Nullable Long position,
       @Nullable String key,
+      @JsonPropertyDescription("The file or database.") @Nullable String source,
+      @JsonPropertyDescription("The person, or the name of the key.") @Nullable String by,
       @Nullable String digest,
       @Nullable Instant at,
       @Nullable List<String> warnings,
       @Nullable List<String> notes) {}
 
   public static Receipt of(BankClient.Undone undone) {
-    return new Receipt(
-        undone.receipt().getRows(), 0, List.of(), undone.receipt(), undone.repeated());
+    LoadReceipt undo = undone.receipt();
+    List<String> warnings =
+        undo.getUnchanged() == 0
+            ? List.of()
+            : List.of(
+                format(
+                    "%,d rows are as they were, since an earlier load had stored the same. If they"
+                        + " are wrong, undo that load too.",
+                    undo.getUnchanged()));
+    return new Receipt(undo.getRows(), 0, warnings, undo, undone.repeated());
   }
 
   public Json json() {
@@ -94,8 +107,11 @@ public record Receipt(
         stored == null || stored.getDeletion() ? null : stored.getReplaced(),
         stored == null ? null : deleted(stored),
         stored == null || stored.getUndoes() == 0 ? null : stored.getUndoes(),
+        stored == null || stored.getUndoes() == 0 ? null : stored.getUnchanged(),
         stored == null ? null : stored.getPosition(),
         stored == null ? null : stored.getKey(),
+        stored == null ? null : Strings.emptyToNull(stored.getSource()),
+        stored == null ? null : Strings.emptyToNull(stored.getBy()),
         stored == null ? null : stored.getDigest(),
         stored == null ? null : Instant.ofEpochMilli(stored.getTimeMillis()),
         warnings,
@@ -122,7 +138,7 @@ public record Receipt(
           : format(
               "Undid the load of position %d: restored %,d rows and removed %,d, at position %d.",
               stored.getUndoes(),
-              stored.getAdded() + stored.getReplaced(),
+              stored.getAdded() + stored.getReplaced() - stored.getUnchanged(),
               stored.getRemoved(),
               stored.getPosition());
     }

@@ -14,6 +14,8 @@ import java.util.Optional;
 
 /** The bank's loads, and loading or deleting by an uploaded file. */
 record LoadApi(Bank bank, Uploads uploads, Feed feed, Scheduler scheduler) {
+  private static final Parameter NAME =
+      Parameter.optional("name", "string", "The file's name, for the receipt.");
   private static final Parameter DRY_RUN =
       Parameter.optional("dryRun", "boolean", "Check the file and store nothing.");
   private static final Parameter STRICT =
@@ -49,12 +51,12 @@ record LoadApi(Bank bank, Uploads uploads, Feed feed, Scheduler scheduler) {
             .query(Route.OFFSET, Route.LIMIT)
             .answers(Loads.class, this::list),
         Route.of("POST /v1/loads", "Loads a Parquet or CSV file, all or nothing.", LOADER)
-            .query(Route.KEY, DRY_RUN, STRICT, ID_COLUMN, DECIMAL, ENCODING, VERBATIM_IDS)
+            .query(Route.KEY, NAME, DRY_RUN, STRICT, ID_COLUMN, DECIMAL, ENCODING, VERBATIM_IDS)
             .query(LIST_COLUMN, TIME_COLUMN, TIME_FORMAT, TIME_ZONE, COMPLETES)
             .upload()
             .answers(Receipt.Json.class, call -> upload(call, false)),
         Route.of("POST /v1/deletions", "Removes a file's ids from later snapshots.", LOADER)
-            .query(Route.KEY, DRY_RUN, ID_COLUMN, DECIMAL, ENCODING, VERBATIM_IDS, COMPLETES)
+            .query(Route.KEY, NAME, DRY_RUN, ID_COLUMN, DECIMAL, ENCODING, VERBATIM_IDS, COMPLETES)
             .upload()
             .answers(Receipt.Json.class, call -> upload(call, true)));
   }
@@ -77,6 +79,8 @@ record LoadApi(Bank bank, Uploads uploads, Feed feed, Scheduler scheduler) {
         call,
         new UploadProcess.Options(
             call.key(),
+            call.text(NAME).orElse(""),
+            call.account().name(),
             delete,
             call.flag(DRY_RUN),
             call.flag(STRICT),

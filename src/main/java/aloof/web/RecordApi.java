@@ -45,7 +45,7 @@ record RecordApi(BankClient bank) {
 
   private Receipt.Json undo(Call call) {
     String key = call.text(LOAD_KEY).orElseThrow(() -> new Refusal("Give the load's key."));
-    return Receipt.of(bank.undo(key)).json();
+    return Receipt.of(bank.by(call.account().name()).undo(key)).json();
   }
 
   private StoredRecords.Found find(Call call) {

@@ -35,7 +35,13 @@ final class UploadProcess {
           "--((id|list|time)-column|time-(format|zone)|decimal|encoding|verbatim-ids|strict)");
 
   record Options(
-      String key, boolean delete, boolean dryRun, boolean strict, ReadOptions.Given read) {}
+      String key,
+      String name,
+      String by,
+      boolean delete,
+      boolean dryRun,
+      boolean strict,
+      ReadOptions.Given read) {}
 
   record Job(WebConfig.Identity identity, List<String> members, Options options) {}
 
@@ -82,7 +88,9 @@ final class UploadProcess {
             new GrpcNetwork(Credentials.load(self.certificate(), self.key(), self.authorities()))) {
       Receipt receipt =
           new Loader(
-                  new BankClient(job.members(), network, scheduler),
+                  new BankClient(job.members(), network, scheduler)
+                      .from(options.name())
+                      .by(options.by()),
                   LoadKeys.given(options.key()),
                   notes::add)
               .files(

@@ -60,7 +60,13 @@ class OtherDatabaseTest extends WatermarkCases {
     String url = database.url().replace("h2:", "h2:tcp://" + host + ":" + database.port + "/");
     var served =
         new Database(
-            url, TestDatabase.USER, TestDatabase.PASSWORD, null, tls, null, Database.DEFAULT_TIMEOUT);
+            url,
+            TestDatabase.USER,
+            TestDatabase.PASSWORD,
+            null,
+            tls,
+            null,
+            Database.DEFAULT_TIMEOUT);
     String sql = "SELECT 1 AS id, 2 AS a, 3 AS b";
     return TestDatabase.read(served, sql, Scanned.AB, Scanned.options()).rows.size();
   }

@@ -263,21 +263,31 @@ final class Books {
 
   /** The keys of the newest loads, undos among them. */
   List<String> newestKeys(int count) {
+    return newest(count).stream().map(LoadReceipt::getKey).toList();
+  }
+
+  private List<LoadReceipt> newest(int count) {
     return receipts.values().stream()
         .sorted(Comparator.comparingLong(LoadReceipt::getPosition).reversed())
         .limit(count)
-        .map(LoadReceipt::getKey)
         .toList();
   }
 
-  /** Once it is false, it stays so. */
   boolean canUndo(String key) {
     return canUndo(receipts.get(key).getPosition());
   }
 
   private boolean canUndo(long load) {
+    var standing = new TreeMap<>(touched.tailMap(load, false));
+    for (LoadReceipt undo : newest(receipts.size())) {
+      if (undo.getUndoes() > load && standing.remove(undo.getPosition()) != null) {
+        standing.remove(undo.getUndoes());
+      }
+    }
     return load >= undoableFrom
-        && touched.tailMap(load, false).values().stream()
+        && receipts.values().stream()
+            .noneMatch(undo -> undo.getUndoes() == load && touched.containsKey(undo.getPosition()))
+        && standing.values().stream()
             .allMatch(later -> Collections.disjoint(later, touched.get(load)));
   }
 

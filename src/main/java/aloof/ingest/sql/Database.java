@@ -29,8 +29,8 @@ import org.jspecify.annotations.Nullable;
  * How to reach a database. Settings in the address overrule those made here, except for TLS.
  *
  * @param driverJar a JDBC driver besides those that are included
- * @param tls null for what the address asks for, or else {@link Tls#VERIFY} unless the database
- *     is on this machine
+ * @param tls null for what the address asks for, or else {@link Tls#VERIFY} unless the database is
+ *     on this machine
  * @param authorities a PEM file that verifies the server, or null for the driver's and the JDK's
  * @param timeout how long the database may be silent
  */

@@ -351,6 +351,11 @@ public final class Catalog implements StateMachine {
     return loads.receipt(key);
   }
 
+  /** Oldest first. */
+  synchronized List<LoadReceipt> undosAfter(long position) {
+    return loads.from(position + 1).stream().filter(load -> load.getUndoes() > 0).toList();
+  }
+
   /** The first loads that can be undone, as far as they were committed before this time. */
   synchronized List<LoadReceipt> undoableBefore(long millis) {
     return loads.from(undoableFrom(head)).stream()

@@ -9,6 +9,7 @@ import aloof.proto.CatalogResult;
 import aloof.proto.CatalogUpdate;
 import aloof.proto.LoadReceipt;
 import aloof.proto.LoadReceipts;
+import aloof.proto.LoadsQuery;
 import aloof.proto.NodeHeartbeat;
 import aloof.proto.NodeHeartbeatReply;
 import aloof.raft.ReplicatedLog;
@@ -70,11 +71,7 @@ public final class CatalogService {
         BankCalls.LOADS,
         (_, query) -> {
           log.catchUp(Bank.RAFT_TIMEOUT);
-          List<LoadReceipt> receipts =
-              query.hasKey()
-                  ? catalog.receipt(query.getKey()).stream().toList()
-                  : bank.loads(query.getLimit());
-          return LoadReceipts.newBuilder().addAllReceipts(receipts).build();
+          return LoadReceipts.newBuilder().addAllReceipts(receipts(query)).build();
         });
     endpoint.serve(
         BankCalls.NOTE,
@@ -82,6 +79,15 @@ public final class CatalogService {
           log.catchUp(Bank.RAFT_TIMEOUT);
           return catalog.note(note.getName());
         });
+  }
+
+  private List<LoadReceipt> receipts(LoadsQuery query) {
+    if (query.hasUndosAfter()) {
+      return catalog.undosAfter(query.getUndosAfter());
+    }
+    return query.hasKey()
+        ? catalog.receipt(query.getKey()).stream().toList()
+        : bank.loads(query.getLimit());
   }
 
   private CatalogReply command(Caller caller, CatalogCommand command) {
@@ -110,7 +116,11 @@ public final class CatalogService {
     if (command.hasCommit() || command.hasExpire()) {
       awaitHold(command.getCommit().getWritten().getTicket());
     }
-    CatalogResult result = bank.submit(command.toBuilder());
+    CatalogCommand.Builder signed = command.toBuilder();
+    if (command.hasCommit() && caller.role() != Role.GATEWAY) {
+      signed.getCommitBuilder().getReceiptBuilder().setBy(caller.name());
+    }
+    CatalogResult result = bank.submit(signed);
     var reply = CatalogReply.newBuilder().setResult(result);
     if (command.hasBegin() || command.hasBeginRestore()) {
       reply.setUpdate(

@@ -3,7 +3,7 @@ package aloof.storage.catalog;
 import aloof.proto.LoadNote;
 import aloof.proto.LoadReceipt;
 import aloof.proto.SavedCatalog;
-import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -18,9 +18,16 @@ final class LoadBook {
   /** More are kept while they can be undone. */
   private static final int KEPT_RECEIPTS = 50_000;
 
+  /**
+   * Undoing more of a note's loads than this leaves no note, so a query starts from its first row.
+   */
+  private static final int KEPT_NOTE_VERSIONS = 16;
+
   private final Map<String, LoadReceipt> byKey = new HashMap<>();
   private final NavigableMap<Long, LoadReceipt> byPosition = new TreeMap<>();
-  private final Map<String, LoadNote> notes = new TreeMap<>();
+
+  /** Each note's versions, newest first. */
+  private final Map<String, List<LoadNote>> notes = new TreeMap<>();
 
   Optional<LoadReceipt> receipt(String key) {
     return Optional.ofNullable(byKey.get(key));
@@ -36,21 +43,26 @@ final class LoadBook {
     return byPosition.tailMap(position, true).values();
   }
 
+  /** That of the newest load which stands, so that a query's watermark goes back with its rows. */
   LoadNote note(String name) {
-    return notes.getOrDefault(name, LoadNote.getDefaultInstance()).toBuilder()
-        .clearPrevious()
-        .build();
+    return notes.getOrDefault(name, List.of()).stream()
+        .filter(note -> !note.getUndone())
+        .findFirst()
+        .orElse(LoadNote.getDefaultInstance());
   }
 
   void add(LoadReceipt receipt, List<LoadNote> left, long undoableFrom) {
-    if (receipt.getUndoes() > 0) {
-      restoreNotes(receipt);
+    // Undoing an undo puts its load back, and so on down the chain.
+    boolean undone = true;
+    for (long load = receipt.getUndoes(); load > 0; undone = !undone) {
+      markNotes(load, undone);
+      load = byPosition.getOrDefault(load, LoadReceipt.getDefaultInstance()).getUndoes();
     }
     for (LoadNote note : left) {
-      if (receipt.hasIds()) {
-        replaceNote(note.getName(), note.getValue(), receipt.getPosition());
-      } else {
-        notes.put(note.getName(), note);
+      List<LoadNote> versions = notes.computeIfAbsent(note.getName(), _ -> new ArrayList<>());
+      versions.addFirst(note.toBuilder().setPosition(receipt.getPosition()).build());
+      if (versions.size() > KEPT_NOTE_VERSIONS) {
+        versions.removeLast();
       }
     }
     remember(receipt);
@@ -59,21 +71,11 @@ final class LoadBook {
     }
   }
 
-  /** So that a query's watermark goes back with its rows, unless a later load has moved it. */
-  private void restoreNotes(LoadReceipt undo) {
-    for (LoadNote note : List.copyOf(notes.values())) {
-      if (note.getPosition() == undo.getUndoes() && note.hasPrevious()) {
-        replaceNote(note.getName(), note.getPrevious(), undo.getPosition());
-      } else if (note.getPosition() == undo.getUndoes()) {
-        notes.remove(note.getName());
-      }
+  private void markNotes(long load, boolean undone) {
+    for (List<LoadNote> versions : notes.values()) {
+      versions.replaceAll(
+          note -> note.getPosition() == load ? note.toBuilder().setUndone(undone).build() : note);
     }
-  }
-
-  private void replaceNote(String name, ByteString value, long position) {
-    var note = LoadNote.newBuilder().setName(name).setValue(value).setPosition(position);
-    Optional.ofNullable(notes.get(name)).ifPresent(old -> note.setPrevious(old.getValue()));
-    notes.put(name, note.build());
   }
 
   private void remember(LoadReceipt receipt) {
@@ -82,7 +84,11 @@ final class LoadBook {
   }
 
   void save(SavedCatalog.Builder saved) {
-    saved.addAllReceipts(byPosition.values()).addAllNotes(notes.values());
+    saved.addAllReceipts(byPosition.values());
+    for (List<LoadNote> versions : notes.values()) {
+      saved.addNotes(
+          versions.getFirst().toBuilder().addAllEarlier(versions.subList(1, versions.size())));
+    }
   }
 
   void restore(SavedCatalog saved) {
@@ -90,6 +96,14 @@ final class LoadBook {
     byPosition.clear();
     saved.getReceiptsList().forEach(this::remember);
     notes.clear();
-    saved.getNotesList().forEach(note -> notes.put(note.getName(), note));
+    for (LoadNote note : saved.getNotesList()) {
+      List<LoadNote> versions = new ArrayList<>(note.getEarlierList());
+      versions.addFirst(note.toBuilder().clearEarlier().clearPrevious().build());
+      if (note.hasPrevious()) {
+        versions.add(
+            LoadNote.newBuilder().setName(note.getName()).setValue(note.getPrevious()).build());
+      }
+      notes.put(note.getName(), versions);
+    }
   }
 }

@@ -26,6 +26,7 @@ import aloof.storage.catalog.BankCalls;
 import aloof.storage.catalog.BankSchemas;
 import aloof.storage.catalog.Catalog;
 import aloof.task.Scheduler;
+import com.google.common.base.Ascii;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import java.time.Duration;
@@ -40,6 +41,7 @@ import java.util.function.Supplier;
  * aloof.model.Unavailable} after half a minute without an answer. Safe for many threads.
  */
 public final class BankClient {
+  private static final int MAX_SOURCE_CHARS = 120;
   private static final Duration UPKEEP_TIMEOUT = Duration.ofHours(6);
 
   /**
@@ -59,6 +61,7 @@ public final class BankClient {
   public record Columns(Schema founding, Schema required, Schema wanted) {}
 
   private final long bundleUnderBytes;
+  private final LoadReceipt label;
   private final BankCaller peers;
   private final Scheduler scheduler;
 
@@ -71,10 +74,16 @@ public final class BankClient {
 
   /** Follows the members as they change. */
   public BankClient(Supplier<List<String>> members, Network network, Scheduler scheduler) {
-    this(BUNDLE_UNDER_BYTES, new BankCaller(members, network, scheduler), scheduler);
+    this(
+        BUNDLE_UNDER_BYTES,
+        LoadReceipt.getDefaultInstance(),
+        new BankCaller(members, network, scheduler),
+        scheduler);
   }
 
-  private BankClient(long bundleUnderBytes, BankCaller peers, Scheduler scheduler) {
+  private BankClient(
+      long bundleUnderBytes, LoadReceipt label, BankCaller peers, Scheduler scheduler) {
+    this.label = label;
     this.bundleUnderBytes = bundleUnderBytes;
     this.peers = peers;
     this.scheduler = scheduler;
@@ -84,7 +93,21 @@ public final class BankClient {
    * A client whose small loads take the path of large ones, so that tests reach it with few rows.
    */
   public BankClient withoutBundles() {
-    return new BankClient(0, peers, scheduler);
+    return new BankClient(0, label, peers, scheduler);
+  }
+
+  /** A client whose receipts name this file or database. */
+  public BankClient from(String source) {
+    return labelled(label.toBuilder().setSource(Ascii.truncate(source, MAX_SOURCE_CHARS, "...")));
+  }
+
+  /** A gateway's client whose receipts name this person. Any other's name its key. */
+  public BankClient by(String person) {
+    return labelled(label.toBuilder().setBy(person));
+  }
+
+  private BankClient labelled(LoadReceipt.Builder changed) {
+    return new BankClient(bundleUnderBytes, changed.build(), peers, scheduler);
   }
 
   public Columns columns() {
@@ -103,22 +126,26 @@ public final class BankClient {
 
   /** Begins or resumes a load that adds rows, replacing any stored ones with the same ids. */
   public Load load(String key) {
-    return new Load(key, false, BankSchemas::required, bundleUnderBytes, peers, scheduler);
+    return new Load(claim(key, false), BankSchemas::required, bundleUnderBytes, peers, scheduler);
   }
 
   /** The same, for rows with these features, which must include the required ones. */
   public Load load(String key, Schema columns) {
-    return new Load(key, false, _ -> columns, bundleUnderBytes, peers, scheduler);
+    return new Load(claim(key, false), _ -> columns, bundleUnderBytes, peers, scheduler);
   }
 
   /** Begins or resumes a load of ids to remove. Repeated and unknown ids are no error. */
   public Load delete(String key) {
-    return new Load(key, true, BankSchemas::required, bundleUnderBytes, peers, scheduler);
+    return new Load(claim(key, true), BankSchemas::required, bundleUnderBytes, peers, scheduler);
+  }
+
+  private LoadReceipt claim(String key, boolean deletion) {
+    return label.toBuilder().setKey(key).setDeletion(deletion).setKeepsPast(true).build();
   }
 
   /**
    * Takes back the load with this key: its ids get the rows that they had before, unless those have
-   * expired since. Refused if a later load has touched one of the ids. Safe to repeat.
+   * expired since. Refused while a later load that touched one of the ids stands. Safe to repeat.
    */
   public Undone undo(String key) {
     LoadReceipt load =
@@ -128,7 +155,8 @@ public final class BankClient {
             .stream()
             .findFirst()
             .orElseThrow(() -> new Refusal("No acknowledged load has the key '" + key + "'."));
-    return new Undo(load, peers, scheduler).run();
+    return new Undo(load, claim("undo of position " + load.getPosition(), false), peers, scheduler)
+        .run();
   }
 
   /** The first position whose load can still be undone. */

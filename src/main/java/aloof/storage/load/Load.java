@@ -65,6 +65,7 @@ public final class Load implements AutoCloseable {
 
   private record Sending(CompletableFuture<Sent> task, long bytes) {}
 
+  private final LoadReceipt claim;
   private final String key;
   private final boolean deletion;
   private final BankCaller peers;
@@ -86,19 +87,19 @@ public final class Load implements AutoCloseable {
   /**
    * Begins the load.
    *
+   * @param claim what is known of its receipt beforehand
    * @param columns chooses the rows' features, given the catalog
    * @param bundleUnderBytes a load whose pieces are smaller, on average, is stored as bundles
    */
   Load(
-      String key,
-      boolean deletion,
+      LoadReceipt claim,
       Function<CatalogHead, Schema> columns,
       long bundleUnderBytes,
       BankCaller peers,
       Scheduler scheduler) {
-
-    this.key = key;
-    this.deletion = deletion;
+    this.claim = claim;
+    this.key = claim.getKey();
+    this.deletion = claim.getDeletion();
     this.peers = peers;
     this.scheduler = scheduler;
     CatalogReply reply = command(CatalogCommand.newBuilder().setBegin(key));
@@ -230,14 +231,12 @@ public final class Load implements AutoCloseable {
             .setWritten(written)
             .addAllNotes(notes.values())
             .setReceipt(
-                LoadReceipt.newBuilder()
-                    .setKey(key)
+                claim.toBuilder()
                     .setRows(router.rows())
                     .setAdded(deletion ? 0 : router.rows() - replaced)
                     .setReplaced(replaced)
                     .setIds(rows - checked.getRepeats())
-                    .setDigest(digest)
-                    .setDeletion(deletion));
+                    .setDigest(digest));
     if (!deletion) {
       commit.setColumns(schema.toMessage());
     }

@@ -22,24 +22,28 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 
 /**
  * Takes a load back with a new one. The nodes find each of its ids' previous versions, and store
  * them again. The commit holds only if no other change came after they looked, since that change
- * could have touched one of the ids.
+ * could have touched one of the ids. A later load that was itself taken back has touched nothing.
  */
 final class Undo {
   private static final int ATTEMPTS = 20;
 
   private final LoadReceipt load;
+  private final LoadReceipt claim;
   private final String key;
   private final BankCaller peers;
   private final Scheduler scheduler;
 
-  Undo(LoadReceipt load, BankCaller peers, Scheduler scheduler) {
+  Undo(LoadReceipt load, LoadReceipt claim, BankCaller peers, Scheduler scheduler) {
     this.load = load;
-    this.key = "undo of position " + load.getPosition();
+    this.claim = claim;
+    this.key = claim.getKey();
     this.peers = peers;
     this.scheduler = scheduler;
   }
@@ -67,7 +71,26 @@ final class Undo {
     if (receipt.getUndoes() != load.getPosition()) {
       throw new Refusal("A load has taken the key '" + key + "', which its undo needs.");
     }
+    if (cancelled(Long.MAX_VALUE).contains(receipt.getPosition())) {
+      throw new Refusal(
+          "The load was undone, and then put back by undoing that. Undo the newest of those undos.");
+    }
     return receipt;
+  }
+
+  /** The later loads that are taken back at this position, and their undos. */
+  private Set<Long> cancelled(long position) {
+    var query = LoadsQuery.newBuilder().setUndosAfter(load.getPosition()).build();
+    Set<Long> cancelled = new TreeSet<>();
+    for (var undo : peers.awaitCatalog(BankCalls.LOADS, query).getReceiptsList().reversed()) {
+      if (undo.getPosition() <= position
+          && undo.getUndoes() > load.getPosition()
+          && !cancelled.contains(undo.getPosition())) {
+        cancelled.add(undo.getPosition());
+        cancelled.add(undo.getUndoes());
+      }
+    }
+    return cancelled;
   }
 
   private LoadReceipt commit(long ticket, Fanout fanout) {
@@ -125,6 +148,7 @@ final class Undo {
             .setMinPosition(head.getPosition())
             .setHistory(head.getHistory())
             .setTicket(ticket)
+            .addAllCancelled(load.getKeepsPast() ? cancelled(head.getPosition()) : Set.of())
             .build();
     var sum = UndoReply.newBuilder();
     List<Integer> all = IntStream.range(0, head.getLayout().getPartitions()).boxed().toList();
@@ -139,13 +163,15 @@ final class Undo {
           .setAdded(sum.getAdded() + part.getAdded())
           .setReplaced(sum.getReplaced() + part.getReplaced())
           .setRemoved(sum.getRemoved() + part.getRemoved())
+          .setUnchanged(sum.getUnchanged() + part.getUnchanged())
           .mergeWritten(part.getWritten());
     }
     if (sum.getUntouched() != load.getIds()) {
       throw new Refusal(
           String.format(
               Locale.ROOT,
-              "The load '%s' can't be undone: later loads have touched %,d of its %,d ids.",
+              "The load '%s' can't be undone: later loads have touched %,d of its %,d ids."
+                  + " Undo those first, newest first.",
               load.getKey(),
               load.getIds() - sum.getUntouched(),
               load.getIds()));
@@ -155,8 +181,7 @@ final class Undo {
 
   private LoadReceipt receipt(UndoReply changes) {
     long rows = changes.getAdded() + changes.getReplaced() + changes.getRemoved();
-    return LoadReceipt.newBuilder()
-        .setKey(key)
+    return claim.toBuilder()
         .setUndoes(load.getPosition())
         .setDigest(Hashing.sha256().hashString(key, StandardCharsets.UTF_8).toString())
         .setRows(rows)
@@ -164,6 +189,7 @@ final class Undo {
         .setAdded(changes.getAdded())
         .setReplaced(changes.getReplaced())
         .setRemoved(changes.getRemoved())
+        .setUnchanged(changes.getUnchanged())
         .build();
   }
 

@@ -163,12 +163,20 @@ public final class PieceBuilder {
 
   /** Encodes at least one row, once. Refuses an id that two rows share; tombstones may repeat. */
   public PieceFile encode(int partition, long ticket) {
+    return encode(partition, ticket, orderByKey(false));
+  }
+
+  /** The same for past versions, of which an id may have many. */
+  public PieceFile encodeHistory(int partition, long ticket) {
+    return encode(partition, ticket, orderByKey(true));
+  }
+
+  private PieceFile encode(int partition, long ticket, int[] order) {
     int flags =
         (wide ? PieceShape.WIDE : 0)
             | (schema.textIds() ? PieceShape.TEXT : 0)
             | (times.length > 0 ? PieceShape.TIMED : 0)
             | (origins.length > 0 ? PieceShape.ORIGINS : 0);
-    int[] order = orderByKey();
     int keptTextBytes = texts.isEmpty() ? 0 : Arrays.stream(order).map(this::textLength).sum();
     var shape = new PieceShape(flags, order.length, features, keptTextBytes);
     byte[] file = new byte[shape.size()];
@@ -201,8 +209,8 @@ public final class PieceBuilder {
     return texts.get(row).length;
   }
 
-  /** The rows' numbers by rising key, one for each id. */
-  private int[] orderByKey() {
+  /** The rows' numbers by rising key, one for each id unless {@code keepRepeats}. */
+  private int[] orderByKey(boolean keepRepeats) {
     int[] order = new int[rows];
     int rising = 1;
     while (rising < rows && keys[rising - 1] < keys[rising]) {
@@ -217,7 +225,7 @@ public final class PieceBuilder {
     Arrays.fill(order, -1);
     for (int row = 0; row < rows; row++) {
       int at = firstIndexOf(sorted, keys[row]);
-      while (order[at] >= 0 && schema.textIds() && !sameText(order[at], row)) {
+      while (order[at] >= 0 && (keepRepeats || (schema.textIds() && !sameText(order[at], row)))) {
         at++;
       }
       if (order[at] >= 0 && features > 0) {

@@ -64,7 +64,7 @@ final class CompactionPlan {
    * @param superseded rows whose id comes again later in the stripe
    * @param lifeless tombstones, and rows that have expired by the stripe's end
    * @param needed rows whose id an older piece has too, or whose load can be undone
-   * @param previous rows that an undo would go back to
+   * @param previous rows that an undo would look at or go back to
    */
   record Input(
       ListedPiece listed,
@@ -142,7 +142,7 @@ final class CompactionPlan {
             });
     for (int i = 0; i < inputs.size(); i++) {
       inputs.get(i).needed().or(versions.recent(i));
-      inputs.get(i).previous().or(versions.previousRows(i));
+      inputs.get(i).previous().or(versions.neededForUndo(i));
     }
   }
 

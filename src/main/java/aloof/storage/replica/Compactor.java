@@ -237,7 +237,7 @@ public final class Compactor {
   }
 
   private List<PieceRef> write(Job job, Kind kind, Uploader uploader) {
-    var writer = new PieceWriter(job.view().head(), kind.tombstones, job.partition(), uploader);
+    var writer = new PieceWriter(job.view().head(), kind, job.partition(), uploader);
     boolean withOrigins = job.stripe() >= job.view().undoableFrom();
     for (Input input : job.inputs()) {
       BitSet rows = input.kept(kind);
@@ -254,9 +254,7 @@ public final class Compactor {
                         withOrigins ? origins[row] : PieceWriter.NO_ORIGIN));
       }
     }
-    return writer.finish().stream()
-        .map(ref -> ref.toBuilder().setHistory(kind.history).build())
-        .toList();
+    return writer.finish();
   }
 
   private CatalogReply command(CatalogCommand.Builder command) {

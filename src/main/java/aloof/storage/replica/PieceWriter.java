@@ -26,14 +26,16 @@ final class PieceWriter {
 
   private final CatalogHead head;
   private final boolean tombstones;
+  private final boolean history;
   private final int partition;
   private final Uploader uploader;
   private final List<PieceRef> stored = new ArrayList<>();
   private final Map<Integer, Output> outputs = new TreeMap<>();
 
-  PieceWriter(CatalogHead head, boolean tombstones, int partition, Uploader uploader) {
+  PieceWriter(CatalogHead head, CompactionPlan.Kind kind, int partition, Uploader uploader) {
     this.head = head;
-    this.tombstones = tombstones;
+    this.tombstones = kind.tombstones;
+    this.history = kind.history;
     this.partition = partition;
     this.uploader = uploader;
   }
@@ -87,10 +89,13 @@ final class PieceWriter {
     }
 
     void flush() {
-      PieceFile file = rows.encode(partition, uploader.ticket());
+      PieceFile file =
+          history
+              ? rows.encodeHistory(partition, uploader.ticket())
+              : rows.encode(partition, uploader.ticket());
       rows = new PieceBuilder(schema, tombstones);
       uploader.store(List.of(file));
-      stored.add(file.getRef().toBuilder().setColumns(columns).build());
+      stored.add(file.getRef().toBuilder().setColumns(columns).setHistory(history).build());
     }
   }
 }

@@ -9,9 +9,14 @@ import aloof.storage.catalog.BankCalls;
 import aloof.storage.catalog.Catalog;
 import aloof.storage.catalog.CatalogView;
 import aloof.storage.load.Uploader;
+import aloof.storage.replica.CompactionPlan.Kind;
 import aloof.task.Scheduler;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A node's part of an undo: it puts back the previous version of each id that the load wrote. */
@@ -51,21 +56,20 @@ public final class Undoer {
     for (int partition : request.getPartitionsList()) {
       List<ListedPiece> pieces = copies.all(view, partition);
       Versions versions = new Versions(pieces, request.getLoad(), (_, _, _, _) -> {});
-      var rows = new PieceWriter(view.head(), false, partition, uploader);
-      var tombstones = new PieceWriter(view.head(), true, partition, uploader);
+      var rows = new PieceWriter(view.head(), Kind.ROWS, partition, uploader);
+      var tombstones = new PieceWriter(view.head(), Kind.TOMBSTONES, partition, uploader);
+      BitSet[] untouched = untouched(versions, pieces.size(), request);
       for (int piece = 0; piece < pieces.size(); piece++) {
-        for (int row : versions.recent(piece).stream().toArray()) {
-          Versions.Place place = new Versions.Place(piece, row);
-          if (versions.origin(place) == request.getLoad() && versions.isNewest(place)) {
-            reply.setUntouched(reply.getUntouched() + 1);
-            if (request.getTicket() != 0) {
-              takeBack(
-                  live(view, pieces, place),
-                  live(view, pieces, versions.previous(place)),
-                  rows,
-                  tombstones,
-                  reply);
-            }
+        reply.setUntouched(reply.getUntouched() + untouched[piece].cardinality());
+        if (request.getTicket() != 0) {
+          for (int row : untouched[piece].stream().toArray()) {
+            Versions.Place place = new Versions.Place(piece, row);
+            takeBack(
+                live(view, pieces, place),
+                live(view, pieces, versions.previous(place)),
+                rows,
+                tombstones,
+                reply);
           }
         }
       }
@@ -75,7 +79,38 @@ public final class Undoer {
     return reply.setWritten(uploader.written(written)).build();
   }
 
+  /** By piece, the newest versions of the load's ids that no later load in force has written. */
+  private static BitSet[] untouched(Versions versions, int pieces, UndoRequest request) {
+    Set<Long> cancelled = Set.copyOf(request.getCancelledList());
+    BitSet[] own = Stream.generate(BitSet::new).limit(pieces).toArray(BitSet[]::new);
+    BitSet[] touched = Stream.generate(BitSet::new).limit(pieces).toArray(BitSet[]::new);
+    for (int piece = 0; piece < pieces; piece++) {
+      for (int row : versions.recent(piece).stream().toArray()) {
+        Versions.Place place = new Versions.Place(piece, row);
+        Versions.Place newest = versions.newest(place);
+        long origin = versions.origin(place);
+        if (!cancelled.contains(origin)) {
+          (origin == request.getLoad() ? own : touched)[newest.piece()].set(newest.row());
+        }
+      }
+    }
+    for (int piece = 0; piece < pieces; piece++) {
+      own[piece].andNot(touched[piece]);
+    }
+    return own;
+  }
+
   private record LiveRow(ListedPiece piece, int row, long time) {
+    boolean sameAs(LiveRow other) {
+      return time == other.time && Arrays.equals(values(), other.values());
+    }
+
+    private double[] values() {
+      double[] values = new double[piece.piece().features()];
+      piece.piece().read(row, 1, values);
+      return values;
+    }
+
     void addTo(PieceWriter writer) {
       writer.add(piece, row, time, PieceWriter.NO_ORIGIN);
     }
@@ -103,6 +138,7 @@ public final class Undoer {
     if (before != null && now != null) {
       before.addTo(rows);
       counts.setReplaced(counts.getReplaced() + 1);
+      counts.setUnchanged(counts.getUnchanged() + (before.sameAs(now) ? 1 : 0));
     } else if (before != null) {
       before.addTo(rows);
       counts.setAdded(counts.getAdded() + 1);

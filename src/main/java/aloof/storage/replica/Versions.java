@@ -6,13 +6,14 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sorts out a partition's rows that share an id. An undo works only on ids that no later load has
- * touched, so all it can need of an id is the newest version and the one before.
+ * Sorts out a partition's rows that share an id. Undoing the loads from some position on, newest
+ * first, needs each id's versions since then, and the last one before.
  */
 final class Versions {
   /** A row, in the piece at this index. */
@@ -32,7 +33,7 @@ final class Versions {
    * Joins the pieces.
    *
    * @param pieces in {@link CatalogView#READING_ORDER}
-   * @param from the first position whose loads' previous versions are wanted
+   * @param from the first position of interest
    * @param each is told of every match too
    */
   Versions(List<ListedPiece> pieces, long from, IdJoin.Matches each) {
@@ -62,12 +63,17 @@ final class Versions {
     newestOf.put(place, newest);
     // The history comes last whatever its age, and a deletion may have an id twice.
     Place best = previousOf.get(newest);
-    if (origin(place) < origin(newest) && (best == null || origin(place) > origin(best))) {
+    if (origin(place) < from && (best == null || origin(place) > origin(best))) {
       previousOf.put(newest, place);
     }
   }
 
-  boolean isNewest(Place place) {
+  /** The newest version of a {@link #recent} row's id. */
+  Place newest(Place place) {
+    return Objects.requireNonNullElse(newestOf.get(place), place);
+  }
+
+  private boolean isNewest(Place place) {
     return !older[place.piece].get(place.row);
   }
 
@@ -93,20 +99,22 @@ final class Versions {
     return rows;
   }
 
-  /** The version before a newest one that is {@link #recent}, if there is one. */
+  /** The last version before the positions of interest, of a newest one that is {@link #recent}. */
   @Nullable Place previous(Place newest) {
     return previousOf.get(newest);
   }
 
-  /** A piece's rows that are some row's {@link #previous} version. */
-  BitSet previousRows(int piece) {
-    BitSet rows = new BitSet();
+  /** A piece's rows that an undo may need: the recent ones, and those {@link #previous} to them. */
+  BitSet neededForUndo(int piece) {
+    BitSet rows = recent(piece);
     older[piece].stream()
         .forEach(
             row -> {
               Place place = new Place(piece, row);
               Place newest = newestOf.get(place);
-              rows.set(row, newest != null && place.equals(previousOf.get(newest)));
+              if (newest != null && place.equals(previousOf.get(newest))) {
+                rows.set(row);
+              }
             });
     return rows;
   }

@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import aloof.ingest.Receipt;
 import aloof.model.RecordId;
 import aloof.model.Refusal;
 import aloof.model.Rows;
@@ -40,6 +41,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Taking loads back, and reading the stored records. All times are simulated. */
 class UndoTest {
@@ -50,7 +53,22 @@ class UndoTest {
   }
 
   /** What is known of a load that may be undone. */
-  private record Done(String key, Set<RecordId> ids, Map<RecordId, Row> before) {}
+  private record Done(String key, Set<RecordId> ids, Map<RecordId, Row> before, int undoes) {
+    Done(String key, Set<RecordId> ids, Map<RecordId, Row> before) {
+      this(key, ids, before, -1);
+    }
+  }
+
+  /** The loads after this one, less each that was taken back since, and its undo. */
+  private static List<Done> standingAfter(int index, List<Done> loads) {
+    List<Done> standing = new ArrayList<>(loads.subList(index + 1, loads.size()));
+    for (Done later : List.copyOf(standing.reversed())) {
+      if (later.undoes() > index && standing.remove(later)) {
+        standing.remove(loads.get(later.undoes()));
+      }
+    }
+    return standing;
+  }
 
   /** Random changes to a few ids, against a map, with all of compaction at work in between. */
   @Test
@@ -111,11 +129,11 @@ class UndoTest {
               Done load = loads.get(index);
               boolean allowed =
                   index >= undoableFrom
-                      && loads.subList(index + 1, loads.size()).stream()
+                      && standingAfter(index, loads).stream()
                           .allMatch(later -> Collections.disjoint(later.ids(), load.ids()));
               outcomes.add(allowed);
               if (allowed) {
-                loads.add(undo(bank, load, live));
+                loads.add(undo(bank, load, index, live));
                 undone.add(load.key());
               } else {
                 refusal(bank, load.key());
@@ -132,12 +150,12 @@ class UndoTest {
     assertTrue(outcomes.count(true) > 200 && outcomes.count(false) > 200, outcomes::toString);
   }
 
-  private static Done undo(SimBank bank, Done load, Map<RecordId, Row> live) {
+  private static Done undo(SimBank bank, Done load, int index, Map<RecordId, Row> live) {
     LoadReceipt receipt = bank.client.undo(load.key()).receipt();
     Set<RecordId> changed =
         Set.copyOf(
             Sets.filter(load.ids(), id -> live.containsKey(id) || load.before().containsKey(id)));
-    Done undo = new Done(receipt.getKey(), changed, new TreeMap<>(live));
+    Done undo = new Done(receipt.getKey(), changed, new TreeMap<>(live), index);
     changed.forEach(id -> live.compute(id, (_, _) -> load.before().get(id)));
     assertEquals(changed.size(), receipt.getRows());
     assertEquals(live.size() - undo.before().size(), receipt.getAdded() - receipt.getRemoved());
@@ -165,13 +183,45 @@ class UndoTest {
     bank.assertHolds(rows);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFileThatWasLoadedManyTimesIsUndoneNewestFirst(boolean textIds) {
+    SimBank bank = new SimBank(7, 3, Schema.numbered(2, textIds));
+    bank.load(bank.rows(0, 100, 1));
+    for (int copy = 1; copy <= 12; copy++) {
+      bank.load(bank.client, "cents " + copy, bank.rows(50, 130, 100));
+    }
+    assertTrue(refusal(bank, "cents 1").contains("80 of its 80"));
+    for (int copy = 12; copy >= 1; copy--) {
+      bank.client.compact();
+      var receipt = Receipt.of(bank.client.undo("cents " + copy));
+      assertTrue(
+          receipt
+              .sentence()
+              .contains(copy > 1 ? "0 rows and removed 0" : "50 rows and removed 30"));
+      assertEquals(copy > 1 ? 1 : 0, receipt.warnings().size());
+    }
+    bank.assertHolds(bank.rows(0, 100, 1));
+  }
+
+  @Test
+  void aLoadThatWasPutBackIsNotCalledUndone() {
+    SimBank bank = new SimBank(8, 1, SCHEMA);
+    bank.load(bank.client, "key", bank.rows(0, 10, 1));
+    String redo = bank.client.undo(bank.client.undo("key").receipt().getKey()).receipt().getKey();
+    assertTrue(refusal(bank, "key").contains("put back"));
+    bank.client.undo(redo);
+    assertTrue(bank.client.undo("key").repeated());
+    bank.assertHolds(Map.of());
+  }
+
   @Test
   void aRefusalSaysWhyAndLeavesNothingOpen() {
     SimBank bank = new SimBank(2, 3, SCHEMA);
     bank.load(bank.client, "first", bank.rows(0, 100, 1));
     bank.delete(List.of(bank.id(7), bank.id(8), bank.id(500)));
     assertEquals(
-        "The load 'first' can't be undone: later loads have touched 2 of its 100 ids.",
+        "The load 'first' can't be undone: later loads have touched 2 of its 100 ids. Undo those first, newest first.",
         refusal(bank, "first"));
     assertEquals("No acknowledged load has the key 'other'.", refusal(bank, "other"));
     assertEquals(List.of(), bank.client.openLoads());
@@ -203,6 +253,10 @@ class UndoTest {
     assertEquals(Optional.of(ByteString.copyFromUtf8("monday")), bank.client.note("watermark"));
     assertEquals(Optional.empty(), bank.client.note("tuesday"));
     assertTrue(bank.client.note("monday").isPresent());
+    String undo = bank.client.undo("monday").receipt().getKey();
+    assertEquals(Optional.empty(), bank.client.note("watermark"));
+    bank.client.undo(undo);
+    assertEquals(Optional.of(ByteString.copyFromUtf8("monday")), bank.client.note("watermark"));
   }
 
   /** Whenever the other load comes, its row must stay. */
