@@ -5,10 +5,14 @@ import './style/list.css';
 import { QueryClientProvider } from '@tanstack/react-query';
 import { createRoot } from 'react-dom/client';
 import { queries } from './api/queries';
+import { warnOfUnsavedWork } from './record/judging';
 import { App } from './shell/App';
 import { receiveHandover } from './shell/handover';
 import { takeLoginLink } from './shell/signIn';
+import { keepKeysInOrder } from './ui/keys';
 
+keepKeysInOrder();
+warnOfUnsavedWork();
 await receiveHandover();
 takeLoginLink(location.href);
 // By the time of the event, a view may have put its own place in the address.

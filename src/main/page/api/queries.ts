@@ -1,7 +1,10 @@
-import { keepPreviousData, QueryClient, useMutation, useQuery } from '@tanstack/react-query';
+import { keepPreviousData, notifyManager, QueryClient, useMutation, useQuery } from '@tanstack/react-query';
 import { call, hasStatus } from './client';
 import { session } from './session';
 import type { Answer, Input, Route } from './types';
+
+// By default views hear of a change after a timer, and a key that comes first would act on the old state.
+notifyManager.setScheduler(queueMicrotask);
 
 export const queries = new QueryClient({
   defaultOptions: {
@@ -48,6 +51,8 @@ export function refresh(...routes: Route[]) {
 /** Shows a change at once. An answer that was on its way is older, so it is dropped and asked for again. */
 export function amend<R extends Route>(route: R, change: (answer: Answer<R>) => Answer<R>) {
   queries.setQueriesData<Answer<R>>({ queryKey: [route] }, (answer) => answer && change(answer));
+  // A refresh alone would let a first request run on.
+  void queries.cancelQueries({ queryKey: [route], predicate: ({ state }) => state.data === undefined });
   refresh(route);
 }
 

@@ -1,15 +1,29 @@
+import { ApiError } from './client';
 import { store } from './store';
 
-/** The keys of changes whose outcome is not known yet, by what they asked for. */
-const open = store<Record<string, string>>({}, 'keys');
+/** After this, pressing again is a new wish and no retry. */
+const RETRY_MS = 10 * 60_000;
 
-/** Asks for the same thing under the same key until it is acknowledged, so a lost answer can't double it. */
+/** The last change, while its outcome is not known. */
+const unsure = store<{ name: string; key: string; at: number } | null>(null, 'unsure');
+
+/** After another change, the same request means something new. */
+export const forgetKey = () => unsure.set(null);
+
+/** Asks for the same thing under the same key after a lost answer, so that it can't be doubled. */
 export async function once<T>(what: unknown, change: (key: string) => Promise<T>) {
   const name = JSON.stringify(what);
-  const key = open.get()[name] ?? crypto.randomUUID();
-  open.set({ ...open.get(), [name]: key });
-  const result = await change(key);
-  const { [name]: _, ...others } = open.get();
-  open.set(others);
-  return result;
+  const last = unsure.get();
+  const key = last?.name === name && Date.now() - last.at < RETRY_MS ? last.key : crypto.randomUUID();
+  const keep = () => unsure.set({ name, key, at: Date.now() });
+  keep();
+  try {
+    const result = await change(key);
+    forgetKey();
+    return { result, retried: key === last?.key };
+  } catch (error) {
+    if (error instanceof ApiError && error.status === 400) forgetKey();
+    else keep();
+    throw error;
+  }
 }

@@ -9,7 +9,7 @@ import { WorkBar } from '../record/WorkBar';
 import { useConnection } from '../shell/connection';
 import { link, type Params, useOffset, usePlace } from '../shell/place';
 import { count } from '../ui/format';
-import { useKeys } from '../ui/hooks';
+import { useKeys } from '../ui/keys';
 import { Loaded } from '../ui/Loaded';
 import { Bar, Hint, Key } from '../ui/parts';
 import { ScorePlot } from '../ui/plots';
@@ -73,7 +73,10 @@ function List({ run, question, showLatest }: { run: string; question: Question; 
     { paged: true, every: ({ explanations }) => (explanations === 'pending' ? 1000 : 3000) },
   );
   const { data: review, isPlaceholderData: busy } = query;
-  const { row, step, leaving, message } = useSteps({ run, filter, offset, rows: busy ? undefined : review?.rows }, id);
+  const { row, step, leaving, pastEnd, message } = useSteps(
+    { run, filter, offset, rows: busy ? undefined : review?.rows },
+    id,
+  );
   const result = useApi('GET /v1/results/{run}', { path: { run } }, { every: false });
   const plot = (
     <>
@@ -144,6 +147,7 @@ function List({ run, question, showLatest }: { run: string; question: Question; 
               }
               colleagues={colleaguesOn(id)}
               leaving={leaving}
+              pastEnd={pastEnd}
               steps={steps}
               plot={plot}
             />

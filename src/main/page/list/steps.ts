@@ -1,12 +1,15 @@
-import { useState } from 'react';
+import { useEffect, useRef, useState } from 'react';
+import { flushSync } from 'react-dom';
 import { call } from '../api/client';
-import { useAction } from '../api/queries';
 import { me } from '../api/session';
 import type { Row } from '../api/types';
 import { adjust } from '../shell/place';
+import { hold } from '../ui/keys';
 import type { Filter } from './Filters';
 
 export const PAGE = 100;
+
+const RETRY_MS = 1000;
 
 /** Dropped records come after all listed ones. */
 const order = (row: Row) => row.rank ?? 1e6 + (row.previousRank ?? 0);
@@ -19,41 +22,86 @@ interface Page {
   rows?: Row[];
 }
 
+/** The next own record, if this page is sure to hold it. Verdicts on earlier pages can push rows off its start. */
+function nextOnPage({ offset, rows = [] }: Page, from: Row | undefined, backward: boolean) {
+  const ahead = rows.filter((row) => !from || (backward ? order(row) < order(from) : order(row) > order(from)));
+  const adjoins = !from || ahead.length < rows.length || (!backward && offset === 0);
+  return adjoins ? ahead.filter((row) => row.bank === me().bank).at(backward ? -1 : 0) : undefined;
+}
+
 /** Goes from one own record to the next: at once within the page, and by asking the gateway past its end. */
-export function useSteps({ run, filter, offset, rows }: Page, openId: string | undefined) {
-  const own = rows?.filter((row) => row.bank === me().bank) ?? [];
+export function useSteps(shown: Page, openId: string | undefined) {
+  const { run, filter, offset, rows } = shown;
   const page = JSON.stringify([filter, offset]);
   // Under "None yet" a record leaves the page when it is judged, and the next step still starts from its place.
   const [last, setLast] = useState<{ page: string; row: Row }>();
-  const [endOf, setEndOf] = useState<string>();
-  const listed = own.find((row) => row.id === openId);
+  const [end, setEnd] = useState<{ id?: string; backward: boolean }>();
+  const [asking, setAsking] = useState<{ failure?: string }>();
+  const request = useRef<AbortController>(null);
+  const listed = rows?.find((row) => row.bank === me().bank && row.id === openId);
   if (listed && (listed !== last?.row || page !== last.page)) setLast({ page, row: listed });
+  if (end && end.id !== openId) setEnd(undefined);
   const row = listed ?? (last?.row.id === openId ? last?.row : undefined);
 
-  const far = useAction(async (backward: boolean) => {
-    const step = await call('GET /v1/results/{run}/next', {
-      path: { run },
-      query: { ...filter, id: openId, backward },
-    });
-    if (!step.row) return setEndOf(openId ?? '');
-    const start = step.offset - (step.offset % PAGE);
-    setLast({ page: JSON.stringify([filter, start]), row: step.row });
-    adjust({ id: step.row.id, offset: start ? String(start) : undefined });
-  });
+  useEffect(() => {
+    // A click or a link says where she means to be, which a step under way must not overrule.
+    const stop = () => {
+      request.current?.abort();
+      setEnd(undefined);
+    };
+    const clicked = ({ target }: Event) => (target as Element).closest('#step, #step-back') ?? stop();
+    addEventListener('click', clicked, true);
+    addEventListener('popstate', stop);
+    return () => {
+      removeEventListener('click', clicked, true);
+      removeEventListener('popstate', stop);
+      stop();
+    };
+  }, []);
 
-  function step(backward: boolean) {
-    if (far.isPending) return;
-    const from = row && page === last?.page ? order(row) : undefined;
-    const ahead = openId
-      ? own.filter((each) => from !== undefined && (backward ? order(each) < from : order(each) > from))
-      : own;
-    const near = ahead.at(backward ? -1 : 0);
-    setEndOf(undefined);
-    far.reset();
-    if (near) adjust({ id: near.id });
-    else far.run(backward);
+  /** Keeps trying, since later keys are meant for the record that it finds. */
+  async function ask(backward: boolean, signal: AbortSignal) {
+    while (!signal.aborted) {
+      try {
+        const query = { ...filter, id: openId, backward };
+        return await call('GET /v1/results/{run}/next', { path: { run }, query }, { signal });
+      } catch (error) {
+        if (signal.aborted) break;
+        setAsking({ failure: `${(error as Error).message} The page keeps trying.` });
+        await new Promise((resolve) => setTimeout(resolve, RETRY_MS));
+      }
+    }
+    return undefined;
   }
 
-  const ended = endOf === (openId ?? '') ? 'No more of your records pass the filters.' : undefined;
-  return { row, step, leaving: far.isPending, message: far.error?.message ?? ended };
+  async function stepFar(backward: boolean) {
+    const release = hold();
+    request.current = new AbortController();
+    const { signal } = request.current;
+    setAsking({});
+    const step = await ask(backward, signal);
+    request.current = null;
+    flushSync(() => {
+      setAsking(undefined);
+      if (!step || signal.aborted) return;
+      if (!step.row) return setEnd({ id: openId, backward });
+      const start = step.offset - (step.offset % PAGE);
+      setLast({ page: JSON.stringify([filter, start]), row: step.row });
+      adjust({ id: step.row.id, offset: start ? String(start) : undefined });
+    });
+    release();
+  }
+
+  function step(backward: boolean) {
+    if (request.current) return;
+    if (openId && end && end.backward !== backward) return setEnd(undefined);
+    const placed = !openId || (row && page === last?.page);
+    const near = placed && nextOnPage(shown, row, backward);
+    if (near) adjust({ id: near.id });
+    else void stepFar(backward);
+  }
+
+  const back = openId ? ` Keys judge nothing until you go back with ${end?.backward ? 'J' : 'K'}.` : '';
+  const ended = end && `No more of your records pass the filters.${back}`;
+  return { row, step, leaving: !!asking, pastEnd: !!end, message: asking?.failure ?? ended };
 }

@@ -1,5 +1,6 @@
 import { call } from '../api/client';
 import { useAction, useApi } from '../api/queries';
+import { forgetKey } from '../api/requestKey';
 import { me } from '../api/session';
 import type { Schemas } from '../api/types';
 import { useConnection } from '../shell/connection';
@@ -7,11 +8,11 @@ import { useOffset } from '../shell/place';
 import { bytes, count, time } from '../ui/format';
 import { Failure } from '../ui/forms';
 import { Loaded } from '../ui/Loaded';
-import { Card, Chip, Fact, Facts, Id } from '../ui/parts';
+import { Card, Chip, Fact, Facts, Id, Typed } from '../ui/parts';
 import { Pager, Table } from '../ui/Table';
 import { Counts, StoredRecord } from './Reconciling';
 import { Uploader } from './Uploader';
-import { sentence } from './upload';
+import { sentence, tone, upload } from './upload';
 
 const PAGE = 30;
 
@@ -59,12 +60,18 @@ function Storage() {
 function Loads() {
   const [offset, turn] = useOffset();
   const query = useApi('GET /v1/loads', { query: { offset, limit: PAGE + 1 } }, { paged: true });
-  const undo = useAction((key: string) => call('POST /v1/undo', { query: { key } }), 'GET /v1/loads');
-  const undone = new Set(query.data?.loads.map((load) => load.undoes));
+  const undo = useAction((key: string) => {
+    forgetKey();
+    // The last upload's green receipt would be out of date.
+    if (upload.get()?.receipt) upload.set(null);
+    return call('POST /v1/undo', { query: { key } });
+  }, 'GET /v1/loads');
+  const undoOf = new Map(query.data?.loads.map((load) => [load.undoes, load.position]));
+  const isUndone = (position?: number): boolean => undoOf.has(position) && !isUndone(undoOf.get(position));
 
   function state({ key = '', position, undoes }: Schemas['Receipt']) {
     if (undoes) return <small>Took back position {count(undoes)}</small>;
-    if (undone.has(position)) return <Chip tone="plain">Undone</Chip>;
+    if (undoOf.has(position)) return <Chip tone="plain">{isUndone(position) ? 'Undone' : 'Put back'}</Chip>;
     const ask = () =>
       confirm(`Take back the load at position ${position}, and restore what it replaced?`) && undo.run(key);
     return (
@@ -80,8 +87,8 @@ function Loads() {
     <Card title="Loads" id="loads">
       <Failure text={undo.error?.message} />
       {undo.data && (
-        <p className="notice good" role="status">
-          {sentence(undo.data)}
+        <p className={`notice ${tone(undo.data)}`} role="status">
+          {sentence(undo.data)} {undo.data.warnings?.join(' ')}
         </p>
       )}
       <Loaded query={query}>
@@ -92,6 +99,8 @@ function Loads() {
             keyOf={(load) => String(load.position)}
             columns={[
               ['Acknowledged', (load) => load.at && time(load.at)],
+              ['From', (load) => <Typed>{load.source}</Typed>],
+              ['By', (load) => <Typed>{load.by}</Typed>],
               ['Key', (load) => <Id>{load.key}</Id>],
               ['Rows', (load) => count(load.rows), 'number'],
               ['New', (load) => count(load.new ?? 0), 'number'],

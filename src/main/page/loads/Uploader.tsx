@@ -3,7 +3,7 @@ import { percent } from '../ui/format';
 import { Failure, Field, Form } from '../ui/forms';
 import { reveal } from '../ui/hooks';
 import { Card, Hint, Id, Typed } from '../ui/parts';
-import { type Purpose, type ReadOptions, sentence, startUpload, upload } from './upload';
+import { type Purpose, type ReadOptions, sentence, startUpload, tone, upload } from './upload';
 
 /** Every option that a reader's message can advise, with its label and an example. */
 const TEXTS = {
@@ -29,6 +29,11 @@ const LABELS: Record<string, string> = {
 const inFormTerms = (message: string) =>
   message.replace(/\b[a-z]+[A-Z][a-z]+\b/g, (name) => (LABELS[name] ? `“${LABELS[name]}”` : name));
 
+/** What describes the bank's feed, and so holds for the next file too. It is nobody's secret, and outlives the tab. */
+const REMEMBERED = ['idColumn', 'timeColumn', 'timeFormat', 'timeZone', 'listColumn'] as const;
+
+const remembered = (name: string) => localStorage.getItem(`aloof.${name}`) ?? '';
+
 function submit(data: FormData) {
   const file = data.get('file') as File;
   const purpose = data.get('purpose') as Purpose;
@@ -36,6 +41,7 @@ function submit(data: FormData) {
     ...Object.keys(TEXTS).map((name) => [name, String(data.get(name)).trim()]),
     ...Object.keys(FLAGS).map((name) => [name, data.has(name)]),
   ]);
+  for (const name of REMEMBERED) localStorage.setItem(`aloof.${name}`, options[name] ?? '');
   if (purpose !== 'delete' || confirm(`Delete every record whose id is in ${file.name}?`))
     void startUpload(file, purpose, options);
 }
@@ -57,7 +63,7 @@ export function Uploader() {
           <div className="controls options">
             {Object.entries(TEXTS).map(([name, [label, example]]) => (
               <Field key={name} label={label}>
-                <input id={name} name={name} placeholder={example} size={12} />
+                <input id={name} name={name} placeholder={example} defaultValue={remembered(name)} size={12} />
               </Field>
             ))}
             {Object.entries(FLAGS).map(([name, label]) => (
@@ -85,7 +91,7 @@ export function Uploader() {
           </p>
         )}
         {last && receipt && (
-          <p className="notice good" ref={reveal}>
+          <p className={`notice ${tone(receipt)}`} ref={reveal}>
             <Id>{last.name}</Id>: {sentence(receipt)}
           </p>
         )}

@@ -25,19 +25,21 @@ interface Upload {
 /** The last upload. It goes on, and its receipt waits, while the user is in another section. */
 export const upload = store<Upload | null>(null);
 
-function send(file: File, purpose: Purpose, options: ReadOptions, onSent: (fraction: number) => void) {
+async function send(file: File, purpose: Purpose, options: ReadOptions, onSent: (fraction: number) => void) {
   if (purpose === 'check')
     return call('POST /v1/loads', { query: { ...options, dryRun: true }, body: file }, { onSent });
+  const { name } = file;
   const { idColumn, decimal, encoding, verbatimIds } = options;
-  return once([purpose, file.name, file.size, file.lastModified, options], (key) =>
+  const { result } = await once([purpose, name, file.size, file.lastModified, options], (key) =>
     purpose === 'load'
-      ? call('POST /v1/loads', { query: { ...options, key }, body: file }, { onSent })
+      ? call('POST /v1/loads', { query: { ...options, key, name }, body: file }, { onSent })
       : call(
           'POST /v1/deletions',
-          { query: { idColumn, decimal, encoding, verbatimIds, key }, body: file },
+          { query: { idColumn, decimal, encoding, verbatimIds, key, name }, body: file },
           { onSent },
         ),
   );
+  return result;
 }
 
 const warnOfLeaving = (event: Event) => event.preventDefault();
@@ -71,10 +73,15 @@ export async function startUpload(file: File, purpose: Purpose, options: ReadOpt
 export function sentence(receipt: Schemas['Receipt']) {
   const { status, repeated, rows, deleted, replaced = 0, position = 0 } = receipt;
   if (status === 'checked') return `${plural(rows, 'row')} can be loaded. Nothing was stored.`;
-  if (repeated) return `The earlier attempt had succeeded, at position ${count(position)}. Nothing more was changed.`;
+  if (repeated && receipt.undoes) return `Nothing changed: it was already undone, at position ${count(position)}.`;
+  if (repeated)
+    return `Nothing changed now. The earlier attempt had succeeded, at position ${count(position)}. Press again to do it anew.`;
   if (receipt.undoes)
-    return `Undone: ${plural((receipt.new ?? 0) + replaced, 'row')} restored and ${count(deleted ?? 0)} removed.`;
+    return `Undone: ${plural((receipt.new ?? 0) + replaced - (receipt.unchanged ?? 0), 'row')} restored and ${count(deleted ?? 0)} removed.`;
   if (deleted !== undefined)
     return `Deleted ${plural(deleted, 'record')} for ${plural(rows, 'id')}, at position ${count(position)}.`;
   return `Stored ${plural(rows, 'row')} at position ${count(position)}: ${count(receipt.new ?? 0)} new, ${count(replaced)} replaced.`;
 }
+
+/** Green only if the press did all that it seems to. */
+export const tone = ({ repeated, unchanged }: Schemas['Receipt']) => (repeated || unchanged ? 'warn' : 'good');

@@ -2,7 +2,7 @@ import { type KeyboardEvent, useEffect, useRef } from 'react';
 import { me } from '../api/session';
 import type { Verdict } from '../api/types';
 import { count } from '../ui/format';
-import { useKeys } from '../ui/hooks';
+import { useKeys } from '../ui/keys';
 import { Key, Typed } from '../ui/parts';
 import { VerdictLine } from './History';
 import {
@@ -16,6 +16,7 @@ import {
   length,
   NOTE_CHARACTERS,
   replace,
+  saveNote,
   saving,
   send,
   writeNote,
@@ -25,19 +26,19 @@ import { KINDS, VERDICTS } from './labels';
 interface Props {
   id: string;
   standing?: Verdict;
-  /** While the next record is being fetched, a key meant for that one must not judge this one. */
-  leaving: boolean;
+  /** After a step past the last record, keys are meant for a record that isn't there. */
+  pastEnd: boolean;
 }
 
 /** The note and the verdict. They stay at the foot of the panel, however long the evidence is. */
-export function Judge({ id, standing, leaving }: Props) {
+export function Judge({ id, standing, pastEnd }: Props) {
   const kept = drafts.use().find((each) => each.id === id);
   const draft = kept ?? blank(id, standing);
   const busy = saving.use().includes(id);
   const field = useRef<HTMLTextAreaElement>(null);
   const own = standing?.by === me().name ? standing : undefined;
   const asking = !busy && draft.decision && clashes(draft, standing) ? standing : undefined;
-  const choose = (decision: Decision) => leaving || decide(id, decision, standing);
+  const choose = (decision: Decision) => decide(id, decision, standing);
   const characters = length(draft.note);
 
   // After a lost answer, the bank may turn out to hold the draft.
@@ -47,9 +48,9 @@ export function Judge({ id, standing, leaving }: Props) {
   }, [held, id]);
 
   useKeys({
-    ...Object.fromEntries(KINDS.map((kind) => [VERDICTS[kind].key, () => choose(kind)])),
+    ...Object.fromEntries(KINDS.map((kind) => [VERDICTS[kind].key, () => pastEnd || choose(kind)])),
     n: () => field.current?.focus(),
-    r: asking && (() => leaving || replace(draft, asking)),
+    r: asking && (() => pastEnd || replace(draft, asking)),
   });
 
   function leaveNote(event: KeyboardEvent<HTMLTextAreaElement>) {
@@ -57,8 +58,7 @@ export function Judge({ id, standing, leaving }: Props) {
     if (!enter && event.key !== 'Escape') return;
     event.preventDefault();
     event.currentTarget.blur();
-    const decision = draft.decision ?? own?.verdict;
-    if (enter && kept && decision) choose(decision);
+    if (enter && !pastEnd) saveNote(id, standing);
   }
 
   return (
@@ -80,6 +80,7 @@ export function Judge({ id, standing, leaving }: Props) {
         id="note"
         ref={field}
         rows={2}
+        readOnly={pastEnd}
         aria-label="Note"
         placeholder="Note (N). Enter ends it."
         aria-invalid={characters > NOTE_CHARACTERS}
@@ -110,7 +111,7 @@ export function Judge({ id, standing, leaving }: Props) {
               </button>
             ))}
           </div>
-          <DraftState draft={kept} busy={busy} saveNote={own && (() => choose(own.verdict))} />
+          <DraftState draft={kept} busy={busy} onSave={own && (() => saveNote(id, standing))} />
         </>
       )}
     </section>
@@ -134,9 +135,9 @@ function Clash({ draft, standing }: { draft: Draft; standing: Verdict }) {
   );
 }
 
-function DraftState({ draft, busy, saveNote }: { draft?: Draft; busy: boolean; saveNote?: () => void }) {
+function DraftState({ draft, busy, onSave }: { draft?: Draft; busy: boolean; onSave?: () => void }) {
   if (!draft || busy) return <p className="draft-state hint">{busy && 'Saving…'}</p>;
-  const save = draft.decision ? () => send(draft.id) : saveNote;
+  const save = draft.decision ? () => send(draft.id) : onSave;
   const kind = draft.decision === 'removed' ? 'The removal' : draft.decision && VERDICTS[draft.decision].text;
   return (
     <p className={`draft-state ${kind ? 'error' : 'hint'}`} role={kind ? 'alert' : undefined}>

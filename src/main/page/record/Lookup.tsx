@@ -4,7 +4,7 @@ import { useAction } from '../api/queries';
 import { me } from '../api/session';
 import { adjust } from '../shell/place';
 import { Failure, Form } from '../ui/forms';
-import { useKeys } from '../ui/hooks';
+import { useHold, useKeys } from '../ui/keys';
 
 /** The gateway knows which id a pasted text means. A record that is gone may still have a verdict. */
 async function resolve(run: string, id: string) {
@@ -22,6 +22,7 @@ async function resolve(run: string, id: string) {
 export function Lookup({ run }: { run: string }) {
   const field = useRef<HTMLInputElement>(null);
   const find = useAction(async (text: string) => adjust({ id: await resolve(run, text) }));
+  useHold(find.isPending);
   useKeys({ '/': () => field.current?.select() });
   return (
     <search id="find" aria-busy={find.isPending}>

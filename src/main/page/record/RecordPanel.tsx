@@ -3,12 +3,13 @@ import { hasStatus } from '../api/client';
 import { useApi } from '../api/queries';
 import type { Schemas } from '../api/types';
 import { adjust, link, usePlace } from '../shell/place';
-import { useKeys } from '../ui/hooks';
+import { useHold, useKeys } from '../ui/keys';
 import { Loaded } from '../ui/Loaded';
 import { Hint, Id, Typed } from '../ui/parts';
 import { Evidence, Standing } from './Evidence';
 import { History } from './History';
 import { Judge } from './Judge';
+import { newest } from './judging';
 import { PooledScore } from './PooledScore';
 
 interface Props {
@@ -18,6 +19,7 @@ interface Props {
   listed?: Schemas['OwnRecord'];
   colleagues: string[];
   leaving?: boolean;
+  pastEnd?: boolean;
   steps?: ReactNode;
   /** Fills a tall screen. */
   plot?: ReactNode;
@@ -28,7 +30,7 @@ const focus = (element: HTMLElement | null) => element?.focus({ preventScroll: t
 const close = () => adjust({ id: undefined });
 
 /** One of the bank's own records. Its verdict is fetched apart from its values, which may be gone. */
-export function RecordPanel({ id, run, listed, colleagues, leaving = false, steps, plot }: Props) {
+export function RecordPanel({ id, run, listed, colleagues, leaving = false, pastEnd = false, steps, plot }: Props) {
   const record = useApi(
     'GET /v1/results/{run}/record',
     { path: { run }, query: { id } },
@@ -42,6 +44,9 @@ export function RecordPanel({ id, run, listed, colleagues, leaving = false, step
   const shown = record.data?.row.id === id ? record.data : listed;
   const gone = hasStatus(record.error, 404);
   const { question } = usePlace().params;
+  const judgeable = !!shown || !!verdict.data?.history.length;
+  // Keys wait until there is a form for them, and it knows which verdict it would change.
+  useHold(!listed && (verdict.isPending || (!judgeable && record.isPending)));
   useKeys({ escape: close });
   return (
     <aside className="card panel record" id="record" aria-label="Record" aria-busy={leaving}>
@@ -73,8 +78,12 @@ export function RecordPanel({ id, run, listed, colleagues, leaving = false, step
         {!verdict.isPending && <Loaded query={verdict}>{(known) => <History known={known} />}</Loaded>}
         <div className="tall">{plot}</div>
       </div>
-      {(shown || !!verdict.data?.history.length) && (
-        <Judge id={id} standing={verdict.data ? verdict.data.verdict : listed?.row.verdict} leaving={leaving} />
+      {judgeable && (
+        <Judge
+          id={id}
+          standing={verdict.data ? verdict.data.verdict : newest(id, listed?.row.verdict)}
+          pastEnd={pastEnd}
+        />
       )}
     </aside>
   );

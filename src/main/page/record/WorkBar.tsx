@@ -1,7 +1,10 @@
+import { useEffect } from 'react';
+import { useConnection } from '../shell/connection';
 import { adjust } from '../shell/place';
-import { useKeys } from '../ui/hooks';
+import { plural } from '../ui/format';
+import { dropKeys, dropped, useKeys, waiting } from '../ui/keys';
 import { Id, Key } from '../ui/parts';
-import { done, drafts, saving, undo } from './judging';
+import { done, drafts, saving, sendAll, undo } from './judging';
 import { VerdictChip } from './labels';
 
 const SHOWN = 3;
@@ -11,13 +14,22 @@ export function WorkBar() {
   const busy = saving.use();
   const unsaved = drafts.use().filter(({ id }) => !busy.includes(id));
   const last = done.use();
-  const takeBack = () => {
-    const id = undo();
-    if (id) adjust({ id });
-  };
+  const keys = waiting.use().length;
+  const lost = dropped.use();
+  const { current } = useConnection();
+  // At another gateway, after a reload, and when this gateway is back.
+  useEffect(() => void (current && sendAll()), [current]);
+  useEffect(() => dropKeys, []);
+  const takeBack = () => undo((id) => adjust({ id }));
   useKeys({ u: takeBack });
   return (
     <div className="work" id="work" role="status">
+      {keys > 0 && <span id="keys-waiting">{plural(keys, 'key')} waiting…</span>}
+      {lost > 0 && (
+        <span id="keys-dropped" className="error">
+          You moved on before your last {plural(lost, 'key')} could act.
+        </span>
+      )}
       {unsaved.length > 0 && (
         <span id="unsaved" className={unsaved.some((draft) => draft.decision) ? 'error' : undefined}>
           Not saved:{' '}

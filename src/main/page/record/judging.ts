@@ -5,6 +5,7 @@ import { amend, refresh } from '../api/queries';
 import { me, session } from '../api/session';
 import { store } from '../api/store';
 import type { Verdict, VerdictKind } from '../api/types';
+import { inTurn, waiting } from '../ui/keys';
 
 export const NOTE_CHARACTERS = 1000;
 
@@ -26,8 +27,33 @@ export const drafts = store<Draft[]>([], 'drafts');
 /** The records whose drafts are on their way. */
 export const saving = store<string[]>([]);
 
-/** The last change that was acknowledged. */
+/** Her last change, once it is acknowledged. */
 export const done = store<{ draft: Draft; after?: Verdict } | null>(null, 'done');
+
+/** The record of her last change. Answers may come in another order. */
+let latest: string | undefined;
+
+const requests = new Map<string, Promise<void>>();
+
+/** What her changes left, and the revision that each replaced. */
+const acknowledged = store<Record<string, { verdict?: Verdict; replaced: number }>>({});
+
+/** The verdict that stands, given one that may have been read before her last change to the record. */
+export function newest(id: string, read?: Verdict) {
+  const own = acknowledged.get()[id];
+  return own && (read?.revision ?? 0) <= own.replaced ? own.verdict : read;
+}
+
+/** A change builds on the one before, so it waits for the record's request, and later keys wait with it. */
+function afterSave(id: string, standing: Verdict | undefined, change: (standing?: Verdict) => void) {
+  const request = requests.get(id);
+  if (request) inTurn(request, () => change(newest(id, standing)));
+  else change(standing);
+}
+
+export function warnOfUnsavedWork() {
+  addEventListener('beforeunload', (event) => (drafts.get().length || waiting.get().length) && event.preventDefault());
+}
 
 const draftOn = (id: string) => drafts.get().find((draft) => draft.id === id);
 
@@ -55,32 +81,55 @@ export function writeNote(id: string, note: string, standing?: Verdict) {
   else keep(draft);
 }
 
-export function decide(id: string, decision: Decision, standing?: Verdict) {
-  const start = decision === 'removed' ? { ...blank(id, standing), note: '' } : blank(id, standing);
-  const draft = { ...(draftOn(id) ?? start), decision, failure: undefined };
-  keep(draft);
-  if (!clashes(draft, standing)) void send(id);
-}
-
-export function replace(draft: Draft, standing: Verdict) {
-  keep({ ...draft, replaces: standing.revision, before: standing, failure: undefined });
-  void send(draft.id);
-}
-
-/** Takes the last change back by making another, so the history shows both. Returns its record. */
-export function undo() {
-  const last = done.get();
-  if (!last || saving.get().length) return undefined;
-  const { id, before } = last.draft;
-  keep({
-    id,
-    decision: before?.verdict ?? 'removed',
-    note: before?.note ?? draftOn(id)?.note ?? last.draft.note,
-    replaces: last.after?.revision ?? 0,
-    before: last.after,
+export function decide(id: string, decision: Decision, read?: Verdict) {
+  afterSave(id, read, (standing) => {
+    const start = decision === 'removed' ? { ...blank(id, standing), note: '' } : blank(id, standing);
+    change({ ...(draftOn(id) ?? start), decision }, standing);
   });
-  void send(id);
-  return id;
+}
+
+/** Saves a changed note, if the record has her verdict to go with it. */
+export function saveNote(id: string, read?: Verdict) {
+  afterSave(id, read, (standing) => {
+    const draft = draftOn(id);
+    const decision = draft?.decision ?? blank(id, standing).before?.verdict;
+    if (draft && decision) change({ ...draft, decision }, standing);
+  });
+}
+
+export const replace = (draft: Draft, standing: Verdict) =>
+  change({ ...draft, replaces: standing.revision, before: standing });
+
+/** Takes the last change back by making another, so the history shows both. One that failed is only shown. */
+export function undo(show: (id: string) => void) {
+  const id = latest ?? done.get()?.draft.id;
+  if (id === undefined) return;
+  afterSave(id, undefined, () => {
+    const last = done.get();
+    if (last) {
+      const { before } = last.draft;
+      change({
+        id,
+        decision: before?.verdict ?? 'removed',
+        note: before?.note ?? draftOn(id)?.note ?? last.draft.note,
+        replaces: last.after?.revision ?? 0,
+        before: last.after,
+      });
+    }
+    if (draftOn(id)) show(id);
+  });
+}
+
+function change(draft: Draft, standing?: Verdict) {
+  latest = draft.id;
+  done.set(null);
+  keep({ ...draft, failure: undefined });
+  if (!clashes(draft, standing)) send(draft.id);
+}
+
+/** Sends every verdict that is still unconfirmed. The bank refuses one that would replace a colleague's. */
+export function sendAll() {
+  for (const { id } of drafts.get()) send(id);
 }
 
 async function request({ id, note, replaces }: Draft, decision: Decision) {
@@ -91,17 +140,20 @@ async function request({ id, note, replaces }: Draft, decision: Decision) {
   return call('PUT /v1/verdicts', { query, body: { verdict: decision, note } });
 }
 
-/** One request at a time for a record. What she changes meanwhile is sent after it. */
-export async function send(id: string) {
+/** One request at a time for a record. */
+export function send(id: string) {
   const sent = draftOn(id);
-  if (!sent?.decision || saving.get().includes(id)) return;
+  if (!sent?.decision || requests.has(id)) return;
   const { token } = session.get();
-  saving.set([...saving.get(), id]);
-  const outcome = await request(sent, sent.decision).catch((error: Error) => error);
-  saving.set(saving.get().filter((each) => each !== id));
-  if (session.get().token !== token) return;
-  if (outcome instanceof Error) fail(id, outcome);
-  else acknowledge(sent, outcome.verdict);
+  const settle = (outcome: { verdict?: Verdict } | Error) => {
+    requests.delete(id);
+    saving.set([...requests.keys()]);
+    if (session.get().token !== token) return;
+    if (outcome instanceof Error) fail(id, outcome);
+    else acknowledge(sent, outcome.verdict);
+  };
+  requests.set(id, request(sent, sent.decision).then(settle, settle));
+  saving.set([...requests.keys()]);
 }
 
 function fail(id: string, error: Error) {
@@ -125,18 +177,10 @@ function acknowledge(sent: Draft, answer?: Verdict) {
     rows: review.rows.map((row) => (row.bank === bank && row.id === id ? { ...row, verdict: answer } : row)),
   }));
   refresh('GET /v1/verdicts');
-  done.set({ draft: sent, after });
-  const now = draftOn(id) ?? sent;
-  const again = now.decision !== sent.decision;
+  acknowledged.set({ ...acknowledged.get(), [id]: { verdict: answer, replaced: sent.replaces } });
+  if ((latest ?? id) === id) done.set({ draft: sent, after });
   // A note that no verdict holds, such as one typed during the request, stays a draft.
-  const noteSaved = now.note === (after?.note ?? '');
-  if (!again && noteSaved) return discard(id);
-  keep({
-    id,
-    note: now.note,
-    decision: again ? now.decision : undefined,
-    replaces: after?.revision ?? 0,
-    before: after,
-  });
-  void send(id);
+  const { note } = draftOn(id) ?? sent;
+  if (note === (after?.note ?? '')) discard(id);
+  else keep({ id, note, replaces: after?.revision ?? 0, before: after });
 }

@@ -4,7 +4,9 @@ import { useAction } from '../api/queries';
 import { once } from '../api/requestKey';
 import { useConnection } from '../shell/connection';
 import { link } from '../shell/place';
-import { Failure, Field, Form, numberIn, Select } from '../ui/forms';
+import { time } from '../ui/format';
+import { Failure, Field, Form, numberIn, Select, WholeNumber } from '../ui/forms';
+import { reveal } from '../ui/hooks';
 import { Card, Hint } from '../ui/parts';
 
 const timeIn = (data: FormData, name: string) => (data.get(name) ? `${data.get(name)}Z` : undefined);
@@ -22,13 +24,18 @@ export function Starter() {
       until: timeIn(data, 'until'),
       deadlineSeconds: 60 * Number(data.get('minutes')),
     };
-    const { run } = await once(['run', body], (key) => call('POST /v1/runs', { query: { key }, body }));
-    location.hash = link('runs', run);
+    const { result: run, retried } = await once(['run', body], (key) =>
+      call('POST /v1/runs', { query: { key }, body }),
+    );
+    location.hash = link('runs', run.run);
+    // The run may be the one that the earlier press started, on older data.
+    if (retried) return run;
     scrollTo(0, 0);
+    return undefined;
   }, 'GET /v1/runs');
-  const field = (id: string, label: string, value: number | undefined, max: number) => (
+  const field = (id: string, label: string, value: number | undefined) => (
     <Field label={label}>
-      <input key={name} id={id} name={id} type="number" min={1} max={max} defaultValue={value} required />
+      <WholeNumber key={name} id={id} name={id} defaultValue={value} required />
     </Field>
   );
   const edge = (id: 'since' | 'until', label: string) => (
@@ -55,16 +62,22 @@ export function Starter() {
             onChange={setName}
           />
         )}
-        {field('top', 'Top', question?.top, 100_000)}
-        {field('neighbors', 'Neighbors', question?.neighbors, 1000)}
+        {field('top', 'Top', question?.top)}
+        {field('neighbors', 'Neighbors', question?.neighbors)}
         {edge('since', 'Events since (UTC)')}
         {edge('until', 'Events before (UTC)')}
-        {field('minutes', 'Deadline in minutes', 360, 10_080)}
+        {field('minutes', 'Deadline in minutes', 360)}
         <button type="submit" id="start-run" className="primary" aria-busy={start.isPending}>
           Cut a snapshot and run
         </button>
       </Form>
-      <Failure text={start.error && `${start.error.message} Pressing again won’t start a second run.`} />
+      <Failure text={start.error && `${start.error.message} Pressing again now won’t start a second run.`} />
+      {start.data && (
+        <p className="notice warn" role="status" ref={reveal}>
+          That press repeated the unanswered one. Their one run is run {start.data.run}, requested on{' '}
+          {time(start.data.requestedAt)}. Press again for a new run.
+        </p>
+      )}
       <Hint>Without times, any record can be listed. Each bank’s policy decides whether it takes part.</Hint>
     </Card>
   );

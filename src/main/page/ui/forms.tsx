@@ -1,4 +1,4 @@
-import type { ReactNode } from 'react';
+import type { ComponentProps, ReactNode } from 'react';
 import { reveal } from './hooks';
 
 export const Form = ({ onSubmit, children }: { onSubmit: (data: FormData) => unknown; children: ReactNode }) => (
@@ -19,6 +19,11 @@ export const Field = ({ label, wide, children }: { label: string; wide?: boolean
     <span>{label}</span>
     {children}
   </label>
+);
+
+/** Digits only. A number field would read 2.000 as 2, where much of the world means 2,000. */
+export const WholeNumber = (props: ComponentProps<'input'>) => (
+  <input inputMode="numeric" pattern="[0-9]{1,15}" title="Digits only, such as 2000" size={12} {...props} />
 );
 
 interface SelectProps {

@@ -80,6 +80,33 @@ final class Browser implements AutoCloseable {
             -1));
   }
 
+  /** Until a reload, each request waits a random time of up to this long, so answers overtake. */
+  void jitter(long seed, int millis) {
+    driver.executeScript(
+        """
+      let [seed, most] = arguments;
+      const send = XMLHttpRequest.prototype.send;
+      XMLHttpRequest.prototype.send = function (body) {
+        seed = (seed * 48271 + 11) % 2147483647;
+        const timer = setTimeout(() => send.call(this, body), seed % most);
+        const abort = this.abort;
+        this.abort = () => {
+          clearTimeout(timer);
+          if (this.readyState === 1) this.dispatchEvent(new Event('loadend'));
+          abort.call(this);
+        };
+      };
+      """,
+        seed, millis);
+  }
+
+  /** Whether the page would have the browser ask before its tab closes. */
+  boolean asksBeforeClosing() {
+    return driver
+        .executeScript("return dispatchEvent(new Event('beforeunload', {cancelable: true}))")
+        .equals(false);
+  }
+
   /** Fails the requests whose addresses match, in place of those blocked before. */
   void block(String... patterns) {
     driver.executeCdpCommand("Network.enable", Map.of());

@@ -164,6 +164,7 @@ class JudgingPageTest {
     String tooLong = "x".repeat(1001);
     browser.press("n", tooLong, Keys.ENTER, "f");
     browser.shows("#verdict", "Not saved", "1,001 of 1,000");
+    assertTrue(browser.asksBeforeClosing());
     browser.driver.navigate().refresh();
     browser.holds("#note", tooLong);
     assertTrue(verdict(31).isMissingNode());
@@ -277,6 +278,22 @@ class JudgingPageTest {
   }
 
   @Test
+  @Order(5)
+  void twoNoticesLeaveTheDriversInSight() {
+    cluster.run("run", "--top", 320).ok();
+    cluster.kill("bank-02-node-01", "bank-02-node-02", "bank-02-node-03");
+    cluster.run("run", "--top", 320, "--deadline", "3s").exits(3);
+    browser.shows("#notices", "gave no list", "The latest list is that of run");
+    open(browser, 90);
+    browser.shows("#record .feature .typed");
+    browser.screenshot("two-notices");
+    for (String part :
+        List.of("#record .scroll tbody tr:last-child", "#verdict-fraud", "#show-latest")) {
+      browser.sees(part);
+    }
+  }
+
+  @Test
   @Order(3)
   void aHungGatewayIsNoticedAndTheWorkGoesOnAtAnother() {
     Eventually.holds(
@@ -284,8 +301,10 @@ class JudgingPageTest {
         () ->
             String.valueOf(browser.driver.executeScript("return sessionStorage['aloof.gateways']"))
                 .contains(gateways.get(1)));
-    open(browser, 70);
-    browser.press("n", "written before the hang", Keys.ENTER);
+    open(browser, 68);
+    browser.block("*replaces=*");
+    browser.press("fjbj", "n", "written before the hang", Keys.ENTER);
+    browser.shows("#unsaved", ids.get(68), ids.get(69));
     cluster.pause("bank-01-node-01");
     try {
       browser.shows("#trouble", "does not answer", "how things stood at");
@@ -304,6 +323,8 @@ class JudgingPageTest {
                   .findAny()
                   .orElseThrow());
       browser.holds("#note", "written before the hang");
+      becomes(68, "fraud", "");
+      becomes(69, "benign", "");
       assertEquals(
           gateways.get(1) + "/#list" + Http.id(ids.get(70)), browser.driver.getCurrentUrl());
       browser.press("f");

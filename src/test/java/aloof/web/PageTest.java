@@ -164,9 +164,33 @@ class PageTest {
     browser.shows("#stored", "ask again");
     browser.type("#zone", "Europe/Berlin", Keys.ENTER);
     browser.shows("#counts", "5,001 records", "2027-01-06 1");
-    browser.click("#undo-2");
+    browser.shows("#loads tbody tr:first-child", "cents.csv", "loader");
+
+    // On her next visit she loads it again, and the answer is lost.
+    browser.driver.navigate().refresh();
+    browser.holds("#timeColumn", "at");
+    browser.type("#file", folder.resolve("cents.csv").toString());
+    browser.loseNextAnswer();
+    browser.click("#load");
+    browser.shows("#upload-outcome", "does not answer");
+    browser.click("#load");
+    browser.shows("#upload-outcome .warn", "Nothing changed now", "position 3");
+    browser.loseNextAnswer();
+    browser.click("#load");
+    browser.shows("#upload-outcome", "does not answer");
+    browser.click("#undo-4");
     browser.confirm();
-    browser.shows("#loads", "1 row restored", "Undone", "Took back position 2");
+    browser.shows("#loads .warn", "0 rows restored", "undo that load too");
+    browser.click("#load");
+    browser.shows("#upload-outcome .good", "Stored 1 row at position 6");
+    for (int position : List.of(6, 3, 2)) {
+      browser.click("#undo-" + position);
+      browser.confirm();
+      browser.shows("#loads", "Took back position " + position);
+    }
+    browser.shows("#loads .good", "1 row restored");
+    browser.type("#stored-id", "T-refunded", Keys.ENTER);
+    browser.shows("#stored", "amount 9000\n");
     browser.screenshot("loads");
   }
 
@@ -439,11 +463,15 @@ class PageTest {
 
     cluster.kill(bank(BANKS) + "-node-01");
     int runs = admin.get("/v1/runs").ok().path("runs").size();
+    browser.type("#top", "1.000", Keys.ENTER);
+    browser.lists("#starter input:invalid", List.of(""));
+    browser.type("#top", "" + TOP);
     browser.loseNextAnswer();
     browser.click("#start-run");
     browser.shows("#starter", "does not answer");
     browser.click("#start-run");
     browser.lists("#starter [role=alert]", List.of());
+    browser.shows("#starter .warn", "repeated the unanswered one");
     browser.lists("#awaited", List.of(bank(BANKS)));
     assertEquals(runs + 1, admin.get("/v1/runs").ok().path("runs").size());
     browser.lists("#history tr:first-child td:nth-child(6)", List.of("–"));

@@ -1,0 +1,125 @@
+// Keys act in the order typed. While the page waits for something that the next key depends on, such as the next
+// record, keys are kept back and then played again. So the pace of typing never changes what they do.
+import { useEffect, useEffectEvent } from 'react';
+import { flushSync } from 'react-dom';
+import { store } from '../api/store';
+
+/** A key, or pasted text. */
+interface Stroke {
+  key: string;
+  shiftKey?: boolean;
+  text?: string;
+}
+
+/** The keys that are kept back. */
+export const waiting = store<Stroke[]>([]);
+
+/** How many keys were given up, until the next one is pressed. */
+export const dropped = store(0);
+
+const holds = new Set<object>();
+
+const isHeld = () => holds.size > 0 || waiting.get().length > 0;
+
+/** Keeps keys back until the returned function is called. */
+export function hold() {
+  const token = {};
+  holds.add(token);
+  return () => {
+    holds.delete(token);
+    setTimeout(play);
+  };
+}
+
+/** Takes a step before any later key. The step's changes are on the screen by then. */
+export function inTurn(ready: Promise<unknown>, step: () => void) {
+  const release = hold();
+  void ready.then(() => flushSync(step)).finally(release);
+}
+
+export function useHold(held: boolean) {
+  useEffect(() => (held ? hold() : undefined), [held]);
+}
+
+/** For when the keys' record can no longer be reached. */
+export function dropKeys() {
+  if (waiting.get().length) dropped.set(waiting.get().length);
+  waiting.set([]);
+}
+
+const EDITS: Record<string, () => void> = {
+  Backspace: () => document.execCommand('delete'),
+  Delete: () => document.execCommand('forwardDelete'),
+  ArrowLeft: () => getSelection()?.modify('move', 'backward', 'character'),
+  ArrowRight: () => getSelection()?.modify('move', 'forward', 'character'),
+  Home: () => getSelection()?.modify('move', 'backward', 'lineboundary'),
+  End: () => getSelection()?.modify('move', 'forward', 'lineboundary'),
+};
+
+/** A browser does nothing by itself for an event that a script made. */
+function press({ key, shiftKey, text }: Stroke) {
+  const target = document.activeElement ?? document.body;
+  if (!target.dispatchEvent(new KeyboardEvent('keydown', { key, shiftKey, bubbles: true, cancelable: true }))) return;
+  if (key === 'Enter' && target instanceof HTMLInputElement) target.form?.requestSubmit();
+  else if (!target.matches('input, textarea')) return;
+  else if (text) document.execCommand('insertText', false, text);
+  else EDITS[key]?.();
+}
+
+function play() {
+  while (holds.size === 0) {
+    const [next, ...later] = waiting.get();
+    if (!next) return;
+    waiting.set(later);
+    flushSync(() => press(next));
+  }
+}
+
+function keepBack(event: Event, stroke: Stroke) {
+  event.preventDefault();
+  event.stopImmediatePropagation();
+  waiting.set([...waiting.get(), stroke]);
+}
+
+function onKey(event: KeyboardEvent) {
+  const { key, shiftKey, isTrusted, repeat } = event;
+  if (!isTrusted) return;
+  dropped.set(0);
+  const text = key === 'Enter' ? '\n' : [...key].length === 1 ? key : undefined;
+  const modified = (event.ctrlKey || event.metaKey || event.altKey) && !event.getModifierState('AltGraph');
+  if (!isHeld() || modified || !(text || key === 'Escape' || key in EDITS)) return;
+  if (repeat && text) event.preventDefault();
+  else keepBack(event, { key, shiftKey, text });
+}
+
+export function keepKeysInOrder() {
+  addEventListener('keydown', onKey, true);
+  addEventListener(
+    'paste',
+    (event) => isHeld() && keepBack(event, { key: 'Paste', text: event.clipboardData?.getData('text') }),
+    true,
+  );
+  // A click, a link or the browser's Back button may lead away from the keys' record.
+  addEventListener('click', dropKeys, true);
+  addEventListener('popstate', dropKeys);
+}
+
+/** Single keys, which do nothing in a field or with a modifier. A held key counts once. */
+export function useKeys(actions: Record<string, (() => unknown) | undefined>) {
+  const pressed = useEffectEvent((event: KeyboardEvent) => {
+    const key = event.key.toLowerCase();
+    // In a menu, F chooses the filter Fraud. J and K lead out of it.
+    const typing = (event.target as Element).matches(
+      key === 'j' || key === 'k' ? 'input, textarea' : 'input, textarea, select',
+    );
+    const action = actions[key];
+    if (!action || typing || event.repeat || event.ctrlKey || event.metaKey || event.altKey) return;
+    event.preventDefault();
+    action();
+  });
+  useEffect(() => {
+    const listener = (event: KeyboardEvent) => pressed(event);
+    addEventListener('keydown', listener);
+    return () => removeEventListener('keydown', listener);
+  }, []);
+}
