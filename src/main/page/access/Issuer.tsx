@@ -4,7 +4,7 @@ import { me } from '../api/session';
 import { store } from '../api/store';
 import type { Role, Schemas } from '../api/types';
 import { capital } from '../ui/format';
-import { Failure, Field, Form, numberIn } from '../ui/forms';
+import { Failure, Field, Form, numberIn, WholeNumber } from '../ui/forms';
 import { reveal } from '../ui/hooks';
 import { Card, Id, Typed } from '../ui/parts';
 
@@ -40,7 +40,7 @@ export function Issuer() {
           ))}
         </fieldset>
         <Field label="Expires in days">
-          <input id="days" name="days" type="number" min={1} max={3650} placeholder="Never" />
+          <WholeNumber id="days" name="days" placeholder="Never" />
         </Field>
         <button type="submit" id="issue-token" className="primary" aria-busy={issue.isPending}>
           Issue

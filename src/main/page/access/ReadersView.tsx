@@ -3,7 +3,7 @@ import { useAction, useApi } from '../api/queries';
 import { me } from '../api/session';
 import { adjust, link, useOffset, usePlace } from '../shell/place';
 import { time } from '../ui/format';
-import { Failure, Field, Form } from '../ui/forms';
+import { Failure, Field, Form, WholeNumber } from '../ui/forms';
 import { Loaded } from '../ui/Loaded';
 import { Chip, Hint, Id, Typed } from '../ui/parts';
 import { Pager, Table } from '../ui/Table';
@@ -37,7 +37,7 @@ export function ReadersView() {
           <input id="reader" name="who" defaultValue={who} />
         </Field>
         <Field label="Run">
-          <input name="run" type="number" min={1} defaultValue={run} />
+          <WholeNumber name="run" defaultValue={run} />
         </Field>
         <Field label="Action">
           <select name="action" defaultValue={action}>

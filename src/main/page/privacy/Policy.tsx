@@ -4,7 +4,7 @@ import { amend, useAction, useApi } from '../api/queries';
 import type { Schemas } from '../api/types';
 import { useOffset } from '../shell/place';
 import { count, time } from '../ui/format';
-import { Failure, Field, Form, Select } from '../ui/forms';
+import { Failure, Field, Form, Select, WholeNumber } from '../ui/forms';
 import { Loaded } from '../ui/Loaded';
 import { Card, Hint, Typed } from '../ui/parts';
 import { Pager, Table } from '../ui/Table';
@@ -60,10 +60,8 @@ export function PolicyForm({ policy }: { policy: Policy }) {
         <fieldset className="controls options" disabled={save.isPending}>
           {LIMITS.map((name) => (
             <Field key={name} label={SETTINGS[name][0]}>
-              <input
+              <WholeNumber
                 id={`policy-${name}`}
-                type="number"
-                min={0}
                 placeholder={SETTINGS[name][1]}
                 value={edits[name] ?? policy[name] ?? ''}
                 onChange={(event) => edit(name, event.target.value)}

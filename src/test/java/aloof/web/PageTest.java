@@ -394,6 +394,9 @@ class PageTest {
     browser.type("#left-id", " '" + MARKUP + " ", Keys.ENTER);
     browser.shows("#left-outcome", MARKUP + " left in 1 run", "bank-02");
     browser.block("*/v1/policy/changes*");
+    browser.type("#policy-cap", "2.000", Keys.ENTER);
+    browser.shows("#policy-outcome", "Not saved yet");
+    browser.lists("#policy-cap:invalid", List.of(""));
     browser.type("#policy-cap", "4000", Keys.ENTER);
     browser.shows("#policy-outcome", "Saved.");
     browser.shows("#policy-changes", "could not be refreshed");
