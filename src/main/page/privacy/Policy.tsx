@@ -8,15 +8,17 @@ import { Failure, Field, Form, Select, WholeNumber } from '../ui/forms';
 import { Loaded } from '../ui/Loaded';
 import { Card, Hint, Typed } from '../ui/parts';
 import { Pager, Table } from '../ui/Table';
+import { describe } from './AgreedQuestions';
 
 type Policy = Schemas['Policy'];
-type Setting = keyof Policy;
+type Setting = Exclude<keyof Policy, 'agreed'>;
 
 const PAGE = 20;
 
 /** Each setting's label, and what holds while it is not set. */
 const SETTINGS: Record<Setting, [label: string, unset: string]> = {
   cap: ['Cap: records in 24 hours', 'Default'],
+  allowance: ['Allowance: new records in 24 hours', 'The cap'],
   budget: ['Budget: records in 30 days', 'No limit'],
   points: ['Points answered in 24 hours', 'No limit'],
   scores: ['Single scores for each member', 'Default'],
@@ -24,7 +26,7 @@ const SETTINGS: Record<Setting, [label: string, unset: string]> = {
   anySchema: ['New schemas', 'Auditors agree to each'],
 };
 
-const LIMITS = ['cap', 'budget', 'points', 'scores'] as const;
+const LIMITS = ['cap', 'allowance', 'budget', 'points', 'scores'] as const;
 
 const MEMBER_RUNS: [string, string][] = [
   ['none', 'None'],
@@ -38,7 +40,7 @@ const ANY_SCHEMA: [string, string][] = [
 ];
 
 /** Sends only what was edited, so that it can't undo a colleague's change to another setting. */
-export function PolicyForm({ policy }: { policy: Policy }) {
+export function PolicyForm({ policy, defaultCap }: { policy: Policy; defaultCap?: number }) {
   const [edits, setEdits] = useState<Partial<Record<Setting, string>>>({});
   const save = useAction(async () => {
     const limits = LIMITS.filter((name) => edits[name]).map((name) => [name, Number(edits[name])]);
@@ -62,7 +64,7 @@ export function PolicyForm({ policy }: { policy: Policy }) {
             <Field key={name} label={SETTINGS[name][0]}>
               <WholeNumber
                 id={`policy-${name}`}
-                placeholder={SETTINGS[name][1]}
+                placeholder={name === 'cap' && defaultCap ? `Default: ${count(defaultCap)}` : SETTINGS[name][1]}
                 value={edits[name] ?? policy[name] ?? ''}
                 onChange={(event) => edit(name, event.target.value)}
               />
@@ -92,8 +94,9 @@ export function PolicyForm({ policy }: { policy: Policy }) {
       </Form>
       <Failure text={save.error?.message} />
       <Hint>
-        Empty a limit to return it to its default. The cap’s is a tenth of the bank, from 5,000 to 100,000. A run that
-        would pass a limit ends incomplete for all banks.
+        Empty a limit to return it to its default. The cap’s is a tenth of the bank, from 5,000 to 100,000. Runs that
+        are not agreed share the allowance, and five times as much in 30 days. A run that would pass a limit ends
+        incomplete for all banks.
       </Hint>
     </>
   );
@@ -107,10 +110,14 @@ function differences({ before, after }: Schemas['Change']) {
     return typeof value === 'number' ? count(value) : (value ?? SETTINGS[name][1]);
   };
   const changed = (Object.keys(SETTINGS) as Setting[]).filter((name) => before[name] !== after[name]);
+  const only = (one: Policy, other: Policy) =>
+    one.agreed.map(describe).filter((question) => !other.agreed.map(describe).includes(question));
   return (
-    changed
-      .map((name) => `${SETTINGS[name][0]}: ${text(name, before[name])} → ${text(name, after[name])}`)
-      .join('; ') || 'Nothing'
+    [
+      ...changed.map((name) => `${SETTINGS[name][0]}: ${text(name, before[name])} → ${text(name, after[name])}`),
+      ...only(after, before).map((question) => `Agreed: ${question}`),
+      ...only(before, after).map((question) => `Withdrawn: ${question}`),
+    ].join('; ') || 'Nothing'
   );
 }
 

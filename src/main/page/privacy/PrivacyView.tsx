@@ -7,6 +7,7 @@ import { Failure } from '../ui/forms';
 import { Loaded } from '../ui/Loaded';
 import { Card, Fact, Facts, Typed } from '../ui/parts';
 import { Pager, Table } from '../ui/Table';
+import { AgreedQuestions } from './AgreedQuestions';
 import { EverLeft } from './EverLeft';
 import { PolicyChanges, PolicyForm } from './Policy';
 
@@ -43,9 +44,9 @@ export function PrivacyView() {
             )}
           </Loaded>
           <Loaded query={policy}>
-            {({ policy: limits, recordsIn24Hours, recordsIn30Days, pointsIn24Hours }) => (
+            {({ policy: limits, defaultCap, recordsIn24Hours, recordsIn30Days, pointsIn24Hours, ...used }) => (
               <Facts>
-                <Fact name="Records in 24 hours" note={outOf(limits.cap)}>
+                <Fact name="Records in 24 hours" note={outOf(limits.cap ?? defaultCap)}>
                   {count(recordsIn24Hours)}
                 </Fact>
                 {recordsIn30Days !== undefined && (
@@ -53,6 +54,12 @@ export function PrivacyView() {
                     {count(recordsIn30Days)}
                   </Fact>
                 )}
+                <Fact name="Allowance used in 24 hours" note={outOf(limits.allowance)}>
+                  {count(used.allowanceUsedIn24Hours)}
+                </Fact>
+                <Fact name="Allowance used in 30 days" note={outOf(limits.allowance && 5 * limits.allowance)}>
+                  {count(used.allowanceUsedIn30Days)}
+                </Fact>
                 <Fact name="Points answered in 24 hours" note={outOf(limits.points) || 'counted a little late'}>
                   {count(pointsIn24Hours)}
                 </Fact>
@@ -64,9 +71,12 @@ export function PrivacyView() {
       <div className="halves">
         <EverLeft />
         <Card title="Policy" id="policy">
-          <Loaded query={policy}>{(status) => <PolicyForm policy={status.policy} />}</Loaded>
+          <Loaded query={policy}>{(status) => <PolicyForm {...status} />}</Loaded>
         </Card>
       </div>
+      <Card title="Agreed questions" id="agreed">
+        <Loaded query={policy}>{(status) => <AgreedQuestions agreed={status.policy.agreed} />}</Loaded>
+      </Card>
       <Card title="By run" id="by-run">
         <Failure text={save.error?.message} />
         <Loaded query={log}>

@@ -2,6 +2,8 @@ package aloof.cli;
 
 import aloof.model.Limits;
 import aloof.model.Refusal;
+import aloof.proto.PolicyEdit;
+import aloof.proto.PolicyRequest;
 import aloof.server.ClusterFolder;
 import aloof.server.ConsortiumPlan;
 import aloof.server.LocalCluster;
@@ -83,7 +85,7 @@ final class BenchCommand implements Callable<Integer> {
   @Option(
       names = "--disclosure-cap",
       paramLabel = "R",
-      description = "The most records that a bank discloses in one run.")
+      description = "The most records that a bank discloses in 24 hours.")
   @Nullable Long cap;
 
   @Option(names = "--top", paramLabel = "N", description = "Default: 1000.")
@@ -165,6 +167,15 @@ final class BenchCommand implements Callable<Integer> {
     LocalCluster cluster = ScratchCluster.create("aloof-bench-", plan);
     cluster.up();
     try (ClusterFolder folder = ClusterFolder.open(cluster.layout().dir())) {
+      // A bench asks many questions in a row, so only the cap holds.
+      var lift = PolicyEdit.newBuilder().setKey(1);
+      lift.getSetBuilder().setAllowance(Long.MAX_VALUE);
+      plan.machines().stream()
+          .map(ConsortiumPlan.Machine::bank)
+          .filter(bank -> !bank.isEmpty())
+          .distinct()
+          .forEach(
+              bank -> PolicyCommands.ask(folder, bank, PolicyRequest.newBuilder().setEdit(lift)));
       var settings = new Bench.Settings(top, neighbors, deadline, expire, out);
       return new Bench(cluster, folder, sizes.size(), data, settings).run(parsed);
     }

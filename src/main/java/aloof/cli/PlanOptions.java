@@ -27,7 +27,8 @@ final class PlanOptions {
   @Option(
       names = "--disclosure-cap",
       paramLabel = "R",
-      description = "The most records that a bank discloses in any 24 hours.")
+      description =
+          "The most records that a bank discloses in any 24 hours. In a local cluster or a trial, any question may use them.")
   private @Nullable Long disclosureCap;
 
   @Option(

@@ -1,25 +1,65 @@
 package aloof.cli;
 
+import aloof.gateway.privacy.Agreed;
 import aloof.gateway.privacy.DisclosureService;
 import aloof.gateway.privacy.Policy;
 import aloof.ledger.RunJson;
+import aloof.model.Limits;
 import aloof.model.Refusal;
 import aloof.proto.PolicyReport;
 import aloof.proto.PolicyRequest;
 import aloof.server.ClusterFolder;
+import com.google.common.base.Preconditions;
+import com.google.common.base.Splitter;
+import com.google.common.collect.Lists;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.TypeConversionException;
 
 /** A bank's policy, which any of its keys can read and only an auditor's can change. */
 final class PolicyCommands {
   private PolicyCommands() {}
+
+  static PolicyReport ask(ClusterFolder folder, String bank, PolicyRequest.Builder request) {
+    return folder.askMembers(bank, folder.auditor(bank), DisclosureService.POLICY, request.build());
+  }
+
+  /** An agreed question on the command line, such as top=5000,window=7d. */
+  static final class AgreedText implements ITypeConverter<Agreed> {
+    @Override
+    public Agreed convert(String text) {
+      try {
+        Map<String, String> given = Splitter.on(',').withKeyValueSeparator('=').split(text);
+        Preconditions.checkArgument(
+            Set.of("top", "neighbors", "window", "method").containsAll(given.keySet()));
+        Duration window =
+            given.containsKey("window") ? new Span().convert(given.get("window")) : null;
+        Preconditions.checkArgument(
+            window == null || window.equals(window.truncatedTo(ChronoUnit.HOURS)));
+        return new Agreed(
+            Integer.parseInt(given.getOrDefault("top", "" + Agreed.USUAL_TOP)),
+            Integer.parseInt(given.getOrDefault("neighbors", "" + Limits.USUAL_NEIGHBORS)),
+            window == null ? null : (int) window.toHours(),
+            given.get("method"));
+      } catch (IllegalArgumentException _) {
+        throw new TypeConversionException(
+            "'"
+                + text
+                + "' is not a question such as top=5000,window=7d. Its settings are top, neighbors, method, and a window of whole hours");
+      }
+    }
+  }
 
   abstract static class Editing extends PrivacyCommands.AtBank {
     /** Makes the edit, if there is one, and returns the policy after it. */
@@ -29,8 +69,7 @@ final class PolicyCommands {
         if (edit != null) {
           request.setEdit(edit.toMessage(folder.scheduler().randomLong()));
         }
-        return folder.askMembers(
-            bank, folder.auditor(bank), DisclosureService.POLICY, request.build());
+        return ask(folder, bank, request);
       }
     }
   }
@@ -51,14 +90,18 @@ final class PolicyCommands {
         throw new Refusal("Give a number or --reset, not both.");
       }
       PolicyReport report = policy(reset || records != null ? Policy.Edit.ofCap(records) : null);
-      Long cap = Policy.Status.of(report).policy().cap();
+      Policy.Status status = Policy.Status.of(report);
+      Long cap = status.policy().cap();
       System.out.println(
           (cap != null
                   ? RunPrinter.format("At most %,d records", cap)
                   : "A tenth of the records, but at least 5,000 and at most 100,000,")
               + " may leave "
               + bank
-              + " in any 24 hours.");
+              + " in any 24 hours."
+              + (status.defaultCap() == null
+                  ? ""
+                  : RunPrinter.format(" That is %,d now.", status.defaultCap())));
     }
   }
 
@@ -74,6 +117,28 @@ final class PolicyCommands {
 
     @Option(names = "--budget", paramLabel = "RECORDS", description = "The same for any 30 days.")
     @Nullable Long budget;
+
+    @Option(
+        names = "--agree",
+        paramLabel = "QUESTION",
+        converter = AgreedText.class,
+        description =
+            "Lets a question draw on the cap, such as top=5000 or neighbors=20,window=7d.")
+    @Nullable List<Agreed> agree;
+
+    @Option(
+        names = "--withdraw",
+        paramLabel = "QUESTION",
+        converter = AgreedText.class,
+        description = "Takes back an agreed question.")
+    @Nullable List<Agreed> withdraw;
+
+    @Option(
+        names = "--allowance",
+        paramLabel = "RECORDS",
+        description =
+            "New records for all other runs in any 24 hours. 30 days get five times as many.")
+    @Nullable Long allowance;
 
     @Option(
         names = "--points",
@@ -115,10 +180,19 @@ final class PolicyCommands {
 
     @Override
     public void run() {
-      var edit = new Policy.Edit(cap, budget, points, scores, memberRuns, anySchema, reset);
-      PolicyReport report =
-          policy(
-              edit.equals(new Policy.Edit(null, null, null, null, null, null, null)) ? null : edit);
+      var edit =
+          new Policy.Edit(
+              cap,
+              agree,
+              withdraw,
+              allowance,
+              budget,
+              points,
+              scores,
+              memberRuns,
+              anySchema,
+              reset);
+      PolicyReport report = policy(RunJson.fields(edit).isEmpty() ? null : edit);
       if (changes) {
         List<Policy.Change> all = Policy.Change.allOf(report);
         System.out.println(json ? RunJson.text(Map.of("changes", all)) : describe(all));
@@ -129,11 +203,21 @@ final class PolicyCommands {
     }
 
     private static String describe(Policy.Status status) {
+      Long daily = status.policy().allowance();
       Map<String, String> notes =
           Map.of(
               "cap",
+              (status.defaultCap() == null ? "" : RunPrinter.format("%,d ", status.defaultCap()))
+                  + RunPrinter.format(
+                      "distinct records in any 24 hours; %,d used", status.recordsIn24Hours()),
+              "agreed",
+              "may each draw on the cap for one snapshot and window in 12 hours",
+              "allowance",
               RunPrinter.format(
-                  "distinct records in any 24 hours; %,d used", status.recordsIn24Hours()),
+                  "new records for all other runs in any 24 hours; %,d used, and %,d%s in 30 days",
+                  status.allowanceUsedIn24Hours(),
+                  status.allowanceUsedIn30Days(),
+                  daily == null ? "" : RunPrinter.format(" of %,d", Policy.inMonth(daily))),
               "budget",
               "distinct records in any 30 days"
                   + (status.recordsIn30Days() == null
@@ -185,11 +269,17 @@ final class PolicyCommands {
     private static Map<String, String> settings(Policy policy) {
       Map<String, String> settings = new LinkedHashMap<>();
       settings.put("cap", Objects.toString(policy.cap(), "default"));
+      settings.put("allowance", Objects.toString(policy.allowance(), "the cap"));
       settings.put("budget", Objects.toString(policy.budget(), "none"));
       settings.put("points", Objects.toString(policy.points(), "none"));
       settings.put("scores", "" + policy.scores());
       settings.put("member-runs", policy.memberRuns());
       settings.put("any-schema", "" + policy.anySchema());
+      settings.put(
+          "agreed",
+          policy.agreed().isEmpty()
+              ? "none"
+              : String.join(" and ", Lists.transform(policy.agreed(), Agreed::settings)));
       return settings;
     }
   }

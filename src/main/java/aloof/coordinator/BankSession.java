@@ -354,7 +354,11 @@ final class BankSession {
             .setBytesReceived(earlier.getBytesReceived() + here.sent())
             .build();
     RunAccount best = larger(counted, accounts.getOrDefault(run, counted));
-    return BankTally.newBuilder()
+    BankTally.Builder tally = BankTally.newBuilder();
+    if (best.hasFromAllowance() || earlier.hasFromAllowance()) {
+      tally.setFromAllowance(Math.max(best.getFromAllowance(), earlier.getFromAllowance()));
+    }
+    return tally
         .setBank(bank)
         .setDisclosedRecords(best.getDisclosedRecords())
         .setNewRecords(best.getNewRecords())

@@ -1,17 +1,20 @@
 package aloof.coordinator;
 
-import aloof.gateway.privacy.Admission;
+import aloof.ledger.History;
 import aloof.proto.RunAccount;
 import aloof.proto.RunRecord;
 import aloof.proto.RunRecord.Status;
+import java.util.Comparator;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 
 /** Why the banks' policies leave a run no way to a list, so that it ends at once. */
 record PolicyStop(Status status, String reason) {
   /** Judges by the newest account of each of the run's banks. */
-  static Optional<PolicyStop> find(RunRecord run, SortedMap<String, RunAccount> accounts) {
+  static Optional<PolicyStop> find(
+      RunRecord run, SortedMap<String, RunAccount> accounts, History history) {
     return accounts.entrySet().stream()
         .filter(bank -> bank.getValue().getDeclined() != RunAccount.Rule.ADMITTED)
         .findFirst()
@@ -21,8 +24,22 @@ record PolicyStop(Status status, String reason) {
                     bank.getValue().getDeclined() == RunAccount.Rule.POINTS_USED
                         ? Status.INCOMPLETE
                         : Status.REFUSED,
-                    Admission.reason(bank.getKey(), bank.getValue().getDeclined(), run)))
+                    Advice.declined(bank.getKey(), bank.getValue().getDeclined(), run, history)))
         .or(() -> beyondCaps(run, accounts));
+  }
+
+  /** A bank's reason for giving a run up and, if that names its allowance, what to do. */
+  static String advised(String reason, RunRecord run, SortedMap<String, RunAccount> accounts) {
+    return accounts.entrySet().stream()
+        // Of bank-1 and bank-10, the longer name is the one that is meant.
+        .filter(bank -> reason.contains(bank.getKey()) && reason.contains("its allowance"))
+        .max(Comparator.comparingInt(bank -> bank.getKey().length()))
+        .map(bank -> reason + advice(bank, run))
+        .orElse(reason);
+  }
+
+  private static String advice(Map.Entry<String, RunAccount> bank, RunRecord run) {
+    return " " + Advice.allowance(bank.getKey(), bank.getValue(), run);
   }
 
   /** Every listed record leaves its bank, so a list can't be longer than the caps together. */
@@ -38,25 +55,28 @@ record PolicyStop(Status status, String reason) {
     if (listed <= most || records <= run.getQuestion().getNeighbors()) {
       return Optional.empty();
     }
-    var capped =
+    var limited =
         accounts.entrySet().stream()
             .filter(bank -> bank.getValue().getMostDisclosed() < bank.getValue().getRecords())
-            .map(
-                bank ->
-                    String.format(
-                        Locale.ROOT,
-                        "%s has a cap of %,d",
-                        bank.getKey(),
-                        bank.getValue().getMostDisclosed()))
             .toList();
+    var held = limited.stream().filter(bank -> bank.getValue().getHeldByAllowance()).findFirst();
+    String reason =
+        String.format(
+            Locale.ROOT,
+            "A list of %,d records is beyond the %s, which let %,d leave in all: %s.",
+            listed,
+            held.isPresent() ? "allowances" : "disclosure caps",
+            most,
+            String.join(", ", limited.stream().map(PolicyStop::limit).toList()));
     return Optional.of(
-        new PolicyStop(
-            Status.INCOMPLETE,
-            String.format(
-                Locale.ROOT,
-                "A list of %,d records is beyond the disclosure caps, which let %,d leave in all: %s.",
-                listed,
-                most,
-                String.join(", ", capped))));
+        new PolicyStop(Status.INCOMPLETE, reason + held.map(bank -> advice(bank, run)).orElse("")));
+  }
+
+  private static String limit(Map.Entry<String, RunAccount> bank) {
+    return String.format(
+        Locale.ROOT,
+        bank.getValue().getHeldByAllowance() ? "%s allows %,d" : "%s has a cap of %,d",
+        bank.getKey(),
+        bank.getValue().getMostDisclosed());
   }
 }

@@ -5,6 +5,7 @@ import aloof.ledger.History;
 import aloof.model.Unavailable;
 import aloof.proto.BankReply;
 import aloof.proto.BankRequest;
+import aloof.proto.RunAccount;
 import aloof.proto.RunRecord;
 import aloof.solve.coordinator.Banks;
 import aloof.solve.protocol.BrokenInvariant;
@@ -98,8 +99,11 @@ final class RunBanks implements Banks {
   }
 
   Optional<PolicyStop> policyStop() {
-    long id = run.getQuestion().getRun();
-    return PolicyStop.find(run, Maps.transformValues(lines, line -> line.account(id)));
+    return PolicyStop.find(run, accounts(), lead.history);
+  }
+
+  NavigableMap<String, RunAccount> accounts() {
+    return Maps.transformValues(lines, line -> line.account(run.getQuestion().getRun()));
   }
 
   /** Fails the calls in flight and all later ones. */

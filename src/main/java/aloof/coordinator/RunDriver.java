@@ -124,7 +124,11 @@ final class RunDriver implements RunKeeper {
                           .setStatus(Status.SCORED)
                           .setScore(score)
                           .setTally(tally())));
-      case Outcome.OutOfReach(String reason) -> end(Status.INCOMPLETE, reason, banks.unreachable());
+      case Outcome.OutOfReach(String reason) ->
+          end(
+              Status.INCOMPLETE,
+              PolicyStop.advised(reason, run, banks.accounts()),
+              banks.unreachable());
       case Outcome.Stopped _ ->
           banks
               .policyStop()

@@ -11,6 +11,7 @@ import aloof.proto.Crossing;
 import aloof.proto.Explanation;
 import aloof.proto.LeaderReply;
 import aloof.proto.LeaderRequest;
+import aloof.proto.RunAccount;
 import aloof.proto.RunRecord;
 import aloof.raft.ReplicatedLog;
 import aloof.rpc.Dialer;
@@ -21,10 +22,13 @@ import aloof.rpc.Role;
 import aloof.solve.gateway.BankSolver;
 import aloof.storage.catalog.Bank;
 import aloof.storage.load.BankClient;
+import aloof.storage.load.StoredRecords;
 import aloof.task.Scheduler;
 import aloof.task.Signal;
 import com.google.protobuf.BoolValue;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -54,6 +58,7 @@ public final class Gateway {
       Supplier<List<String>> members,
       List<String> coordinators,
       OptionalLong disclosureCap,
+      boolean trial,
       Path indexFolder) {}
 
   private final Config config;
@@ -97,15 +102,24 @@ public final class Gateway {
     history = copy.history();
     privacy =
         new Privacy(
-            config.bank(), log, history, config.disclosureCap(), config.indexFolder(), scheduler);
-    disclosures = new DisclosureReports(privacy, history, config.schema(), bank::stores);
+            config.bank(),
+            log,
+            history,
+            config.disclosureCap(),
+            config.trial(),
+            config.indexFolder(),
+            scheduler);
+    StoredRecords stored =
+        new BankClient(config.members(), network, scheduler).records(OptionalLong.empty());
+    disclosures =
+        new DisclosureReports(privacy, history, config.schema(), bank::stores, () -> size(stored));
     schemas =
         new SchemaKeeper(
             config.schema(),
             log,
             history,
             bank,
-            new BankClient(config.members(), network, scheduler).records(OptionalLong.empty()),
+            stored,
             privacy::agreesToAnySchema,
             changed,
             scheduler);
@@ -144,6 +158,14 @@ public final class Gateway {
     linkWatch = new LinkWatch(config.members(), network, scheduler);
     endpoint.serve(LinkWatch.LINKED, (_, _) -> BoolValue.of(uplink.linked()));
     DisclosureService.serve(endpoint, log, disclosures);
+  }
+
+  /** An auditor must reach the policy also while the bank's nodes are away. */
+  private OptionalLong size(StoredRecords stored) {
+    var count = scheduler.fork("count records", () -> stored.countByDay(ZoneOffset.UTC).records());
+    return scheduler.await(count, Duration.ofSeconds(2)) && !count.isCompletedExceptionally()
+        ? OptionalLong.of(scheduler.join(count))
+        : OptionalLong.empty();
   }
 
   public void start() {
@@ -234,10 +256,14 @@ public final class Gateway {
       return run;
     }
     RunRecord.Builder counted = run.toBuilder();
-    long logged = privacy.limits().count(run.getQuestion().getRun());
+    RunAccount.Builder logged = privacy.limits().account(run.getQuestion().getRun());
     counted.getTallyBuilder().getBanksBuilderList().stream()
         .filter(tally -> tally.getBank().equals(bank()))
-        .forEach(own -> own.setDisclosedRecords(Math.max(own.getDisclosedRecords(), logged)));
+        .forEach(
+            own ->
+                own.setDisclosedRecords(
+                        Math.max(own.getDisclosedRecords(), logged.getDisclosedRecords()))
+                    .setNewRecords(Math.max(own.getNewRecords(), logged.getNewRecords())));
     return counted.build();
   }
 

@@ -127,7 +127,7 @@ public final class History {
         || runs.values().stream().anyMatch(run -> answers(run, question));
   }
 
-  static boolean makesList(Question question) {
+  public static boolean makesList(Question question) {
     return !AuditRules.isAudit(question) && question.getMethod() != Question.Method.SCORE;
   }
 

@@ -149,6 +149,7 @@ public final class NodeProcess {
             context.seats::addresses,
             ProcessContext.addresses(config.getCoordinatorsList()),
             Configs.disclosureCap(config),
+            config.getTrial(),
             context.data.resolve("disclosure-index")),
         tenure.log,
         bank,

@@ -47,7 +47,7 @@ public final class Setup {
     ClusterConfig cluster = describe(plan);
     plan.machines().stream().map(Machine::bank).distinct().forEach(keys::createAuthority);
     keys.addAuditors(cluster);
-    return write(plan, List.of());
+    return create(plan, List.of(), true);
   }
 
   /**
@@ -57,9 +57,10 @@ public final class Setup {
    * @param trusted the certificates of the other sites' authorities
    */
   public List<ProcessEntry> write(ConsortiumPlan plan, List<Path> trusted) {
-    if (Files.exists(layout.cluster())) {
-      return update(plan, trusted);
-    }
+    return Files.exists(layout.cluster()) ? update(plan, trusted) : create(plan, trusted, false);
+  }
+
+  private List<ProcessEntry> create(ConsortiumPlan plan, List<Path> trusted, boolean trial) {
     ClusterConfig cluster = describe(plan);
     List<String> banks = writeAuthorities(plan, trusted);
     Map<String, ProcessConfig> shared = new HashMap<>();
@@ -67,7 +68,8 @@ public final class Setup {
     for (ProcessEntry entry : own) {
       var config =
           shared
-              .computeIfAbsent(entry.getBank(), site -> siteConfig(site, plan, cluster, banks))
+              .computeIfAbsent(
+                  entry.getBank(), site -> siteConfig(site, plan, cluster, banks, trial))
               .toBuilder();
       recordTraffic(plan.recordTraffic(), entry, config);
       writeConfig(entry, config);
@@ -104,6 +106,7 @@ public final class Setup {
                 .setHttps(first.getHttps())
                 .clearCoordinators()
                 .addAllCoordinators(first.getCoordinatorsList())
+                .setTrial(first.getTrial())
                 .setProxy(first.getProxy())
                 .setProxyLogin(first.getProxyLogin());
         Configs.disclosureCap(first).ifPresent(config::setDisclosureCap);
@@ -144,7 +147,7 @@ public final class Setup {
     trusted.addAll(Pem.readCertificates(authority));
     Configs.writeText(layout.authorities(), Pem.of(trusted));
     keys.issueAll(cluster.toBuilder().clearProcesses().addAllProcesses(entries).build());
-    ProcessConfig shared = siteConfig(bank, plan, cluster, List.of());
+    ProcessConfig shared = siteConfig(bank, plan, cluster, List.of(), plan.local());
     entries.forEach(entry -> writeConfig(entry, shared.toBuilder()));
     Configs.write(layout.cluster(), cluster);
     return authority;
@@ -361,7 +364,7 @@ public final class Setup {
 
   /** What the configs of one site have in common. */
   private ProcessConfig siteConfig(
-      String site, ConsortiumPlan plan, ClusterConfig cluster, List<String> banks) {
+      String site, ConsortiumPlan plan, ClusterConfig cluster, List<String> banks, boolean trial) {
     var config =
         ProcessConfig.newBuilder()
             .setVersion(Configs.VERSION)
@@ -376,6 +379,7 @@ public final class Setup {
     Configs.writeText(layout.token(site), token + "\n");
     plan.disclosureCap().ifPresent(config::setDisclosureCap);
     return config
+        .setTrial(trial && plan.disclosureCap().isPresent())
         .setHttps(HttpsConfig.newBuilder().setFirstTokenSha256(Tokens.hash(token)))
         .addAllMembers(peers.subList(0, Math.min(GATEWAYS, peers.size())))
         .addAllCoordinators(peers(cluster, ""))

@@ -173,8 +173,7 @@ record PrivacyApi(Gateway gateway, Freshness freshness) {
   }
 
   private PolicyReport policy() {
-    freshness.current();
-    return gateway.privacy().report();
+    return log().policy();
   }
 
   private PolicyChanges changes(Call call) {

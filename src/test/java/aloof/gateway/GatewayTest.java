@@ -100,7 +100,13 @@ class GatewayTest {
     gateway =
         new Gateway(
             new Gateway.Config(
-                "a", SCHEMA, config::members, List.of("c1", "c2"), OptionalLong.empty(), dir),
+                "a",
+                SCHEMA,
+                config::members,
+                List.of("c1", "c2"),
+                OptionalLong.empty(),
+                false,
+                dir),
             log,
             node.bank(),
             tokens,

@@ -14,14 +14,16 @@ final class AllowedFields {
       List.of(
           // Envelopes, versions and counts.
           "FromBank call accounts hello synced solved fault request report broken",
-          "RunAccount run records_in_day disclosed_records bytes_sent bytes_received declined records most_disclosed new_records",
+          "RunAccount run records_in_day disclosed_records bytes_sent bytes_received declined records most_disclosed new_records from_allowance held_by_allowance next_turn_at",
           "LinkHello version term schema ledger_id revision",
           "SchemaMessage names scales text_ids",
           "SyncReply revision pins",
           "PositionMark position stamp",
           "BankReport mark lacking safeguards",
           "Safeguards policy_change policy revoked_tokens",
-          "BankPolicy cap budget points scores member_runs",
+          "BankPolicy cap budget points scores member_runs agreed allowance trial",
+          "AgreedList questions",
+          "AgreedQuestion top neighbors window_hours classic",
           "BankReply bank attempt serial candidates verdicts hopeless survey disclose measure"
               + " certify identify",
           "RungCount name settled open seconds",

@@ -73,6 +73,8 @@ final class FaultyCluster implements AutoCloseable {
     Path file = processes.local().layout().config(caller.name());
     ProcessConfig.Builder config =
         Configs.read(file, ProcessConfig.getDefaultInstance()).toBuilder();
+    // The users ask all kinds of questions, and each must get its list.
+    config.setTrial(!caller.site().equals(Machine.LEDGER));
     for (Machine callee : machines) {
       if (!callee.equals(caller) && (callee.site().equals(caller.site()) || callee.coordinator())) {
         String address = address(callee);

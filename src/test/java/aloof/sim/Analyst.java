@@ -2,13 +2,14 @@ package aloof.sim;
 
 import aloof.gateway.ConsortiumClient;
 import aloof.gateway.Gateway;
-import aloof.gateway.privacy.Policy;
 import aloof.ledger.RunResult;
 import aloof.model.Entry;
 import aloof.model.RecordId;
 import aloof.model.Refusal;
 import aloof.model.Unavailable;
+import aloof.proto.BankPolicy;
 import aloof.proto.ChangeSettings;
+import aloof.proto.PolicyEdit;
 import aloof.proto.Question;
 import aloof.proto.RunRecord;
 import aloof.proto.SnapshotRecord;
@@ -154,8 +155,10 @@ final class Analyst {
 
   private void joinAnyRun(Site site) {
     var edit =
-        new Policy.Edit(null, null, null, null, "any", null, null)
-            .toMessage(sim.random().nextLong());
+        PolicyEdit.newBuilder()
+            .setKey(sim.random().nextLong())
+            .setSet(BankPolicy.newBuilder().setMemberRuns(BankPolicy.MemberRuns.ANY))
+            .build();
     site.mayJoinAny = true;
     site.joinsAny |=
         atAGateway(
@@ -334,7 +337,8 @@ final class Analyst {
   }
 
   private boolean capped(RunRecord run) {
-    long cap = world.plan.cap().orElse(5000);
+    boolean allowance = run.getReason().contains("allowance");
+    long cap = allowance ? LimitWatch.ALLOWANCE : world.plan.cap().orElse(5000);
     return run.getReason().contains(" cap")
         && (cap < RunResult.records(run)
             || world.sites.stream().anyMatch(site -> referee.books(site).rolledBack)

@@ -1,7 +1,6 @@
 package aloof.sim;
 
 import aloof.model.Entry;
-import aloof.model.Limits;
 import aloof.model.RecordId;
 import aloof.model.Schema;
 import aloof.proto.BankReply;
@@ -28,9 +27,9 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
- * Watches records leave their banks. Each must be in its bank's log first, within the cap over all
- * runs and counted in the run's report, and only completed rounds may let more out. An id may leave
- * only for the list or a tie with the cut-off.
+ * Watches records leave their banks. Each must be in its bank's log first, within its limits and
+ * counted in the run's report, and only completed rounds may let more out. An id may leave only for
+ * the list or a tie with the cut-off.
  */
 final class BorderWatch implements World.Tap {
   private static final class Run {
@@ -61,6 +60,7 @@ final class BorderWatch implements World.Tap {
   private final Map<Long, Question> questionOfAttempt = new HashMap<>();
   private final Map<Long, Integer> verdictsOfAttempt = new HashMap<>();
   private final Map<Long, Run> runs = new HashMap<>();
+  private final Map<String, LimitWatch> limits = new HashMap<>();
 
   BorderWatch(World world, Referee referee) {
     this.referee = referee;
@@ -197,14 +197,10 @@ final class BorderWatch implements World.Tap {
           site.name);
     }
     left.addAll(ids);
-    // No trial lasts a day, so the cap holds for all its runs together.
     long distinct =
-        runs.values().stream().flatMap(any -> any.left(site.name).stream()).distinct().count();
-    sim.check(
-        distinct <= world.plan.cap().orElse(Limits.defaultDisclosureCap(0)),
-        "%s passed its cap with %d records",
-        site.name,
-        distinct);
+        limits
+            .computeIfAbsent(site.name, _ -> new LimitWatch(world, site.name))
+            .leave(question, ids);
     if (distinct > left.size() && world.plan.cap().isPresent()) {
       sim.mark("cap held over several runs");
     }

@@ -1,9 +1,10 @@
 package aloof.sim;
 
-import aloof.gateway.privacy.Policy;
 import aloof.model.Schema;
 import aloof.model.Schema.Feature;
+import aloof.proto.BankPolicy;
 import aloof.proto.ChangeSettings;
+import aloof.proto.PolicyEdit;
 import aloof.sim.World.Site;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,14 +36,14 @@ final class SchemaChanges {
       announce();
       return;
     }
-    var edit = new Policy.Edit(null, null, null, null, null, true, null);
+    var edit = PolicyEdit.newBuilder().setSet(BankPolicy.newBuilder().setAnySchema(true));
     for (Site site : world.sites) {
       long key = sim.random().nextLong();
       var _ =
           analyst.atAGateway(
               site,
               gateway -> {
-                gateway.privacy().edit(edit.toMessage(key), "auditor");
+                gateway.privacy().edit(edit.clone().setKey(key).build(), "auditor");
                 return true;
               });
     }

@@ -114,6 +114,7 @@ final class World {
                     config::members,
                     coordinatorAddresses(),
                     plan.cap(),
+                    false,
                     Path.of("target", "never-written")),
                 log,
                 node.bank(),

@@ -403,6 +403,10 @@ class PageTest {
     browser.block();
     browser.shows("#policy-changes", "officer", "→ 4,000");
     browser.shows("#totals", "4,000");
+    browser.type("#agree-hours", "169", Keys.ENTER);
+    browser.shows("#agreed", "The top 1,000 of a window of 169 hours");
+    browser.click("#agreed tbody tr:last-child .withdraw");
+    browser.shows("#policy-changes", "Withdrawn: The top 1,000 of a window of 169 hours");
     String run = log.at("/runs/0/run").asString();
     browser.click("#export-" + run);
     assertTrue(browser.downloaded("aloof-disclosed-" + run + ".csv").contains("'" + FORMULA));

@@ -96,7 +96,7 @@ class PolicyApiTest {
     assertTookNothing(
         ask(21, 3),
         "refused",
-        "bank-02 declined the run. By its policy, a member may only ask a standing question");
+        "bank-02 declined the run. By its policy, a member may only ask a standing question: set top to 20 and set neighbors to 50. Or ask the operator to run it, or the auditors of bank-02");
 
     cluster.run("policy", "--bank", "bank-02", "--member-runs", "any").ok();
     JsonNode joined = ask(21, 3);
@@ -111,11 +111,11 @@ class PolicyApiTest {
   }
 
   @Test
-  void aTopBeyondTheDefaultCapsDisclosesNothing() {
+  void aTopBeyondTheAllowancesDisclosesNothing() {
     assertTookNothing(
         cluster.run("run", "--top", 100_000, "--json").exits(3).json(),
         "incomplete",
-        "let 10,000 leave in all");
+        "let 4,000 leave in all");
   }
 
   @Test
@@ -178,6 +178,7 @@ class PolicyApiTest {
         .issue("Olaf", "operator", "loader")
         .send("PATCH", "/v1/policy", Map.of("cap", 9))
         .is(403);
+    with(loader, "policy", "--agree", "top=5000").exits(2);
     with(ann, "delete", Files.writeString(folder.resolve("ids.csv"), "id\n007\n")).exits(2);
 
     with(ann, "policy", "--cap", 4000, "--budget", 9000).ok();

@@ -15,8 +15,9 @@ import java.util.Map;
 import java.util.Optional;
 
 /**
- * Which runs a bank takes part in. It always joins the operator's and the schedule's. Each verdict
- * follows from the policy and the bank's copy of the history, so it needs no write of its own.
+ * Which runs a bank takes part in. It always joins the operator's and the schedule's, within {@link
+ * RunLimits}. Each verdict follows from the policy and the bank's copy of the history, so it needs
+ * no write of its own.
  */
 public final class Admission {
 
@@ -37,24 +38,6 @@ public final class Admission {
   public static boolean isMembers(RunRecord run) {
     return !run.getRequestedBy().equals(Ledger.OPERATOR)
         && !run.getRequestedBy().equals(Ledger.SCHEDULE);
-  }
-
-  /** The sentence that ends a run which a bank has declined. */
-  public static String reason(String bank, Rule rule, RunRecord run) {
-    String policy =
-        switch (rule) {
-          case NO_MEMBER_RUNS -> "it joins only the operator's and the schedule's runs";
-          case STANDING_ONLY ->
-              run.getQuestion().getMethod() == Question.Method.SCORE
-                  ? "a single score must have 50 neighbors, or as many as a standing question"
-                  : "a member may only ask a standing question, by the ladder, on a new snapshot";
-          case SCORES_USED ->
-              run.getRequestedBy() + " has had all the single scores that it allows in 24 hours";
-          case POINTS_USED ->
-              "it answers only so many foreign points in 24 hours, and has reached that limit";
-          case ADMITTED, UNRECOGNIZED -> "this run is not allowed";
-        };
-    return "%s declined the run. By its policy, %s.".formatted(bank, policy);
   }
 
   /** The rule by which the bank declines a running run, or ADMITTED. */

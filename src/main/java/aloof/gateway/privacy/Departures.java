@@ -11,35 +11,18 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * To which members each version of a record has ever left, which tells whether it is new. It takes
- * about 60 bytes of heap for each version, however often that has left. One task at a time may
- * advance it, and any may read.
+ * about 60 bytes of heap for each version, however often that has left. One task at a time may add
+ * to it, and any may read.
  */
 final class Departures {
   /** All who have had a version, and the last run in which it was new. */
   private record Reach(Set<String> members, long run) {}
 
-  private final DisclosureArchive archive;
   private final Map<Long, Reach> reached = new ConcurrentHashMap<>();
-  private int edition;
-  private long nextBatch;
 
-  Departures(DisclosureArchive archive) {
-    this.archive = archive;
-  }
-
-  /** Takes in the batches that it hasn't seen. */
-  void advance() {
-    int current = archive.edition();
-    if (edition != current) {
-      reached.clear();
-      nextBatch = 0;
-      edition = current;
-    }
-    long size = archive.size();
-    if (nextBatch < size) {
-      archive.read(nextBatch, size, Long.MIN_VALUE, this::add);
-      nextBatch = size;
-    }
+  /** No more records than this are known to any members. */
+  long size() {
+    return reached.size();
   }
 
   boolean isNew(long run, Set<String> members, ByteString id, long fingerprint) {
@@ -47,7 +30,7 @@ final class Departures {
     return reach == null || reach.run() == run || !reach.members().containsAll(members);
   }
 
-  private void add(DisclosureBatch batch) {
+  void add(DisclosureBatch batch) {
     Reach first = new Reach(Set.copyOf(batch.getRecipientsList()), batch.getRun());
     Map<Set<String>, Reach> widened = new HashMap<>(); // So that records share their objects.
     for (int n = 0; n < batch.getNewPlacesCount(); n++) {

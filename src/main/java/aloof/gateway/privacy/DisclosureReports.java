@@ -1,6 +1,7 @@
 package aloof.gateway.privacy;
 
 import aloof.ledger.History;
+import aloof.model.Limits;
 import aloof.model.PastedId;
 import aloof.model.RecordId;
 import aloof.model.Schema;
@@ -8,8 +9,11 @@ import aloof.model.Unavailable;
 import aloof.proto.DisclosureBatch;
 import aloof.proto.DisclosureReport;
 import aloof.proto.DisclosureState;
+import aloof.proto.PolicyReport;
 import aloof.proto.RunRecord;
+import java.util.OptionalLong;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,9 +21,23 @@ import org.jspecify.annotations.Nullable;
  * lagging member would say "never left" of a record that has.
  *
  * @param stored whether the bank holds a record now
+ * @param size how many it holds, if its machines can tell soon
  */
 public record DisclosureReports(
-    Privacy privacy, History history, Schema schema, Predicate<RecordId> stored) {
+    Privacy privacy,
+    History history,
+    Schema schema,
+    Predicate<RecordId> stored,
+    Supplier<OptionalLong> size) {
+  /** The policy and its use, with the default cap as a number. */
+  public PolicyReport policy() {
+    PolicyReport.Builder report = privacy.report().toBuilder();
+    if (Policy.of(report.getPolicy()).cap() == null) {
+      size.get().ifPresent(records -> report.setDefaultCap(Limits.defaultDisclosureCap(records)));
+    }
+    return report.build();
+  }
+
   /** The runs in which something left, newest first, and the distinct records of all. */
   public DisclosureReport totals() {
     var report = report().setDistinctRecords(privacy.search().distinct());

@@ -56,7 +56,7 @@ public final class DisclosureService {
             reports.privacy().edit(request.getEdit(), caller.name() + " (key)");
           }
           log.catchUp(TIMEOUT);
-          return reports.privacy().report();
+          return reports.policy();
         });
   }
 }

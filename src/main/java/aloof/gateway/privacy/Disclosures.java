@@ -1,7 +1,6 @@
 package aloof.gateway.privacy;
 
 import aloof.ledger.Stored;
-import aloof.model.Refusal;
 import aloof.proto.BankPolicy;
 import aloof.proto.CapChange;
 import aloof.proto.DisclosureBatch;
@@ -123,21 +122,13 @@ final class Disclosures {
     if (changes.stream().anyMatch(change -> change.getKey() == edit.getKey())) {
       return;
     }
-    BankPolicy.Builder after = policy().toBuilder();
-    for (String name : edit.getResetList()) {
-      var field = BankPolicy.getDescriptor().findFieldByName(name);
-      if (field == null) {
-        throw new Refusal("A policy has no such setting.");
-      }
-      after.clearField(field);
-    }
     changes.add(
         PolicyChange.newBuilder()
             .setKey(edit.getKey())
             .setAt(edit.getAt())
             .setBy(edit.getBy())
             .setBefore(policy())
-            .setAfter(after.mergeFrom(edit.getSet()))
+            .setAfter(Policy.edited(policy(), edit))
             .build());
   }
 

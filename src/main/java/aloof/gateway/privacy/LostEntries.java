@@ -5,8 +5,9 @@ import aloof.ledger.Ledger;
 import aloof.proto.BankTally;
 import aloof.proto.RunRecord;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 
@@ -25,7 +26,7 @@ record LostEntries(String bank, History history, DisclosureArchive archive) {
 
   /** At most how many distinct records are missing from these runs since a time. */
   long since(long millis, Predicate<RunRecord> runs) {
-    return missing(millis, runs).stream().mapToLong(BankTally::getDisclosedRecords).sum();
+    return missing(millis, runs).values().stream().mapToLong(BankTally::getDisclosedRecords).sum();
   }
 
   /**
@@ -36,7 +37,7 @@ record LostEntries(String bank, History history, DisclosureArchive archive) {
     long start = nowMillis - RunLimits.DAY.toMillis();
     Predicate<RunRecord> scheduled = run -> run.getRequestedBy().equals(Ledger.SCHEDULE);
     Predicate<RunRecord> counts = run -> counted.test(run.getQuestion().getRun());
-    List<BankTally> others = missing(start, counts.and(scheduled.negate()));
+    Collection<BankTally> others = missing(start, counts.and(scheduled.negate())).values();
     long distinct =
         others.stream()
             .mapToLong(lost -> Math.max(lost.getRecordsInDay(), lost.getDisclosedRecords()))
@@ -46,16 +47,33 @@ record LostEntries(String bank, History history, DisclosureArchive archive) {
         + Math.min(distinct, others.stream().mapToLong(BankTally::getDisclosedRecords).sum());
   }
 
+  /** The new records that lost entries have taken from the allowance since a time. */
+  long fromAllowance(long millis, Spending logged) {
+    return missing(millis, _ -> true).entrySet().stream()
+        .mapToLong(run -> run.getValue().getFromAllowance() - logged.allowanceUsedBy(run.getKey()))
+        .filter(lost -> lost > 0)
+        .sum();
+  }
+
+  /** Whether a run that has ended is known to have drawn on the allowance here. */
+  boolean usedAllowance(long run) {
+    return history.run(run).stream()
+        .flatMap(record -> record.getTally().getBanksList().stream())
+        .anyMatch(tally -> tally.getBank().equals(bank) && tally.hasFromAllowance());
+  }
+
   /** The bank's tallies of the runs that ended after a time, less what the log has of them. */
-  private List<BankTally> missing(long afterMillis, Predicate<RunRecord> runs) {
-    List<BankTally> missing = new ArrayList<>();
+  private Map<Long, BankTally> missing(long afterMillis, Predicate<RunRecord> runs) {
+    Map<Long, BankTally> missing = new HashMap<>();
     history.walkRuns(
         run -> {
           for (BankTally tally : run.getTally().getBanksList()) {
             if (tally.getBank().equals(bank) && run.getEndedAt() > afterMillis) {
               long lost = tally.getDisclosedRecords() - archive.count(run.getQuestion().getRun());
               if (lost > 0 && runs.test(run)) {
-                missing.add(tally.toBuilder().setDisclosedRecords(lost).build());
+                missing.put(
+                    run.getQuestion().getRun(),
+                    tally.toBuilder().setDisclosedRecords(lost).build());
               }
             }
           }

@@ -2,22 +2,31 @@ package aloof.gateway.privacy;
 
 import aloof.model.Limits;
 import aloof.model.Refusal;
+import aloof.proto.AgreedQuestion;
 import aloof.proto.BankPolicy;
 import aloof.proto.BankPolicy.MemberRuns;
 import aloof.proto.PolicyChange;
 import aloof.proto.PolicyEdit;
 import aloof.proto.PolicyReport;
+import aloof.proto.Question;
+import com.fasterxml.jackson.annotation.JsonPropertyDescription;
 import com.google.common.base.CaseFormat;
 import com.google.common.collect.Lists;
+import com.google.common.math.LongMath;
 import java.time.Instant;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A bank's policy as its staff read it, with the defaults filled in.
  *
  * @param cap distinct records in any 24 hours, or null for the default rule
+ * @param agreed the questions that may draw on the cap
+ * @param allowance new records of all other runs in any 24 hours, or null if only the cap holds
  * @param budget distinct records in any 30 days, or null for no limit
  * @param points other banks' points answered in any 24 hours, or null for no limit
  * @param scores single scores that each member may ask for in any 24 hours
@@ -26,6 +35,8 @@ import org.jspecify.annotations.Nullable;
  */
 public record Policy(
     @Nullable Long cap,
+    List<Agreed> agreed,
+    @Nullable Long allowance,
     @Nullable Long budget,
     @Nullable Long points,
     long scores,
@@ -33,21 +44,34 @@ public record Policy(
     boolean anySchema) {
   /** What auditors may set, by the names of {@link BankPolicy}'s fields. */
   private static final List<String> SETTINGS =
-      List.of("cap", "budget", "points", "scores", "member_runs", "any_schema");
+      List.of(
+          "cap", "agreed", "allowance", "budget", "points", "scores", "member_runs", "any_schema");
 
   /** The strictest first. */
   private static final List<String> MEMBER_RUNS = List.of("none", "standing", "any");
 
   private static final long DEFAULT_SCORES = 100;
+  private static final long DEFAULT_ALLOWANCE = 2000;
 
   /** The policy and how much of it is used. Records in 30 days are counted only under a budget. */
   public record Status(
-      Policy policy, long recordsIn24Hours, @Nullable Long recordsIn30Days, long pointsIn24Hours) {
+      Policy policy,
+      @JsonPropertyDescription("The cap while the policy sets none, if the records can be counted.")
+          @Nullable Long defaultCap,
+      long recordsIn24Hours,
+      @Nullable Long recordsIn30Days,
+      @JsonPropertyDescription("The new records taken from the allowance.")
+          long allowanceUsedIn24Hours,
+      @JsonPropertyDescription("At most five times the allowance.") long allowanceUsedIn30Days,
+      long pointsIn24Hours) {
     public static Status of(PolicyReport report) {
       return new Status(
           Policy.of(report.getPolicy()),
+          report.hasDefaultCap() ? report.getDefaultCap() : null,
           report.getRecordsInDay(),
           report.hasRecordsInMonth() ? report.getRecordsInMonth() : null,
+          report.getNewInDay(),
+          report.getNewInMonth(),
           report.getPointsInDay());
     }
   }
@@ -72,6 +96,9 @@ public record Policy(
   /** What to set, and the names of the settings that return to their defaults. The rest stays. */
   public record Edit(
       @Nullable Long cap,
+      @Nullable List<Agreed> agree,
+      @Nullable List<Agreed> withdraw,
+      @Nullable Long allowance,
       @Nullable Long budget,
       @Nullable Long points,
       @Nullable Long scores,
@@ -81,7 +108,16 @@ public record Policy(
     /** Sets the cap alone, or with null resets it. */
     public static Edit ofCap(@Nullable Long records) {
       return new Edit(
-          records, null, null, null, null, null, records == null ? List.of("cap") : null);
+          records,
+          null,
+          null,
+          null,
+          null,
+          null,
+          null,
+          null,
+          null,
+          records == null ? List.of("cap") : null);
     }
 
     public PolicyEdit toMessage(long key) {
@@ -89,6 +125,10 @@ public record Policy(
       BankPolicy.Builder set = edit.getSetBuilder();
       if (cap != null) {
         set.setCap(cap);
+      }
+      edit.addAllAgree(messages(agree)).addAllWithdraw(messages(withdraw));
+      if (allowance != null) {
+        set.setAllowance(allowance);
       }
       if (budget != null) {
         set.setBudget(budget);
@@ -118,17 +158,63 @@ public record Policy(
       }
       return edit.build();
     }
+
+    private static List<AgreedQuestion> messages(@Nullable List<Agreed> questions) {
+      if (questions != null && questions.stream().anyMatch(Objects::isNull)) {
+        throw new Refusal("An agreed question can't be null.");
+      }
+      return questions == null ? List.of() : Agreed.toMessage(questions).getQuestionsList();
+    }
   }
 
   static Policy of(BankPolicy set) {
     Long configuredCap = set.hasConfiguredCap() ? set.getConfiguredCap() : null;
+    Long defaultAllowance = set.getTrial() ? null : DEFAULT_ALLOWANCE;
     return new Policy(
         set.hasCap() ? Long.valueOf(set.getCap()) : configuredCap,
+        Agreed.allOf(set),
+        set.hasAllowance() ? Long.valueOf(set.getAllowance()) : defaultAllowance,
         set.hasBudget() ? set.getBudget() : null,
         set.hasPoints() ? set.getPoints() : null,
         set.hasScores() ? set.getScores() : DEFAULT_SCORES,
         set.getMemberRuns().name().toLowerCase(Locale.ROOT),
         set.getAnySchema());
+  }
+
+  /** The allowance of any 30 days. */
+  public static long inMonth(long allowance) {
+    return LongMath.saturatedMultiply(5, allowance);
+  }
+
+  /** Whether a run's list, or the one that it audits, is that of an agreed question. */
+  boolean agreesToListOf(Question question) {
+    return Agreed.toFit(question)
+        .filter(asked -> agreed.stream().anyMatch(one -> one.coversListsOf(asked)))
+        .isPresent();
+  }
+
+  /** The policy after an edit. */
+  static BankPolicy edited(BankPolicy before, PolicyEdit edit) {
+    BankPolicy.Builder after = before.toBuilder();
+    for (String name : edit.getResetList()) {
+      var field = BankPolicy.getDescriptor().findFieldByName(name);
+      if (field == null) {
+        throw new Refusal("A policy has no such setting.");
+      }
+      after.clearField(field);
+    }
+    edit.getSet().getAllFields().forEach(after::setField);
+    if (edit.getAgreeCount() + edit.getWithdrawCount() > 0) {
+      Set<Agreed> agreed = new LinkedHashSet<>(Agreed.allOf(after.build()));
+      for (Agreed question : Lists.transform(edit.getWithdrawList(), Agreed::of)) {
+        if (!agreed.remove(question)) {
+          throw new Refusal(question.settings() + " is not among the agreed questions.");
+        }
+      }
+      agreed.addAll(Lists.transform(edit.getAgreeList(), Agreed::of));
+      after.setAgreed(Agreed.toMessage(List.copyOf(agreed)));
+    }
+    return after.build();
   }
 
   /**
@@ -139,6 +225,12 @@ public record Policy(
     // Without a cap the default rule applies, whose least value is never looser than it.
     if (other.cap != null && (cap == null || other.cap < cap)) {
       set.setCap(cap == null ? Math.min(other.cap, Limits.defaultDisclosureCap(0)) : other.cap);
+    }
+    if (!other.agreed.containsAll(agreed)) {
+      set.setAgreed(Agreed.toMessage(agreed.stream().filter(other.agreed::contains).toList()));
+    }
+    if (other.allowance != null && (allowance == null || other.allowance < allowance)) {
+      set.setAllowance(other.allowance);
     }
     if (other.budget != null && (budget == null || other.budget < budget)) {
       set.setBudget(other.budget);
@@ -164,9 +256,11 @@ public record Policy(
     List<String> named =
         edit.getSet().getAllFields().keySet().stream().map(field -> field.getName()).toList();
     if (!SETTINGS.containsAll(named) || !SETTINGS.containsAll(edit.getResetList())) {
-      throw new Refusal("The settings are cap, budget, points, scores, memberRuns and anySchema.");
+      throw new Refusal(
+          "The settings are cap, agreed, allowance, budget, points, scores, memberRuns and anySchema.");
     }
-    if (named.isEmpty() && edit.getResetCount() == 0) {
+    if (named.isEmpty()
+        && edit.getResetCount() + edit.getAgreeCount() + edit.getWithdrawCount() == 0) {
       throw new Refusal("Name a setting to change.");
     }
     if (named.stream().anyMatch(edit.getResetList()::contains)) {

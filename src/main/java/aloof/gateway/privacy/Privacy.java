@@ -21,6 +21,7 @@ public final class Privacy {
   private final ReplicatedLog log;
   private final History history;
   private final OptionalLong configuredCap;
+  private final boolean trial;
   private final Scheduler scheduler;
   private final Disclosures disclosures;
   private final LostEntries lost;
@@ -29,6 +30,7 @@ public final class Privacy {
   private final DisclosureSearch search;
 
   /**
+   * @param trial whether the config lifts the default allowance to the cap
    * @param indexFolder for files that can be made again, once the log is large
    */
   public Privacy(
@@ -36,11 +38,13 @@ public final class Privacy {
       ReplicatedLog log,
       History history,
       OptionalLong configuredCap,
+      boolean trial,
       Path indexFolder,
       Scheduler scheduler) {
     this.log = log;
     this.history = history;
     this.configuredCap = configuredCap;
+    this.trial = trial;
     this.scheduler = scheduler;
     disclosures = new Disclosures(log);
     lost = new LostEntries(bank, history, disclosures.archive());
@@ -99,7 +103,8 @@ public final class Privacy {
     disclosures.changes().reversed().stream()
         .filter(
             change ->
-                change.getBefore().hasConfiguredCap() == change.getAfter().hasConfiguredCap()
+                change.getBefore().getTrial() == change.getAfter().getTrial()
+                    && change.getBefore().hasConfiguredCap() == change.getAfter().hasConfiguredCap()
                     && change.getBefore().getConfiguredCap()
                         == change.getAfter().getConfiguredCap())
         .findFirst()
@@ -141,6 +146,7 @@ public final class Privacy {
     limits.tidy();
     if (log.leaderTerm() != 0 && !policy().equals(disclosures.policy())) {
       var edit = PolicyEdit.newBuilder().setKey(scheduler.randomLong()).addReset("configured_cap");
+      edit.addReset("trial").getSetBuilder().setTrial(trial);
       configuredCap.ifPresent(edit.getSetBuilder()::setConfiguredCap);
       submit(edit, "the config of " + log.leader().orElse("a gateway"));
     }
@@ -152,7 +158,8 @@ public final class Privacy {
 
   /** This member's config holds from its start, also before the change is logged. */
   private BankPolicy policy() {
-    BankPolicy.Builder policy = disclosures.policy().toBuilder().clearConfiguredCap();
+    BankPolicy.Builder policy =
+        disclosures.policy().toBuilder().clearConfiguredCap().setTrial(trial);
     configuredCap.ifPresent(policy::setConfiguredCap);
     return policy.build();
   }

@@ -1,5 +1,7 @@
 package aloof.gateway.privacy;
 
+import static com.google.common.math.LongMath.saturatedAdd;
+
 import aloof.ledger.History;
 import aloof.ledger.Ledger;
 import aloof.model.Limits;
@@ -7,8 +9,10 @@ import aloof.model.RecordId;
 import aloof.model.Unavailable;
 import aloof.proto.BankTally;
 import aloof.proto.DisclosureBatch;
+import aloof.proto.DisclosureBatch.Source;
 import aloof.proto.DisclosureState;
 import aloof.proto.PolicyReport;
+import aloof.proto.Question;
 import aloof.proto.RunAccount;
 import aloof.proto.RunRecord;
 import aloof.solve.gateway.DisclosureLog;
@@ -29,16 +33,21 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Holds runs to the bank's cap and budget.
+ * Holds runs to the bank's cap, budget and allowance.
  *
  * <p>A record may leave if, with it, the distinct records of the span that ends now are within the
- * limit, or no more than before. Any span holds no more records than the one that ends at its last
- * departure, so the limit holds for every span. A run's own records are also held to both limits,
- * so that a lowered limit binds a run that would repeat a larger one for free.
+ * cap and the budget, or no more than before. Any span holds no more records than the one that ends
+ * at its last departure, so the limit holds for every span. A run's own records are also held to
+ * both limits, so that a lowered limit binds a run that would repeat a larger one for free.
+ *
+ * <p>A run that has a {@linkplain Turns turn} counts only the records of such runs against the cap,
+ * so no other can spend the night's. The others count all, and their new records also against the
+ * allowance.
  */
 public final class RunLimits implements DisclosureLog {
   static final Duration DAY = Duration.ofHours(24);
@@ -55,25 +64,43 @@ public final class RunLimits implements DisclosureLog {
     }
   }
 
-  /** A running run's members and windows, and the lost entries that counted when it began. */
-  private record Windows(
-      Set<String> members, Window own, Window day, long lostInDay, long lostInMonth) {}
+  /** The records of 24 hours, and the lost entries that counted when a run began. */
+  private record Day(Window counted, long lost) {}
 
-  private record Size(long records, long most) {}
+  /** What is counted for a running run. {@code onCap} is the part of the day that had turns. */
+  private record Counts(
+      RunRecord run,
+      Set<String> members,
+      Window own,
+      Day all,
+      Day onCap,
+      long lostInMonth,
+      Used lostAllowance) {}
+
+  /** New records from the allowance. */
+  private record Used(long inDay, long inMonth) {}
+
+  /** How many more new records may leave. */
+  private record Allowance(long room, String words) {}
+
+  /** What binds a run now. The first limit is the one on its own records. */
+  private record Terms(
+      Source source, Turns.Answer turn, List<Limit> limits, Optional<Allowance> allowance) {}
 
   /** The first {@code length} candidates may leave once the batch is logged at this version. */
   private record Clearance(int length, DisclosureBatch.Builder batch, long version) {}
 
   private final Disclosures disclosures;
   private final DisclosureArchive archive;
-  private final Departures departures;
   private final History history;
   private final LostEntries lost;
   private final Supplier<Policy> policy;
   private final PointAccounts points;
   private final Scheduler scheduler;
-  private final Map<Long, Windows> windows = new ConcurrentHashMap<>();
-  private final Map<Long, Size> sizes = new ConcurrentHashMap<>();
+  private final Map<Long, Counts> counts = new ConcurrentHashMap<>();
+
+  /** What the coordinator is told of each run's room. */
+  private final Map<Long, RunAccount> outlooks = new ConcurrentHashMap<>();
 
   private final Map<Long, Long> listable = new ConcurrentHashMap<>();
   private final Set<Long> outOfPoints = ConcurrentHashMap.newKeySet();
@@ -86,7 +113,11 @@ public final class RunLimits implements DisclosureLog {
 
   // Shared by all runs, and touched only in the counting queue.
   private @Nullable Window day;
+  private @Nullable Window dayOnCap;
   private @Nullable Window month;
+
+  /** Advanced only in the counting queue. */
+  private volatile Spending spending;
 
   RunLimits(
       Disclosures disclosures,
@@ -96,7 +127,7 @@ public final class RunLimits implements DisclosureLog {
       Scheduler scheduler) {
     this.disclosures = disclosures;
     this.archive = disclosures.archive();
-    this.departures = new Departures(archive);
+    this.spending = new Spending(archive.edition());
     this.history = history;
     this.lost = lost;
     this.policy = policy;
@@ -108,16 +139,45 @@ public final class RunLimits implements DisclosureLog {
 
   @Override
   public Room room(long run, long records) {
-    Room room =
-        counting.take(
-            () -> {
-              List<Limit> limits = limits(run, records);
-              Limit tightest =
-                  limits.stream().min(Comparator.comparingLong(Limit::room)).orElseThrow();
-              return new Room(tightest.room(), limits.getFirst().most(), tightest.words());
-            });
-    sizes.put(run, new Size(listable.getOrDefault(run, records), room.most()));
-    return room;
+    return counting.take(
+        () -> {
+          Terms terms = terms(run, records);
+          Limit tightest =
+              terms.limits().stream().min(Comparator.comparingLong(Limit::room)).orElseThrow();
+          long capped = terms.limits().getFirst().most();
+          // A record that has left before takes nothing from the allowance.
+          long most =
+              terms
+                  .allowance()
+                  .map(
+                      left ->
+                          Math.min(capped, saturatedAdd(left.room(), spending.departures.size())))
+                  .orElse(capped);
+          outlooks.put(run, outlook(run, terms, most, listable.getOrDefault(run, records)));
+          return terms
+              .allowance()
+              .filter(left -> left.room() < tightest.room())
+              .map(left -> new Room(left.room(), most, left.words()))
+              .orElse(new Room(tightest.room(), most, tightest.words()));
+        });
+  }
+
+  private RunAccount outlook(long run, Terms terms, long most, long records) {
+    RunAccount.Builder outlook = RunAccount.newBuilder().setRecords(records);
+    long longest = most;
+    if (terms.source() == Source.ALLOWANCE) {
+      outlook.setFromAllowance(0);
+      terms.turn().nextAt().ifPresent(outlook::setNextTurnAt);
+      // Only an agreed question's list can be expected to be made of records that have left before.
+      Policy now = policy.get();
+      if (now.allowance() != null && !now.agreesToListOf(counted(run).run().getQuestion())) {
+        longest = Math.min(most, now.allowance());
+      }
+    }
+    return outlook
+        .setMostDisclosed(Math.min(longest, records))
+        .setHeldByAllowance(longest < terms.limits().getFirst().most())
+        .build();
   }
 
   @Override
@@ -127,17 +187,20 @@ public final class RunLimits implements DisclosureLog {
 
   @Override
   public boolean isFree(long run, RecordId id) {
-    Windows counted = counted(run);
-    return counted.day().contains(id.bytes()) || counted.own().contains(id.bytes());
+    Counts counted = counted(run);
+    boolean offCap = outlooks.getOrDefault(run, RunAccount.getDefaultInstance()).hasFromAllowance();
+    return (offCap ? counted.all() : counted.onCap()).counted().contains(id.bytes())
+        || counted.own().contains(id.bytes());
   }
 
   @Override
   public boolean isNew(long run, RecordId id, long fingerprint) {
-    return departures.isNew(run, counted(run).members(), id.bytes(), fingerprint);
+    Set<String> members = counted(run).members();
+    return spending.departures.isNew(run, members, id.bytes(), fingerprint);
   }
 
-  private Windows counted(long run) {
-    Windows known = windows.get(run);
+  private Counts counted(long run) {
+    Counts known = counts.get(run);
     return known != null ? known : counting.take(() -> advance(run));
   }
 
@@ -156,12 +219,11 @@ public final class RunLimits implements DisclosureLog {
 
   @Override
   public int record(long run, List<Candidate> candidates, long records) {
-    long snapshot = known(run).getQuestion().getSnapshot();
     return writing.take(
         () -> {
           while (true) {
             Clearance cleared = counting.take(() -> clear(run, candidates, records));
-            var batch = cleared.batch().setRun(run).setSnapshot(snapshot).setAt(now());
+            var batch = cleared.batch();
             if (batch.getIdsCount() == 0 || disclosures.append(batch.build(), cleared.version())) {
               var _ = counting.take(() -> advance(run));
               return cleared.length();
@@ -187,23 +249,21 @@ public final class RunLimits implements DisclosureLog {
   /** The run's figures that the coordinator is told. */
   public RunAccount.Builder account(long run) {
     RunAccount.Builder account =
-        RunAccount.newBuilder()
+        outlooks.getOrDefault(run, RunAccount.getDefaultInstance()).toBuilder()
             .setRun(run)
             .setDisclosedRecords(count(run))
             .setNewRecords(archive.countNew(run));
-    Windows counted = windows.get(run);
+    Counts counted = counts.get(run);
     if (counted != null) {
-      account.setRecordsInDay(counted.day().size() + counted.lostInDay());
+      account.setRecordsInDay(counted.all().counted().size() + counted.all().lost());
+    }
+    if (spending.allowanceUsedBy(run) > 0) {
+      account.setFromAllowance(spending.allowanceUsedBy(run));
     }
     if (outOfPoints.contains(run)) {
       account.setDeclined(RunAccount.Rule.POINTS_USED);
     }
-    Size size = sizes.get(run);
-    return size == null
-        ? account
-        : account
-            .setRecords(size.records())
-            .setMostDisclosed(Math.min(size.most(), size.records()));
+    return account;
   }
 
   /** Adds how much of each limit is used. */
@@ -214,7 +274,11 @@ public final class RunLimits implements DisclosureLog {
             report.setRecordsInMonth(
                 advanced(month()).size() + lost.since(now() - MONTH.toMillis(), _ -> true));
           }
+          spending = spending.advanced(archive);
+          Used used = allowanceUsed(lostAllowance());
           return report
+              .setNewInDay(used.inDay())
+              .setNewInMonth(used.inMonth())
               .setRecordsInDay(advanced(day()).size() + lost.inDay(now(), _ -> true))
               .setPointsInDay(points.inDay(_ -> true));
         });
@@ -222,17 +286,19 @@ public final class RunLimits implements DisclosureLog {
 
   /** Writes the charges that nothing waited for, and frees what no running run needs. */
   void tidy() {
-    sizes.keySet().removeIf(run -> !history.isRunning(run));
+    outlooks.keySet().removeIf(run -> !history.isRunning(run));
     listable.keySet().removeIf(run -> !history.isRunning(run));
     outOfPoints.removeIf(run -> !history.isRunning(run));
     var _ =
         counting.take(
             () -> {
-              windows.keySet().removeIf(run -> !history.isRunning(run));
-              if (windows.isEmpty()) {
+              counts.keySet().removeIf(run -> !history.isRunning(run));
+              if (counts.isEmpty()) {
                 day = null;
+                dayOnCap = null;
                 month = null;
-                departures.advance(); // So that no run waits for the whole log to be read.
+                // So that no run waits for the whole log to be read.
+                spending = spending.advanced(archive);
               }
               return true;
             });
@@ -242,16 +308,17 @@ public final class RunLimits implements DisclosureLog {
   private Clearance clear(long run, List<Candidate> candidates, long records) {
     // Read first, so that the limits can only be newer than the version, which then fails.
     long version = disclosures.version();
-    List<Limit> limits = limits(run, records);
-    Window own = limits.getFirst().counted();
+    Terms terms = terms(run, records);
+    List<Limit> limits = terms.limits();
+    Counts counted = counted(run);
     long[] room = limits.stream().mapToLong(Limit::room).toArray();
-    Set<String> members = counted(run).members();
-    var batch = DisclosureBatch.newBuilder().addAllRecipients(members);
+    long newRoom = terms.allowance().map(Allowance::room).orElse(Long.MAX_VALUE);
+    DisclosureBatch.Builder batch = heading(counted, terms);
     Set<ByteString> taken = new HashSet<>();
     for (int length = 0; length < candidates.size(); length++) {
       Candidate candidate = candidates.get(length);
       ByteString id = candidate.id().bytes();
-      if (own.contains(id) || !taken.add(id)) {
+      if (counted.own().contains(id) || !taken.add(id)) {
         continue;
       }
       for (int l = 0; l < room.length; l++) {
@@ -259,7 +326,10 @@ public final class RunLimits implements DisclosureLog {
           return new Clearance(length, batch, version);
         }
       }
-      if (departures.isNew(run, members, id, candidate.fingerprint())) {
+      if (spending.departures.isNew(run, counted.members(), id, candidate.fingerprint())) {
+        if (--newRoom < 0) {
+          return new Clearance(length, batch, version);
+        }
         batch.addNewPlaces(batch.getIdsCount()).addFingerprints(candidate.fingerprint());
       }
       batch.addIds(id);
@@ -267,16 +337,41 @@ public final class RunLimits implements DisclosureLog {
     return new Clearance(candidates.size(), batch, version);
   }
 
-  /** The limits as they stand now. The first is the one on the run's own records. */
-  private List<Limit> limits(long run, long records) {
-    Windows counted = advance(run);
+  private DisclosureBatch.Builder heading(Counts counted, Terms terms) {
+    Question question = counted.run().getQuestion();
+    var batch =
+        DisclosureBatch.newBuilder()
+            .setRun(question.getRun())
+            .setSnapshot(question.getSnapshot())
+            .setAt(now())
+            .addAllRecipients(counted.members())
+            .setSource(terms.source());
+    terms
+        .turn()
+        .agreed()
+        .ifPresent(agreed -> batch.setAgreed(agreed.toMessage()).setWindow(question.getWindow()));
+    return batch;
+  }
+
+  private Terms terms(long run, long records) {
+    Counts counted = advance(run);
     Policy now = policy.get();
+    Question question = counted.run().getQuestion();
+    Turns.Answer turn =
+        spending.turns.ask(question, isScheduled(counted.run()), now.agreed(), now());
+    Source source =
+        turn.agreed().isPresent()
+            ? Source.CAP
+            : question.getMethod() == Question.Method.SCORE
+                ? Source.SINGLE_SCORES
+                : Source.ALLOWANCE;
     long cap = Objects.requireNonNullElse(now.cap(), Limits.defaultDisclosureCap(records));
+    Day today = source == Source.CAP ? counted.onCap() : counted.all();
     List<Limit> limits = new ArrayList<>();
     limits.add(
         new Limit(
-            counted.day(),
-            counted.lostInDay(),
+            today.counted(),
+            today.lost(),
             cap,
             words("its disclosure cap of %,d records in 24 hours", cap)));
     Long budget = now.budget();
@@ -290,29 +385,71 @@ public final class RunLimits implements DisclosureLog {
     }
     Limit least = limits.stream().min(Comparator.comparingLong(Limit::most)).orElseThrow();
     limits.addFirst(new Limit(counted.own(), 0, least.most(), least.words()));
-    return limits;
+    return new Terms(
+        source,
+        turn,
+        limits,
+        Optional.ofNullable(source == Source.ALLOWANCE ? now.allowance() : null)
+            .map(daily -> allowance(daily, allowanceUsed(counted.lostAllowance()))));
   }
 
-  private Windows advance(long run) {
-    Windows counted = windows.get(run);
+  private static Allowance allowance(long daily, Used used) {
+    long monthly = Policy.inMonth(daily);
+    long inDay = Math.max(0, daily - used.inDay());
+    long inMonth = Math.max(0, monthly - used.inMonth());
+    // If both are spent, the month is the one to wait for.
+    return inDay < inMonth || daily == 0
+        ? new Allowance(inDay, words("its allowance of %,d new records in 24 hours", daily))
+        : new Allowance(inMonth, words("its allowance of %,d new records in 30 days", monthly));
+  }
+
+  private Used allowanceUsed(Used unlogged) {
+    return new Used(
+        spending.allowanceUsedAfter(now() - DAY.toMillis()) + unlogged.inDay(),
+        spending.allowanceUsedAfter(now() - MONTH.toMillis()) + unlogged.inMonth());
+  }
+
+  private Used lostAllowance() {
+    return new Used(
+        lost.fromAllowance(now() - DAY.toMillis(), spending),
+        lost.fromAllowance(now() - MONTH.toMillis(), spending));
+  }
+
+  private Counts advance(long run) {
+    spending = spending.advanced(archive);
+    Counts counted = counts.get(run);
     if (counted == null) {
-      RunRecord record = known(run);
-      // Read first, so that a batch logged in between isn't passed over.
-      long next = archive.size();
-      long first = archive.run(run).map(DisclosureState.Run::getFirstBatch).orElse(next);
-      counted =
-          new Windows(
-              members(record),
-              new Window(first, EVER, other -> other == run),
-              isScheduled(record) ? new Window(0, DAY, countedAgainst(record)) : day(),
-              lost.inDay(now(), countedAgainst(record)),
-              lost.since(now() - MONTH.toMillis(), _ -> true));
+      counted = begin(known(run));
     }
-    departures.advance();
     counted.own().advance(archive, now());
-    counted.day().advance(archive, now());
-    windows.put(run, counted);
+    counted.all().counted().advance(archive, now());
+    counted.onCap().counted().advance(archive, now());
+    counts.put(run, counted);
     return counted;
+  }
+
+  private Counts begin(RunRecord record) {
+    long run = record.getQuestion().getRun();
+    // Read first, so that a batch logged in between isn't passed over.
+    long next = archive.size();
+    long first = archive.run(run).map(DisclosureState.Run::getFirstBatch).orElse(next);
+    LongPredicate runs = countedAgainst(record);
+    Predicate<DisclosureBatch> batches = batch -> runs.test(batch.getRun());
+    boolean scheduled = isScheduled(record);
+    return new Counts(
+        record,
+        members(record),
+        new Window(first, EVER, batch -> batch.getRun() == run),
+        new Day(scheduled ? new Window(0, DAY, batches) : day(), lost.inDay(now(), runs)),
+        new Day(
+            scheduled ? new Window(0, DAY, batches.and(RunLimits::isOnCap)) : dayOnCap(),
+            lost.inDay(now(), runs.and(other -> !lost.usedAllowance(other)))),
+        lost.since(now() - MONTH.toMillis(), _ -> true),
+        lostAllowance());
+  }
+
+  private static boolean isOnCap(DisclosureBatch batch) {
+    return batch.getSource() == Source.CAP;
   }
 
   /** In name order. */
@@ -340,6 +477,13 @@ public final class RunLimits implements DisclosureLog {
       day = new Window(0, DAY, _ -> true);
     }
     return day;
+  }
+
+  private Window dayOnCap() {
+    if (dayOnCap == null) {
+      dayOnCap = new Window(0, DAY, RunLimits::isOnCap);
+    }
+    return dayOnCap;
   }
 
   private Window month() {

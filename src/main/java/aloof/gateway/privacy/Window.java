@@ -1,18 +1,19 @@
 package aloof.gateway.privacy;
 
+import aloof.proto.DisclosureBatch;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 
 /**
- * The distinct records that some runs let out in a span of time that ends now. It takes about 90
+ * The distinct records that some batches let out in a span of time that ends now. It takes about 90
  * bytes of heap for each. One task at a time may advance it, and any may read.
  */
 final class Window {
   private final Duration span;
-  private final LongPredicate runs;
+  private final Predicate<DisclosureBatch> counted;
   private final Map<ByteString, Long> lastLeft = new ConcurrentHashMap<>();
   private long nextBatch;
 
@@ -20,10 +21,10 @@ final class Window {
   private long oldest = Long.MAX_VALUE;
 
   /** Batches before {@code firstBatch} are known not to count. */
-  Window(long firstBatch, Duration span, LongPredicate runs) {
+  Window(long firstBatch, Duration span, Predicate<DisclosureBatch> counted) {
     this.nextBatch = firstBatch;
     this.span = span;
-    this.runs = runs;
+    this.counted = counted;
   }
 
   /** Takes in the batches that are new, and drops the records that have aged out. */
@@ -36,7 +37,7 @@ final class Window {
           size,
           start,
           batch -> {
-            if (runs.test(batch.getRun())) {
+            if (counted.test(batch)) {
               Long at = batch.getAt(); // One box for the whole batch.
               batch.getIdsList().forEach(id -> lastLeft.merge(id, at, (a, b) -> a < b ? b : a));
               oldest = Math.min(oldest, at);

@@ -17,7 +17,8 @@ public interface DisclosureLog {
   /**
    * What a run may still disclose. Another run or a change of policy can alter it at any time.
    *
-   * @param fresh how many more records may leave that aren't {@linkplain #isFree free}
+   * @param fresh how many more records may leave, whichever they are. More may if they are
+   *     {@linkplain #isFree free} or not {@linkplain #isNew new}
    * @param most the most distinct records that this run could disclose in all, counting those that
    *     it has logged and every free one. Forecast against this, or a repeated run looks hopeless
    * @param limit the limit that binds, such as "its disclosure cap of 5,000 records in 24 hours"
@@ -44,7 +45,7 @@ public interface DisclosureLog {
   /** Says, before {@link #room}, that the run can list only this many of the bank's records. */
   default void narrow(long run, long listable) {}
 
-  /** Whether the limits already count this record, in this run or another. One hash lookup. */
+  /** Whether the cap already counts this record, in this run or another. One hash lookup. */
   boolean isFree(long run, RecordId id);
 
   /**

@@ -25,6 +25,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -164,7 +165,11 @@ class DisclosuresTest {
     Set<RecordId> stored = Set.of(RecordId.of("008"), RecordId.of("'a,b"));
     var reports =
         new DisclosureReports(
-            bank.privacy, bank.history, Schema.numbered(1, true), stored::contains);
+            bank.privacy,
+            bank.history,
+            Schema.numbered(1, true),
+            stored::contains,
+            OptionalLong::empty);
     for (String pasted :
         List.of("007", " 007", "007\r\n", "'007", "\uFEFF'007\u00A0", "\"'007\"", "' 007")) {
       assertEquals("007", reports.ofId(pasted).getLines(0).getId(), pasted);
@@ -186,7 +191,8 @@ class DisclosuresTest {
             Schema.numbered(1, true),
             _ -> {
               throw new Unavailable("away");
-            });
+            },
+            OptionalLong::empty);
     assertEquals(1, withoutNodes.ofId("'007").getLinesCount());
     assertFalse(withoutNodes.ofId("008").hasStored());
   }

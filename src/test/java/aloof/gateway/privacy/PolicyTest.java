@@ -24,7 +24,7 @@ class PolicyTest {
 
   @BeforeEach
   void start(@TempDir Path dir) {
-    bank = new TestBank(dir.resolve("index"));
+    bank = new TestBank(dir.resolve("index"), false);
   }
 
   private static Question.Builder nightly() {
@@ -36,7 +36,7 @@ class PolicyTest {
   }
 
   private void joins(String runs) {
-    bank.set(new Policy.Edit(null, null, null, null, runs, null, null));
+    bank.set("{'memberRuns': '" + runs + "'}");
   }
 
   @Test
@@ -76,7 +76,7 @@ class PolicyTest {
   void aScoreWithUnusualNeighborsNeedsConsentToAnyRun() {
     Question.Builder score = Question.newBuilder().setMethod(Question.Method.SCORE).setNeighbors(1);
     assertEquals(Rule.STANDING_ONLY, judge("b", score));
-    bank.set(new Policy.Edit(null, null, null, null, "any", null, null));
+    bank.set("{'memberRuns': 'any'}");
     assertEquals(Rule.ADMITTED, judge("b", score));
   }
 
@@ -98,7 +98,7 @@ class PolicyTest {
   void runsThatTheBankNeverHeardOfAreNoScores() {
     Question.Builder score =
         Question.newBuilder().setMethod(Question.Method.SCORE).setNeighbors(50);
-    bank.set(new Policy.Edit(null, null, null, 2L, null, null, null));
+    bank.set("{'scores': 2}");
     RunRecord first = bank.alongside("b", score);
     bank.history.change(
         first.toBuilder().setQuestion(score.clone().setRun(1000)).setRequestedBy("c"));
@@ -111,15 +111,17 @@ class PolicyTest {
   void everyChangeIsLoggedOnceWithItsAuthorTimeAndValues() {
     bank.set(Policy.Edit.ofCap(100L));
     bank.pass(Duration.ofHours(1));
-    bank.set(new Policy.Edit(1L, 9L, null, null, "any", null, null));
+    bank.set("{'cap': 1, 'budget': 9, 'memberRuns': 'any'}");
     bank.machine.apply(3, bank.commands.getFirst());
     bank.restart();
+    List<Agreed> usual =
+        List.of(new Agreed(1000, 50, null, "ladder"), new Agreed(1000, 50, 25, "ladder"));
     assertEquals(
         new Policy.Change(
             bank.now(),
             "ann",
-            new Policy(100L, null, null, 100, "standing", false),
-            new Policy(1L, 9L, null, 100, "any", false)),
+            new Policy(100L, usual, 2000L, null, null, 100, "standing", false),
+            new Policy(1L, usual, 2000L, 9L, null, 100, "any", false)),
         Policy.Change.allOf(bank.privacy.report()).getFirst());
     assertEquals(2, bank.privacy.report().getChangesCount());
   }
@@ -142,13 +144,19 @@ class PolicyTest {
 
   @Test
   void aBadEditChangesNothing() {
-    for (Policy.Edit bad :
+    for (String bad :
         List.of(
-            new Policy.Edit(5L, -1L, null, null, null, null, null),
-            new Policy.Edit(5L, null, null, null, "all", null, null),
-            new Policy.Edit(5L, null, null, null, null, null, List.of("cap")),
-            new Policy.Edit(null, null, null, null, null, null, List.of("configuredCap")),
-            new Policy.Edit(null, null, null, null, null, null, null))) {
+            "{'cap': 5, 'budget': -1}",
+            "{'allowance': -1}",
+            "{'agree': [null]}",
+            "{'agree': [{'top': 0, 'neighbors': 50}]}",
+            "{'agree': [{'top': 9, 'neighbors': 50, 'windowHours': 0}]}",
+            "{'agree': [{'top': 9, 'neighbors': 50, 'method': 'audit'}]}",
+            "{'reset': ['trial']}",
+            "{'cap': 5, 'memberRuns': 'all'}",
+            "{'cap': 5, 'reset': ['cap']}",
+            "{'reset': ['configuredCap']}",
+            "{}")) {
       assertThrows(Refusal.class, () -> bank.set(bad));
     }
     assertEquals(List.of(), bank.commands);

@@ -131,7 +131,7 @@ class RunLimitsTest {
   void theBudgetHoldsOverThirtyDaysAndCountsWhatLeftBeforeItWasSet() {
     assertEquals(2, bank.record(bank.run("schedule"), 1, 2));
     bank.pass(Duration.ofDays(29));
-    bank.set(new Policy.Edit(null, 3L, null, null, null, null, null));
+    bank.set("{'budget': 3}");
     long run = bank.run("schedule");
     assertEquals(2, bank.record(run, 1, 3, 4));
     assertEquals(new Room(0, 3, "its budget of 3 records in 30 days"), room(run));
@@ -167,7 +167,7 @@ class RunLimitsTest {
     long first = bank.run("operator");
     assertEquals(Optional.empty(), bank.privacy.limits().chargePoints(first, 60));
     bank.privacy.tidy();
-    bank.set(new Policy.Edit(null, null, 100L, null, null, null, null));
+    bank.set("{'points': 100}");
     long second = bank.run("operator");
     for (long total : List.of(30L, 40L, 40L, 10L)) {
       bank.restart();

@@ -25,6 +25,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
 import java.util.stream.LongStream;
+import tools.jackson.databind.json.JsonMapper;
 
 /** One member's privacy on a log that a test can restart or repeat, with a clock that it sets. */
 final class TestBank implements ReplicatedLog, Scheduler {
@@ -36,6 +37,7 @@ final class TestBank implements ReplicatedLog, Scheduler {
   final Path folder;
   BulkFiles files = new MemoryFiles();
   List<String> members = List.of("a", "b");
+  final boolean trial;
   StateMachine machine;
   Privacy privacy;
 
@@ -45,13 +47,19 @@ final class TestBank implements ReplicatedLog, Scheduler {
   private final ThreadScheduler threads = new ThreadScheduler();
   private Instant now = Instant.parse("2030-01-01T02:00:00Z");
 
+  /** With no allowance, so that any run may use the cap. */
   TestBank(Path folder) {
+    this(folder, true);
+  }
+
+  TestBank(Path folder, boolean trial) {
+    this.trial = trial;
     this.folder = folder;
     start(OptionalLong.empty());
   }
 
   void start(OptionalLong configuredCap) {
-    privacy = new Privacy("a", this, history, configuredCap, folder, this);
+    privacy = new Privacy("a", this, history, configuredCap, trial, folder, this);
   }
 
   void restart() {
@@ -110,8 +118,14 @@ final class TestBank implements ReplicatedLog, Scheduler {
     privacy.edit(edit.toMessage(randomLong()), "ann");
   }
 
+  /** An edit as the API takes it, with single quotes. */
+  void set(String json) {
+    set(JsonMapper.shared().readValue(json.replace('\'', '"'), Policy.Edit.class));
+  }
+
   DisclosureReports reports() {
-    return new DisclosureReports(privacy, history, Schema.numbered(1, false), _ -> true);
+    return new DisclosureReports(
+        privacy, history, Schema.numbered(1, false), _ -> true, () -> OptionalLong.of(RECORDS));
   }
 
   @Override

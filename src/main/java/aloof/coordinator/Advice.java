@@ -1,0 +1,110 @@
+package aloof.coordinator;
+
+import aloof.gateway.privacy.Agreed;
+import aloof.ledger.History;
+import aloof.ledger.StandingQuestions;
+import aloof.model.TimeWindows;
+import aloof.proto.Question;
+import aloof.proto.RunAccount;
+import aloof.proto.RunRecord;
+import aloof.proto.StandingQuestion;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+
+/** What to ask instead, or whom, when a bank's policy has stopped a run. */
+final class Advice {
+  private Advice() {}
+
+  /** The sentences that end a run which a bank has declined. */
+  static String declined(String bank, RunAccount.Rule rule, RunRecord run, History history) {
+    String anyRun = auditors(bank, "--member-runs any");
+    String why =
+        switch (rule) {
+          case NO_MEMBER_RUNS ->
+              "it joins only the operator's and the schedule's runs. Ask the operator to run it, or "
+                  + auditors(bank, "--member-runs standing");
+          case STANDING_ONLY ->
+              run.getQuestion().getMethod() == Question.Method.SCORE
+                  ? "a single score must have 50 neighbors, or as many as a standing question. Set neighbors to 50, or ask "
+                      + anyRun
+                  : "a member may only ask a standing question: %s. Or ask the operator to run it, or %s"
+                      .formatted(changes(run.getQuestion(), history), anyRun);
+          case SCORES_USED ->
+              "%s has had all the single scores that it allows in 24 hours. Wait, or ask %s"
+                  .formatted(run.getRequestedBy(), auditors(bank, "--scores N"));
+          case POINTS_USED ->
+              "it answers only so many foreign points in 24 hours, and has reached that limit. Wait, or ask "
+                  + auditors(bank, "--points N");
+          case ADMITTED, UNRECOGNIZED -> "this run is not allowed";
+        };
+    return "%s declined the run. By its policy, %s.".formatted(bank, why);
+  }
+
+  /** The fields in which a question differs from the nearest standing one. */
+  private static String changes(Question asked, History history) {
+    List<String> changes =
+        history.standing().stream()
+            .map(standing -> changes(asked, standing))
+            .min(Comparator.comparingInt(List::size))
+            .orElseThrow();
+    // The question is right, so the snapshot has a list already.
+    return changes.isEmpty()
+        ? "leave out the snapshot, to get a new one"
+        : String.join(" and ", changes);
+  }
+
+  private static List<String> changes(Question asked, StandingQuestion standing) {
+    List<String> changes = new ArrayList<>();
+    if (asked.getTop() != standing.getTop()) {
+      changes.add(String.format(Locale.ROOT, "set top to %,d", standing.getTop()));
+    }
+    if (asked.getNeighbors() != standing.getNeighbors()) {
+      changes.add("set neighbors to " + standing.getNeighbors());
+    }
+    if (asked.getMethod() != Question.Method.LADDER) {
+      changes.add("set the method to ladder");
+    }
+    if (!asked.getWindow().equals(standing.getWindow())) {
+      changes.add(
+          standing.hasWindow()
+              ? "set the window to that of '%s', %s"
+                  .formatted(
+                      StandingQuestions.name(standing), TimeWindows.words(standing.getWindow()))
+              : "leave out since and until");
+    }
+    return changes;
+  }
+
+  /** For a run that this bank's allowance has stopped. */
+  static String allowance(String bank, RunAccount account, RunRecord run) {
+    String more = "--allowance N";
+    if (account.hasNextTurnAt()) {
+      Instant next =
+          Instant.ofEpochMilli(account.getNextTurnAt() + 999).truncatedTo(ChronoUnit.SECONDS);
+      return "The question is agreed, but has drawn on the disclosure cap for another snapshot or window. Ask again after %s, or ask %s."
+          .formatted(next, auditors(bank, more));
+    }
+    return "Only agreed questions draw on the disclosure cap: by default a top of up to 1,000 with 50 neighbors, by the ladder, of all records or of a window of at most 25 hours. Ask one of those or a smaller top, or ask %s."
+        .formatted(auditors(bank, toAgree(run).map(q -> "--agree " + q.settings()).orElse(more)));
+  }
+
+  private static Optional<Agreed> toAgree(RunRecord run) {
+    return Agreed.toFit(run.getQuestion())
+        .filter(_ -> History.makesList(run.getQuestion()))
+        .map(
+            fit ->
+                // A window that moves with the nights gains an hour when the clocks go back.
+                fit.windowHours() != null && run.hasStanding()
+                    ? new Agreed(fit.top(), fit.neighbors(), fit.windowHours() + 1, fit.method())
+                    : fit);
+  }
+
+  private static String auditors(String bank, String options) {
+    return "the auditors of %s for 'aloof policy %s'".formatted(bank, options);
+  }
+}

@@ -1,0 +1,68 @@
+package aloof.sim;
+
+import aloof.model.Limits;
+import aloof.model.RecordId;
+import aloof.proto.Question;
+import aloof.proto.TimeWindow;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Holds what leaves one bank against its cap and its allowance. No trial lasts 12 hours, so they
+ * hold for all its runs together, and each default question has one turn.
+ */
+final class LimitWatch {
+  static final int ALLOWANCE = 2000;
+
+  private record Turn(long snapshot, TimeWindow window) {}
+
+  private final World world;
+  private final String bank;
+  private final Set<RecordId> all = new HashSet<>();
+  private final Set<Turn> turnsPastTheCap = new HashSet<>();
+  private final Set<RecordId> pastTheCap = new HashSet<>();
+  private int firstInOtherRuns;
+
+  LimitWatch(World world, String bank) {
+    this.world = world;
+    this.bank = bank;
+  }
+
+  /** Returns how many distinct records have left in all. */
+  int leave(Question question, List<RecordId> ids) {
+    long cap = world.plan.cap().orElse(Limits.defaultDisclosureCap(0));
+    List<RecordId> first = ids.stream().filter(all::add).toList();
+    if (!isAgreed(question) && question.getMethod() != Question.Method.SCORE) {
+      firstInOtherRuns += first.size();
+      world.sim.check(firstInOtherRuns <= ALLOWANCE, "%s passed its allowance", bank);
+    }
+    if (!first.isEmpty() && all.size() > cap) {
+      // Only a run that has a turn doesn't count what the others have taken.
+      turnsPastTheCap.add(new Turn(question.getSnapshot(), question.getWindow()));
+      pastTheCap.addAll(ids);
+      long fullLists = turnsPastTheCap.stream().filter(turn -> !turn.window().hasSince()).count();
+      world.sim.check(
+          isAgreed(question)
+              && fullLists <= 1
+              && turnsPastTheCap.size() - fullLists <= 1
+              && pastTheCap.size() <= cap,
+          "%s passed its cap with %d records",
+          bank,
+          all.size());
+    }
+    return all.size();
+  }
+
+  private static boolean isAgreed(Question question) {
+    TimeWindow window = question.getWindow();
+    return question.getMethod() == Question.Method.LADDER
+        && question.getTop() <= 1000
+        && question.getNeighbors() == 50
+        && (!question.hasWindow()
+            || (window.hasSince()
+                && window.hasUntil()
+                && window.getUntil() - window.getSince() <= Duration.ofHours(25).toMillis()));
+  }
+}
