@@ -1,5 +1,8 @@
 package aloof.ledger;
 
+import aloof.proto.TimeWindow;
+import aloof.proto.RunRecord;
+import java.util.Optional;
 import aloof.model.Refusal;
 import aloof.proto.LedgerCommand;
 import aloof.proto.NightlySchedule;
@@ -24,10 +27,12 @@ public final class Nightly {
   /** Keeps two nights 12 hours apart, also when the clocks change. The caps rely on that. */
   private static final Duration MAX_WAIT = Duration.ofHours(10);
 
+  private static final Duration DAY = Duration.ofDays(1);
+
   private Nightly() {}
 
   /** Refuses a bad schedule, and returns a good one with its first time. */
-  public static NightlySchedule planned(NightlySchedule schedule, long now) {
+  public static NightlySchedule planned(NightlySchedule schedule, History history, long now) {
     Ledger.check(schedule.getQuestion());
     if (AuditRules.isAudit(schedule.getQuestion())) {
       throw new Refusal("An audit can't be scheduled.");
@@ -38,19 +43,25 @@ public final class Nightly {
     }
     StandingQuestions.check(schedule.getQuestionsList());
     if (schedule.getDeadlineMillis() < 1000
-        || schedule.getDeadlineMillis() > Duration.ofDays(1).toMillis()) {
+        || schedule.getDeadlineMillis() > DAY.toMillis()) {
       throw new Refusal("A nightly run's deadline must be between a second and 24 hours.");
     }
     if (waitOf(schedule).compareTo(MAX_WAIT) > 0) {
       throw new Refusal("A schedule can wait for feeds for at most 10 hours after its time.");
     }
     long next = after(schedule, now);
-    return schedule.toBuilder()
-        .setQuestion(schedule.getQuestion().toBuilder().clearRun().clearSnapshot())
-        .clearQuestions()
-        .addAllQuestions(questionsAt(schedule, before(schedule, next)))
-        .setNextAt(next)
-        .build();
+    NightlySchedule.Builder planned =
+        schedule.toBuilder()
+            .setQuestion(schedule.getQuestion().toBuilder().clearRun().clearSnapshot())
+            .clearQuestions()
+            .setNextAt(next);
+    for (StandingQuestion rule : questionsAt(schedule, before(schedule, next))) {
+      planned.addQuestions(
+          lastWindow(rule, history, now)
+              .map(window -> rule.toBuilder().setWindow(window).build())
+              .orElse(rule));
+    }
+    return planned.build();
   }
 
   /** The command that begins the schedule's next night. */
@@ -64,8 +75,7 @@ public final class Nightly {
             .addAllQuestions(questionsAt(schedule, due));
     if (!schedule.getWaitUntil().isEmpty()) {
       LocalDateTime local = local(schedule, due).toLocalDate().atTime(time(schedule.getTime()));
-      // A run in the morning is for the day before, and one in the evening for its own.
-      fire.setFeedDay(local.minusHours(12).toLocalDate().toString())
+      fire.setFeedDay(feedDay(schedule, local.toLocalDate()).toString())
           .setWaitsUntil(
               Math.max(due, millis(local.plus(waitOf(schedule)).atZone(zone(schedule)))));
     }
@@ -99,20 +109,54 @@ public final class Nightly {
   /** The named questions, with the windows of the night that is due at this time. */
   private static List<StandingQuestion> questionsAt(NightlySchedule schedule, long due) {
     LocalDate today = local(schedule, due).toLocalDate();
-    List<StandingQuestion> questions = new ArrayList<>();
-    for (StandingQuestion rule : schedule.getQuestionsList()) {
-      StandingQuestion.Builder question = rule.toBuilder().clearWindow();
-      if (rule.hasLastMillis()) {
-        question.getWindowBuilder().setSince(due - rule.getLastMillis()).setUntil(due);
-      } else if (rule.hasDays()) {
-        question
-            .getWindowBuilder()
-            .setSince(millis(today.minusDays(rule.getDays()).atStartOfDay(zone(schedule))))
-            .setUntil(millis(today.atStartOfDay(zone(schedule))));
-      }
-      questions.add(question.build());
+    return schedule.getQuestionsList().stream()
+        .map(
+            rule ->
+                StandingQuestions.rolls(rule)
+                    ? rule.toBuilder().setWindow(window(schedule, rule, today)).build()
+                    : rule.toBuilder().clearWindow().build())
+        .toList();
+  }
+
+  /** Whole days are counted by the clock on the wall, so that one night's end is the next's start. */
+  private static TimeWindow window(NightlySchedule schedule, StandingQuestion rule, LocalDate day) {
+    Duration length = StandingQuestions.length(rule);
+    long since =
+        end(schedule, rule, day.minusDays(length.toDays()))
+            - length.minusDays(length.toDays()).toMillis();
+    // The schedule's time or zone may have changed since the last night.
+    long lastEnd = rule.getWindow().getUntil();
+    if (length.toDays() > 0 && rule.hasWindow() && since - lastEnd < DAY.toMillis()) {
+      since = Math.min(since, lastEnd);
     }
-    return questions;
+    return TimeWindow.newBuilder().setSince(since).setUntil(end(schedule, rule, day)).build();
+  }
+
+  /** Hours after the feed's day would be listed before they are loaded, and never again. */
+  private static long end(NightlySchedule schedule, StandingQuestion rule, LocalDate day) {
+    boolean byFeeds = !schedule.getWaitUntil().isEmpty() && feedDay(schedule, day).isBefore(day);
+    return rule.hasDays() || byFeeds ? millis(day.atStartOfDay(zone(schedule))) : on(schedule, day);
+  }
+
+  /** The day before, unless the night begins after noon and none of its windows ends at midnight. */
+  private static LocalDate feedDay(NightlySchedule schedule, LocalDate day) {
+    return time(schedule.getTime()).isBefore(LocalTime.NOON)
+            || schedule.getQuestionsList().stream().anyMatch(StandingQuestion::hasDays)
+        ? day.minusDays(1)
+        : day;
+  }
+
+  /** The window with which the schedule has lately asked such a question. */
+  private static Optional<TimeWindow> lastWindow(StandingQuestion rule, History history, long now) {
+    List<RunRecord> recent = new ArrayList<>();
+    history.walkRuns(run -> run.getRequestedAt() > now - 2 * DAY.toMillis() && recent.add(run));
+    return recent.stream()
+        .filter(run -> run.getRequestedBy().equals(Ledger.SCHEDULE))
+        .map(RunRecord::getStanding)
+        .filter(asked -> asked.hasWindow() && asked.getDays() == rule.getDays())
+        .filter(asked -> asked.getLastMillis() == rule.getLastMillis())
+        .map(StandingQuestion::getWindow)
+        .findFirst();
   }
 
   /** By the clock on the wall, and perhaps past midnight. */

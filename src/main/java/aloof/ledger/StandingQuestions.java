@@ -64,7 +64,7 @@ public final class StandingQuestions {
         throw new Refusal(
             "A question's name has up to 32 small letters, digits and hyphens, begins with a letter, and is not 'latest'.");
       }
-      Duration length = Duration.ofDays(question.getDays()).plusMillis(question.getLastMillis());
+      Duration length = length(question);
       if (rolls(question) && (!length.isPositive() || length.toDays() > MAX_DAYS)) {
         throw new Refusal(
             "A question's window must be longer than nothing, and at most 3,650 days.");
@@ -75,7 +75,12 @@ public final class StandingQuestions {
     }
   }
 
-  private static boolean rolls(StandingQuestion question) {
+  /** Of a window that rolls, while the clocks don't change. */
+  static Duration length(StandingQuestion question) {
+    return Duration.ofDays(question.getDays()).plusMillis(question.getLastMillis());
+  }
+
+  static boolean rolls(StandingQuestion question) {
     return question.hasLastMillis() || question.hasDays();
   }
 

@@ -416,7 +416,7 @@ class LedgerTest {
             .setQuestion(Question.newBuilder().setTop(2).setNeighbors(3))
             .addQuestions(asked.setName("full"))
             .addQuestions(asked.setName("yesterday").setDays(1));
-    NightlySchedule planned = Nightly.planned(schedule.build(), 0);
+    NightlySchedule planned = Nightly.planned(schedule.build(), ledger.history(), 0);
     apply(
         LeaderTerm.command()
             .setSettings(ChangeSettings.newBuilder().setKey("s").setSchedule(planned)));
@@ -456,7 +456,7 @@ class LedgerTest {
             .setZone("UTC")
             .setDeadlineMillis(1000)
             .setQuestion(Question.newBuilder().setTop(2).setNeighbors(3));
-    NightlySchedule planned = Nightly.planned(schedule.build(), 0);
+    NightlySchedule planned = Nightly.planned(schedule.build(), ledger.history(), 0);
     apply(
         LeaderTerm.command()
             .setSettings(ChangeSettings.newBuilder().setKey("s").setSchedule(planned)));

@@ -1,5 +1,13 @@
 package aloof.ledger;
 
+import aloof.raft.MemoryFiles;
+import aloof.proto.TimeWindow;
+import aloof.proto.RunRecord;
+import aloof.proto.Question;
+import java.time.Duration;
+import java.time.LocalDate;
+import java.time.ZoneId;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
@@ -50,7 +58,7 @@ class NightlyTest {
         at("04:00", "Europe/Berlin").toBuilder().setWaitUntil(waitUntil).setDeadlineMillis(1000);
     schedule.getQuestionBuilder().setTop(1).setNeighbors(1);
     Stream.of(questions).forEach(schedule::addQuestions);
-    return Nightly.planned(schedule.build(), millis("2027-03-28T12:00:00Z"));
+    return Nightly.planned(schedule.build(), new History(new MemoryFiles()), millis("2027-03-28T12:00:00Z"));
   }
 
   private static StandingQuestion.Builder named(String name) {
@@ -61,17 +69,70 @@ class NightlyTest {
   void windowsAndFeedsFollowTheLocalDays() {
     NightlySchedule schedule =
         planned("06:30", named("day").setDays(1), named("hour").setLastMillis(3_600_000));
-    assertEquals(millis("2027-03-28T02:00:00Z"), schedule.getQuestions(1).getWindow().getUntil());
+    assertEquals(millis("2027-03-27T23:00:00Z"), schedule.getQuestions(1).getWindow().getUntil());
     LedgerCommand.Fire night = Nightly.next(schedule);
     assertEquals(
         List.of(
             "since 2027-03-27T23:00:00Z and before 2027-03-28T22:00:00Z",
-            "since 2027-03-29T01:00:00Z and before 2027-03-29T02:00:00Z"),
+            "since 2027-03-28T21:00:00Z and before 2027-03-28T22:00:00Z"),
         night.getQuestionsList().stream()
             .map(each -> TimeWindows.words(each.getWindow()))
             .toList());
     assertEquals("2027-03-28", night.getFeedDay());
     assertEquals(millis("2027-03-29T04:30:00Z"), night.getWaitsUntil());
+  }
+
+  private static NightlySchedule set(
+      String time, String waitUntil, StandingQuestion.Builder rule, History history, long now) {
+    NightlySchedule.Builder schedule =
+        at(time, "Europe/Berlin").toBuilder().setWaitUntil(waitUntil).setDeadlineMillis(1000);
+    schedule.addQuestions(rule).getQuestionBuilder().setTop(1).setNeighbors(1);
+    return Nightly.planned(schedule.build(), history, now);
+  }
+
+  @Test
+  void allYearEachWindowBeginsWhereTheLastEndedAndEndsWithinItsFeedsDay() {
+    for (String time : List.of("00:00", "02:30", "04:00", "13:00", "23:30")) {
+      for (String waitUntil : List.of("", time)) {
+        for (var rule : List.of(named("a").setDays(1), named("a").setLastMillis(86_400_000))) {
+          NightlySchedule schedule =
+              set(time, waitUntil, rule, new History(new MemoryFiles()), millis("2027-01-01T00:00:00Z"));
+          for (int night = 0; night < 366; night++) {
+            LedgerCommand.Fire fire = Nightly.next(schedule);
+            TimeWindow window = fire.getQuestions(0).getWindow();
+            assertEquals(schedule.getQuestions(0).getWindow().getUntil(), window.getSince());
+            assertTrue(window.getUntil() - window.getSince() <= Duration.ofHours(25).toMillis());
+            LocalDate lastDay =
+                LocalDate.ofInstant(
+                    Instant.ofEpochMilli(window.getUntil() - 1), ZoneId.of("Europe/Berlin"));
+            assertEquals(waitUntil.isEmpty() ? "" : lastDay.toString(), fire.getFeedDay());
+            schedule =
+                schedule.toBuilder()
+                    .setNextAt(fire.getNextAt())
+                    .setQuestions(0, fire.getQuestions(0))
+                    .build();
+          }
+        }
+      }
+    }
+  }
+
+  @Test
+  void aScheduleThatMovesToALaterTimeSkipsNoHour() {
+    History history = new History(new MemoryFiles());
+    var rule = named("recent").setLastMillis(86_400_000);
+    LedgerCommand.Fire last =
+        Nightly.next(set("02:00", "", rule, history, millis("2027-06-01T12:00:00Z")));
+    history.change(
+        RunRecord.newBuilder()
+            .setQuestion(Question.newBuilder().setRun(1))
+            .setRequestedBy(Ledger.SCHEDULE)
+            .setRequestedAt(last.getDueAt())
+            .setStanding(last.getQuestions(0)));
+    NightlySchedule moved = set("05:00", "", rule, history, millis("2027-06-02T12:00:00Z"));
+    assertEquals(
+        "since 2027-06-02T00:00:00Z and before 2027-06-03T03:00:00Z",
+        TimeWindows.words(Nightly.next(moved).getQuestions(0).getWindow()));
   }
 
   @Test

@@ -93,8 +93,12 @@ record ScheduledNight(World world, Referee referee, Analyst analyst) {
     if (newestFirst.size() > 1) {
       world.sim.mark("schedule fired with several questions");
       TimeWindow window = newestFirst.getFirst().getQuestion().getWindow();
+      Instant due = Instant.ofEpochMilli(schedule.getNextAt());
+      // A night that waits for yesterday's feeds lists nothing of today.
+      boolean byFeeds =
+          !schedule.getWaitUntil().isEmpty() && due.atOffset(ZoneOffset.UTC).getHour() < 12;
       world.sim.check(
-          window.getUntil() == schedule.getNextAt()
+          window.getUntil() == (byFeeds ? due.truncatedTo(ChronoUnit.DAYS) : due).toEpochMilli()
               && window.getUntil() - window.getSince() == schedule.getQuestions(1).getLastMillis(),
           "The window is not the night's: %s",
           window);
