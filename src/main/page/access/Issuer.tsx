@@ -1,3 +1,4 @@
+import { useState } from 'react';
 import { call } from '../api/client';
 import { useAction } from '../api/queries';
 import { me } from '../api/session';
@@ -15,6 +16,7 @@ const secrets = store<Schemas['NewToken'][]>([]);
 
 export function Issuer() {
   const shown = secrets.use();
+  const [holder, setHolder] = useState('');
   const roles = ROLES.filter((role) => me().may(role === 'auditor' ? role : 'operator'));
   const issue = useAction(async (data: FormData) => {
     const body = {
@@ -24,12 +26,21 @@ export function Issuer() {
     };
     const issued = await call('POST /v1/tokens', { body });
     secrets.set([...secrets.get(), issued]);
+    // The answer can come between the two halves of a double click.
+    setHolder('');
   }, 'GET /v1/tokens');
   return (
     <Card title="Issue a token" id="issuer">
       <Form onSubmit={issue.run}>
         <Field label="Holder">
-          <input id="holder" name="holder" required autoComplete="off" />
+          <input
+            id="holder"
+            name="holder"
+            required
+            autoComplete="off"
+            value={holder}
+            onChange={(event) => setHolder(event.target.value)}
+          />
         </Field>
         <fieldset>
           <legend>Roles</legend>

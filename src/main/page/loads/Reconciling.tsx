@@ -1,6 +1,8 @@
 // For checking the bank's records against the warehouse. Both make its machines read, so neither polls.
+
 import { call } from '../api/client';
 import { useAction } from '../api/queries';
+import { me } from '../api/session';
 import { useConnection } from '../shell/connection';
 import { count, plural, stored, time } from '../ui/format';
 import { Failure, Field, Form } from '../ui/forms';
@@ -78,14 +80,18 @@ export function StoredRecord() {
             <Id>{data.id}</Id>, {data.time ? time(data.time) : 'without an event time'}
           </p>
           <AsOf position={data.position} />
-          <Table
-            label="Values"
-            rows={Object.entries(data.features)}
-            columns={[
-              ['Feature', ([name]) => <Typed>{name}</Typed>],
-              ['Value', ([, value]) => stored(value), 'number'],
-            ]}
-          />
+          {me().may('analyst') ? (
+            <Table
+              label="Values"
+              rows={Object.entries(data.features)}
+              columns={[
+                ['Feature', ([name]) => <Typed>{name}</Typed>],
+                ['Value', ([, value]) => stored(value), 'number'],
+              ]}
+            />
+          ) : (
+            <p>Only analysts see its values.</p>
+          )}
         </>
       )}
     </Card>

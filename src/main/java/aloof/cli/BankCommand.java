@@ -15,6 +15,10 @@ abstract class BankCommand implements Callable<Integer> {
 
   abstract void call(BankClient client);
 
+  BankClient client(ClusterFolder folder) {
+    return folder.client(bank);
+  }
+
   /** Refuses bad options before any connection is made. */
   void check() {}
 
@@ -22,7 +26,7 @@ abstract class BankCommand implements Callable<Integer> {
   public Integer call() {
     check();
     try (ClusterFolder folder = cluster.open()) {
-      call(folder.client(bank));
+      call(client(folder));
     }
     return 0;
   }

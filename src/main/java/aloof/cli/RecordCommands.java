@@ -2,6 +2,7 @@ package aloof.cli;
 
 import aloof.ledger.RunJson;
 import aloof.model.Refusal;
+import aloof.server.ClusterFolder;
 import aloof.storage.load.BankClient;
 import aloof.storage.load.StoredRecords;
 import java.time.ZoneId;
@@ -66,11 +67,19 @@ final class RecordCommands {
     String id = "";
 
     @Override
+    BankClient client(ClusterFolder folder) {
+      return folder.reader(bank);
+    }
+
+    @Override
     void call(BankClient client) {
       StoredRecords.Found found =
           records(client)
               .find(id)
               .orElseThrow(() -> new Refusal(bank + " holds no record with that id."));
+      if (found.features().isEmpty()) {
+        System.err.println("A loader's key gets no values. Use the site's own folder.");
+      }
       if (json) {
         System.out.println(RunJson.text(found));
         return;

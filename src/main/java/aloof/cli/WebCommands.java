@@ -120,11 +120,12 @@ final class WebCommands {
     @Command(
         name = "first",
         description =
-            "Makes a token and its hash for the config files of a bank that lost all others.")
+            "Makes an operator's token and its lines for the config files of a bank that lost all others.")
     void first() {
       String token = Tokens.generate();
       System.out.println("token: " + token);
       System.out.println("first_token_sha256: \"" + Tokens.hash(token) + "\"");
+      System.out.println("first_token_expires: \"" + Tokens.firstExpiry() + "\"");
     }
 
     private static String line(JsonNode account) {

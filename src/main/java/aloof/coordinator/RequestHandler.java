@@ -173,7 +173,9 @@ final class RequestHandler {
       }
     }
     return change.hasSchedule()
-        ? change.toBuilder().setSchedule(Nightly.planned(change.getSchedule(), lead.history, lead.now())).build()
+        ? change.toBuilder()
+            .setSchedule(Nightly.planned(change.getSchedule(), lead.history, lead.now()))
+            .build()
         : change;
   }
 

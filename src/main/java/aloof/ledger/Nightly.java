@@ -1,12 +1,11 @@
 package aloof.ledger;
 
-import aloof.proto.TimeWindow;
-import aloof.proto.RunRecord;
-import java.util.Optional;
 import aloof.model.Refusal;
 import aloof.proto.LedgerCommand;
 import aloof.proto.NightlySchedule;
+import aloof.proto.RunRecord;
 import aloof.proto.StandingQuestion;
+import aloof.proto.TimeWindow;
 import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.Instant;
@@ -17,6 +16,7 @@ import java.time.ZoneId;
 import java.time.ZonedDateTime;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 
 /**
@@ -42,8 +42,7 @@ public final class Nightly {
           "A schedule's window moves with the nights. Name a question such as recent:last=24h.");
     }
     StandingQuestions.check(schedule.getQuestionsList());
-    if (schedule.getDeadlineMillis() < 1000
-        || schedule.getDeadlineMillis() > DAY.toMillis()) {
+    if (schedule.getDeadlineMillis() < 1000 || schedule.getDeadlineMillis() > DAY.toMillis()) {
       throw new Refusal("A nightly run's deadline must be between a second and 24 hours.");
     }
     if (waitOf(schedule).compareTo(MAX_WAIT) > 0) {
@@ -118,7 +117,9 @@ public final class Nightly {
         .toList();
   }
 
-  /** Whole days are counted by the clock on the wall, so that one night's end is the next's start. */
+  /**
+   * Whole days are counted by the clock on the wall, so that one night's end is the next's start.
+   */
   private static TimeWindow window(NightlySchedule schedule, StandingQuestion rule, LocalDate day) {
     Duration length = StandingQuestions.length(rule);
     long since =
@@ -138,7 +139,9 @@ public final class Nightly {
     return rule.hasDays() || byFeeds ? millis(day.atStartOfDay(zone(schedule))) : on(schedule, day);
   }
 
-  /** The day before, unless the night begins after noon and none of its windows ends at midnight. */
+  /**
+   * The day before, unless the night begins after noon and none of its windows ends at midnight.
+   */
   private static LocalDate feedDay(NightlySchedule schedule, LocalDate day) {
     return time(schedule.getTime()).isBefore(LocalTime.NOON)
             || schedule.getQuestionsList().stream().anyMatch(StandingQuestion::hasDays)

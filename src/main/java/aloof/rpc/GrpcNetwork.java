@@ -23,6 +23,7 @@ import io.grpc.stub.MetadataUtils;
 import io.grpc.stub.StreamObserver;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -121,11 +122,16 @@ public final class GrpcNetwork implements Network, AutoCloseable {
   public <Q extends Message, R extends Message> Link<Q> open(
       String address, Method<Q, R> method, Consumer<R> receiver) {
     Meter meter = new Meter();
+    StreamLink<Q> link = new StreamLink<>(null, meter);
+    Optional<String> refused = proxy == null ? Optional.empty() : proxy.admit();
+    if (refused.isPresent()) {
+      link.end(refused.get());
+      return link;
+    }
     ManagedChannel channel =
         dial(address, coordinators.get(), meter)
             .proxyDetector(target -> proxy == null ? null : proxy.to(target))
             .build();
-    StreamLink<Q> link = new StreamLink<>(null, meter);
     links.add(link);
     // Holding the link's lock keeps an early message's answer waiting until there is a way out.
     synchronized (link) {
@@ -135,7 +141,13 @@ public final class GrpcNetwork implements Network, AutoCloseable {
                   channel,
                   Protocol.descriptor(method, MethodType.BIDI_STREAMING),
                   CallOptions.DEFAULT),
-              link.receiveWith(receiver)));
+              link.receiveWith(
+                  message -> {
+                    if (proxy != null) {
+                      proxy.passed();
+                    }
+                    receiver.accept(message);
+                  })));
     }
     var _ =
         link.closed()
@@ -143,6 +155,9 @@ public final class GrpcNetwork implements Network, AutoCloseable {
                 () -> {
                   links.remove(link);
                   channel.shutdown();
+                  if (proxy != null) {
+                    proxy.ended(link.closeReason());
+                  }
                 });
     return link;
   }

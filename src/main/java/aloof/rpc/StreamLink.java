@@ -72,7 +72,7 @@ final class StreamLink<M extends Message> implements Link<M> {
     end("closed by this end");
   }
 
-  private void end(String reason) {
+  void end(String reason) {
     synchronized (this) {
       if (!closeReason.isEmpty()) {
         return;

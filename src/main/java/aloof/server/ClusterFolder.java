@@ -137,6 +137,13 @@ public final class ClusterFolder implements AutoCloseable {
     return new BankClient(followGateways(bank), bank(bank), scheduler);
   }
 
+  /** For reading records. It gets their values only if this folder could back them all up. */
+  public BankClient reader(String bank) {
+    return layout.backup(known(bank)).exist() || new KeyIssuer(layout).holds(bank)
+        ? new BankClient(followGateways(bank), backup(bank), scheduler)
+        : client(bank);
+  }
+
   /** An operator's client that follows the coordinators. */
   public ConsortiumClient consortium() {
     return new ConsortiumClient(operator(), finder("")::follow, scheduler);

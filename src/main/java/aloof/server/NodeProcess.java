@@ -66,8 +66,7 @@ public final class NodeProcess {
     node.takeSeat(tenure.log, tenure);
     tenure.atEnd(node::leaveSeat);
     Bank bank = node.bank();
-    WebState state =
-        new WebState(tenure.log, tenure.scheduler, config.getHttps().getFirstTokenSha256());
+    WebState state = new WebState(tenure.log, tenure.scheduler, config.getHttps());
     new TokenIssuer(state, tenure.scheduler).serve(tenure);
     Gateway gateway = newGateway(tenure, bank, state);
     Gateways gateways = newGateways(tenure);

@@ -8,6 +8,7 @@ import aloof.rpc.GrpcNetwork;
 import aloof.rpc.HttpProxy;
 import aloof.rpc.Pem;
 import aloof.rpc.Traffic;
+import com.google.common.net.HostAndPort;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -74,16 +75,24 @@ record ProcessFiles(Path file, ProcessConfig config) {
     if (config.getProxy().isEmpty()) {
       return null;
     }
+    HostAndPort address = Configs.address(config.getProxy());
     if (config.getProxyLogin().isEmpty()) {
-      return new HttpProxy(Configs.address(config.getProxy()), null, null);
+      return new HttpProxy(address, Optional::empty);
     }
-    Path login = path(config.getProxyLogin());
+    Path file = path(config.getProxyLogin());
+    require(login(file).isPresent(), "a readable proxy_login file with the line user:password");
+    return new HttpProxy(address, () -> login(file));
+  }
+
+  /** Empty while the file is being replaced, and a try without a login locks no account. */
+  private static Optional<HttpProxy.Login> login(Path file) {
     try {
-      String[] parts = Files.readString(login).strip().split(":", 2);
-      require(parts.length == 2, "a proxy_login file with the line user:password");
-      return new HttpProxy(Configs.address(config.getProxy()), parts[0], parts[1]);
-    } catch (IOException e) {
-      throw new Refusal("Can't read the proxy's login from " + login + ".");
+      String[] parts = Files.readString(file).strip().split(":", 2);
+      return parts.length == 2
+          ? Optional.of(new HttpProxy.Login(parts[0], parts[1]))
+          : Optional.empty();
+    } catch (IOException _) {
+      return Optional.empty();
     }
   }
 }

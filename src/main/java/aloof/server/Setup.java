@@ -380,7 +380,10 @@ public final class Setup {
     plan.disclosureCap().ifPresent(config::setDisclosureCap);
     return config
         .setTrial(trial && plan.disclosureCap().isPresent())
-        .setHttps(HttpsConfig.newBuilder().setFirstTokenSha256(Tokens.hash(token)))
+        .setHttps(
+            HttpsConfig.newBuilder()
+                .setFirstTokenSha256(Tokens.hash(token))
+                .setFirstTokenExpires(trial ? "" : Tokens.firstExpiry()))
         .addAllMembers(peers.subList(0, Math.min(GATEWAYS, peers.size())))
         .addAllCoordinators(peers(cluster, ""))
         .addAllFounders(peers)

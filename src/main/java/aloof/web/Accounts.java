@@ -4,11 +4,11 @@ import aloof.ledger.Stored;
 import aloof.model.Refusal;
 import aloof.proto.AccountsCommand;
 import aloof.proto.AccountsState;
+import aloof.proto.HttpsConfig;
 import aloof.proto.StoredToken;
 import aloof.proto.TokenRevocation;
 import aloof.raft.StateMachine;
 import com.google.protobuf.ByteString;
-import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -35,13 +35,8 @@ final class Accounts implements StateMachine {
   /** Kept, since the gateway asks for them ten times a second. */
   private @Nullable List<Long> revokedIds;
 
-  Accounts(String firstTokenHash) {
-    first =
-        StoredToken.newBuilder()
-            .setHash(firstTokenHash)
-            .setName("admin")
-            .addAllRoles(Arrays.stream(StaffRole.values()).map(StaffRole::toString).toList())
-            .build();
+  Accounts(HttpsConfig config) {
+    first = Tokens.first(config);
   }
 
   synchronized Optional<Account> byHash(String hash) {

@@ -14,6 +14,7 @@ import aloof.web.HttpLimits.Rate;
 import aloof.web.OpenIdProvider.Challenge;
 import aloof.web.Route.Parameter;
 import com.fasterxml.jackson.annotation.JsonPropertyDescription;
+import com.nimbusds.openid.connect.sdk.claims.ClaimsSet;
 import io.helidon.http.Status;
 import java.net.URI;
 import java.net.URISyntaxException;
@@ -131,14 +132,15 @@ record LoginApi(
 
   private Identity begin(OpenIdProvider provider, Grant grant) {
     OidcConfig config = provider.config();
-    List<String> claims = List.of(Person.groupsClaim(config), "name");
-    Person person =
-        Person.of(
-            provider.finish(grant.code(), grant.verifier(), redirect(grant.redirectUri()), claims),
-            config);
+    ClaimsSet claims =
+        provider.finish(
+            grant.code(),
+            grant.verifier(),
+            redirect(grant.redirectUri()),
+            given -> Person.lacksAny(given, config));
+    Person person = Person.of(claims, config);
     if (person.roles().isEmpty()) {
-      throw new Problem(
-          Status.FORBIDDEN_403, person.name() + " is in no group that has a role at " + bank + ".");
+      throw new Problem(Status.FORBIDDEN_403, person.withoutRole(claims, config, bank));
     }
     String secret = Tokens.generate();
     Instant now = scheduler.now();

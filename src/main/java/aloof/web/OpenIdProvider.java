@@ -13,6 +13,10 @@ import com.nimbusds.jose.proc.BadJOSEException;
 import com.nimbusds.jose.proc.JWSVerificationKeySelector;
 import com.nimbusds.jose.proc.SecurityContext;
 import com.nimbusds.jose.util.DefaultResourceRetriever;
+import com.nimbusds.jose.util.ResourceRetriever;
+import com.nimbusds.jwt.JWT;
+import com.nimbusds.jwt.proc.DefaultJWTProcessor;
+import com.nimbusds.jwt.proc.JWTProcessor;
 import com.nimbusds.oauth2.sdk.AuthorizationCode;
 import com.nimbusds.oauth2.sdk.AuthorizationCodeGrant;
 import com.nimbusds.oauth2.sdk.GeneralException;
@@ -50,11 +54,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLSocketFactory;
+import net.minidev.json.JSONObject;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,6 +69,7 @@ import org.jspecify.annotations.Nullable;
  * the state and the verifier between the two steps, so a gateway keeps nothing for a stranger.
  */
 final class OpenIdProvider {
+  private static final System.Logger LOG = System.getLogger("aloof.web");
   private static final int TIMEOUT_MILLIS = 5000;
   private static final int KEYS_BYTES = 1 << 20;
 
@@ -70,12 +78,14 @@ final class OpenIdProvider {
       @JsonPropertyDescription("The provider's answer must repeat it.") String state,
       @JsonPropertyDescription("A secret to send with the code.") String verifier) {}
 
-  private record Discovered(OIDCProviderMetadata metadata, IDTokenValidator validator) {}
+  private record Discovered(
+      OIDCProviderMetadata metadata,
+      IDTokenValidator validator,
+      JWTProcessor<SecurityContext> signedInfo) {}
 
   private final OidcConfig config;
   private final ClientID client;
-  private final @Nullable Secret secret;
-  private final SSLSocketFactory sockets;
+  private final Function<String, Path> paths;
 
   /** Not asked for at start: a gateway serves tokens while the provider is down. */
   private final Supplier<Discovered> discovered =
@@ -87,21 +97,27 @@ final class OpenIdProvider {
     }
     this.config = config;
     client = new ClientID(config.getClientId());
-    secret =
-        config.getClientSecretFile().isEmpty()
-            ? null
-            : secret(paths.apply(config.getClientSecretFile()));
-    sockets =
-        config.getAuthorities().isEmpty()
-            ? HttpsURLConnection.getDefaultSSLSocketFactory()
-            : Tls.builder()
-                .trust(ApiClient.certificates(paths.apply(config.getAuthorities())))
-                .build()
-                .sslContext()
-                .getSocketFactory();
+    this.paths = paths;
+    // Both are read again at each use, so that a changed file needs no restart.
+    var _ = secret();
+    var _ = sockets();
   }
 
-  private static Secret secret(Path file) {
+  private SSLSocketFactory sockets() {
+    return config.getAuthorities().isEmpty()
+        ? HttpsURLConnection.getDefaultSSLSocketFactory()
+        : Tls.builder()
+            .trust(ApiClient.certificates(paths.apply(config.getAuthorities())))
+            .build()
+            .sslContext()
+            .getSocketFactory();
+  }
+
+  private @Nullable Secret secret() {
+    if (config.getClientSecretFile().isEmpty()) {
+      return null;
+    }
+    Path file = paths.apply(config.getClientSecretFile());
     try {
       return new Secret(Files.readString(file).strip());
     } catch (IOException e) {
@@ -135,8 +151,8 @@ final class OpenIdProvider {
     return new Nonce(Tokens.hash(verifier.getValue()));
   }
 
-  /** The verified claims about the person. Its user info is added if they lack {@code wanted}. */
-  ClaimsSet finish(String code, String verifierText, URI redirect, List<String> wanted) {
+  /** The verified claims about the person. User info fills their gaps, if it is {@code wanted}. */
+  ClaimsSet finish(String code, String verifierText, URI redirect, Predicate<ClaimsSet> wanted) {
     if (code.isBlank() || !verifierText.matches("[A-Za-z0-9._~-]{43,128}")) {
       throw new Refusal("A sign-in needs the provider's code and the verifier that it began with.");
     }
@@ -148,24 +164,52 @@ final class OpenIdProvider {
               provider.metadata(),
               new AuthorizationCodeGrant(new AuthorizationCode(code), redirect, verifier));
       IDTokenClaimsSet claims = provider.validator().validate(tokens.getIDToken(), nonce(verifier));
-      URI userInfo = provider.metadata().getUserInfoEndpointURI();
-      if (userInfo != null && wanted.stream().anyMatch(name -> claims.getClaim(name) == null)) {
-        UserInfoResponse answer =
-            UserInfoResponse.parse(
-                send(new UserInfoRequest(userInfo, tokens.getAccessToken()).toHTTPRequest()));
-        if (!answer.indicatesSuccess()
-            || answer.toSuccessResponse().getUserInfo() == null
-            || !answer.toSuccessResponse().getUserInfo().getSubject().equals(claims.getSubject())) {
-          throw refused("It gave no user info for this person.");
-        }
-        claims.putAll(answer.toSuccessResponse().getUserInfo());
+      if (wanted.test(claims)) {
+        // What the ID token says stands, since user info may be cut short.
+        userInfo(provider, tokens)
+            .filter(info -> claims.getSubject().getValue().equals(info.getClaim("sub")))
+            .ifPresent(
+                info -> info.toJSONObject().forEach((name, value) -> add(claims, name, value)));
       }
       return claims;
     } catch (BadJOSEException e) {
       throw refused("Its ID token is not valid: " + e.getMessage() + ".");
-    } catch (IOException | ParseException | JOSEException e) {
+    } catch (IOException | ParseException | JOSEException | Refusal e) {
       throw unreachable(e);
     }
+  }
+
+  private static void add(ClaimsSet claims, String name, Object value) {
+    if (claims.getClaim(name) == null || List.of().equals(claims.getClaim(name))) {
+      claims.setClaim(name, value);
+    }
+  }
+
+  /** Empty if the provider gives none, as AD FS doesn't. The ID token may well be enough. */
+  private Optional<ClaimsSet> userInfo(Discovered provider, OIDCTokens tokens) {
+    URI endpoint = provider.metadata().getUserInfoEndpointURI();
+    if (endpoint == null) {
+      return Optional.empty();
+    }
+    String why;
+    try {
+      HTTPResponse sent =
+          send(new UserInfoRequest(endpoint, tokens.getAccessToken()).toHTTPRequest());
+      UserInfoResponse answer = UserInfoResponse.parse(sent);
+      if (answer.indicatesSuccess()) {
+        JWT signed = answer.toSuccessResponse().getUserInfoJWT();
+        return Optional.of(
+            signed == null
+                ? answer.toSuccessResponse().getUserInfo()
+                : new ClaimsSet(
+                    new JSONObject(provider.signedInfo().process(signed, null).toJSONObject())));
+      }
+      why = "HTTP " + sent.getStatusCode();
+    } catch (IOException | ParseException | BadJOSEException | JOSEException e) {
+      why = e.getMessage();
+    }
+    LOG.log(System.Logger.Level.INFO, "The provider gave no user info: " + why);
+    return Optional.empty();
   }
 
   private OIDCTokens redeem(OIDCProviderMetadata metadata, AuthorizationCodeGrant grant)
@@ -174,6 +218,7 @@ final class OpenIdProvider {
     List<ClientAuthenticationMethod> methods = metadata.getTokenEndpointAuthMethods();
     boolean basic =
         methods == null || methods.contains(ClientAuthenticationMethod.CLIENT_SECRET_BASIC);
+    Secret secret = secret();
     TokenRequest.Builder request =
         secret == null
             ? new TokenRequest.Builder(endpoint, client, grant)
@@ -198,8 +243,11 @@ final class OpenIdProvider {
     try {
       Issuer issuer = new Issuer(config.getIssuer());
       OIDCProviderMetadata metadata = OIDCProviderMetadata.resolve(issuer, this::configure);
-      var retriever =
-          new DefaultResourceRetriever(TIMEOUT_MILLIS, TIMEOUT_MILLIS, KEYS_BYTES, true, sockets);
+      ResourceRetriever retriever =
+          url ->
+              new DefaultResourceRetriever(
+                      TIMEOUT_MILLIS, TIMEOUT_MILLIS, KEYS_BYTES, true, sockets())
+                  .retrieveResource(url);
       Set<JWSAlgorithm> signed = Sets.union(JWSAlgorithm.Family.RSA, JWSAlgorithm.Family.EC);
       var keys =
           new JWSVerificationKeySelector<SecurityContext>(
@@ -207,8 +255,10 @@ final class OpenIdProvider {
               JWKSourceBuilder.<SecurityContext>create(metadata.getJWKSetURI().toURL(), retriever)
                   .refreshAheadCache(false)
                   .build());
-      return new Discovered(metadata, new IDTokenValidator(issuer, client, keys, null));
-    } catch (IOException | GeneralException e) {
+      var signedInfo = new DefaultJWTProcessor<SecurityContext>();
+      signedInfo.setJWSKeySelector(keys);
+      return new Discovered(metadata, new IDTokenValidator(issuer, client, keys, null), signedInfo);
+    } catch (IOException | GeneralException | Refusal e) {
       throw unreachable(e);
     }
   }
@@ -222,7 +272,7 @@ final class OpenIdProvider {
     request.setConnectTimeout(TIMEOUT_MILLIS);
     request.setReadTimeout(TIMEOUT_MILLIS);
     request.setFollowRedirects(false);
-    request.setSSLSocketFactory(sockets);
+    request.setSSLSocketFactory(sockets());
   }
 
   private static Problem refused(String why) {

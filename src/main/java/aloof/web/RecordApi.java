@@ -38,7 +38,10 @@ record RecordApi(BankClient bank) {
             .query(SNAPSHOT, TIME_ZONE)
             .costly()
             .answers(StoredRecords.Days.class, call -> records(call).countByDay(zone(call))),
-        Route.of("GET /v1/record", "Gives one of this bank's stored records.", LOADER)
+        Route.of(
+                "GET /v1/record",
+                "Gives one of this bank's stored records. Its values need the role analyst too.",
+                LOADER)
             .query(Route.ID, SNAPSHOT)
             .answers(StoredRecords.Found.class, this::find));
   }
@@ -54,6 +57,9 @@ record RecordApi(BankClient bank) {
     return PastedId.readings(call.id(), schema).stream()
         .flatMap(id -> records.find(schema.format(id)).stream())
         .findFirst()
+        .map(
+            found ->
+                call.account().roles().contains(StaffRole.ANALYST) ? found : found.withoutValues())
         .orElseThrow(() -> Problem.notFound("This bank holds no record with that id."));
   }
 

@@ -85,15 +85,14 @@ record TokenApi(WebState state, Scheduler scheduler) {
       throw new Problem(Status.FORBIDDEN_403, "An auditor can revoke only auditors' tokens.");
     }
     Instant now = scheduler.now();
-    if (revoked.roles().contains(OPERATOR)
-        && state.accounts.all().stream()
-            .noneMatch(
-                other ->
-                    !other.id().equals(id)
-                        && other.validAt(now)
-                        && other.roles().contains(OPERATOR))) {
+    if (isLast(revoked, OPERATOR, now)) {
       throw new Problem(
           Status.CONFLICT_409, "This is the bank's last operator token. Issue another one first.");
+    }
+    if (isLast(revoked, AUDITOR, now) && !call.account().roles().contains(AUDITOR)) {
+      throw new Problem(
+          Status.CONFLICT_409,
+          "This is the bank's last auditor token, which only an auditor can revoke. An auditor's key issues another one.");
     }
     TokenRevocation.Builder revocation =
         TokenRevocation.newBuilder()
@@ -105,5 +104,12 @@ record TokenApi(WebState state, Scheduler scheduler) {
         FeatureLevel.FIRST,
         AccountsCommand.newBuilder().setRevoke(revocation).build());
     return state.accounts.byHash(hash).orElseThrow();
+  }
+
+  private boolean isLast(Account token, StaffRole role, Instant now) {
+    return state.accounts.all().stream()
+        .filter(each -> each.validAt(now) && each.roles().contains(role))
+        .toList()
+        .equals(List.of(token));
   }
 }

@@ -2,6 +2,7 @@ package aloof.web;
 
 import aloof.gateway.RevokedTokens;
 import aloof.proto.AccountsCommand;
+import aloof.proto.HttpsConfig;
 import aloof.proto.StoredAccesses;
 import aloof.raft.FeatureLevel;
 import aloof.raft.ReplicatedLog;
@@ -29,12 +30,12 @@ public final class WebState implements RevokedTokens {
   final Freshness freshness;
 
   /**
-   * @param firstTokenHash the {@link Tokens#hash} of a token with every role, or empty for none
+   * @param config names the first token, if there is one
    */
-  public WebState(ReplicatedLog log, Scheduler scheduler, String firstTokenHash) {
+  public WebState(ReplicatedLog log, Scheduler scheduler, HttpsConfig config) {
     this.log = log;
     this.scheduler = scheduler;
-    accounts = new Accounts(firstTokenHash);
+    accounts = new Accounts(config);
     freshness = new Freshness(log, scheduler);
     log.register(accounts);
     accessLog = new AccessLog(log.files(AccessLog.NAME));

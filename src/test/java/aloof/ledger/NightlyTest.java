@@ -1,22 +1,22 @@
 package aloof.ledger;
 
-import aloof.raft.MemoryFiles;
-import aloof.proto.TimeWindow;
-import aloof.proto.RunRecord;
-import aloof.proto.Question;
-import java.time.Duration;
-import java.time.LocalDate;
-import java.time.ZoneId;
-import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import aloof.model.Refusal;
 import aloof.model.TimeWindows;
 import aloof.proto.LedgerCommand;
 import aloof.proto.NightlySchedule;
+import aloof.proto.Question;
+import aloof.proto.RunRecord;
 import aloof.proto.StandingQuestion;
+import aloof.proto.TimeWindow;
+import aloof.raft.MemoryFiles;
+import java.time.Duration;
 import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneId;
 import java.util.List;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -58,7 +58,8 @@ class NightlyTest {
         at("04:00", "Europe/Berlin").toBuilder().setWaitUntil(waitUntil).setDeadlineMillis(1000);
     schedule.getQuestionBuilder().setTop(1).setNeighbors(1);
     Stream.of(questions).forEach(schedule::addQuestions);
-    return Nightly.planned(schedule.build(), new History(new MemoryFiles()), millis("2027-03-28T12:00:00Z"));
+    return Nightly.planned(
+        schedule.build(), new History(new MemoryFiles()), millis("2027-03-28T12:00:00Z"));
   }
 
   private static StandingQuestion.Builder named(String name) {
@@ -96,7 +97,12 @@ class NightlyTest {
       for (String waitUntil : List.of("", time)) {
         for (var rule : List.of(named("a").setDays(1), named("a").setLastMillis(86_400_000))) {
           NightlySchedule schedule =
-              set(time, waitUntil, rule, new History(new MemoryFiles()), millis("2027-01-01T00:00:00Z"));
+              set(
+                  time,
+                  waitUntil,
+                  rule,
+                  new History(new MemoryFiles()),
+                  millis("2027-01-01T00:00:00Z"));
           for (int night = 0; night < 366; night++) {
             LedgerCommand.Fire fire = Nightly.next(schedule);
             TimeWindow window = fire.getQuestions(0).getWindow();

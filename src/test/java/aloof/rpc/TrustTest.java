@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -209,9 +210,9 @@ class TrustTest {
   void theLinkGoesThroughAProxyThatWantsALoginAndAServerName() throws IOException {
     int port = serve(holder(consortium, HUB));
     ConnectProxy proxy = keep(new ConnectProxy(Map.of("hub.test:7400", port, "hub:7400", port)));
-    var login =
-        new HttpProxy(
-            HostAndPort.fromString(proxy.address()), ConnectProxy.USER, ConnectProxy.PASSWORD);
+    HostAndPort address = HostAndPort.fromString(proxy.address());
+    var right = new HttpProxy.Login(ConnectProxy.USER, ConnectProxy.PASSWORD);
+    var login = new HttpProxy(address, () -> Optional.of(right));
     GrpcNetwork network =
         keep(new GrpcNetwork(holder(north, GATEWAY), Map.of(), login, new Traffic()));
     assertEquals("", open(network, "hub.test:7400").closeReason());
@@ -219,14 +220,20 @@ class TrustTest {
     call(network, serve(holder(north, NODE)));
     assertEquals(List.of("hub.test:7400", "hub:7400"), proxy.tunnels);
 
+    var stored = new AtomicReference<>(new HttpProxy.Login(ConnectProxy.USER, "outdated"));
     var stranger =
         keep(
             new GrpcNetwork(
                 holder(north, GATEWAY),
                 Map.of(),
-                new HttpProxy(login.address(), null, null),
+                new HttpProxy(address, () -> Optional.of(stored.get())),
                 new Traffic()));
-    String reason = open(stranger, "hub.test:7400").closeReason();
-    assertTrue(reason.contains("407"), reason);
+    for (int tries = 0; tries < 50; tries++) {
+      String reason = open(stranger, "hub.test:7400").closeReason();
+      assertTrue(reason.contains("407"), reason);
+    }
+    assertTrue(proxy.refusedLogins.get() <= 3, "A directory would lock the account.");
+    stored.set(right);
+    assertEquals("", open(stranger, "hub.test:7400").closeReason());
   }
 }

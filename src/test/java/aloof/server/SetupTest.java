@@ -199,6 +199,9 @@ class SetupTest {
     Setup setup = new Setup(north.dir());
     setup.write(plan(HOSTS), List.of(consortium));
     setup.add(new Machine("north", "n5", 7400));
+    ProcessConfig added =
+        Configs.read(north.config("north-node-05"), ProcessConfig.getDefaultInstance());
+    assertFalse(added.getHttps().getFirstTokenExpires().isEmpty());
     Files.writeString(
         north.config("north-node-02"),
         "# Ours.\nmetrics_host: \"::\"\n",

@@ -11,6 +11,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * An HTTP CONNECT proxy on loopback, as strict as a bank's: it wants a login, knows only the given
@@ -22,6 +23,8 @@ public final class ConnectProxy implements AutoCloseable {
 
   /** The targets of the tunnels that it has opened. */
   public final List<String> tunnels = new CopyOnWriteArrayList<>();
+
+  public final AtomicInteger refusedLogins = new AtomicInteger();
 
   private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
   private final Map<String, Integer> ports;
@@ -59,6 +62,9 @@ public final class ConnectProxy implements AutoCloseable {
           head.indexOf("Basic " + login) < 0
               ? "407 Proxy Authentication Required"
               : ports.containsKey(target) ? "200 OK" : "403 Forbidden";
+      if (status.startsWith("407")) {
+        refusedLogins.incrementAndGet();
+      }
       caller.getOutputStream().write(("HTTP/1.1 " + status + "\r\n\r\n").getBytes(ISO_8859_1));
       if (!status.startsWith("200")) {
         return;

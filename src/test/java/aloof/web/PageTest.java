@@ -435,6 +435,7 @@ class PageTest {
     browser.type("#holder", "temp", Keys.ENTER);
     browser.shows("#tokens", "temp");
     browser.sees(".secret");
+    browser.holds("#holder", ""); // So a second click issues nothing.
     browser.shows("#tokens [role=alert]", "last operator token");
     browser.resize(1440, 1000);
     Http temp = admin.as(browser.texts(".secret").getFirst());

@@ -252,6 +252,22 @@ class PolicyApiTest {
   }
 
   @Test
+  void anOperatorCannotRevokeTheLastAuditor() {
+    Http operator = greedy.issue("Otto", "operator");
+    String admin = greedy.get("/v1/me").ok().at("/account/id").asString();
+    assertTrue(operator.send("DELETE", "/v1/tokens/" + admin, "").error(409).contains("auditor"));
+  }
+
+  @Test
+  void aLoaderSeesThatARecordIsStoredButNotItsValues() {
+    JsonNode byKey = with(key("loader", "reader"), "record", "--id", "007", "--json").ok().json();
+    assertEquals("007 {}", byKey.path("id").asString() + " " + byKey.path("features"));
+    assertEquals(byKey, careful.issue("Leo", "loader").get("/v1/record?id=007").ok());
+    JsonNode whole = with(cluster.dir(), "record", "--id", "007", "--json").ok().json();
+    assertEquals(900_000, whole.at("/features/amount").asInt());
+  }
+
+  @Test
   void aPastedIdIsFoundAndOneThatTheBankLacksIsToldApart() {
     JsonNode pasted = careful.get("/v1/disclosures/record?id=%27007%20").ok();
     assertEquals("007", pasted.path("id").asString());

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import aloof.model.RecordId;
 import aloof.proto.AccountsCommand;
+import aloof.proto.HttpsConfig;
 import aloof.proto.StoredSession;
 import aloof.proto.StoredToken;
 import aloof.proto.StoredVerdict;
@@ -49,21 +50,34 @@ class WebStateTest {
 
   @Test
   void neitherARepeatedCommandNorTheConfigRevivesARevokedToken() {
-    Accounts accounts = new Accounts(FIRST);
+    Accounts accounts = accounts(FIRST);
     accounts.apply(1, create(0));
     assertTrue(valid(accounts, FIRST, 5) && valid(accounts, OTHER, 5));
     accounts.apply(2, revoke(OTHER));
     accounts.apply(3, revoke(FIRST));
-    Accounts restored = new Accounts(FIRST);
+    Accounts restored = accounts(FIRST);
     restored.restore(accounts.save());
     restored.apply(4, create(0));
     assertFalse(valid(restored, FIRST, 5) || valid(restored, OTHER, 5));
   }
 
+  private static Accounts accounts(String firstHash) {
+    return new Accounts(HttpsConfig.newBuilder().setFirstTokenSha256(firstHash).build());
+  }
+
+  @Test
+  void aFirstTokenWithADateIsAnOperatorsUntilThen() {
+    var config = HttpsConfig.newBuilder().setFirstTokenSha256(FIRST);
+    Account first =
+        new Accounts(config.setFirstTokenExpires("2027-02-01").build()).byHash(FIRST).orElseThrow();
+    assertEquals(List.of(StaffRole.OPERATOR), first.roles());
+    assertEquals(Instant.parse("2027-02-01T00:00:00Z"), first.expiresAt());
+  }
+
   @Test
   void aNewFirstTokenReplacesTheOldOne() {
-    Accounts restored = new Accounts(OTHER);
-    restored.restore(new Accounts(FIRST).save());
+    Accounts restored = accounts(OTHER);
+    restored.restore(accounts(FIRST).save());
     assertTrue(valid(restored, OTHER, 5));
     assertFalse(valid(restored, FIRST, 5));
   }
@@ -93,7 +107,7 @@ class WebStateTest {
 
   @Test
   void aTokenEndsAtItsExpiry() {
-    Accounts accounts = new Accounts("");
+    Accounts accounts = accounts("");
     accounts.apply(1, create(1000));
     assertTrue(valid(accounts, OTHER, 999));
     assertFalse(valid(accounts, OTHER, 1000));

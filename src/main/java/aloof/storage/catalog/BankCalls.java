@@ -120,7 +120,11 @@ public final class BankCalls {
   public static final Method<MisfitQuery, Misfits> MISFITS =
       method("Misfits", MisfitQuery.getDefaultInstance(), Misfits.getDefaultInstance(), STAFF);
   public static final Method<RecordQuery, RecordReply> FIND =
-      method("Find", RecordQuery.getDefaultInstance(), RecordReply.getDefaultInstance(), STAFF);
+      method(
+          "Find",
+          RecordQuery.getDefaultInstance(),
+          RecordReply.getDefaultInstance(),
+          andBackup(STAFF));
   public static final Method<BankVoid, BankVoid> COMPACT = method("Compact", VOID, VOID, ALL);
   public static final Method<BankVoid, NodeReport> SCRUB =
       method("Scrub", VOID, NodeReport.getDefaultInstance(), ALL);

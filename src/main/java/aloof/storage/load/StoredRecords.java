@@ -52,10 +52,14 @@ public final class StoredRecords {
   /**
    * One record.
    *
-   * @param features those that it was loaded with, as given and not scaled
+   * @param features those that it was loaded with, as given and not scaled. None for a loader
    */
   public record Found(
-      long position, String id, @Nullable Instant time, Map<String, Double> features) {}
+      long position, String id, @Nullable Instant time, Map<String, Double> features) {
+    public Found withoutValues() {
+      return new Found(position, id, time, Map.of());
+    }
+  }
 
   /** The records at a position that don't fit a schema. */
   public record Checked(long position, Misfits misfits) {}
@@ -170,7 +174,7 @@ public final class StoredRecords {
 
   private static Found found(long position, Schema schema, RecordId id, RecordReply reply) {
     Map<String, Double> values = new LinkedHashMap<>();
-    for (int f = 0; f < schema.size(); f++) {
+    for (int f = 0; f < reply.getValuesCount(); f++) {
       values.put(schema.features().get(f).name(), reply.getValues(f));
     }
     Instant time =

@@ -8,6 +8,7 @@ import aloof.proto.DayCounts;
 import aloof.proto.Misfits;
 import aloof.proto.RecordReply;
 import aloof.rpc.Endpoint;
+import aloof.rpc.Role;
 import aloof.storage.catalog.BankCalls;
 import aloof.storage.replica.SchemaFit.Stored;
 import com.google.common.collect.HashMultiset;
@@ -26,10 +27,16 @@ public record RecordService(NodeHoldings holdings) {
   public void serve(Endpoint endpoint) {
     endpoint.serve(
         BankCalls.FIND,
-        (_, query) ->
+        (caller, query) ->
             holdings
                 .readRecent(query.getHistory(), query.getPosition(), List.of(query.getPartition()))
                 .map(pieces -> find(pieces, new RecordId(query.getId())))
+                // A loader's key sits in scripts, and needs only to see that a record has arrived.
+                .map(
+                    found ->
+                        caller.role() == Role.CLIENT
+                            ? found.toBuilder().clearValues().build()
+                            : found)
                 .orElseGet(() -> RecordReply.newBuilder().setOutdated(true).build()));
     endpoint.serve(
         BankCalls.MISFITS,
