@@ -83,7 +83,7 @@ public final class PlantedBugs {
               "a cap for each run by itself",
               new Edit(
                   "gateway/privacy/RunLimits.java",
-                  "new Limit( counted.day(),",
+                  "new Limit( today.counted(),",
                   "new Limit(counted.own(),")),
           new Variant(
               "a lost bank that passes for whole",
