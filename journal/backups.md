@@ -23,6 +23,11 @@ file would be carried along until the day of the restore.
 The nightly job runs after a disaster too, and would have replaced the good backup with an empty one. The catalog's
 `history` can't tell, since it changes at each restore, so the catalog got an `origin`.
 
+That and a count of tickets were not enough. After a restore of an older backup, two loads raised the count again, and the job
+replaced the only copy of a day. Comparing receipts would still lose a backup that is newer only by verdicts or
+disclosures. So the test is descent: the same restore and a later Raft entry, or a restore of this very backup, whose digest
+is half of the restore's key. Receipts are compared too, for folders that were put back without a restore.
+
 ## How to put it back
 
 Writing Raft snapshot files into stopped machines' folders would be the least code on the server, but it takes a

@@ -3,7 +3,6 @@ package aloof.backup;
 import aloof.model.Refusal;
 import aloof.model.Unavailable;
 import aloof.proto.BackupManifest;
-import aloof.proto.BackupManifestOrBuilder;
 import aloof.proto.BackupPart;
 import aloof.proto.PieceRef;
 import aloof.server.ClusterFolder;
@@ -52,7 +51,7 @@ public final class Backup {
   public static Summary take(ClusterFolder cluster, String name, Path dir) {
     Site site = new Site(cluster, name);
     BackupFolder folder = new BackupFolder(dir);
-    try (var writer = new BackupWriter(folder)) {
+    try (var writer = new BackupWriter(folder, name)) {
       return new Backup(name, site, folder, writer, cluster.scheduler()).take();
     } catch (IOException e) {
       throw cantWrite(folder, e);
@@ -60,8 +59,10 @@ public final class Backup {
   }
 
   private Summary take() throws IOException {
-    Optional<BackupManifest> previous =
-        folder.hasManifest() ? Optional.of(folder.manifest(name)) : Optional.empty();
+    Optional<SiteState> previous =
+        folder.hasManifest()
+            ? Optional.of(SiteState.parse(folder.file(folder.manifest(name).getState())))
+            : Optional.empty();
     long progressAt = scheduler.nanos();
     while (true) {
       long copied = writer.copiedBytes();
@@ -69,7 +70,7 @@ public final class Backup {
         long now = scheduler.now().toEpochMilli();
         SiteState state = site.save();
         BackupManifest.Builder manifest = state.manifest(name).setTakenMillis(now);
-        previous.ifPresent(earlier -> requireSuccessor(earlier, manifest));
+        previous.ifPresent(earlier -> requireSuccessor(earlier, state));
         copyPieces(state);
         copyFiles(state);
         writer.commit(manifest, state);
@@ -84,11 +85,11 @@ public final class Backup {
     }
   }
 
-  /** A nightly job must not replace the only good backup with one of emptied machines. */
-  private void requireSuccessor(BackupManifest earlier, BackupManifestOrBuilder next) {
-    if (next.getOrigin() != earlier.getOrigin() || next.getProgress() < earlier.getProgress()) {
+  /** A nightly job must not replace the only good backup with one of a site that has lost data. */
+  private void requireSuccessor(SiteState earlier, SiteState next) {
+    if (!next.continues(earlier)) {
       throw new Refusal(
-          "The backup in %s has data that %s has lost, so it was left as it is. Restore it, or back up to another folder."
+          "The backup in %s may hold data that %s has lost, so it was left as it is. Restore it, or back up to another folder."
               .formatted(folder.dir(), BackupFolder.describe(name)));
     }
   }

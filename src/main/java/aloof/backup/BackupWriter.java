@@ -23,6 +23,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -34,6 +36,7 @@ import java.util.stream.Stream;
 final class BackupWriter implements AutoCloseable {
   private static final String LOCK = "lock";
   private static final String DRAFT = "draft";
+  private static final Pattern STATE_FILE = Pattern.compile("[0-9a-f]{64}|" + DRAFT);
 
   private final BackupFolder folder;
   private final FileChannel lock;
@@ -46,19 +49,13 @@ final class BackupWriter implements AutoCloseable {
 
   private final AtomicLong copiedBytes = new AtomicLong();
 
-  BackupWriter(BackupFolder folder) throws IOException {
+  BackupWriter(BackupFolder folder, String site) throws IOException {
     this.folder = folder;
     Path dir = folder.dir();
     var ownerOnly =
         PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------"));
     Files.createDirectories(dir, ownerOnly);
-    List<String> names =
-        MoreFiles.listFiles(dir).stream().map(file -> file.toFile().getName()).toList();
-    if (!names.contains(LOCK)
-        && !folder.hasManifest()
-        && !Set.of("lost+found").containsAll(names)) {
-      throw new Refusal(dir + " holds other files. A backup needs a folder of its own.");
-    }
+    requireOwn(folder, site);
     lock = FileChannel.open(dir.resolve(LOCK), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
     if (lock.tryLock() == null) {
       lock.close();
@@ -69,6 +66,38 @@ final class BackupWriter implements AutoCloseable {
     pieces =
         new PieceStore(
             new FileDisk(Files.createDirectories(dir.resolve(BackupFolder.PIECES), ownerOnly)));
+  }
+
+  /** Before anything is written. Beside a finished backup, other files may lie only at the top. */
+  private static void requireOwn(BackupFolder folder, String site) throws IOException {
+    Path dir = folder.dir();
+    boolean finished = folder.hasManifest();
+    if (finished) {
+      var _ = folder.manifest(site);
+    }
+    // A backup makes its lock first, so all else of its own lies beside one.
+    boolean begun = finished || Files.exists(dir.resolve(LOCK));
+    for (Path entry : MoreFiles.listFiles(dir)) {
+      boolean own =
+          switch (entry.toFile().getName()) {
+            case LOCK -> Files.size(entry) == 0;
+            case DRAFT -> begun && Files.isDirectory(dir.resolve(BackupFolder.STATE));
+            case BackupFolder.STATE -> begun && holdsOnly(entry, STATE_FILE.asMatchPredicate());
+            case BackupFolder.PIECES -> begun && holdsOnly(entry, PieceStore::writes);
+            case "lost+found" -> true;
+            default -> finished;
+          };
+      if (!own) {
+        throw new Refusal(
+            "%s holds other files, such as %s. A backup needs a folder of its own."
+                .formatted(dir, entry.getFileName()));
+      }
+    }
+  }
+
+  private static boolean holdsOnly(Path dir, Predicate<String> own) throws IOException {
+    return Files.isDirectory(dir)
+        && MoreFiles.listFiles(dir).stream().allMatch(file -> own.test(file.toFile().getName()));
   }
 
   /** Reads the copy back, so that one that has rotted is replaced while there is an original. */
@@ -127,7 +156,7 @@ final class BackupWriter implements AutoCloseable {
             .map(BackupFolder::fileName)
             .collect(Collectors.toSet());
     for (String name : files.list()) {
-      if (!keptFiles.contains(name)) {
+      if (!keptFiles.contains(name) && STATE_FILE.matcher(name).matches()) {
         files.delete(name);
       }
     }

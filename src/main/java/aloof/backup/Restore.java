@@ -1,11 +1,13 @@
 package aloof.backup;
 
+import aloof.model.Refusal;
 import aloof.proto.BackupManifest;
 import aloof.server.ClusterFolder;
 import aloof.storage.catalog.PieceLists;
 import aloof.storage.load.Uploader;
 import com.google.protobuf.ByteString;
 import java.nio.file.Path;
+import java.util.function.Consumer;
 
 /** Puts a backup on a site's emptied, running machines. After a failure it can be repeated. */
 public final class Restore {
@@ -15,8 +17,10 @@ public final class Restore {
    * Returns once the backup is the site's state.
    *
    * @param name a bank's, or the empty string for the ledger
+   * @param notices told why the restored bank answers nobody yet, if it doesn't
    */
-  public static Summary run(ClusterFolder cluster, String name, Path dir) {
+  public static Summary run(
+      ClusterFolder cluster, String name, Path dir, Consumer<String> notices) {
     Site site = new Site(cluster, name);
     BackupFolder folder = new BackupFolder(dir);
     BackupManifest manifest = folder.manifest(name);
@@ -28,6 +32,18 @@ public final class Restore {
     }
     Site.inBatches(state.pieces(), batch -> batch.forEach(folder::piece));
 
+    try {
+      put(state, folder, site, name);
+    } catch (Refusal e) {
+      throw site.naming(e);
+    }
+    if (!name.isEmpty()) {
+      site.awaitAdmission().ifPresent(notices);
+    }
+    return Summary.of(manifest, state, bytes);
+  }
+
+  private static void put(SiteState state, BackupFolder folder, Site site, String name) {
     if (!name.isEmpty()) {
       Uploader uploader = site.pieces().beginRestore(state.catalog().getPartitionsCount());
       Site.inBatches(
@@ -36,6 +52,5 @@ public final class Restore {
     site.stage(state.bytes());
     state.files().keySet().forEach(digest -> site.stage(folder.file(digest)));
     site.finish(state);
-    return Summary.of(manifest, state, bytes);
   }
 }

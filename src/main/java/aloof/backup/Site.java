@@ -1,13 +1,16 @@
 package aloof.backup;
 
+import aloof.model.Refusal;
 import aloof.model.Unavailable;
 import aloof.proto.BackupPart;
+import aloof.proto.CatalogQuery;
 import aloof.proto.PieceRef;
 import aloof.proto.RestoreCommand;
 import aloof.raft.BackupService;
 import aloof.rpc.Method;
 import aloof.rpc.Network;
 import aloof.server.ClusterFolder;
+import aloof.storage.catalog.BankCalls;
 import aloof.storage.catalog.PieceLists;
 import aloof.storage.load.PieceCopier;
 import aloof.task.Failover;
@@ -17,6 +20,7 @@ import com.google.protobuf.Empty;
 import com.google.protobuf.Message;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Gatherers;
@@ -27,6 +31,7 @@ final class Site {
   private static final int TRANSFERS_AT_ONCE = 4;
 
   private static final Duration PATIENCE = Duration.ofMinutes(2);
+  private static final Duration ADMISSION_WAIT = Duration.ofSeconds(30);
   private static final Duration RETRY_PAUSE = Duration.ofMillis(500);
 
   private final ClusterFolder cluster;
@@ -72,23 +77,50 @@ final class Site {
   void finish(SiteState state) {
     var finish =
         RestoreCommand.Finish.newBuilder()
-            .setKey(cluster.scheduler().randomLong() | 1)
+            .setKey(state.restoreKey(cluster.scheduler().randomLong()))
             .setState(state.digest());
     restore(RestoreCommand.newBuilder().setFinish(finish).build());
   }
 
   /** Emptied machines have often only just been started. */
   private void restore(RestoreCommand command) {
+    askFor(PATIENCE, BackupService.RESTORE, command);
+  }
+
+  private <Q extends Message> void askFor(Duration patience, Method<Q, ?> method, Q request) {
     Scheduler scheduler = cluster.scheduler();
     long start = scheduler.nanos();
     new Failover<>(scheduler, () -> List.of(name), Duration.ZERO, RETRY_PAUSE)
         .ask(
-            _ -> CompletableFuture.completedFuture(ask(BackupService.RESTORE, command)),
+            _ -> CompletableFuture.completedFuture(ask(method, request)),
             failure -> {
-              if (scheduler.nanos() - start > PATIENCE.toNanos()) {
+              if (scheduler.nanos() - start > patience.toNanos()) {
                 throw failure;
               }
             });
+  }
+
+  /** Waits a while for a restored bank to answer its staff. Says why it doesn't, if it doesn't. */
+  Optional<String> awaitAdmission() {
+    try {
+      askFor(ADMISSION_WAIT, BankCalls.QUERY, CatalogQuery.newBuilder().setLatest(true).build());
+      return Optional.empty();
+    } catch (Unavailable | Refusal e) {
+      return Optional.ofNullable(e.getMessage());
+    }
+  }
+
+  /** Adds to a refusal which members hold the state that a restore won't replace. */
+  Refusal naming(Refusal refusal) {
+    List<String> unemptied = cluster.unemptied(name, network);
+    return unemptied.isEmpty()
+            || !String.valueOf(refusal.getMessage()).contains("emptied can be restored")
+        ? refusal
+        : new Refusal(
+            refusal.getMessage()
+                + " These were started with data in their folders: "
+                + String.join(", ", unemptied)
+                + ".");
   }
 
   PieceCopier pieces() {

@@ -1,11 +1,11 @@
 package aloof.backup;
 
+import aloof.ledger.Authors;
 import aloof.ledger.Ledger;
 import aloof.ledger.Stored;
 import aloof.proto.BackupManifest;
-import aloof.proto.CatalogHead;
-import aloof.proto.HistoryPage;
 import aloof.proto.LedgerState;
+import aloof.proto.LoadReceipt;
 import aloof.proto.PieceRef;
 import aloof.proto.RaftFiles;
 import aloof.proto.RaftSnapshot;
@@ -19,6 +19,8 @@ import java.util.Map;
 
 /** The state of a site's Raft group at one entry, and what it lists. */
 record SiteState(ByteString bytes, RaftSnapshot snapshot) {
+  private static final long UPPER_HALF = -1L << 32;
+
   static SiteState parse(ByteString bytes) {
     return new SiteState(bytes, Stored.parse(RaftSnapshot.parser(), bytes));
   }
@@ -57,13 +59,50 @@ record SiteState(ByteString bytes, RaftSnapshot snapshot) {
         .toList();
   }
 
-  BackupManifest.Builder manifest(String site) {
-    var manifest = BackupManifest.newBuilder().setSite(site).setState(digest());
-    if (site.isEmpty()) {
-      HistoryPage history = ledger().getHistory();
-      return manifest.setOrigin(history.getLedgerId()).setProgress(history.getRevision());
+  /**
+   * A key for a restore of this state. Its upper half lets a later backup tell where it came from.
+   */
+  long restoreKey(long random) {
+    return (digest().asReadOnlyByteBuffer().getLong() & UPPER_HALF) | (random >>> 32) | 1;
+  }
+
+  private long lastRestore() {
+    ByteString saved = machine(BackupService.RESTORER);
+    return saved.isEmpty() ? 0 : saved.asReadOnlyByteBuffer().getLong();
+  }
+
+  /**
+   * Whether this state grew out of the earlier one, so that a backup of it loses nothing. Counts
+   * can't tell: a restore sets them back, and they rise again.
+   */
+  boolean continues(SiteState earlier) {
+    if (lastRestore() != earlier.lastRestore()) {
+      return (lastRestore() & UPPER_HALF) == (earlier.restoreKey(0) & UPPER_HALF)
+          && holdsLoadsOf(earlier);
     }
-    CatalogHead head = catalog().getHead();
-    return manifest.setOrigin(head.getOrigin()).setProgress(head.getLastTicket());
+    return catalog().getHead().getOrigin() == earlier.catalog().getHead().getOrigin()
+        && ledger().getHistory().getLedgerId() == earlier.ledger().getHistory().getLedgerId()
+        && snapshot.getPlace().getIndex() >= earlier.snapshot.getPlace().getIndex()
+        && holdsLoadsOf(earlier)
+        && Authors.continues(ledger(), earlier.ledger());
+  }
+
+  /** A site whose folders were put back has had no restore, but lacks a receipt. */
+  private boolean holdsLoadsOf(SiteState earlier) {
+    SavedCatalog now = catalog();
+    SavedCatalog then = earlier.catalog();
+    if (then.getReceiptsCount() == 0) {
+      return true;
+    }
+    LoadReceipt last = then.getReceiptsList().getLast();
+    boolean agedOut =
+        now.getReceiptsCount() > 0 && now.getReceipts(0).getPosition() > last.getPosition();
+    return agedOut
+        ? now.getHead().getHistory() == then.getHead().getHistory()
+        : now.getReceiptsList().contains(last);
+  }
+
+  BackupManifest.Builder manifest(String site) {
+    return BackupManifest.newBuilder().setSite(site).setState(digest());
   }
 }

@@ -25,7 +25,7 @@ public record Summary(
         BackupFolder.describe(manifest.getSite()),
         Instant.ofEpochMilli(manifest.getTakenMillis()).truncatedTo(ChronoUnit.SECONDS),
         manifest.getSite().isEmpty()
-            ? manifest.getProgress()
+            ? state.ledger().getHistory().getRevision()
             : state.catalog().getHead().getPosition(),
         1 + state.files().size() + state.pieces().size(),
         copiedBytes,

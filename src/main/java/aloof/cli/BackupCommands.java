@@ -80,7 +80,7 @@ final class BackupCommands {
 
     @Override
     void call(ClusterFolder folder, String site) {
-      Summary backup = Restore.run(folder, site, from);
+      Summary backup = Restore.run(folder, site, from, System.err::println);
       print("Restored", backup);
       if (which.ledger) {
         System.out.println(

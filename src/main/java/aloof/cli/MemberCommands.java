@@ -7,12 +7,15 @@ import aloof.model.Unavailable;
 import aloof.proto.AdmitBank;
 import aloof.proto.ChangeSettings;
 import aloof.proto.ConsortiumOverview;
+import aloof.proto.TakeOver;
 import aloof.rpc.Authority;
 import aloof.rpc.Pem;
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -43,13 +46,22 @@ final class MemberCommands {
             "Leaves the bank out of all later snapshots. Those that hold it can't be run again.")
     @Nullable String remove;
 
+    @Option(
+        names = "--take-over",
+        paramLabel = "NAME",
+        description =
+            "Makes the copy of the bank that waits the live one, and shuts out the one before for good.")
+    @Nullable String takeOver;
+
     @Option(names = "--json", description = "Print the members as JSON.")
     boolean json;
 
     @Override
     void check() {
-      if ((add != null && remove != null) || (replace && add == null)) {
-        throw new Refusal("Give --add or --remove, not both. --replace goes with --add.");
+      if (Stream.of(add, remove, takeOver).filter(Objects::nonNull).count() > 1
+          || (replace && add == null)) {
+        throw new Refusal(
+            "Give only one of --add, --remove and --take-over. --replace goes with --add.");
       }
     }
 
@@ -60,6 +72,12 @@ final class MemberCommands {
         overview = client.change(admission(add, replace));
       } else if (remove != null) {
         overview = client.change(ChangeSettings.newBuilder().setRemove(remove).build());
+      } else if (takeOver != null) {
+        overview =
+            client.change(
+                ChangeSettings.newBuilder()
+                    .setTakeOver(TakeOver.newBuilder().setBank(takeOver))
+                    .build());
       } else {
         overview = client.overview();
       }

@@ -65,7 +65,9 @@ final class StatusCommand implements Runnable {
       String link = linked(status, bank).orElse(true) ? "" : "No link to the coordinators. ";
       GroupStatus group = status.banks().get(bank);
       Optional<String> behind = behind(status, bank);
-      if (behind.isPresent()) {
+      if (group != null && group.closed().isPresent()) {
+        describe(bank, width, group, "", lines);
+      } else if (behind.isPresent()) {
         lines.add(row(bank, width, "BEHIND", link + behind.get()));
       } else if (group == null) {
         lines.add(row(bank, width, link.isEmpty() ? "linked" : "AWAY", link + NO_KEY));
@@ -102,7 +104,11 @@ final class StatusCommand implements Runnable {
   private static void describe(
       String name, int width, GroupStatus group, String link, List<String> lines) {
     String verdict =
-        !group.ready() ? "DOWN" : !link.isEmpty() ? "AWAY" : group.survivable() ? "ok" : "AT RISK";
+        group.closed().isPresent()
+            ? "CLOSED"
+            : !group.ready()
+                ? "DOWN"
+                : !link.isEmpty() ? "AWAY" : group.survivable() ? "ok" : "AT RISK";
     lines.add(row(name, width, verdict, link + group.summary()));
     if (!down(group).isEmpty()) {
       lines.add(row("", width, "", "Down: " + String.join(", ", down(group))));
@@ -154,6 +160,7 @@ final class StatusCommand implements Runnable {
     json.put("summary", group.summary());
     json.put("down", down(group));
     group.linkTrouble().ifPresent(why -> json.put("linkTrouble", why));
+    group.closed().ifPresent(why -> json.put("closed", why));
     Map<String, String> members = new LinkedHashMap<>();
     group.members().forEach(seat -> members.put(seat.name(), RunJson.word(seat.state())));
     json.put("members", members);

@@ -15,6 +15,7 @@ import aloof.proto.PositionMark;
 import aloof.proto.RunAccount;
 import aloof.proto.RunRecord;
 import aloof.proto.Seating;
+import aloof.proto.SignedNotes;
 import aloof.proto.SnapshotRecord;
 import aloof.proto.SyncReply;
 import aloof.proto.SyncRequest;
@@ -45,6 +46,7 @@ final class BankSession {
   private final String bank;
   private final LeaderTerm lead;
   private final LinkMeter meter = new LinkMeter();
+  final Fence fence;
 
   // Guarded by this.
   private final Map<Long, PositionMark> pins = new TreeMap<>();
@@ -55,7 +57,7 @@ final class BankSession {
   static final class Session {
     final Link<ToBank> link;
     final OpenCalls<FromBank> calls;
-    final long term;
+    final LinkHello hello;
     final ProgressKeeper progress;
 
     /** What the bank's copy of the history is known to hold. */
@@ -65,9 +67,9 @@ final class BankSession {
 
     Session(Link<ToBank> link, LinkHello hello, LeaderTerm lead) {
       this.calls = new OpenCalls<>(lead.scheduler);
-      this.progress = new ProgressKeeper(link.peer().bank(), link, lead);
+      this.progress = new ProgressKeeper(link.peer().bank(), link, hello, lead);
       this.link = link;
-      this.term = hello.getTerm();
+      this.hello = hello;
       this.revision = hello.getRevision();
     }
 
@@ -86,23 +88,37 @@ final class BankSession {
     this.bank = bank;
     this.lead = lead;
     meter.follow(lead.history);
+    fence = new Fence(bank, lead);
   }
 
   String bank() {
     return bank;
   }
 
-  /** Makes this link the bank's, unless a gateway of a later term holds one. */
-  boolean adopt(Session next) {
+  /**
+   * Makes this link the bank's, unless a gateway of the same copy and a later term holds one.
+   *
+   * @param judged the holder that the fence has weighed it against
+   * @param ownNotes the bank's revocations, which it may have lost
+   */
+  boolean adopt(Session next, @Nullable Session judged, SignedNotes ownNotes) {
     Session old;
     synchronized (this) {
       old = open();
-      if (old != null && old.term > next.term) {
+      if (old != null
+          && (!old.equals(judged)
+              || (old.hello.getIncarnation() == next.hello.getIncarnation()
+                  && old.hello.getTerm() > next.hello.getTerm()))) {
         return false;
       }
       meter.follow(lead.history);
       meter.count(next.link);
-      next.link.send(ToBank.newBuilder().setWelcome(next.progress.welcome()).build());
+      next.link.send(
+          ToBank.newBuilder()
+              .setWelcome(next.progress.welcome())
+              .setOwnNotes(ownNotes)
+              .setRevision(lead.history.revision())
+              .build());
       session = next;
     }
     if (old != null) {
@@ -118,6 +134,8 @@ final class BankSession {
 
   private void watch(Session watched) {
     lead.scheduler.join(watched.link.closed());
+    // Starts the time for which the live copy has been away.
+    var _ = open();
     LOG.log(Level.INFO, "The link of " + bank + " ended: " + watched.link.closeReason());
     watched.calls.fail(bank + " is unreachable.");
     lead.changed.fire();
@@ -162,13 +180,22 @@ final class BankSession {
       return;
     }
     meter.follow(lead.history);
-    var sync = SyncRequest.newBuilder().setPage(page).addAllPin(unpinned);
+    var sync =
+        SyncRequest.newBuilder()
+            .setPage(page.toBuilder().setAuthor(lead.ledger.authorOf(page.getRevision())))
+            .addAllPin(unpinned)
+            .addAllDoubted(lead.history.readyInBackup(bank));
     SyncReply reply =
         answer(fed.call(ToBank.newBuilder().setSync(sync)), FromBank.KindCase.SYNCED).getSynced();
     // The bank reports before it answers. No snapshot may hold a load that the ledger hasn't heard
     // of.
     if (unpinned.isEmpty() || lead.changed.until(fed.progress.caughtUp(), PROGRESS_WAIT)) {
       notePins(unpinned, reply.getPinsList());
+    }
+    for (long version : reply.getRetiredList()) {
+      if (sync.getDoubtedList().contains(version) && !lead.ledger.isInUse(version)) {
+        lead.write(LeaderTerm.command().setRetire(version));
+      }
     }
     fed.revision = reply.getRevision();
     lead.changed.fire();
@@ -249,8 +276,12 @@ final class BankSession {
                     .contains(bank));
   }
 
-  private synchronized @Nullable Session open() {
-    return session != null && session.isOpen() ? session : null;
+  synchronized @Nullable Session open() {
+    if (session != null && !session.isOpen()) {
+      fence.noteUnlinked(session.hello);
+      session = null;
+    }
+    return session;
   }
 
   boolean isLinked() {

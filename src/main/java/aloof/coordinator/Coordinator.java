@@ -4,6 +4,7 @@ import aloof.gateway.ConsortiumClient;
 import aloof.gateway.TrustExchange;
 import aloof.gateway.TrustLog;
 import aloof.ledger.Ledger;
+import aloof.model.Refusal;
 import aloof.model.Schema;
 import aloof.model.Unavailable;
 import aloof.proto.FromBank;
@@ -24,6 +25,7 @@ import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -106,6 +108,10 @@ public final class Coordinator {
   }
 
   private LeaderReply answer(LeaderRequest request) {
+    Optional<String> shutOut = ledger.shutOut();
+    if (shutOut.isPresent()) {
+      throw new Refusal(shutOut.get());
+    }
     Leader current = leader;
     if (current != null && current.lead.holds()) {
       try {
@@ -123,14 +129,15 @@ public final class Coordinator {
 
   /** Null if this coordinator does not lead in time, or if {@code pointless} completes first. */
   @Nullable Leader awaitLeader(CompletableFuture<?> pointless, Duration timeout) {
-    changed.until(() -> leader != null || pointless.isDone(), timeout);
-    return pointless.isDone() ? null : leader;
+    changed.until(
+        () -> leader != null || pointless.isDone() || ledger.shutOut().isPresent(), timeout);
+    return pointless.isDone() || ledger.shutOut().isPresent() ? null : leader;
   }
 
   private void leadWhenElected() {
     while (true) {
       long term = log.leaderTerm();
-      if (term != 0) {
+      if (term != 0 && ledger.shutOut().isEmpty()) {
         LeaderTerm lead = new LeaderTerm(term, log, ledger, changed, scheduler);
         try {
           lead(lead);
@@ -169,5 +176,6 @@ public final class Coordinator {
     while (lead.holds()) {
       scheduler.sleep(TERM_CHECK);
     }
+    ledger.shutOut().ifPresent(why -> LOG.log(Level.ERROR, why));
   }
 }

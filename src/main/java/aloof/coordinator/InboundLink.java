@@ -31,6 +31,7 @@ final class InboundLink implements Consumer<FromBank> {
   private final Coordinator coordinator;
   private final TrustExchange revocations;
   private final Scheduler scheduler;
+  private volatile BankSession.@Nullable Session judged;
   private volatile @Nullable Admitted admitted;
 
   InboundLink(
@@ -46,8 +47,11 @@ final class InboundLink implements Consumer<FromBank> {
   public void accept(FromBank message) {
     Admitted to = admitted;
     if (to == null) {
+      BankSession.Session asked = judged;
       if (message.hasHello()) {
         scheduler.start("admit " + bank, () -> admit(message));
+      } else if (asked != null) {
+        asked.calls.answer(message.getCall(), message);
       }
     } else if (message.hasTrust()) {
       revocations.receive(message.getTrust());
@@ -62,7 +66,7 @@ final class InboundLink implements Consumer<FromBank> {
   }
 
   private void admit(FromBank message) {
-    LinkHello hello = message.getHello();
+
     Seating seating = coordinator.seating();
     if (seating.getVersion() > 0) {
       // The leader may be at an address that the bank has not heard of.
@@ -70,34 +74,87 @@ final class InboundLink implements Consumer<FromBank> {
     }
     Leader leader = coordinator.awaitLeader(link.closed(), HOLD);
     if (leader == null) {
-      link.close();
+      coordinator
+          .ledger()
+          .shutOut()
+          .ifPresentOrElse(why -> dismiss(ToBank.newBuilder().setRefusal(why)), link::close);
       return;
     }
-    BankSession line;
-    boolean left;
     try {
-      line = check(hello, leader);
-      left = line.hasLeft();
+      admit(message, leader);
     } catch (Unavailable _) {
       link.close();
-      return;
     } catch (Refusal e) {
       LOG.log(Level.WARNING, "Refused " + bank + ": " + e.getMessage());
       dismiss(ToBank.newBuilder().setRefusal(String.valueOf(e.getMessage())));
-      return;
     }
-    if (left) {
+  }
+
+  private void admit(FromBank message, Leader leader) {
+    LinkHello hello = message.getHello();
+    BankSession line = check(hello, leader);
+    if (line.hasLeft()) {
       dismiss(ToBank.newBuilder().setLeft(true));
       return;
     }
+    // A deposed leader would judge by what has changed since.
+    if (!line.fence.isLive(hello)) {
+      leader.lead.catchUp();
+    }
     BankSession.Session session = new BankSession.Session(link, hello, leader.lead);
+    judged = session;
+    BankSession.Session holder = line.open();
+    Fence.Verdict verdict = line.fence.judge(session, holder);
+    if (verdict == Fence.Verdict.DIAL_AGAIN) {
+      link.close();
+      return;
+    }
+    if (verdict != Fence.Verdict.ADMIT) {
+      turnAway(line, hello, verdict == Fence.Verdict.SHUT_OUT);
+      return;
+    }
+    checkHistory(hello, line, leader.lead);
     admitted = new Admitted(line, session, coordinator.handler(leader));
     line.noteAccounts(message.getAccountsList());
-    if (!line.adopt(session)) {
+    if (!line.adopt(session, holder, revocations.trust().shared(bank))) {
       link.close();
     } else {
       revocations.send("", notes -> link.send(ToBank.newBuilder().setTrust(notes).build()));
     }
+  }
+
+  private void turnAway(BankSession line, LinkHello hello, boolean forGood) {
+    line.fence.claim(hello.getMark());
+    if (!hello.getWaiting() && !hello.getShutOut()) {
+      LOG.log(Level.WARNING, "Turned away another copy of " + bank + ", at " + link.peer().name());
+    }
+    dismiss(forGood ? ToBank.newBuilder().setShutOut(true) : ToBank.newBuilder().setWait(true));
+  }
+
+  /** A bank whose history is not the start of this ledger's has met another copy of the ledger. */
+  private void checkHistory(LinkHello hello, BankSession line, LeaderTerm lead) {
+    if (hasHistory(hello, lead)) {
+      return;
+    }
+    // It may have met a later leader.
+    lead.catchUp();
+    if (hasHistory(hello, lead)) {
+      return;
+    }
+    // A drill's bank, which has met the drill's ledger, must not stop this one.
+    if (line.fence.isLive(hello)) {
+      lead.write(LeaderTerm.command().setShutOutBy(bank));
+    }
+    throw new Refusal(
+        lead.ledger.shutOut().orElse("It holds later history, from another copy of the ledger."));
+  }
+
+  private static boolean hasHistory(LinkHello hello, LeaderTerm lead) {
+    if (hello.getRevision() > lead.history.revision()) {
+      return false;
+    }
+    long author = lead.ledger.authorOf(hello.getRevision());
+    return author == 0 || author == hello.getAuthor();
   }
 
   /** Sends a last message, and gives the bank time to read it. */
@@ -125,14 +182,7 @@ final class InboundLink implements Consumer<FromBank> {
     if (hello.getLedgerId() != 0 && hello.getLedgerId() != leader.lead.history.ledgerId()) {
       throw new Refusal("It holds the history of another ledger.");
     }
-    if (hello.getRevision() > leader.lead.history.revision()) {
-      // It may have met a later leader.
-      leader.lead.catchUp();
-      if (hello.getRevision() > leader.lead.history.revision()) {
-        throw new Refusal(
-            "It holds later history than the ledger, which must have been put back from older folders.");
-      }
-    }
+
     return leader
         .line(bank)
         .orElseThrow(

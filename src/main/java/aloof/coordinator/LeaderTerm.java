@@ -62,7 +62,10 @@ public final class LeaderTerm {
   }
 
   boolean holds() {
-    return !ended && log.leaderTerm() == term && log.lastRestore() == lastRestore;
+    return !ended
+        && log.leaderTerm() == term
+        && log.lastRestore() == lastRestore
+        && ledger.shutOut().isEmpty();
   }
 
   void end() {
@@ -105,7 +108,7 @@ public final class LeaderTerm {
     }
     command.setFormat(Ledger.FORMAT).setTerm(term).setNow(now());
     try {
-      return log.submit(ledger, FeatureLevel.SECOND, command.build().toByteString(), WRITE_TIMEOUT)
+      return log.submit(ledger, FeatureLevel.THIRD, command.build().toByteString(), WRITE_TIMEOUT)
           .asReadOnlyByteBuffer()
           .getLong();
     } catch (Refusal e) {

@@ -4,7 +4,9 @@ import aloof.ledger.Members;
 import aloof.model.Unavailable;
 import aloof.proto.BankProgress;
 import aloof.proto.BankReport;
+import aloof.proto.Incarnations;
 import aloof.proto.LedgerCommand;
+import aloof.proto.LinkHello;
 import aloof.proto.ToBank;
 import aloof.rpc.Link;
 import java.lang.System.Logger.Level;
@@ -27,13 +29,15 @@ final class ProgressKeeper {
   private final String bank;
   private final Link<ToBank> link;
   private final LeaderTerm lead;
+  private final LinkHello hello;
   private final BankProgress welcome;
 
   // Guarded by this.
   private @Nullable BankReport heard;
   private @Nullable BankReport recorded;
 
-  ProgressKeeper(String bank, Link<ToBank> link, LeaderTerm lead) {
+  ProgressKeeper(String bank, Link<ToBank> link, LinkHello hello, LeaderTerm lead) {
+    this.hello = hello;
     this.bank = bank;
     this.link = link;
     this.lead = lead;
@@ -59,9 +63,15 @@ final class ProgressKeeper {
     lead.changed.fire();
   }
 
-  /** Whether the ledger holds this link's first report, and so knows if the bank is behind. */
+  /**
+   * Whether the ledger holds this link's first report, and so knows if the bank is behind. That
+   * ends at once if another copy takes over or claims a load.
+   */
   synchronized boolean isChecked() {
-    return recorded != null;
+    Incarnations known = progress().getIncarnations();
+    return recorded != null
+        && known.getLinked() == hello.getIncarnation()
+        && known.getClaimedCount() == 0;
   }
 
   /** Whether the ledger holds the report that was the newest at this call. */
@@ -110,23 +120,23 @@ final class ProgressKeeper {
   /** Returns the version that the ledger has if the report counts. */
   private long write(BankReport report, long version) {
     BankProgress before = progress();
-    BankProgress after = Members.after(before, report);
+    var command =
+        LedgerCommand.Report.newBuilder()
+            .setBank(bank)
+            .setAfter(version)
+            .setIncarnation(hello.getIncarnation())
+            .setRestored(hello.getRestored())
+            .setReport(report);
+    BankProgress after = Members.after(before, command);
     if (after.equals(before)) {
       return version;
     }
-    BankReport.Builder news = report.toBuilder();
+
     if (after.getSafeguards().equals(before.getSafeguards())) {
-      news.clearSafeguards();
+      command.getReportBuilder().clearSafeguards();
     }
     long next = lead.scheduler.randomLong();
-    lead.write(
-        LeaderTerm.command()
-            .setReport(
-                LedgerCommand.Report.newBuilder()
-                    .setBank(bank)
-                    .setAfter(version)
-                    .setVersion(next)
-                    .setReport(news)));
+    lead.write(LeaderTerm.command().setReport(command.setVersion(next)));
     if (before.getLostCount() < after.getLostCount()) {
       lead.history.behind(bank).ifPresent(why -> LOG.log(Level.ERROR, why));
     }

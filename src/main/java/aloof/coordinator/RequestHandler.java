@@ -14,9 +14,11 @@ import aloof.proto.LedgerCommand;
 import aloof.proto.LedgerSettings;
 import aloof.proto.RunRecord;
 import aloof.proto.SnapshotRecord;
+import aloof.proto.TakeOver;
 import aloof.rpc.Authority;
 import aloof.rpc.Pem;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 
 /** Answers what operators and banks ask of the leader. */
@@ -24,6 +26,10 @@ final class RequestHandler {
 
   private static final Duration WATCH = Duration.ofMillis(500);
   private static final Duration COPY_WAIT = Duration.ofSeconds(1);
+
+  /** A copy of a bank that was turned away dials again within this time. */
+  private static final Duration REDIAL_WAIT = Duration.ofSeconds(5);
+
   private static final int MAX_LISTED = 10_000;
 
   private final String coordinator;
@@ -172,11 +178,31 @@ final class RequestHandler {
         throw new Refusal("That is not the authority of " + admit.getName() + ".");
       }
     }
+    if (change.hasTakeOver()) {
+      TakeOver.Builder word = change.getTakeOver().toBuilder();
+      return change.toBuilder()
+          .setTakeOver(word.setIncarnation(waitingCopy(word.getBank())))
+          .build();
+    }
     return change.hasSchedule()
         ? change.toBuilder()
             .setSchedule(Nightly.planned(change.getSchedule(), lead.history, lead.now()))
             .build()
         : change;
+  }
+
+  private long waitingCopy(String bank) {
+    Fence fence = leader.line(ledger.members().member(bank).getName()).orElseThrow().fence;
+    lead.changed.until(() -> !fence.waiting().isEmpty(), REDIAL_WAIT);
+    List<Long> waiting = fence.waiting();
+    if (waiting.size() != 1) {
+      throw new Refusal(
+          waiting.isEmpty()
+              ? "No copy of " + bank + " waits to take over."
+              : "%d copies of %s wait to take over. Stop all but one, and repeat this after ten seconds."
+                  .formatted(waiting.size(), bank));
+    }
+    return waiting.getFirst();
   }
 
   private ConsortiumOverview overview() {

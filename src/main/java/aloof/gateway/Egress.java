@@ -32,7 +32,7 @@ final class Egress {
     this.record = record;
   }
 
-  /** The schema that all banks share, and how much of the ledger's history this bank has. */
+  /** The schema that all banks share, which copy of the bank this is, and how far it has got. */
   void hello(LinkHello hello) {
     send(FromBank.newBuilder().setHello(hello).addAllAccounts(accounts.get()));
   }
@@ -59,6 +59,11 @@ final class Egress {
     send(FromBank.newBuilder().setCall(call).setSolved(reply).addAllAccounts(accounts.get()));
   }
 
+  /** Whether this gateway still leads its bank. */
+  void confirmed(long call, boolean leads) {
+    send(FromBank.newBuilder().setCall(call).setConfirmed(leads));
+  }
+
   /** One of a few fixed codes. */
   void fault(long call, BankFault fault) {
     send(FromBank.newBuilder().setCall(call).setFault(fault).addAllAccounts(accounts.get()));
@@ -74,7 +79,7 @@ final class Egress {
     send(FromBank.newBuilder().setCall(call).setRequest(request));
   }
 
-  /** The bank's authority's revocations of its machines' certificates. */
+  /** The bank's authority's revocations, which name no person. */
   void trust(SignedNotes notes) {
     send(FromBank.newBuilder().setTrust(notes));
   }

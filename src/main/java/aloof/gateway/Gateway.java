@@ -63,6 +63,7 @@ public final class Gateway {
 
   private final Config config;
   private final ReplicatedLog log;
+  private final Incarnation incarnation;
   private final Scheduler scheduler;
   private final History history;
   private final Privacy privacy;
@@ -86,6 +87,7 @@ public final class Gateway {
       Config config,
       ReplicatedLog log,
       Bank bank,
+      Incarnation incarnation,
       RevokedTokens revoked,
       Dialer dialer,
       Network network,
@@ -95,6 +97,7 @@ public final class Gateway {
       Consumer<Crossing> tap) {
     this.config = config;
     this.log = log;
+    this.incarnation = incarnation;
     this.scheduler = scheduler;
     Signal changed = new Signal(scheduler);
     HistoryCopy copy = new HistoryCopy(log, changed);
@@ -149,6 +152,7 @@ public final class Gateway {
             accounts,
             trust,
             reporter,
+            incarnation,
             dialer,
             scheduler,
             tap);
@@ -208,6 +212,11 @@ public final class Gateway {
   /** Whether this member leads, and was told that the bank has left the consortium. */
   public boolean hasLeft() {
     return uplink.hasLeft();
+  }
+
+  /** Why this copy of the bank answers nobody, if it doesn't. */
+  public Optional<String> closed() {
+    return incarnation.closed();
   }
 
   /** Why runs can't go on with this bank, if it has lost data. */

@@ -5,6 +5,8 @@ import aloof.ledger.Members;
 import aloof.proto.BankProgress;
 import aloof.proto.BankReport;
 import aloof.proto.CatalogSchemas;
+import aloof.proto.IncarnationState;
+import aloof.proto.LinkHello;
 import aloof.proto.PositionMark;
 import aloof.raft.ReplicatedLog;
 import aloof.storage.catalog.Bank;
@@ -66,6 +68,10 @@ final class Reporter {
   private boolean has(PositionMark mark) {
     long stamp = bank.mark(mark.getPosition()).getStamp();
     return stamp != 0 && (mark.getStamp() == 0 || mark.getStamp() == stamp);
+  }
+
+  LinkHello.Builder introduce(IncarnationState self) {
+    return Incarnation.introduce(self, bank);
   }
 
   /** Never blocks. */

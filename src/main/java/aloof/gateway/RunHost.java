@@ -133,12 +133,13 @@ final class RunHost {
             () ->
                 log.submit(
                     copy,
-                    FeatureLevel.SECOND,
+                    FeatureLevel.THIRD,
                     HistoryCopy.command(request.getPage()),
                     WRITE_TIMEOUT));
     SyncReply.Builder reply = SyncReply.newBuilder();
     request.getPinList().forEach(snapshot -> reply.addPins(bank.mark(bank.pin(snapshot))));
     scheduler.join(copied);
+    request.getDoubtedList().stream().filter(history::isGone).forEach(reply::addRetired);
     return reply.setRevision(history.revision()).build();
   }
 

@@ -4,7 +4,7 @@ import aloof.model.Unavailable;
 import aloof.proto.SignedNotes;
 import aloof.rpc.Link;
 import aloof.task.Scheduler;
-import java.time.Duration;
+import aloof.task.Signal;
 import java.util.function.Consumer;
 
 /**
@@ -12,22 +12,25 @@ import java.util.function.Consumer;
  * on a new link and after each change, so a site that was away misses none.
  */
 public record TrustExchange(TrustLog trust, Link<?> link, Scheduler scheduler) {
-  private static final Duration CHECK = Duration.ofSeconds(1);
-
   /** Returns when the link closes. It sends nothing for a site that has no such notes. */
   public void send(String site, Consumer<SignedNotes> out) {
-    int known = 0;
-    int sent = 0;
-    do {
-      if (trust.notes().size() != known) {
-        known = trust.notes().size();
+    Signal changed = new Signal(scheduler);
+    Runnable listener = changed::fire;
+    trust.listen(listener);
+    var _ = link.closed().thenRun(listener);
+    try {
+      int sent = 0;
+      for (var change = changed.next(); !link.closed().isDone(); change = changed.next()) {
         SignedNotes shared = trust.shared(site);
         if (shared.getNotesCount() != sent) {
           sent = shared.getNotesCount();
           out.accept(shared);
         }
+        scheduler.join(change);
       }
-    } while (!scheduler.await(link.closed(), CHECK));
+    } finally {
+      trust.forget(listener);
+    }
   }
 
   /** Doesn't block. If the notes can't be committed, the link closes, and the next brings them. */

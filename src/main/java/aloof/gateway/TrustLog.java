@@ -10,6 +10,7 @@ import aloof.rpc.Trust;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -23,6 +24,7 @@ public final class TrustLog implements StateMachine {
   private final ReplicatedLog log;
   private final Predicate<SignedNote> genuine;
   private volatile List<SignedNote> notes = List.of();
+  private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
 
   /**
    * Registers itself with the log. Members differ in what they trust, so only the sender checks.
@@ -35,6 +37,17 @@ public final class TrustLog implements StateMachine {
 
   public List<SignedNote> notes() {
     return notes;
+  }
+
+  /**
+   * The listener runs while the log applies a change, so before anything that was committed later.
+   */
+  public void listen(Runnable listener) {
+    listeners.add(listener);
+  }
+
+  void forget(Runnable listener) {
+    listeners.remove(listener);
   }
 
   /** The notes of a site that other sites must hear of. */
@@ -68,6 +81,7 @@ public final class TrustLog implements StateMachine {
   @Override
   public ByteString apply(long index, ByteString command) {
     notes = with(command);
+    listeners.forEach(Runnable::run);
     return ByteString.EMPTY;
   }
 
@@ -88,6 +102,7 @@ public final class TrustLog implements StateMachine {
   @Override
   public void restore(ByteString saved) {
     notes = decode(saved);
+    listeners.forEach(Runnable::run);
   }
 
   private static ByteString encode(List<SignedNote> notes) {

@@ -3,13 +3,13 @@ package aloof.gateway;
 import aloof.ledger.History;
 import aloof.model.Refusal;
 import aloof.model.Unavailable;
-import aloof.proto.BankProgress;
 import aloof.proto.BankReport;
 import aloof.proto.Crossing;
 import aloof.proto.FromBank;
+import aloof.proto.HistoryPage;
+import aloof.proto.IncarnationState;
 import aloof.proto.LeaderReply;
 import aloof.proto.LeaderRequest;
-import aloof.proto.LinkHello;
 import aloof.proto.PositionMark;
 import aloof.proto.Seating;
 import aloof.proto.ToBank;
@@ -38,6 +38,7 @@ final class Uplink {
   private static final System.Logger LOG = System.getLogger("aloof.gateway");
 
   private static final Duration TERM_CHECK = Duration.ofMillis(100);
+  private static final Duration CONFIRM_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration REDIAL = Duration.ofMillis(400);
   private static final Duration REDIAL_AFTER_REFUSAL = Duration.ofSeconds(3);
 
@@ -49,6 +50,7 @@ final class Uplink {
   private final RunAccounts accounts;
   private final TrustLog trust;
   private final Reporter reporter;
+  private final Incarnation incarnation;
   private final Dialer dialer;
   private final Scheduler scheduler;
   private final Consumer<Crossing> tap;
@@ -68,6 +70,7 @@ final class Uplink {
       RunAccounts accounts,
       TrustLog trust,
       Reporter reporter,
+      Incarnation incarnation,
       Dialer dialer,
       Scheduler scheduler,
       Consumer<Crossing> tap) {
@@ -79,6 +82,7 @@ final class Uplink {
     this.accounts = accounts;
     this.trust = trust;
     this.reporter = reporter;
+    this.incarnation = incarnation;
     this.dialer = dialer;
     this.scheduler = scheduler;
     this.tap = tap;
@@ -104,6 +108,9 @@ final class Uplink {
   String trouble() {
     if (linked()) {
       return "";
+    }
+    if (incarnation.isTurnedAway()) {
+      return incarnation.closed().orElse("");
     }
     if (log.leaderTerm() == 0) {
       return log.leader().isPresent() ? "" : trouble.noQuorum();
@@ -144,6 +151,7 @@ final class Uplink {
         while (log.leaderTerm() == term && !connection.isClosed() && !connection.isOutdated()) {
           CompletableFuture<Void> change = changed.next();
           connection.report();
+          connection.admit();
           scheduler.await(change, TERM_CHECK);
         }
       } catch (Unavailable | Refusal | UncheckedIOException e) {
@@ -165,6 +173,9 @@ final class Uplink {
         CompletableFuture<Void> change = changed.next();
         for (String address : coordinators.addresses()) {
           Connection tried = tries.get(address);
+          if (tried != null && tried.isOutdated()) {
+            tried.link.close();
+          }
           if (tried != null && tried.welcome != null && !tried.isClosed()) {
             return tries.remove(address);
           }
@@ -172,9 +183,9 @@ final class Uplink {
             trouble.ended(address, tried.refusal, tried.link.closeReason());
           }
           if (tried == null || (tried.isClosed() && scheduler.nanos() - tried.redialAt >= 0)) {
-            Connection fresh = new Connection(address);
+            Connection fresh = new Connection(address, term);
             tries.put(address, fresh);
-            fresh.hello(term);
+            fresh.hello();
           }
         }
         scheduler.await(change, TERM_CHECK);
@@ -192,20 +203,22 @@ final class Uplink {
   }
 
   private final class Connection {
-    private final long lastRestore = log.lastRestore();
+    private final IncarnationState self = incarnation.current();
+    private final long term;
     final String address;
     final OpenCalls<ToBank> calls = new OpenCalls<>(scheduler);
     final Link<FromBank> link;
     final Egress egress;
     volatile long redialAt = scheduler.nanos() + REDIAL.toNanos();
-    volatile @Nullable BankProgress welcome;
+    volatile @Nullable ToBank welcome;
     volatile String refusal = "";
 
     // Guarded by this: what the check found lacking, once it is done, and the last report.
     private @Nullable List<PositionMark> lacking;
     private BankReport reported = BankReport.getDefaultInstance();
 
-    Connection(String address) {
+    Connection(String address, long term) {
+      this.term = term;
       this.address = address;
       // A coordinator says nothing before the hello, so nothing arrives during construction.
       link = dialer.dial(address, this::receive);
@@ -223,9 +236,15 @@ final class Uplink {
       return link.closed().isDone();
     }
 
-    /** After a restore the bank must check itself anew, or it would report older safeguards. */
+    /**
+     * Whether its hello no longer says which copy this is. A follower may hold one for a while, and
+     * after a restore the bank would report older safeguards.
+     */
     boolean isOutdated() {
-      return log.lastRestore() != lastRestore;
+      IncarnationState now = incarnation.current();
+      return now.getRestore() != self.getRestore()
+          || now.getRenamed() != self.getRenamed()
+          || now.getShutOut() != self.getShutOut();
     }
 
     boolean isHeld() {
@@ -233,9 +252,45 @@ final class Uplink {
     }
 
     void check() {
-      List<PositionMark> found = reporter.check(Objects.requireNonNull(welcome));
+      ToBank known = Objects.requireNonNull(welcome);
+      trust.add(known.getOwnNotes().getNotesList());
+      List<PositionMark> found = reporter.check(known.getWelcome());
       synchronized (this) {
         lacking = found;
+      }
+    }
+
+    /** Until the history is back, the bank would deny the disclosures that its log has lost. */
+    void admit() {
+      if (history.revision() >= Objects.requireNonNull(welcome).getRevision()) {
+        incarnation.admit(self);
+      }
+    }
+
+    private void confirm(long call) {
+      try {
+        log.catchUp(CONFIRM_TIMEOUT);
+        egress.confirmed(call, log.leaderTerm() == term && !isOutdated());
+      } catch (Unavailable | UncheckedIOException _) {
+        // Silence confirms nothing.
+      }
+    }
+
+    private void standDown(boolean forGood) {
+      try {
+        if (forGood) {
+          incarnation.shutOut(self);
+        } else {
+          incarnation.awaitTheOperator(self);
+        }
+      } catch (Unavailable _) {
+        // The next hello gets the same answer.
+      }
+      if (!isOutdated()) {
+        hangUp();
+      } else {
+        // It may have taken a load since its hello. The next one names the last that it ever takes.
+        link.close();
       }
     }
 
@@ -250,16 +305,21 @@ final class Uplink {
       }
     }
 
-    void hello(long term) {
+    void hello() {
+      HistoryPage copied = history.end();
       try {
         egress.hello(
-            LinkHello.newBuilder()
+            reporter
+                .introduce(self)
                 .setVersion(Dialer.VERSION)
                 .setTerm(term)
                 .setSchema(config.schema().toMessage())
-                .setLedgerId(history.ledgerId())
-                .setRevision(history.revision())
+                .setLedgerId(copied.getLedgerId())
+                .setRevision(copied.getRevision())
+                .setAuthor(copied.getAuthor())
                 .build());
+      } catch (Unavailable _) {
+        link.close();
       } catch (UncheckedIOException e) {
         giveUp("The traffic record can't be written: " + e.getMessage());
       }
@@ -292,8 +352,12 @@ final class Uplink {
         return;
       }
       if (message.hasWelcome()) {
-        welcome = message.getWelcome();
+        welcome = message;
         changed.fire();
+      } else if (message.hasConfirm()) {
+        scheduler.start("confirm the lead", () -> confirm(message.getCall()));
+      } else if (message.hasWait() || message.hasShutOut()) {
+        scheduler.start("stand down", () -> standDown(message.hasShutOut()));
       } else if (message.hasCoordinators()) {
         boolean fromLeader = welcome != null;
         scheduler.start("note the coordinators", () -> note(message.getCoordinators(), fromLeader));

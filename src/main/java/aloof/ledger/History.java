@@ -8,6 +8,7 @@ import static aloof.ledger.Records.revisionOf;
 
 import aloof.model.Entry;
 import aloof.proto.ConsortiumStatus;
+import aloof.proto.HistoryGap;
 import aloof.proto.HistoryIndex;
 import aloof.proto.HistoryPage;
 import aloof.proto.PackedList;
@@ -55,6 +56,7 @@ public final class History {
   private RunRecord operatorsNewest = RunRecord.getDefaultInstance();
   private long ledgerId;
   private long revision;
+  private long author;
 
   public History(BulkFiles files) {
     this.files = files;
@@ -75,6 +77,15 @@ public final class History {
 
   public synchronized long revision() {
     return revision;
+  }
+
+  /** Where this history ends, as a page without changes. Only a bank's copy has an author. */
+  public synchronized HistoryPage end() {
+    return HistoryPage.newBuilder()
+        .setLedgerId(ledgerId)
+        .setRevision(revision)
+        .setAuthor(author)
+        .build();
   }
 
   public synchronized ConsortiumStatus status() {
@@ -259,6 +270,16 @@ public final class History {
     return snapshots.values().stream().filter(snapshot -> snapshot.getState() == state).toList();
   }
 
+  /** The bank's ready snapshots from before the ledger's last restore. */
+  public synchronized List<Long> readyInBackup(String bank) {
+    long last =
+        status.getGapsList().stream().mapToLong(HistoryGap::getLastSnapshot).max().orElse(0);
+    return kept(SnapshotRecord.State.READY).stream()
+        .filter(snapshot -> snapshot.getVersion() <= last && snapshot.getBanksList().contains(bank))
+        .map(SnapshotRecord::getVersion)
+        .toList();
+  }
+
   /** Whether the snapshot is known to be abandoned or retired. */
   public synchronized boolean isGone(long version) {
     SnapshotRecord snapshot = snapshots.get(version);
@@ -342,6 +363,7 @@ public final class History {
         .forEach(this::put);
     HistoryGaps.lost(this).forEach(this::put);
     revision = page.getRevision();
+    author = page.getAuthor();
     archiveOldest();
   }
 
@@ -360,7 +382,7 @@ public final class History {
 
   /** With {@link #saveIndex} and the bulk files, the whole history. */
   public synchronized HistoryPage saveRecent() {
-    var page = HistoryPage.newBuilder().setLedgerId(ledgerId).setRevision(revision);
+    var page = end().toBuilder();
     byRevision.values().forEach(record -> append(page, record));
     return page.build();
   }

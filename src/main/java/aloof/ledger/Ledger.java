@@ -52,8 +52,11 @@ public final class Ledger implements StateMachine {
 
   public static final String SCHEDULE = "schedule";
 
-  /** Of commands and saved states, the ledger's and its copies'. Release 0.1.0 wrote format 1. */
-  public static final int FORMAT = 2;
+  /**
+   * Of commands and saved states, the ledger's and its copies'. Release 0.1.0 wrote format 1, and
+   * 0.2.0 format 2.
+   */
+  public static final int FORMAT = 3;
 
   static final Duration DEFAULT_RETENTION = Duration.ofDays(30);
   static final int MAX_RUNNING = 64;
@@ -74,12 +77,14 @@ public final class Ledger implements StateMachine {
 
   private final Map<Long, Saved> saved = new TreeMap<>();
   private final List<String> settingsKeys = new ArrayList<>();
+  private final Authors authors = new Authors();
 
   private SchemaMessage schema = SchemaMessage.getDefaultInstance();
   private LedgerSettings settings =
       LedgerSettings.newBuilder().setRetentionMillis(DEFAULT_RETENTION.toMillis()).build();
   private long term;
   private boolean restored;
+  private String shutOutBy = "";
 
   public Ledger(BulkFiles files, Runnable changed) {
     history = new History(files);
@@ -101,6 +106,21 @@ public final class Ledger implements StateMachine {
 
   public synchronized LedgerSettings settings() {
     return settings;
+  }
+
+  /** See {@link Authors#of}. */
+  public synchronized long authorOf(long revision) {
+    return authors.of(revision);
+  }
+
+  /** Why this copy of the ledger has stopped for good, if it has. */
+  public synchronized Optional<String> shutOut() {
+    return Optional.of(shutOutBy)
+        .filter(bank -> !bank.isEmpty())
+        .map(
+            bank ->
+                "These coordinators are shut out for good: %s holds later history, from another copy of the ledger. If no other copy is left, restore a backup on emptied coordinators."
+                    .formatted(bank));
   }
 
   public synchronized Saved saved(long run) {
@@ -159,7 +179,8 @@ public final class Ledger implements StateMachine {
   }
 
   private long apply(LedgerCommand command) {
-    if (command.hasLead() ? command.getTerm() < term : command.getTerm() != term || restored) {
+    if (!shutOutBy.isEmpty()
+        || (command.hasLead() ? command.getTerm() < term : command.getTerm() != term || restored)) {
       throw new Refusal(DEPOSED);
     }
     long now = command.getNow();
@@ -172,6 +193,8 @@ public final class Ledger implements StateMachine {
       }
       case LEAD -> lead(command);
       case REPORT -> members.report(command.getReport());
+      case CLAIM -> members.claim(command.getClaim());
+      case SHUT_OUT_BY -> shutOutBy = command.getShutOutBy();
       case PINNED -> pinned(command.getPinned());
       case ABANDON -> abandon(command.getAbandon());
       case RETIRE -> retire(command.getRetire());
@@ -198,6 +221,9 @@ public final class Ledger implements StateMachine {
     if (restored) {
       restored = false;
       resume(command.getNow());
+    }
+    if (command.getFormat() > 2) {
+      authors.begin(lead.getLedgerId(), history.revision());
     }
     boolean upgrades = command.getFormat() > 1 && history.status().getRevision() == 0;
     if (upgrades) {
@@ -494,6 +520,7 @@ public final class Ledger implements StateMachine {
       case ADMIT -> members.admit(change.getAdmit());
       case REMOVE -> remove(change.getRemove());
       case ACCEPT_LOSS -> members.acceptLoss(change.getAcceptLoss());
+      case TAKE_OVER -> members.takeOver(change.getTakeOver());
       case SCHEMA -> schemas.announce(change.getSchema(), schema, now);
       case CHANGE_NOT_SET -> throw new Refusal("Name a setting to change.");
     }
@@ -589,6 +616,8 @@ public final class Ledger implements StateMachine {
             .setFormat(FORMAT)
             .setTerm(term)
             .setRestored(restored)
+            .addAllAuthors(authors.all())
+            .setShutOutBy(shutOutBy)
             .setSchema(schema)
             .addAllMembers(members.all())
             .setSettings(settings)
@@ -616,7 +645,13 @@ public final class Ledger implements StateMachine {
   public synchronized ByteString merge(ByteString backup) {
     LedgerState state = Stored.parse(LedgerState.parser(), backup);
     checkFormat(state.getFormat());
-    return state.toBuilder().setTerm(term).setRestored(true).build().toByteString();
+    return state.toBuilder()
+        .setTerm(term)
+        .setRestored(true)
+        .clearAuthors()
+        .clearShutOutBy()
+        .build()
+        .toByteString();
   }
 
   @Override
@@ -631,6 +666,8 @@ public final class Ledger implements StateMachine {
     settingsKeys.clear();
     term = state.getTerm();
     restored = state.getRestored();
+    authors.restore(state.getAuthorsList());
+    shutOutBy = state.getShutOutBy();
     schema = state.getSchema();
     members.restore(state.getMembersList());
     state.getBanksList().forEach(bank -> members.seed(bank, ""));

@@ -6,10 +6,12 @@ import aloof.proto.BankProgress;
 import aloof.proto.BankRecord;
 import aloof.proto.BankReport;
 import aloof.proto.Feeds;
+import aloof.proto.Incarnations;
 import aloof.proto.LedgerCommand;
 import aloof.proto.PositionMark;
 import aloof.proto.Safeguards;
 import aloof.proto.SnapshotRecord;
+import aloof.proto.TakeOver;
 import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.collect.Maps;
 import java.util.Comparator;
@@ -27,8 +29,13 @@ import java.util.stream.Stream;
  *
  * <p>A bank is behind while it lacks a position that it has reported. Each mark stands for the
  * whole history up to it, so the last one is enough, besides those that are already lost.
+ *
+ * <p>One of a bank's {@link Incarnations} is live. Another takes its place by reporting after a
+ * restore, by ceasing to be behind, or on the operator's word, and the one before never returns.
  */
 public final class Members {
+  private static final int SETTLED_MARKS_KEPT = 32;
+
   private volatile ImmutableSortedMap<String, BankRecord> byName = ImmutableSortedMap.of();
 
   /** The present members, in name order. */
@@ -62,8 +69,7 @@ public final class Members {
                         .formatted(bank, String.join(", ", names()))));
   }
 
-  /** The progress after a report, with the same version. */
-  public static BankProgress after(BankProgress before, BankReport report) {
+  private static BankProgress after(BankProgress before, BankReport report) {
     BankProgress.Builder next =
         before.toBuilder()
             .setMark(report.getMark())
@@ -71,6 +77,9 @@ public final class Members {
             .setHighest(Math.max(before.getHighest(), report.getMark().getPosition()))
             .clearLost();
     next.clearSchema();
+    if (before.hasIncarnations()) {
+      next.getIncarnationsBuilder().clearClaimed();
+    }
     if (report.hasSchema()) {
       next.setSchema(report.getSchema());
     }
@@ -98,8 +107,46 @@ public final class Members {
 
   /** The marks that a whole bank has. */
   public static Stream<PositionMark> marks(BankProgress progress) {
-    return Stream.concat(progress.getLostList().stream(), Stream.of(progress.getMark()))
+    return Stream.of(
+            progress.getLostList(),
+            List.of(progress.getMark()),
+            progress.getIncarnations().getClaimedList())
+        .flatMap(List::stream)
         .filter(mark -> mark.getPosition() > 0);
+  }
+
+  /** The progress after a report of this incarnation, with the same version. */
+  public static BankProgress after(BankProgress before, LedgerCommand.ReportOrBuilder report) {
+    BankProgress.Builder next = after(before, report.getReport()).toBuilder();
+    if (report.getIncarnation() != 0) {
+      next.getIncarnationsBuilder().setLinked(report.getIncarnation());
+      if (report.getRestored() || next.getLostCount() == 0) {
+        makeLive(next, report.getIncarnation());
+      }
+    }
+    return next.build();
+  }
+
+  private static void makeLive(BankProgress.Builder progress, long incarnation) {
+    Incarnations.Builder known = progress.getIncarnationsBuilder();
+    if (known.getLive() != 0 && known.getLive() != incarnation) {
+      known.addFormer(known.getLive());
+    }
+    known.setLive(incarnation).setLinked(incarnation);
+  }
+
+  /** Whether a copy with this last mark may hold a load that the ledger has not heard of. */
+  public static boolean isNews(BankProgress progress, PositionMark mark) {
+    return mark.getPosition() > 0
+        && marks(progress).noneMatch(mark::equals)
+        && !progress.getIncarnations().getSettledList().contains(mark);
+  }
+
+  private static void settle(BankProgress.Builder progress, List<PositionMark> marks) {
+    Incarnations.Builder known = progress.getIncarnationsBuilder().addAllSettled(marks);
+    while (known.getSettledCount() > SETTLED_MARKS_KEPT) {
+      known.removeSettled(0);
+    }
   }
 
   /** A sentence for each member that is behind. */
@@ -168,8 +215,41 @@ public final class Members {
 
   void acceptLoss(String bank) {
     BankRecord.Builder record = member(bank).toBuilder();
-    record.getProgressBuilder().clearLost();
+    BankProgress.Builder progress = record.getProgressBuilder();
+    // Release 0.2.0 knew no incarnations, and its entries must replay to the same state.
+    if (progress.hasIncarnations()) {
+      settle(progress, progress.getLostList());
+      makeLive(progress, progress.getIncarnations().getLinked());
+    }
+    progress.clearLost();
     put(record);
+  }
+
+  /** A new version ends the link of the incarnation before. */
+  void takeOver(TakeOver word) {
+    BankRecord.Builder record = member(word.getBank()).toBuilder();
+    BankProgress.Builder progress = record.getProgressBuilder();
+    if (progress.getIncarnations().getFormerList().contains(word.getIncarnation())) {
+      throw new Refusal("That copy of " + word.getBank() + " is shut out for good.");
+    }
+    makeLive(progress.setVersion(progress.getVersion() + 1), word.getIncarnation());
+    put(record);
+  }
+
+  /** A new version makes the linked copy check itself again, and it is behind without this mark. */
+  void claim(LedgerCommand.Claim claim) {
+    BankRecord.Builder record = member(claim.getBank()).toBuilder();
+    BankProgress.Builder progress = record.getProgressBuilder();
+    PositionMark mark = claim.getMark();
+    if (isNews(progress.build(), mark)) {
+      settle(progress, List.of(mark));
+      progress
+          .setVersion(progress.getVersion() + 1)
+          .setHighest(Math.max(progress.getHighest(), mark.getPosition()))
+          .getIncarnationsBuilder()
+          .addClaimed(mark);
+      put(record);
+    }
   }
 
   void report(LedgerCommand.Report report) {
@@ -180,7 +260,7 @@ public final class Members {
                 put(
                     record.toBuilder()
                         .setProgress(
-                            after(record.getProgress(), report.getReport()).toBuilder()
+                            after(record.getProgress(), report).toBuilder()
                                 .setVersion(report.getVersion()))));
   }
 

@@ -21,6 +21,9 @@ public final class BackupService {
   /** The most bytes in a {@link BackupPart}. */
   public static final int PART_BYTES = 1 << 20;
 
+  /** The machine whose saved state is the key of the last restore, in eight bytes. */
+  public static final String RESTORER = Restorer.NAME;
+
   /** Saves all that is committed as a {@link RaftSnapshot}, and answers with its digest. */
   public static final Method<Empty, BackupPart> SAVE =
       method("Save", Empty.getDefaultInstance(), BackupPart.getDefaultInstance());

@@ -6,8 +6,10 @@ import aloof.proto.SignedNote;
 import aloof.proto.TrustNote;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
 import java.security.Signature;
 import java.security.cert.CertPathValidator;
@@ -115,11 +117,20 @@ public final class Trust {
       return false;
     }
     Subject holder = Subject.of(certificate);
+    List<String> names = List.of(holder.name(), alias(holder.bank(), holder.name()));
     return effective.stream()
         .filter(note -> note.site().equals(holder.bank()))
         .flatMap(note -> note.says().getRevokedList().stream())
-        .anyMatch(
-            revoked -> revoked.getName().equals(holder.name()) && covers(revoked, certificate));
+        .anyMatch(revoked -> names.contains(revoked.getName()) && covers(revoked, certificate));
+  }
+
+  /** Stands for a person or a program in a note that leaves the site. No holder has such a name. */
+  public static String alias(String site, String name) {
+    return "#"
+        + Hashing.sha256()
+            .hashString(site + "/" + name, StandardCharsets.UTF_8)
+            .toString()
+            .substring(0, 16);
   }
 
   private static boolean covers(Revocation revoked, X509Certificate certificate) {

@@ -24,6 +24,7 @@ import aloof.storage.load.BankClient;
 import aloof.task.Scheduler;
 import aloof.task.ThreadScheduler;
 import com.google.common.collect.Maps;
+import com.google.protobuf.Empty;
 import com.google.protobuf.Message;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -224,6 +225,32 @@ public final class ClusterFolder implements AutoCloseable {
                 site.isEmpty() ? "coordinator" : "gateway of " + site,
                 Objects.requireNonNull(last).getMessage()),
         last);
+  }
+
+  /** The members of a site's Raft group that were not started on empty folders. */
+  public List<String> unemptied(String site, Network backup) {
+    return askAll(
+            members(site, seating(site)),
+            _ -> backup,
+            DataFolder.WAS_USED,
+            Empty.getDefaultInstance())
+        .entrySet()
+        .stream()
+        .filter(used -> used.getValue().getValue())
+        .map(used -> used.getKey().getName())
+        .toList();
+  }
+
+  static List<ProcessEntry> members(String site, Seating seating) {
+    return seating.getHoldersList().stream()
+        .map(
+            holder ->
+                ProcessEntry.newBuilder()
+                    .setBank(site)
+                    .setName(holder.getName())
+                    .setAddress(holder.getAddress())
+                    .build())
+        .toList();
   }
 
   /** Asks processes side by side, and returns the answers of those that gave one. */

@@ -1,11 +1,11 @@
 package aloof.server;
 
 import aloof.gateway.ConsortiumClient;
+import aloof.model.Refusal;
 import aloof.model.Unavailable;
 import aloof.proto.CertificateReport;
 import aloof.proto.ConsortiumOverview;
 import aloof.proto.ProcessEntry;
-import aloof.proto.SeatHolder;
 import aloof.task.Scheduler;
 import com.google.common.collect.Maps;
 import java.util.ArrayList;
@@ -68,16 +68,7 @@ public record ClusterStatus(
     var asked = Maps.toMap(sites, site -> scheduler.fork("seating", () -> cluster.seating(site)));
     List<ProcessEntry> members = new ArrayList<>();
     asked.forEach(
-        (site, seating) -> {
-          for (SeatHolder holder : scheduler.join(seating).getHoldersList()) {
-            members.add(
-                ProcessEntry.newBuilder()
-                    .setBank(site)
-                    .setName(holder.getName())
-                    .setAddress(holder.getAddress())
-                    .build());
-          }
-        });
+        (site, seating) -> members.addAll(ClusterFolder.members(site, scheduler.join(seating))));
     return members;
   }
 
@@ -116,7 +107,7 @@ public record ClusterStatus(
   private static <T> Optional<T> answer(Scheduler scheduler, CompletableFuture<T> asked) {
     try {
       return Optional.of(scheduler.join(asked));
-    } catch (Unavailable _) {
+    } catch (Unavailable | Refusal _) {
       return Optional.empty();
     }
   }

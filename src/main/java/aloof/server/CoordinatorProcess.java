@@ -1,6 +1,7 @@
 package aloof.server;
 
 import aloof.coordinator.Coordinator;
+import aloof.raft.BackupService;
 import aloof.raft.RatisLog;
 import aloof.rpc.Authority;
 import aloof.rpc.Dialer;
@@ -44,7 +45,8 @@ public final class CoordinatorProcess {
             tenure,
             tenure.scheduler);
     tenure.accept(Dialer.LINK, coordinator::accept);
-    StatusService.serveCoordinator(tenure, log);
+    BackupService.serve(tenure, log);
+    StatusService.serveCoordinator(tenure, log, coordinator.ledger());
     CoordinatorMove.serve(tenure);
     return new SeatKeeper.Duties(
         () -> {
@@ -53,7 +55,7 @@ public final class CoordinatorProcess {
               "trust the members",
               () -> coordinator.followAuthorities(context.credentials::trustBanks));
         },
-        () -> lacking(log, coordinator),
+        () -> coordinator.ledger().shutOut().or(() -> lacking(log, coordinator)),
         metrics -> metrics.coordinator(coordinator));
   }
 

@@ -2,6 +2,10 @@ package aloof.server;
 
 import aloof.model.Refusal;
 import aloof.model.Unavailable;
+import aloof.rpc.Method;
+import aloof.rpc.Role;
+import com.google.protobuf.BoolValue;
+import com.google.protobuf.Empty;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
@@ -10,6 +14,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 
 /**
@@ -19,6 +24,14 @@ import java.util.concurrent.CopyOnWriteArrayList;
 final class DataFolder {
   /** A lock lasts only while it is reachable. */
   private static final List<FileLock> HELD = new CopyOnWriteArrayList<>();
+
+  /** Whether the process found its data in its folder when it started. */
+  static final Method<Empty, BoolValue> WAS_USED =
+      new Method<>(
+          "server.folderWasUsed",
+          Empty.getDefaultInstance(),
+          BoolValue.getDefaultInstance(),
+          Set.of(Role.BACKUP));
 
   private DataFolder() {}
 
@@ -38,8 +51,10 @@ final class DataFolder {
     }
   }
 
-  static void claim(Path folder, String owner) {
+  /** Returns whether the owner has run on it before. */
+  static boolean claim(Path folder, String owner) {
     Path own = folder.resolve(owner + ".lock");
+    boolean used = Files.exists(own);
     try {
       Files.createDirectories(
           folder,
@@ -67,6 +82,7 @@ final class DataFolder {
           }
         }
       }
+      return used;
     } catch (IOException e) {
       throw new Unavailable("Can't use the data folder " + folder + ": " + e + ".", e);
     }

@@ -5,6 +5,7 @@ import aloof.proto.MemberReport;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 
 /** How the ledger or one bank is, judged from what its Raft members said. */
 public record GroupStatus(List<Seat> members) {
@@ -45,7 +46,10 @@ public record GroupStatus(List<Seat> members) {
 
   /** Whether it can work now. */
   public boolean ready() {
-    return spare() >= 0 && count(State.LEADER) > 0 && bank().map(BankHealth::getReady).orElse(true);
+    return closed().isEmpty()
+        && spare() >= 0
+        && count(State.LEADER) > 0
+        && bank().map(BankHealth::getReady).orElse(true);
   }
 
   /** Whether it still could, with all its data, after losing any one more machine. */
@@ -58,6 +62,9 @@ public record GroupStatus(List<Seat> members) {
     String votes = voting() + " of " + members.size() + " Raft members vote";
     if (!answered()) {
       return "None of its Raft members answers.";
+    }
+    if (closed().isPresent()) {
+      return closed().get();
     }
     if (spare() < 0) {
       return "Only "
@@ -98,9 +105,18 @@ public record GroupStatus(List<Seat> members) {
 
   /** Why a bank is behind, by its own copy of the history. */
   public Optional<String> behind() {
+    return anySays(MemberReport::getBehind);
+  }
+
+  /** Why this copy of the site answers nobody. */
+  public Optional<String> closed() {
+    return anySays(MemberReport::getClosed);
+  }
+
+  private Optional<String> anySays(Function<MemberReport, String> reason) {
     return members.stream()
         .flatMap(seat -> seat.report().stream())
-        .map(MemberReport::getBehind)
+        .map(reason)
         .filter(why -> !why.isEmpty())
         .findFirst();
   }

@@ -78,7 +78,9 @@ final class Metrics {
     long down = bank.getMachinesList().stream().filter(m -> !m.getRetired() && !m.getUp()).count();
     long up = bank.getMachinesList().stream().filter(MachineHealth::getUp).count();
     flag(
-        "bank.ready", "Loads and runs can go ahead", bank.getReady() && gateway.behind().isEmpty());
+        "bank.ready",
+        "Loads and runs can go ahead",
+        bank.getReady() && gateway.behind().isEmpty() && gateway.closed().isEmpty());
     flag("bank.survivable", "They still could after one more lost machine", bank.getSurvivable());
     gauge("bank.machines.up", "Machines heard from just now", up);
     gauge("bank.machines.down", "Silent machines that are not retired", down);

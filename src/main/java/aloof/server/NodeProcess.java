@@ -1,6 +1,7 @@
 package aloof.server;
 
 import aloof.gateway.Gateway;
+import aloof.gateway.Incarnation;
 import aloof.gateway.RevokedTokens;
 import aloof.gateway.TrafficRecord;
 import aloof.index.store.Memory;
@@ -8,7 +9,9 @@ import aloof.node.BankNode;
 import aloof.proto.BankHealth;
 import aloof.proto.HttpsConfig;
 import aloof.proto.ProcessConfig;
+import aloof.raft.BackupService;
 import aloof.rpc.Dialer;
+import aloof.rpc.Endpoint;
 import aloof.rpc.Role;
 import aloof.storage.catalog.Bank;
 import aloof.storage.catalog.BankConfig;
@@ -63,12 +66,15 @@ public final class NodeProcess {
   }
 
   private SeatKeeper.Duties gatewayDuties(Tenure tenure) {
-    node.takeSeat(tenure.log, tenure);
+    Incarnation incarnation = new Incarnation(context.self.bank(), tenure.log, tenure.scheduler);
+    Endpoint guarded = incarnation.guard(tenure);
+    BackupService.serve(guarded, tenure.log);
+    node.takeSeat(tenure.log, guarded);
     tenure.atEnd(node::leaveSeat);
     Bank bank = node.bank();
     WebState state = new WebState(tenure.log, tenure.scheduler, config.getHttps());
-    new TokenIssuer(state, tenure.scheduler).serve(tenure);
-    Gateway gateway = newGateway(tenure, bank, state);
+    new TokenIssuer(state, tenure.scheduler).serve(guarded);
+    Gateway gateway = newGateway(tenure, guarded, bank, incarnation, state);
     Gateways gateways = newGateways(tenure);
     StatusService.serveGateway(tenure, tenure.log, bank, gateway);
     WebKeeper web =
@@ -80,7 +86,12 @@ public final class NodeProcess {
           context.scheduler.start("https", () -> web.serve(context.scheduler));
           tenure.scheduler.start("succession", new Succession(context, tenure, bank)::runForever);
         },
-        () -> lacking(node).or(() -> lacking(gateway, bank)).or(web::lacking),
+        () ->
+            gateway
+                .closed()
+                .or(() -> lacking(node))
+                .or(() -> lacking(gateway, bank))
+                .or(web::lacking),
         metrics -> metrics.gateway(gateway, bank.health()));
   }
 
@@ -140,7 +151,8 @@ public final class NodeProcess {
     return node;
   }
 
-  private Gateway newGateway(Tenure tenure, Bank bank, RevokedTokens revoked) {
+  private Gateway newGateway(
+      Tenure tenure, Endpoint endpoint, Bank bank, Incarnation incarnation, RevokedTokens revoked) {
     return new Gateway(
         new Gateway.Config(
             context.self.bank(),
@@ -152,10 +164,11 @@ public final class NodeProcess {
             context.data.resolve("disclosure-index")),
         tenure.log,
         bank,
+        incarnation,
         revoked,
         (address, receiver) -> tenure.own(context.network.open(address, Dialer.LINK, receiver)),
         context.network,
-        tenure,
+        endpoint,
         tenure.scheduler,
         context.trust.keepIn(tenure.log),
         config.getRecordTraffic().isEmpty()

@@ -42,17 +42,28 @@ public final class Revoker {
     processes = folder.processes().stream().filter(entry -> entry.getBank().equals(site)).toList();
   }
 
-  /** The site's revocations, oldest first. */
+  /** The site's revocations, oldest first. An alias shows only where the name was lost. */
   public List<TrustNote> list() {
-    return folder
-        .askMembers(
-            site, folder.network(site), TrustKeeper.EXCHANGE, TrustRequest.getDefaultInstance())
-        .getNotesList()
-        .stream()
-        .map(Trust.Note::of)
-        .filter(note -> note.site().equals(site))
-        .map(Trust.Note::says)
-        .toList();
+    List<TrustNote> all =
+        folder
+            .askMembers(
+                site, folder.network(site), TrustKeeper.EXCHANGE, TrustRequest.getDefaultInstance())
+            .getNotesList()
+            .stream()
+            .map(Trust.Note::of)
+            .filter(note -> note.site().equals(site))
+            .map(Trust.Note::says)
+            .toList();
+    List<TrustNote> repeats =
+        all.stream().filter(note -> !note.getShared()).map(this::aliased).toList();
+    return all.stream().filter(note -> !repeats.contains(note)).toList();
+  }
+
+  /** A note about people as the ledger keeps it, so that no loss of the site's data undoes it. */
+  private TrustNote aliased(TrustNote note) {
+    TrustNote.Builder shared = note.toBuilder().setShared(true);
+    shared.getRevokedBuilderList().forEach(each -> each.setName(Trust.alias(site, each.getName())));
+    return shared.build();
   }
 
   /** Every certificate that the holder has been given so far. */
@@ -132,7 +143,12 @@ public final class Revoker {
 
   private List<String> publish(List<TrustNote.Builder> notes) {
     Authority authority = keys.authority(site);
-    List<SignedNote> signed = notes.stream().map(note -> authority.sign(note.build())).toList();
+    List<SignedNote> signed =
+        notes.stream()
+            .map(TrustNote.Builder::build)
+            .flatMap(note -> note.getShared() ? Stream.of(note) : Stream.of(note, aliased(note)))
+            .map(authority::sign)
+            .toList();
     TrustRequest request = TrustRequest.newBuilder().addAllNotes(signed).build();
     // The folder's own key may be among the revoked, so these calls are made with a new one.
     Credentials credentials = keys.temporaryCredentials(site);

@@ -1,6 +1,7 @@
 package aloof.server;
 
 import aloof.gateway.Gateway;
+import aloof.ledger.Ledger;
 import aloof.proto.ConsortiumOverview;
 import aloof.proto.MemberReport;
 import aloof.raft.MemberHealth;
@@ -33,8 +34,8 @@ final class StatusService {
 
   private StatusService() {}
 
-  static void serveCoordinator(Endpoint endpoint, RatisLog log) {
-    endpoint.serve(REPORT, (_, _) -> report(log).build());
+  static void serveCoordinator(Endpoint endpoint, RatisLog log, Ledger ledger) {
+    endpoint.serve(REPORT, (_, _) -> report(log).setClosed(ledger.shutOut().orElse("")).build());
   }
 
   static void serveGateway(Endpoint endpoint, RatisLog log, Bank bank, Gateway gateway) {
@@ -45,6 +46,7 @@ final class StatusService {
                 .setBank(bank.health())
                 .setLinkTrouble(gateway.linkTrouble())
                 .setBehind(gateway.behind().orElse(""))
+                .setClosed(gateway.closed().orElse(""))
                 .build());
     endpoint.serve(OVERVIEW, (_, _) -> gateway.consortium().withPatience(PATIENCE).overview());
   }

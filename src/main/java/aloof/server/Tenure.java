@@ -1,7 +1,6 @@
 package aloof.server;
 
 import aloof.proto.Seating;
-import aloof.raft.BackupService;
 import aloof.raft.FeatureLevel;
 import aloof.raft.RaftConfig;
 import aloof.raft.RatisLog;
@@ -53,7 +52,6 @@ final class Tenure implements Endpoint, AutoCloseable {
             ProcessContext::stop);
     atEnd(log::close);
     atEnd(context.trust::leaveLog);
-    BackupService.serve(this, log);
   }
 
   synchronized void atEnd(Runnable step) {

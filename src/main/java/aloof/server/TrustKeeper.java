@@ -109,6 +109,7 @@ final class TrustKeeper {
   /** Makes this process a member that holds the notes in its log. */
   TrustLog keepIn(ReplicatedLog raft) {
     TrustLog joined = new TrustLog(raft, note -> credentials.trust().accepts(note));
+    joined.listen(() -> credentials.learn(joined.notes()));
     log = joined;
     return joined;
   }
@@ -125,9 +126,7 @@ final class TrustKeeper {
   /** Doesn't wait for any peer. */
   void step() {
     TrustLog own = log;
-    if (own != null) {
-      credentials.learn(own.notes());
-    } else {
+    if (own == null) {
       List<String> current = members.get();
       turn = (turn + 1) % current.size();
       var _ = fetch(credentials, network, List.of(current.get(turn)), List.of());
@@ -145,7 +144,6 @@ final class TrustKeeper {
     TrustLog own = log;
     if (own != null) {
       own.add(offered);
-      credentials.learn(own.notes());
     }
     credentials.learn(offered);
     save();

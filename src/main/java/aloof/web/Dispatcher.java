@@ -15,6 +15,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CancellationException;
 import java.util.function.Supplier;
 import java.util.logging.Level;
 import java.util.logging.Logger;
@@ -28,8 +29,13 @@ final class Dispatcher {
   private static final String BEARER = "Bearer ";
 
   private final Authenticator authenticator;
+  private final Supplier<Optional<String>> closed;
 
-  Dispatcher(Authenticator authenticator) {
+  /**
+   * @param closed why this copy of the bank answers nobody, if it doesn't
+   */
+  Dispatcher(Authenticator authenticator, Supplier<Optional<String>> closed) {
+    this.closed = closed;
     this.authenticator = authenticator;
   }
 
@@ -50,9 +56,11 @@ final class Dispatcher {
     Optional<Route> asked =
         here.stream().filter(route -> route.method().equals(request.prologue().method())).findAny();
     if (asked.isPresent() && asked.get().roles().isEmpty()) {
+      requireOpen();
       return asked.get().handler().apply(new Call(asked.get(), request, null));
     }
     Account account = authenticator.identify(token(request)).orElseThrow(Authenticator::stranger);
+    requireOpen();
     if (here.isEmpty()) {
       throw Problem.notFound("There is no such path. /openapi.json lists them all.");
     }
@@ -68,6 +76,13 @@ final class Dispatcher {
     }
     authenticator.charge(route.rate(), account.id());
     return route.handler().apply(new Call(route, request, account));
+  }
+
+  private void requireOpen() {
+    Optional<String> why = closed.get();
+    if (why.isPresent()) {
+      throw new Unavailable(why.get());
+    }
   }
 
   private static String token(ServerRequest request) {
@@ -98,6 +113,8 @@ final class Dispatcher {
       case Problem problem -> Reply.error(problem.status(), message);
       case Refusal _ -> Reply.error(Status.BAD_REQUEST_400, message);
       case Unavailable _ -> Reply.error(Status.SERVICE_UNAVAILABLE_503, message);
+      case CancellationException _ ->
+          Reply.error(Status.SERVICE_UNAVAILABLE_503, "This gateway is stopping. Ask another.");
       default -> {
         LOG.log(Level.WARNING, "A request failed.", error);
         yield Reply.error(

@@ -65,7 +65,7 @@ public final class Web {
             .flatMap(List::stream)
             .toList();
     HttpRouting.Builder routing = HttpRouting.builder().addFilter(new UnreadBodies());
-    new Dispatcher(authenticator).mount(routes, routing);
+    new Dispatcher(authenticator, gateway::closed).mount(routes, routing);
     Pages.mount(() -> OpenApi.describe(routes), routing);
     return new Web(config, routing);
   }

@@ -32,7 +32,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
@@ -215,13 +217,13 @@ class BackupTest {
       for (byte[] damaged : List.of(flipped, Arrays.copyOf(sound, sound.length - 1), new byte[0])) {
         Files.write(file, damaged);
         assertHas(
-            assertThrows(Refusal.class, () -> Restore.run(cluster.folder(), BANK, backup))
+            assertThrows(Refusal.class, () -> Restore.run(cluster.folder(), BANK, backup, _ -> {}))
                 .getMessage(),
             file);
       }
       Files.delete(file);
       assertHas(
-          assertThrows(Refusal.class, () -> Restore.run(cluster.folder(), BANK, backup))
+          assertThrows(Refusal.class, () -> Restore.run(cluster.folder(), BANK, backup, _ -> {}))
               .getMessage(),
           file);
       Files.write(file, sound);
@@ -319,6 +321,68 @@ class BackupTest {
     }
   }
 
+  @Test
+  void aBackupRemovesNothingThatOnlyItHoldsOrThatItDidNotWrite() throws IOException {
+    String node = "bank-01-node-01";
+    try (TestCluster cluster = TestCluster.start(dir, 1, 1, "--features", 1)) {
+      Function<String, Result> save =
+          to -> cluster.run("backup", "--bank", "bank-01", "--to", dir.resolve(to));
+      load(cluster, 0);
+      for (String theirs : List.of("state/job.json", "pieces/upload.tmp", "draft", "manifest")) {
+        String name = "theirs-" + theirs.length();
+        Path file = dir.resolve(name).resolve(theirs);
+        Files.createDirectories(file.getParent());
+        Files.createFile(dir.resolve(name).resolve("lock"));
+        Files.writeString(file, "another program's");
+        save.apply(name).exits(2);
+        assertEquals(List.of(file), files(dir.resolve(name)));
+      }
+
+      save.apply("weekly").ok();
+      Path folders = cluster.backUp(node);
+      cluster.up();
+      // One is newer by a change of policy alone, and one by a load too.
+      cluster.run("cap", "--bank", "bank-01", 70).ok();
+      save.apply("noon").ok();
+      load(cluster, 1);
+      save.apply("nightly").ok();
+      List<Path> before = files(dir.resolve("nightly"));
+
+      cluster.putBack(node, folders);
+      cluster.up();
+      IntStream.range(2, 12).forEach(number -> load(cluster, number));
+      assertHas(save.apply("nightly").exits(2).err(), "left as it is");
+
+      cluster.wipe(node);
+      cluster.up();
+      cluster.run("restore", "--bank", "bank-01", "--from", dir.resolve("weekly")).ok();
+      IntStream.range(2, 12).forEach(number -> load(cluster, number));
+      assertHas(save.apply("noon").exits(2).err(), "left as it is");
+      assertHas(save.apply("nightly").exits(2).err(), "left as it is");
+      assertEquals(before, files(dir.resolve("nightly")));
+      save.apply("weekly").ok();
+      save.apply("weekly").ok();
+    }
+  }
+
+  @Test
+  void aRestoreNamesTheMachineThatWasNotEmptied() {
+    try (TestCluster cluster = TestCluster.start(dir, 1, 3, "--features", 1)) {
+      load(cluster, 0);
+      cluster.run("backup", "--bank", "bank-01", "--to", dir.resolve("saved")).ok();
+      cluster.local().down();
+      cluster.wipe("bank-01-node-01");
+      cluster.wipe("bank-01-node-03");
+      cluster.up();
+      assertHas(
+          cluster
+              .run("restore", "--bank", "bank-01", "--from", dir.resolve("saved"))
+              .exits(2)
+              .err(),
+          "folders: bank-01-node-02.");
+    }
+  }
+
   private static void emptyTheLedger(TestCluster cluster) {
     List<String> coordinators = List.of("coordinator-1", "coordinator-2", "coordinator-3");
     coordinators.forEach(cluster::wipe);
@@ -332,7 +396,9 @@ class BackupTest {
       line.reset(0);
       JsonNode first = line.run();
       Path backup = dir.resolve("saved");
+      String released = cluster.run("snapshot").ok().out().strip();
       cluster.run("backup", "--ledger", "--to", backup).ok();
+      cluster.run("retire", "--snapshot", released).ok();
       assertHas(
           cluster.run("restore", "--ledger", "--from", backup).exits(2).err(), "holds snapshots");
       for (int records = 102; records <= 103; records++) {
@@ -357,6 +423,7 @@ class BackupTest {
             asAdmin(cluster, "GET results/" + forgotten.get("run").stringValue(), "")
                 .get("digest"));
         assertHas(asAdmin(cluster, "GET results/" + open, "").toString(), "restored from a backup");
+        assertHas(cluster.run("run", "--snapshot", released).exits(2).err(), "was retired");
       }
       assertEquals(
           first.get("digest"), line.run("--snapshot", first.get("snapshot")).get("digest"));

@@ -9,11 +9,13 @@ import aloof.gateway.ConsortiumClient;
 import aloof.gateway.HeldLink;
 import aloof.gateway.TrustLog;
 import aloof.ledger.RunResult;
+import aloof.model.Refusal;
 import aloof.model.Schema;
 import aloof.model.Unavailable;
 import aloof.proto.BankReport;
 import aloof.proto.ChangeSettings;
 import aloof.proto.FromBank;
+import aloof.proto.HistoryPage;
 import aloof.proto.Invariant;
 import aloof.proto.LeaderRequest;
 import aloof.proto.LinkHello;
@@ -133,8 +135,48 @@ class CoordinatorTest {
     assertTrue(new Played("a", hello -> hello.setSchema(scaled)).refusal().contains("schema"));
     assertTrue(new Played("a", hello -> hello.setVersion(99)).refusal().contains("version 99"));
     assertTrue(new Played("a", hello -> hello.setLedgerId(2)).refusal().contains("another ledger"));
-    assertTrue(new Played("a", hello -> hello.setRevision(99)).refusal().contains("later history"));
     assertEquals(List.of("a", "b"), operator.overview().getUnreachableList());
+  }
+
+  private void assertShutOutBy(UnaryOperator<LinkHello.Builder> history) {
+    assertTrue(new Played("a", history).refusal().contains("later history"));
+    assertTrue(new Played("b").refusal().contains("shut out for good"));
+    assertTrue(assertThrows(Refusal.class, operator::overview).getMessage().contains("a holds"));
+  }
+
+  @Test
+  void aLedgerThatABankIsAheadOfStopsForGood() {
+    assertShutOutBy(hello -> hello.setRevision(99));
+  }
+
+  @Test
+  void soDoesOneThatHasReachedTheBanksRevisionByAnotherHistory() {
+    var _ = cut(Duration.ofMinutes(1));
+    assertShutOutBy(hello -> hello.setRevision(2).setAuthor(77));
+  }
+
+  @Test
+  void aDrillsBankThatHasMetTheDrillsLedgerDoesNotStopThisOne() {
+    new Played("a", hello -> hello.setIncarnation(1)).link.close();
+    sim.runFor(Duration.ofMinutes(1));
+    Played drill =
+        new Played("a", hello -> hello.setIncarnation(2).setRestored(true).setRevision(99));
+    assertTrue(drill.refusal().contains("later history"));
+    assertFalse(new Played("a", hello -> hello.setIncarnation(1)).link.closed().isDone());
+    assertEquals(List.of("b"), operator.overview().getUnreachableList());
+  }
+
+  @Test
+  void aRestoreDoesNotTakeOverDuringTheLiveBanksFailover() {
+    Played live = new Played("a", hello -> hello.setIncarnation(1));
+    sim.runFor(Duration.ofMinutes(1));
+    live.link.close();
+    UnaryOperator<LinkHello.Builder> restored = hello -> hello.setIncarnation(2).setRestored(true);
+    assertTrue(new Played("a", restored).link.closed().isDone());
+    sim.runFor(Duration.ofSeconds(10));
+    assertFalse(new Played("a", restored).link.closed().isDone());
+    new Played("a", hello -> hello.setIncarnation(1).setTerm(99))
+        .link.take(sim, ToBank::hasShutOut);
   }
 
   @Test
@@ -164,13 +206,16 @@ class CoordinatorTest {
     var cut = cut(Duration.ofMinutes(1));
     new Played("a").sync(1);
     Played b = new Played("b");
-    long revision = b.sync(1).getPage().getRevision();
+    HistoryPage known = b.sync(1).getPage();
     b.link.close();
     client.join(cut);
     sim.runFor(Duration.ofSeconds(590));
     assertEquals(State.READY, operator.snapshots(1).getFirst().getState());
     sim.runFor(Duration.ofSeconds(10));
-    SyncRequest news = new Played("b", hello -> hello.setRevision(revision)).sync(1);
+    SyncRequest news =
+        new Played(
+                "b", hello -> hello.setRevision(known.getRevision()).setAuthor(known.getAuthor()))
+            .sync(1);
     assertEquals(State.RETIRED, news.getPage().getSnapshots(0).getState());
   }
 

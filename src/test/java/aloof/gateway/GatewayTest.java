@@ -109,6 +109,7 @@ class GatewayTest {
                 dir),
             log,
             node.bank(),
+            new Incarnation("a", log, process),
             tokens,
             (address, receiver) -> {
               var link = new HeldLink<FromBank>(new Caller(Role.COORDINATOR, "", address));

@@ -13,11 +13,11 @@ final class AllowedFields {
   private static final List<String> BY_MESSAGE =
       List.of(
           // Envelopes, versions and counts.
-          "FromBank call accounts hello synced solved fault request report broken",
+          "FromBank call accounts hello synced solved fault request report broken confirmed",
           "RunAccount run records_in_day disclosed_records bytes_sent bytes_received declined records most_disclosed new_records from_allowance held_by_allowance next_turn_at",
-          "LinkHello version term schema ledger_id revision",
+          "LinkHello version term schema ledger_id revision author incarnation restored waiting shut_out mark",
           "SchemaMessage names scales text_ids",
-          "SyncReply revision pins",
+          "SyncReply revision pins retired",
           "PositionMark position stamp",
           "BankReport mark lacking safeguards",
           "Safeguards policy_change policy revoked_tokens",

@@ -6,6 +6,7 @@ import aloof.proto.CatalogResult;
 import aloof.proto.LedgerCommand;
 import aloof.proto.LoadReceipt;
 import aloof.proto.PieceRef;
+import aloof.proto.SavedCatalog;
 import aloof.sim.Change.Row;
 import aloof.sim.World.Site;
 import aloof.storage.piece.PieceName;
@@ -70,6 +71,9 @@ final class Books {
   /** Whether the bank has ever been put back as a whole. */
   boolean rolledBack;
 
+  /** The books of the backup that is being restored. */
+  Image restoring;
+
   private final Set<String> listedFiles = new TreeSet<>();
   private final Set<Long> pins = new TreeSet<>();
 
@@ -132,6 +136,12 @@ final class Books {
     unspread.putAll(copy(image.unspread));
     undoableFrom = image.undoableFrom;
     acknowledged = position();
+  }
+
+  /** Another copy of the bank has acknowledged a load, and the coordinators have heard of it. */
+  void missLoad() {
+    rolledBack = true;
+    reported.add(new Step(Long.MAX_VALUE, _ -> {}));
   }
 
   /** Whether it lacks something that it had reported, and the operator hasn't accepted that. */
@@ -217,6 +227,10 @@ final class Books {
   }
 
   private void applied(String machine, ByteString bytes, ByteString reply) throws IOException {
+    if (machine.equals(SimRaft.RESTORE)) {
+      restore(restoring);
+      steps.add(new Step(SavedCatalog.parseFrom(reply).getHead().getPosition(), null));
+    }
     if (!machine.equals("catalog")) {
       return;
     }

@@ -17,7 +17,7 @@ final class Host {
   final SimDisk indexDisk;
 
   /** Null unless the machine is a member. */
-  final SimRaft group;
+  SimRaft group;
 
   private final Simulation sim;
   private final Consumer<Host> program;
@@ -74,7 +74,9 @@ final class Host {
   /** Stops the machine and gives it an old disk. */
   void rollBack(Backup backup) {
     sim.note("give " + name + " a disk with " + backup.files.size() + " files");
-    process.crash();
+    if (process != null) {
+      process.crash();
+    }
     disk.restore(backup.files);
     indexDisk.restore(backup.indexFiles);
     if (group != null) {

@@ -34,7 +34,8 @@ final class Nemesis implements World.Tap {
     FLIPPED_BIT,
     DAMAGED_INDEXES,
     REPLAYED_REPLIES,
-    NEW_MACHINE
+    NEW_MACHINE,
+    TAKEOVER
   }
 
   static final int MAX_SKEW_MILLIS = 20_000;
@@ -226,9 +227,24 @@ final class Nemesis implements World.Tap {
       case FLIPPED_BIT -> flipBits(victim());
       case DAMAGED_INDEXES -> site.hosts.forEach(this::damageIndex);
       case REPLAYED_REPLIES -> replayChance = 0.5;
+      case TAKEOVER -> replaceGateway(site);
       case NEW_MACHINE -> {
         if (site.hosts.size() >= 3 && site.hosts.size() < 6) {
           sim.note("add " + site.addMachine().name);
+        }
+      }
+    }
+  }
+
+  /** A successor starts with an empty log, so only the storm's unlucky machine is replaced. */
+  private void replaceGateway(Site site) {
+    List<Host> spare =
+        site.hosts.stream().filter(host -> host.group == null && host.process().running()).toList();
+    for (Host lost : site.hosts) {
+      if (unlucky.contains(lost) && lost.group != null && !spare.isEmpty()) {
+        stop(lost, Host::kill);
+        if (site.handOver(lost, sim.pick(spare))) {
+          sim.mark("gateway replaced");
         }
       }
     }

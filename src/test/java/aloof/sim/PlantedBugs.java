@@ -3,6 +3,7 @@ package aloof.sim;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import aloof.sim.Variant.Edit;
+import com.google.common.collect.Iterables;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -18,6 +19,18 @@ public final class PlantedBugs {
           "solve/node/LadderShard.java",
           "part.stream()",
           "part.stream().skip(pull.getFrom() == 0 && pull.getRegion() != group ? 1 : 0)");
+
+  static final List<Variant> MISSING_FENCES =
+      List.of(
+          new Variant(
+              "a missing fence: the ledger forgets the incarnations that it has shut out",
+              new Edit("ledger/Members.java", "known.addFormer(known.getLive());", "")),
+          new Variant(
+              "a missing fence: a copy of the live folders gets the link by its term",
+              new Edit("coordinator/Fence.java", "confirms(holder) && confirms(next)", "false")),
+          new Variant(
+              "a missing fence: a drill that was turned away waits for no word",
+              new Edit("coordinator/Fence.java", "hello.getWaiting() &&", "false &&")));
 
   static final List<Variant> BUGS =
       List.of(
@@ -239,7 +252,7 @@ List<Piece> pieces = open(view, refs);
 
   public static void main(String[] args) throws IOException {
     boolean allCaught = true;
-    for (Variant bug : BUGS) {
+    for (Variant bug : Iterables.concat(BUGS, MISSING_FENCES)) {
       if (args.length < 3 || bug.name().contains(args[2])) {
         Optional<String> failure = firstFailure(bug, args[0], args[1]);
         System.out.println(bug.name() + "\n    " + failure.orElse("NOT CAUGHT"));

@@ -26,12 +26,15 @@ import java.util.stream.Collectors;
  * compared with brute force at the moment it first appears.
  */
 final class Referee {
+  /** A history goes back only when a backup replaces it. */
+  private record Life(History history, long lastRestore) {}
+
   private record Scoring(long snapshot, int neighbors) {}
 
   private final Simulation sim;
   private final World world;
   private final List<Books> books;
-  private final Map<History, Long> seenRevisions = new HashMap<>();
+  private final Map<Life, Long> seenRevisions = new HashMap<>();
   private final NavigableMap<Long, Map<String, Long>> positions = new TreeMap<>();
   private final Map<Long, Schema> schemas = new HashMap<>();
   private final Map<Long, RunResult> ended = new HashMap<>();
@@ -50,7 +53,7 @@ final class Referee {
           // Only the process that has just run can have changed.
           History history = sim.active == null ? null : world.histories.get(sim.active.name());
           if (history != null) {
-            inspect(history);
+            inspect(history, world.host(sim.active.name()).group.lastRestore(sim.active.name()));
           }
         });
   }
@@ -86,14 +89,15 @@ final class Referee {
     return ended.get(run);
   }
 
-  private void inspect(History history) {
-    Long before = seenRevisions.get(history);
+  private void inspect(History history, long lastRestore) {
+    Life life = new Life(history, lastRestore);
+    Long before = seenRevisions.get(life);
     long revision = history.revision();
     if (before != null && before == revision) {
       return;
     }
     sim.check(before == null || before < revision, "A history went back to revision %d", revision);
-    seenRevisions.put(history, revision);
+    seenRevisions.put(life, revision);
     checkSchemas(history);
     history.snapshots(Integer.MAX_VALUE).stream()
         .filter(snapshot -> snapshot.getPositionsCount() > 0)

@@ -6,11 +6,14 @@ import aloof.raft.BulkFiles;
 import aloof.raft.MemoryFiles;
 import aloof.raft.ReplicatedLog;
 import aloof.raft.StateMachine;
+import aloof.storage.catalog.Catalog;
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -32,6 +35,9 @@ public final class SimRaft {
     final Consumer<Result> onCommit;
     Result result;
 
+    /** Of a restore. */
+    Saved backup;
+
     Command(String machine, ByteString bytes, Consumer<Result> onCommit) {
       this.machine = machine;
       this.bytes = bytes;
@@ -44,11 +50,17 @@ public final class SimRaft {
     void applied(String machine, ByteString command, ByteString reply) throws IOException;
   }
 
+  /** The machine of a command that restores a backup. */
+  static final String RESTORE = "restore";
+
   record Result(int index, ByteString reply, String refusal) {}
 
   /** The machines' states after an index. */
   record Saved(
-      int index, Map<String, ByteString> states, Map<String, Map<String, ByteString>> files) {}
+      int index,
+      Map<String, ByteString> states,
+      Map<String, Map<String, ByteString>> files,
+      long lastRestore) {}
 
   /** The whole group's log at one moment. */
   record Image(List<Command> log) {
@@ -112,6 +124,45 @@ public final class SimRaft {
   /** Empties the whole group, whose members are stopped and wiped. */
   public void loseLog() {
     restore(Image.EMPTY);
+  }
+
+  /** The state of the member that has applied most, as a backup would hold it. */
+  Saved backUp() {
+    return members.values().stream()
+        .map(member -> member.log)
+        .max(Comparator.comparingInt(log -> log.applied))
+        .orElseThrow()
+        .save();
+  }
+
+  /** Has the leader make a backup the group's state. The group must be calm. */
+  void restore(Saved backup) {
+    sim.check(hasQuorum(leader), "A restore found no leader");
+    Command command =
+        new Command(
+            RESTORE, ByteString.copyFrom(Longs.toByteArray(sim.random().nextLong() | 1)), _ -> {});
+    command.backup = backup;
+    uncommitted.add(command);
+    replicate();
+  }
+
+  /** Gives a stopped member's seat to a process with an empty log, if the two others vote. */
+  boolean handOver(String lost, String successor) {
+    if (members.values().stream()
+            .filter(
+                m -> !m.name.equals(lost) && m.votes && leader != null && linked(leader.member, m))
+            .count()
+        < 2) {
+      return false;
+    }
+    members.remove(lost);
+    members.put(successor, new Member(successor));
+    wipe(successor);
+    return true;
+  }
+
+  long lastRestore(String name) {
+    return members.get(name).log.lastRestore;
   }
 
   /** The last state that a member saved, or null. */
@@ -254,6 +305,7 @@ public final class SimRaft {
     private long leadingTerm;
     private int readyAt;
     private String believedLeader;
+    private long lastRestore;
 
     private Log(Member member, SimProcess process) {
       this.member = member;
@@ -292,6 +344,7 @@ public final class SimRaft {
       machines.forEach((name, machine) -> machine.restore(saved.states.get(name)));
       applying = false;
       applied = saved.index;
+      lastRestore = saved.lastRestore;
       member.saved = saved;
       sim.mark("state restored");
     }
@@ -307,11 +360,7 @@ public final class SimRaft {
           apply(command);
         }
         if (sim.chance(0.05)) {
-          Map<String, ByteString> states = new TreeMap<>();
-          machines.forEach((name, machine) -> states.put(name, machine.save()));
-          Map<String, Map<String, ByteString>> bulk = new TreeMap<>();
-          files.forEach((name, own) -> bulk.put(name, own.save()));
-          member.saved = new Saved(applied, states, bulk);
+          member.saved = save();
         }
       }
       while (!awaited.isEmpty() && awaited.firstKey() <= applied) {
@@ -319,12 +368,42 @@ public final class SimRaft {
       }
     }
 
+    private Saved save() {
+      Map<String, ByteString> states = new TreeMap<>();
+      machines.forEach((name, machine) -> states.put(name, machine.save()));
+      Map<String, Map<String, ByteString>> bulk = new TreeMap<>();
+      files.forEach((name, own) -> bulk.put(name, own.save()));
+      return new Saved(applied, states, bulk, lastRestore);
+    }
+
+    /** As the real log's restorer does. Its reply is the catalog's new state. */
+    private ByteString takeBackup(Command command) {
+      Map<String, ByteString> merged = new TreeMap<>();
+      machines.values().forEach(StateMachine::requireEmpty);
+      machines.forEach(
+          (name, machine) -> merged.put(name, machine.merge(command.backup.states.get(name))));
+      lastRestore = Longs.fromByteArray(command.bytes.toByteArray());
+      files.forEach((name, own) -> own.restore(command.backup.files.get(name)));
+      machines.forEach((name, machine) -> machine.restore(merged.get(name)));
+      return merged.get(Catalog.NAME);
+    }
+
+    @Override
+    public long lastRestore() {
+      return lastRestore;
+    }
+
     private void apply(Command command) {
       Result result;
       applying = true;
       try {
         result =
-            new Result(applied, machines.get(command.machine).apply(applied, command.bytes), null);
+            new Result(
+                applied,
+                command.backup != null
+                    ? takeBackup(command)
+                    : machines.get(command.machine).apply(applied, command.bytes),
+                null);
       } catch (Refusal e) {
         result = new Result(applied, null, e.getMessage());
       }

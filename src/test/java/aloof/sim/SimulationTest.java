@@ -33,7 +33,12 @@ class SimulationTest {
             "bundle loaded",
             "bundle spread",
             "bank admitted",
+            "bank cloned",
             "bank emptied",
+            "bank restored",
+            "drill",
+            "gateway replaced",
+            "old machines returned",
             "bank removed",
             "bank rolled back",
             "cap held over several runs",
@@ -109,6 +114,15 @@ class SimulationTest {
             "600",
             Integer.toString(THREADS));
     assertTrue(failure.orElse("").contains("a record is lost"), failure::toString);
+  }
+
+  @Test
+  @Tag("long")
+  void aMissingFenceIsCaught() throws IOException {
+    for (Variant bug : PlantedBugs.MISSING_FENCES) {
+      Optional<String> failure = PlantedBugs.firstFailure(bug, "600", Integer.toString(THREADS));
+      assertTrue(failure.orElse("").contains("second copy"), () -> bug.name() + ": " + failure);
+    }
   }
 
   private static String report(Variant variant, int seeds) throws IOException {

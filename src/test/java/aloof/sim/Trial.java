@@ -21,7 +21,7 @@ final class Trial {
   final Analyst analyst;
   final BorderWatch border;
   final List<Loader> loaders;
-  private final Nemesis nemesis;
+  final Nemesis nemesis;
   private final SimProcess driver;
   private boolean working;
 
@@ -61,7 +61,7 @@ final class Trial {
 
   private void play(boolean changesMembers, boolean losesABank, boolean changesSchema) {
     Site unlucky = sim.pick(world.sites);
-    List<SiteImage> images = new ArrayList<>(List.of(SiteImage.EMPTY));
+    Disasters disasters = new Disasters(this, unlucky);
     List<CompletableFuture<?>> work = new ArrayList<>();
     for (Site site : world.sites) {
       Loader loader = loaders.get(site.number);
@@ -73,7 +73,7 @@ final class Trial {
     }
     for (int storms = sim.random().nextInt(1, 3) + (losesABank ? 1 : 0); storms > 0; storms--) {
       if (losesABank && analyst.membership.isMember(unlucky)) {
-        putBack(unlucky, images);
+        disasters.strike();
       }
       working = true;
       nemesis.begin();
@@ -95,6 +95,7 @@ final class Trial {
       working = false;
       nemesis.end();
       finish("the work begun in the storm", work);
+      disasters.checkAndStopCopies();
       RunRecord last = checkRunEnds();
       if (world.sites.stream()
           .anyMatch(site -> analyst.membership.isMember(site) && referee.books(site).isBehind())) {
@@ -108,29 +109,6 @@ final class Trial {
       sim.check(!analyst.membership.explains(last), "A run still waits for a bank: %s", last);
       nemesis.mend();
       checkRecovered(last);
-    }
-  }
-
-  /**
-   * Keeps an image of a whole bank and perhaps puts back an earlier one, or empties it. First the
-   * bank gets a minute's calm, so that it has reported all that it has. A storm follows.
-   */
-  private void putBack(Site site, List<SiteImage> images) {
-    sim.runFor(Duration.ofMinutes(1));
-    SiteImage earlier = sim.pick(images);
-    images.add(SiteImage.of(site, referee.books(site)));
-    if (sim.chance(images.size() == 2 ? 0.4 : 0.9)) {
-      sim.mark(earlier.disks().isEmpty() ? "bank emptied" : "bank rolled back");
-      // Without their catalog, the machines that run on hold pieces and views of a lost history.
-      boolean onlyMembers = earlier.disks().isEmpty() && sim.chance(0.5);
-      earlier.putBack(
-          site,
-          site.hosts.stream().filter(host -> !onlyMembers || host.group != null).toList(),
-          referee.books(site));
-      nemesis.forgetBackups(site);
-      border.forgetUnreported(
-          site, world.histories.get(world.coordinators.getFirst().name).runs(Integer.MAX_VALUE));
-      site.hosts.forEach(Host::start);
     }
   }
 

@@ -3,26 +3,34 @@ package aloof.sim;
 import aloof.coordinator.Coordinator;
 import aloof.gateway.ConsortiumClient;
 import aloof.gateway.Gateway;
+import aloof.gateway.Incarnation;
 import aloof.gateway.MemoryTokens;
 import aloof.gateway.ScoreClient;
 import aloof.gateway.TrustLog;
 import aloof.ledger.History;
 import aloof.node.BankNode;
+import aloof.proto.Crossing;
 import aloof.proto.FromBank;
 import aloof.proto.ToBank;
 import aloof.rpc.Caller;
+import aloof.rpc.Endpoint;
 import aloof.rpc.Link;
+import aloof.rpc.Method;
 import aloof.rpc.Network;
 import aloof.rpc.Role;
 import aloof.storage.catalog.BankConfig;
 import aloof.storage.load.BankClient;
+import aloof.storage.load.PieceCopier;
+import com.google.protobuf.Message;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -41,7 +49,7 @@ final class World {
     }
   }
 
-  /** A bank. */
+  /** A bank, or another copy of one on machines of its own. */
   final class Site {
     final String name;
     final int number;
@@ -62,22 +70,87 @@ final class World {
 
     boolean joinsAny;
 
+    /** Empty, or what sets a copy's processes and addresses apart. */
+    private final String prefix;
+
+    private final List<String> members;
     private final BankConfig config;
 
     private Site(int number) {
+      this(
+          number,
+          "",
+          numbered("bank-" + (number + 1) + "-node-", plan.nodes().get(number)),
+          List.of());
+    }
+
+    private Site(int number, String prefix, List<String> names, List<String> seated) {
       this.number = number;
+      this.prefix = prefix;
       this.name = "bank-" + (number + 1);
-      List<String> names = numbered(name + "-node-", plan.nodes().get(number));
-      List<String> members = names.subList(0, Math.min(3, names.size()));
+      members =
+          new ArrayList<>(seated.isEmpty() ? names.subList(0, Math.min(3, names.size())) : seated);
       SortedMap<String, String> founders = new TreeMap<>();
-      names.forEach(node -> founders.put(node, Host.addressOf(node)));
+      names
+          .subList(0, plan.nodes().get(number))
+          .forEach(node -> founders.put(node, Host.addressOf(node)));
       config =
           new BankConfig(
-              name, plan.schema(), founders, members.stream().map(Host::addressOf).toList());
-      group = new SimRaft(sim, network, members);
+              name, plan.schema(), founders, () -> members.stream().map(Host::addressOf).toList());
+      group = new SimRaft(sim, network, members.stream().map(prefix::concat).toList());
       names.forEach(
           node ->
-              hosts.add(new Host(sim, node, members.contains(node) ? group : null, this::boot)));
+              hosts.add(
+                  new Host(sim, prefix + node, members.contains(node) ? group : null, this::boot)));
+    }
+
+    /** Empty machines with this bank's names and keys, at other addresses. They are not started. */
+    Site copy() {
+      return new Site(
+          number,
+          "copy-" + ++copies + "-",
+          hosts.stream().map(host -> host.name).toList(),
+          members);
+    }
+
+    /** The name that a machine has in its bank. */
+    String nodeName(Host host) {
+      return host.name.substring(prefix.length());
+    }
+
+    /** Gives a stopped member's seat to a plain node, if it can be moved now. */
+    boolean handOver(Host lost, Host successor) {
+      if (!group.handOver(lost.name, successor.name)) {
+        return false;
+      }
+      members.set(members.indexOf(lost.name), successor.name);
+      gateways.remove(lost.name);
+      histories.remove(lost.name);
+      lost.group = null;
+      successor.group = group;
+      successor.kill();
+      successor.start();
+      return true;
+    }
+
+    private Network within(Network port) {
+      return new Network() {
+        @Override
+        public <Q extends Message, R extends Message> CompletableFuture<R> call(
+            String address, Method<Q, R> method, Q request, Duration timeout) {
+          return port.call(prefix + address, method, request, timeout);
+        }
+      };
+    }
+
+    private void tap(Crossing crossing) {
+      if (!prefix.isEmpty()) {
+        sim.check(!crossing.getSent().hasReport(), "A second copy of %s spoke for it", name);
+      } else if (crossing.hasSent()) {
+        taps.forEach(tap -> tap.leaving(this, crossing.getSent()));
+      } else {
+        taps.forEach(tap -> tap.entering(this, crossing.getReceived()));
+      }
     }
 
     /** Starts a machine that the bank was not founded with. */
@@ -90,20 +163,23 @@ final class World {
 
     private void boot(Host host) {
       SimProcess process = host.process();
-      Caller identity = new Caller(host.group == null ? Role.NODE : Role.GATEWAY, name, host.name);
+      Caller identity =
+          new Caller(host.group == null ? Role.NODE : Role.GATEWAY, name, nodeName(host));
       var port = network.attach(process, host.address(), identity);
       SimRaft.Log log = host.group == null ? null : group.join(process);
+      Incarnation incarnation = log == null ? null : new Incarnation(name, log, process);
+      Endpoint guarded = log == null ? port : incarnation.guard(port);
       var node =
           new BankNode(
               config,
-              host.name,
-              host.address(),
+              nodeName(host),
+              Host.addressOf(nodeName(host)),
               host.disk.mount(process),
               host.indexDisk.mount(process),
               new FixedMemory(sim.pick(List.of(32L << 10, 1L << 30))),
               log,
-              port,
-              port,
+              within(port),
+              guarded,
               process);
       if (log != null) {
         var gateway =
@@ -118,21 +194,18 @@ final class World {
                     Path.of("target", "never-written")),
                 log,
                 node.bank(),
+                incarnation,
                 new MemoryTokens(),
                 (address, receiver) -> dial(host, identity, address, receiver),
-                port,
-                port,
+                within(port),
+                guarded,
                 process,
                 new TrustLog(log, _ -> true),
-                crossing -> {
-                  if (crossing.hasSent()) {
-                    taps.forEach(tap -> tap.leaving(this, crossing.getSent()));
-                  } else {
-                    taps.forEach(tap -> tap.entering(this, crossing.getReceived()));
-                  }
-                });
+                this::tap);
         gateways.put(host.name, gateway);
-        histories.put(host.name, gateway.history());
+        if (prefix.isEmpty()) {
+          histories.put(host.name, gateway.history());
+        }
         log.start();
         gateway.start();
       }
@@ -150,7 +223,7 @@ final class World {
           identity,
           receiver,
           server.process(),
-          link -> tapped(coordinator.accept(link)));
+          link -> prefix.isEmpty() ? tapped(coordinator.accept(link)) : coordinator.accept(link));
     }
 
     private Consumer<FromBank> tapped(Consumer<FromBank> coordinator) {
@@ -166,19 +239,24 @@ final class World {
 
     /** The name of the process that loads this bank's records. */
     String clientName() {
-      return name + "-client";
+      return prefix + name + "-client";
     }
 
     BankClient client(SimProcess process) {
-      return new BankClient(config.members(), asClient(process), process);
+      return new BankClient(config::members, as(Role.CLIENT, process), process);
+    }
+
+    PieceCopier copier(SimProcess process) {
+      return new PieceCopier(config.members(), as(Role.BACKUP, process), process);
     }
 
     ScoreClient scores(SimProcess process) {
-      return new ScoreClient(asClient(process), config::members, process);
+      return new ScoreClient(as(Role.CLIENT, process), config::members, process);
     }
 
-    private Network asClient(SimProcess process) {
-      return network.attach(process, process.name(), new Caller(Role.CLIENT, name, process.name()));
+    private Network as(Role role, SimProcess process) {
+      return within(
+          network.attach(process, process.name(), new Caller(role, name, process.name())));
     }
   }
 
@@ -195,6 +273,7 @@ final class World {
   final Map<String, History> histories = new TreeMap<>();
 
   private final Map<String, Coordinator> coordinatorAt = new HashMap<>();
+  private int copies;
 
   /** The ledger is founded with the first so many banks. The others run, and may be admitted. */
   World(Simulation sim, Plan plan, int founders) {

@@ -209,7 +209,7 @@ public final class Bank implements Machines {
   }
 
   /** Gives a new bank its first layout. Only the first such command has any effect. */
-  CatalogHead found() {
+  public CatalogHead found() {
     if (catalog.head().getRevision() == 0) {
       var found =
           CatalogCommand.Found.newBuilder()

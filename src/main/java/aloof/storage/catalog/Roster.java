@@ -8,7 +8,9 @@ import aloof.proto.CatalogHead;
 import aloof.proto.MachineHealth;
 import aloof.proto.NodeHeartbeat;
 import aloof.proto.PartitionPieces;
+import aloof.storage.piece.PieceStore;
 import aloof.task.Scheduler;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -156,10 +158,19 @@ public final class Roster {
     if (starting) {
       return health.setSummary("The bank's machines are starting.").build();
     }
-    long serving = up.stream().filter(node -> !node.getRetired()).count();
+    List<MachineHealth> serving = up.stream().filter(node -> !node.getRetired()).toList();
+    List<String> full =
+        serving.stream()
+            .filter(node -> !PieceStore.hasRoom(node.getReport().getFreeBytes()))
+            .map(MachineHealth::getName)
+            .toList();
     long spareMembers =
         up.stream().filter(MachineHealth::getVoting).count() - (members.size() / 2 + 1);
-    return judge(health, placement.copies(), serving, spareMembers).build();
+    judge(health, placement.copies(), serving.size() - full.size(), spareMembers);
+    if (!full.isEmpty()) {
+      health.setSummary(health.getSummary() + " Full disks: " + String.join(", ", full) + ".");
+    }
+    return health.build();
   }
 
   private boolean heardWithin(String node, Duration time) {
@@ -179,6 +190,7 @@ public final class Roster {
     return false;
   }
 
+  @CanIgnoreReturnValue
   private static BankHealth.Builder judge(
       BankHealth.Builder health, int copies, long serving, long spareMembers) {
     if (spareMembers < 0) {
@@ -188,7 +200,7 @@ public final class Roster {
       return health.setSummary("Some records have no copy on a running machine.");
     }
     if (serving < Math.min(2, copies)) {
-      return health.setSummary("Fewer than two machines are up, so loads fail.");
+      return health.setSummary("Fewer than two machines are up and have room, so loads fail.");
     }
     health.setReady(true);
     if (copies < COPIES) {

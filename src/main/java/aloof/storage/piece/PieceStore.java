@@ -19,6 +19,7 @@ import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -66,6 +67,16 @@ public final class PieceStore {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** Whether a store makes files with this name. */
+  public static boolean writes(String file) {
+    return file.matches("\\d+" + Pattern.quote(UNFINISHED)) || PieceName.ofFile(file).isPresent();
+  }
+
+  /** Whether a disk with this much free space can take even a small load. */
+  public static boolean hasRoom(long freeBytes) {
+    return freeBytes >= RESERVE_BYTES + (1 << 20);
   }
 
   /** Every file, damaged or not, in rising order. */

@@ -5,9 +5,15 @@ import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import aloof.proto.BankHealth;
 import aloof.proto.BankLayout;
+import aloof.proto.BankMachine;
+import aloof.proto.CatalogHead;
 import aloof.proto.NodeHeartbeat;
+import aloof.proto.NodeReport;
 import aloof.sim.Simulation;
+import com.google.common.collect.Lists;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -51,6 +57,39 @@ class RosterTest {
     roster.hear("node", NodeHeartbeat.newBuilder().setAddress("new:1").build());
     assertFalse(isUpAt("old:1"));
     assertTrue(isUpAt("new:1"));
+  }
+
+  private BankHealth healthWith(long... freeBytes) {
+    List<BankMachine> machines = new ArrayList<>();
+    for (long free : freeBytes) {
+      String name = "node-" + machines.size();
+      machines.add(BankMachine.newBuilder().setName(name).setAddress(name).build());
+      roster.hear(
+          name,
+          NodeHeartbeat.newBuilder()
+              .setAddress(name)
+              .setVoting(true)
+              .setReport(NodeReport.newBuilder().setFreeBytes(free))
+              .build());
+    }
+    var head =
+        CatalogHead.newBuilder().setRevision(1).setLayout(PartitionLayouts.found(machines)).build();
+    return roster.health(
+        head,
+        new Placement(head.getLayout()),
+        List.of(),
+        Lists.transform(machines, BankMachine::getAddress));
+  }
+
+  @Test
+  void aFullDiskIsNoMachineForLoads() {
+    long room = 1L << 30;
+    assertTrue(healthWith(room, room, room).getSurvivable());
+    BankHealth oneFull = healthWith(room, 60 << 20, room);
+    assertTrue(oneFull.getReady() && !oneFull.getSurvivable());
+    BankHealth twoFull = healthWith(0, 60 << 20, room);
+    assertFalse(twoFull.getReady());
+    assertTrue(twoFull.getSummary().endsWith("loads fail. Full disks: node-0, node-1."));
   }
 
   private boolean isUpAt(String address) {

@@ -1,0 +1,183 @@
+package aloof.gateway;
+
+import aloof.ledger.Stored;
+import aloof.model.Refusal;
+import aloof.model.Unavailable;
+import aloof.proto.IncarnationState;
+import aloof.proto.LinkHello;
+import aloof.raft.BackupService;
+import aloof.raft.FeatureLevel;
+import aloof.raft.ReplicatedLog;
+import aloof.raft.StateMachine;
+import aloof.rpc.Caller;
+import aloof.rpc.Endpoint;
+import aloof.rpc.Method;
+import aloof.rpc.Role;
+import aloof.storage.catalog.Bank;
+import aloof.task.Scheduler;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Message;
+import java.lang.System.Logger.Level;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.function.BiFunction;
+
+/**
+ * Which copy of its bank this Raft group is, and whether that copy may answer the bank's staff. It
+ * may not after a restore, until the ledger has given back what the backup lacks, nor while another
+ * copy is the live one. That is replicated, so it holds after a restart without a link.
+ */
+public final class Incarnation implements StateMachine {
+  private static final System.Logger LOG = System.getLogger("aloof.gateway");
+  private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(10);
+
+  private final String bank;
+  private final ReplicatedLog log;
+  private final Scheduler scheduler;
+  private volatile IncarnationState state = IncarnationState.getDefaultInstance();
+
+  /** Registers itself with the log. */
+  public Incarnation(String bank, ReplicatedLog log, Scheduler scheduler) {
+    this.bank = bank;
+    this.log = log;
+    this.scheduler = scheduler;
+    log.register(this);
+  }
+
+  /** What was said before the last restore was said of another copy. */
+  IncarnationState current() {
+    IncarnationState told = state;
+    long restore = log.lastRestore();
+    return told.getRestore() == restore
+        ? told
+        : IncarnationState.newBuilder().setVersion(told.getVersion()).setRestore(restore).build();
+  }
+
+  /** The part of a hello that says which copy this is. */
+  static LinkHello.Builder introduce(IncarnationState self, Bank bank) {
+    long made = self.getRestore() != 0 ? self.getRestore() : bank.found().getOrigin() | 1;
+    LinkHello.Builder hello =
+        LinkHello.newBuilder()
+            .setIncarnation(self.getRenamed() != 0 ? self.getRenamed() : made)
+            .setRestored(self.getRestore() != 0)
+            .setWaiting(self.getWaiting())
+            .setShutOut(self.getShutOut());
+    return lacksSafeguards(self) ? hello : hello.setMark(bank.lastMark());
+  }
+
+  private static boolean lacksSafeguards(IncarnationState self) {
+    return self.getRestore() != 0 && !self.getAdmitted();
+  }
+
+  // Each of these takes the state at the hello that was answered, and does nothing after a later
+  // one.
+
+  void admit(IncarnationState self) {
+    change(self, self.toBuilder().setAdmitted(true).setWaiting(false));
+  }
+
+  void awaitTheOperator(IncarnationState self) {
+    if (!self.getWaiting()) {
+      change(self, self.toBuilder().setWaiting(true).setRenamed(scheduler.randomLong() | 1));
+    }
+  }
+
+  void shutOut(IncarnationState self) {
+    change(self, self.toBuilder().setShutOut(true));
+  }
+
+  private void change(IncarnationState self, IncarnationState.Builder next) {
+    if (!next.build().equals(self) && self.equals(current())) {
+      next.setVersion(self.getVersion() + 1);
+      log.submit(this, FeatureLevel.THIRD, next.build().toByteString(), WRITE_TIMEOUT);
+      closed().ifPresent(why -> LOG.log(Level.ERROR, why));
+    }
+  }
+
+  /** Why this copy answers nobody, if it doesn't. */
+  public Optional<String> closed() {
+    IncarnationState self = current();
+    if (self.getShutOut()) {
+      return Optional.of(
+          "This copy of %s is shut out for good, since another has taken its place. Stop these machines, and use the live ones."
+              .formatted(bank));
+    }
+    if (self.getWaiting()) {
+      return Optional.of(
+          "Another copy of %s is the live one, so this one answers nobody. To replace it, the operator runs aloof banks --take-over %s."
+              .formatted(bank, bank));
+    }
+    return lacksSafeguards(self)
+        ? Optional.of(
+            "%s was restored, and answers nobody until it has its revocations and its policy back from the coordinators."
+                .formatted(bank))
+        : Optional.empty();
+  }
+
+  /** Whether the coordinators have said that another copy is the live one. */
+  public boolean isTurnedAway() {
+    IncarnationState self = current();
+    return self.getWaiting() || self.getShutOut();
+  }
+
+  /** An endpoint whose methods answer commands only while this copy may. */
+  public Endpoint guard(Endpoint open) {
+    return new Endpoint() {
+      @Override
+      public <Q extends Message, R extends Message> void serve(
+          Method<Q, R> method, BiFunction<Caller, Q, R> handler) {
+        open.serve(
+            method,
+            (caller, request) -> {
+              check(caller, method);
+              R reply = handler.apply(caller, request);
+              // A member that lagged has now applied all that its answer rests on.
+              check(caller, method);
+              return reply;
+            });
+      }
+    };
+  }
+
+  /** What a copy acknowledged before it was turned away can still be saved. */
+  private void check(Caller caller, Method<?, ?> method) {
+    if (caller.role().serves()
+        || method.equals(BackupService.RESTORE)
+        || (caller.role() == Role.BACKUP && !lacksSafeguards(current()))) {
+      return;
+    }
+    Optional<String> why = closed();
+    if (why.isPresent()) {
+      throw isTurnedAway() ? new Refusal(why.get()) : new Unavailable(why.get());
+    }
+  }
+
+  @Override
+  public String name() {
+    return "incarnation";
+  }
+
+  @Override
+  public ByteString apply(long index, ByteString command) {
+    IncarnationState next = Stored.parse(IncarnationState.parser(), command);
+    if (next.getVersion() == state.getVersion() + 1) {
+      state = next;
+    }
+    return ByteString.EMPTY;
+  }
+
+  @Override
+  public ByteString save() {
+    return state.toByteString();
+  }
+
+  @Override
+  public ByteString merge(ByteString backup) {
+    return save();
+  }
+
+  @Override
+  public void restore(ByteString saved) {
+    state = Stored.parse(IncarnationState.parser(), saved);
+  }
+}

@@ -1,0 +1,168 @@
+package aloof.sim;
+
+import aloof.model.RecordId;
+import aloof.sim.World.Site;
+import aloof.storage.load.Load;
+import aloof.storage.piece.Batch;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * What befalls one bank as a whole between storms: it is emptied, put back from older folders or
+ * restored, and other copies of it come to run beside it. None of those may ever get its link.
+ */
+final class Disasters {
+  private final Trial trial;
+  private final Simulation sim;
+  private final Site site;
+  private final Books books;
+  private final List<SiteImage> images = new ArrayList<>(List.of(SiteImage.EMPTY));
+  private final List<Site> copies = new ArrayList<>();
+
+  /** The images before this place are of incarnations that are shut out. */
+  private int firstLive = 1;
+
+  Disasters(Trial trial, Site site) {
+    this.trial = trial;
+    this.sim = trial.sim;
+    this.site = site;
+    books = trial.referee.books(site);
+  }
+
+  /** First the bank gets a minute's calm, so that it has reported all that it has. */
+  SiteImage takeImage() {
+    sim.runFor(Duration.ofMinutes(1));
+    return SiteImage.of(site, books);
+  }
+
+  /** Keeps an image of the bank, and perhaps does something to it. A storm follows. */
+  void strike() {
+    int earlier = sim.random().nextInt(images.size());
+    SiteImage now = takeImage();
+    images.add(now);
+    if (sim.chance(0.2)) {
+      awaitTurnedAway(sim.chance(0.5) ? drill(now) : started(copyOf(now, "bank cloned")));
+    } else if (sim.chance(0.3) || (earlier > 0 && earlier < firstLive)) {
+      restore(earlier > 0 ? images.get(earlier) : now);
+      Site old = copyOf(now, "old machines returned");
+      sim.after(sim.millis(0, 20_000), () -> started(old));
+      firstLive = images.size();
+    } else if (sim.chance(images.size() == 2 ? 0.4 : 0.9)) {
+      sim.mark(earlier == 0 ? "bank emptied" : "bank rolled back");
+      // Without their catalog, the machines that run on hold pieces and views of a lost history.
+      putBack(images.get(earlier), earlier == 0 && sim.chance(0.5));
+      firstLive = earlier == 0 ? images.size() : firstLive;
+    }
+  }
+
+  private void putBack(SiteImage image, boolean onlyMembers) {
+    World world = trial.world;
+    image.putBack(
+        site,
+        site.hosts.stream().filter(host -> !onlyMembers || host.group != null).toList(),
+        books);
+    trial.nemesis.forgetBackups(site);
+    trial.border.forgetUnreported(
+        site, world.histories.get(world.coordinators.getFirst().name).runs(Integer.MAX_VALUE));
+    started(site);
+  }
+
+  /** Empties the bank and restores it, and returns once it is the live incarnation. */
+  void restore(SiteImage image) {
+    sim.mark("bank restored");
+    putBack(SiteImage.EMPTY, false);
+    // The emptied machines may have stood in for the bank by then.
+    sim.runFor(sim.millis(5000, 20_000));
+    books.restoring = image.books();
+    restoreOn(site, image);
+    trial.expect("the restored bank to answer", () -> closed(site) == 0);
+    sim.runFor(Duration.ofSeconds(5));
+  }
+
+  private void restoreOn(Site emptied, SiteImage image) {
+    SimProcess process = sim.process(emptied.clientName());
+    var done =
+        process.fork(
+            "restore",
+            () -> {
+              image.restoreOn(emptied, process);
+              return true;
+            });
+    trial.finish("the restore", List.of(done));
+    done.join();
+    sim.runFor(Duration.ofMillis(500));
+  }
+
+  /** Restores a backup beside the running bank. */
+  Site drill(SiteImage image) {
+    Site drill = started(copyOf(SiteImage.EMPTY, "drill"));
+    sim.runFor(sim.millis(5000, 20_000));
+    restoreOn(drill, image);
+    return drill;
+  }
+
+  /** Stopped machines with the image's disks. */
+  Site copyOf(SiteImage image, String mark) {
+    sim.mark(mark);
+    Site copy = site.copy();
+    image.fill(copy, copy.hosts);
+
+    copies.add(copy);
+    return copy;
+  }
+
+  static Site started(Site stopped) {
+    stopped.hosts.forEach(Host::start);
+    return stopped;
+  }
+
+  private static long closed(Site copy) {
+    return copy.gateways.values().stream().filter(gateway -> gateway.closed().isPresent()).count();
+  }
+
+  /** Waits until the copy knows that it is not the live one, and checks that it takes no load. */
+  void awaitTurnedAway(Site copy) {
+    trial.expect(
+        "a second copy to be told",
+        () ->
+            !copy.gateways.isEmpty()
+                && copy.gateways.values().stream()
+                    .allMatch(gateway -> gateway.closed().orElse("").contains("copy of")));
+    sim.check(!acknowledgesALoad(copy), "Two copies of %s acknowledge loads", site.name);
+  }
+
+  boolean acknowledgesALoad(Site copy) {
+    SimProcess process = sim.process(copy.clientName());
+    var receipt =
+        process.fork(
+            "load",
+            () -> {
+              try (Load load = copy.client(process).delete("at a copy " + sim.nanos())) {
+                load.add(
+                    new Change(
+                            "",
+                            true,
+                            List.of(
+                                new Change.Row(
+                                    RecordId.of("12345678"), new double[0], Batch.NO_TIME)))
+                        .batch(trial.world.plan.schema(), 0, 1));
+                return load.commit();
+              }
+            });
+    trial.finish("a load at a copy", List.of(receipt));
+    return !receipt.isCompletedExceptionally();
+  }
+
+  /** After a storm. A bank that has left is told only that. */
+  void checkAndStopCopies() {
+    for (Site copy : copies) {
+      if (trial.analyst.membership.isMember(site)) {
+        awaitTurnedAway(copy);
+      }
+      trial.expect("the old machines to start", () -> !copy.gateways.isEmpty());
+      copy.hosts.forEach(Host::kill);
+    }
+    copies.clear();
+  }
+}
