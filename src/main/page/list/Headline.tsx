@@ -64,6 +64,11 @@ export function Notices({
           Records of {shown.feedDay} may be missing, from the list and as neighbors.
         </Notice>
       )}
+      {shown?.shrunkBanks && (
+        <Notice tone="warn" title={`Most records of ${shown.shrunkBanks.join(', ')} are gone since the list before.`}>
+          If that was a mistake, the bank can undo it for a day.
+        </Notice>
+      )}
       {moves.length > 0 && (
         <Notice tone="busy" title={`Since the list before, ${moves.join(' and ')}.`}>
           That alone can move records onto the list or off it.

@@ -97,7 +97,7 @@ abstract class LoadCommand implements Runnable {
               : sql != null
                   ? LoadKeys.random()
                   : LoadKeys.keptIn(folder.dir().resolve(LOADS), bank, progress);
-      receipts = work.apply(new Loader(client, keys, progress));
+      receipts = work.apply(new Loader(client, keys, progress, !day.isEmpty()));
     }
     for (Receipt receipt : receipts) {
       receipt.warnings().forEach(warning -> System.err.println("Warning: " + warning));

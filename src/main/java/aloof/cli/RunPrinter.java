@@ -111,6 +111,12 @@ final class RunPrinter {
     if (run.hasStanding()) {
       text.append(format("Question: %s%n", run.getStanding().getName()));
     }
+    for (BankTally bank : RunResult.shrunk(run)) {
+      text.append(
+          format(
+              "Warning: %s has %,d records, and had %,d in the list before.%n",
+              bank.getBank(), bank.getRecords(), bank.getRecordsBefore()));
+    }
     if (run.getFeeds().getLateCount() > 0) {
       text.append(
           format(

@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -116,7 +117,7 @@ final class StoreCommands {
   @Command(
       name = "undo",
       description = {
-        "Takes a load or a deletion back, restoring the rows that it replaced or deleted.",
+        "Takes a load, a deletion or an expiry back, restoring the rows that it replaced or deleted.",
         "Works for a day, unless a later load has touched the same ids. No snapshot changes."
       })
   static final class Undo extends BankCommand {
@@ -175,13 +176,11 @@ final class StoreCommands {
     @Override
     void call(BankClient client) {
       if (before != null) {
-        Instant time = TimeWindows.parse(before);
+        LoadReceipt receipt = client.expire(TimeWindows.parse(before));
         System.out.println(
-            "Records from before "
-                + time
-                + " are gone as of position "
-                + client.expire(time)
-                + ".");
+            RunPrinter.format(
+                "Expired %,d records from %s at position %d, key %s. For a day, aloof undo brings them back.",
+                receipt.getRows(), receipt.getSource(), receipt.getPosition(), receipt.getKey()));
         return;
       }
       if (keep != null || off) {
@@ -193,7 +192,11 @@ final class StoreCommands {
               ? "Records don't expire by themselves."
               : "Each snapshot first expires records older than "
                   + Span.format(age.toMillis())
-                  + ".");
+                  + RunPrinter.format(
+                      ", for good. That is %,d records now.",
+                      client
+                          .records(OptionalLong.empty())
+                          .countBefore(Instant.now().minus(age).toEpochMilli())));
     }
   }
 

@@ -1,6 +1,7 @@
 package aloof.coordinator;
 
 import aloof.ledger.History;
+import aloof.ledger.RunResult;
 import aloof.ledger.Stored;
 import aloof.model.Entry;
 import aloof.model.Refusal;
@@ -145,7 +146,7 @@ final class RunDriver implements RunKeeper {
                     .setRun(id)
                     .setList(Stored.pack(proposal.list()))
                     .addAllCertificates(proposal.certificates())
-                    .setTally(tally())));
+                    .setTally(RunResult.compared(run, tally(), lead.history))));
   }
 
   private void publish(LedgerCommand.Builder result) {

@@ -82,7 +82,9 @@ final class Doubts {
   List<String> judgeTimes() {
     List<String> warnings = new ArrayList<>();
     if (untimed > 0) {
-      warnings.add(untimed + " of the rows have no event time and will never expire.");
+      warnings.add(
+          untimed
+              + " of the rows have no event time, so they will be in no window and never expire.");
     }
     if (atEpoch > 0) {
       warnings.add(atEpoch + " of the rows are dated January 1970, as if counted in a wrong unit.");

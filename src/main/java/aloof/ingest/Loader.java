@@ -9,6 +9,7 @@ import aloof.ingest.table.Parallel;
 import aloof.ingest.table.Table;
 import aloof.model.Refusal;
 import aloof.model.Schema;
+import aloof.model.Unavailable;
 import aloof.proto.FeatureProfile;
 import aloof.proto.LoadReceipt;
 import aloof.storage.load.BankClient;
@@ -21,8 +22,12 @@ import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -31,6 +36,12 @@ import java.util.function.Function;
 /** Loads files, queries and generated records into one bank. Each load is all or nothing. */
 public final class Loader {
   private static final String PROFILE_NOTE = "profile/1";
+
+  /** Whether the bank was last known to hold records with event times. */
+  private static final String TIMES_NOTE = "times/1";
+
+  private static final ByteString TIMED = ByteString.copyFromUtf8("some");
+  private static final ByteString UNTIMED = ByteString.copyFromUtf8("none");
 
   /** Reads a source through the scan, and returns the notes to store with its rows. */
   private interface Source {
@@ -42,8 +53,17 @@ public final class Loader {
   private final BankClient bank;
   private final LoadKeys keys;
   private final Listener listener;
+  private final boolean completesDay;
 
   public Loader(BankClient bank, LoadKeys keys, Listener listener) {
+    this(bank, keys, listener, false);
+  }
+
+  /**
+   * @param completesDay whether a day's feed is called complete once a load is acknowledged
+   */
+  public Loader(BankClient bank, LoadKeys keys, Listener listener, boolean completesDay) {
+    this.completesDay = completesDay;
     this.bank = bank;
     this.keys = keys;
     this.listener = listener;
@@ -125,6 +145,9 @@ public final class Loader {
                     load.add(batch);
                     listener.progress(batch.rows());
                   });
+          if (!delete) {
+            load.note(TIMES_NOTE, TIMED);
+          }
           LoadReceipt stored = load.commit();
           return new Receipt(stored.getRows(), 0, List.of(), stored, load.committed().isPresent());
         });
@@ -196,8 +219,15 @@ public final class Loader {
         scan.setOptional(columns.required().lacks(schema));
       }
       source.read(scan, rows).forEach(notes);
+      List<String> warnings = new ArrayList<>(judgeRejects(scan, options));
       if (options.delete()) {
-        return new Checked(scan.accepted(), scan.rejected(), List.of());
+        return new Checked(scan.accepted(), scan.rejected(), warnings);
+      }
+      if (options.read().timeColumn() != null) {
+        notes.accept(TIMES_NOTE, TIMED);
+      } else if (scan.accepted() > 0 && hasTimes(options, notes)) {
+        warnings.add(
+            "The bank's records have event times, and this load names no time column. Its rows, also those that replace stored ones, will be in no window and never expire.");
       }
       // A profile goes by position, so each list of features has its own.
       String note =
@@ -207,13 +237,47 @@ public final class Loader {
                   + "/"
                   + Hashing.sha256().hashUnencodedChars(String.join("\0", schema.names()));
       Profile history = bank.note(note).map(Loader::profile).orElse(new Profile(schema.size()));
-      List<String> warnings = scan.warnings(history);
+      warnings.addAll(scan.warnings(history));
       if (options.strict() && !warnings.isEmpty()) {
         throw new Refusal("Refused under --strict: " + warnings.getFirst());
       }
       history.add(scan.profile());
       notes.accept(note, history.toMessage().toByteString());
       return new Checked(scan.accepted(), scan.rejected(), warnings);
+    }
+  }
+
+  /** A day that is called complete is listed at once, and no later window has its records. */
+  private List<String> judgeRejects(Scan scan, LoadOptions options) {
+    boolean most = scan.rejected() > 0 && scan.rejected() >= scan.accepted();
+    String rejected =
+        String.format(
+            Locale.ROOT,
+            "%,d of the %,d rows were rejected. %s says why.",
+            scan.rejected(),
+            scan.rejected() + scan.accepted(),
+            options.rejects());
+    if (completesDay && (most || (options.strict() && scan.rejected() > 0))) {
+      throw new Refusal("Nothing is stored, and the day is not complete: " + rejected);
+    }
+    return most ? List.of(rejected) : List.of();
+  }
+
+  /** The note spares a bank without times a count of all its records at each load. */
+  private boolean hasTimes(LoadOptions options, BiConsumer<String, ByteString> notes) {
+    if (bank.note(TIMES_NOTE).equals(Optional.of(UNTIMED))) {
+      return false;
+    }
+    try {
+      boolean timed = bank.records(OptionalLong.empty()).countBefore(Long.MAX_VALUE) > 0;
+      notes.accept(TIMES_NOTE, timed ? TIMED : UNTIMED);
+      return timed;
+    } catch (Unavailable e) {
+      if (options.strict()) {
+        throw e;
+      }
+      listener.note("Note: the bank can't say now whether its records have event times.");
+      return false;
     }
   }
 

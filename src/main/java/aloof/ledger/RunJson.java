@@ -61,6 +61,8 @@ public final class RunJson {
           @Nullable String feedDay,
       @JsonPropertyDescription("The banks that had not called that day's feed complete in time.")
           @Nullable List<String> lateFeeds,
+      @JsonPropertyDescription("Any banks with under half the records of the list before.")
+          @Nullable List<String> shrunkBanks,
       String requestedBy,
       Instant requestedAt,
       Instant deadline,
@@ -148,6 +150,7 @@ public final class RunJson {
     Question question = run.getQuestion();
     Progress progress = run.getTally().getProgress();
     boolean committed = run.getStatus() == RunRecord.Status.COMMITTED;
+    List<String> shrunk = RunResult.shrunk(run).stream().map(BankTally::getBank).toList();
     return new Run(
         Long.toString(question.getRun()),
         run.getStatus(),
@@ -172,6 +175,7 @@ public final class RunJson {
             : null,
         run.hasFeeds() ? run.getFeeds().getDay() : null,
         run.hasFeeds() ? run.getFeeds().getLateList() : null,
+        shrunk.isEmpty() ? null : shrunk,
         run.getRequestedBy(),
         Instant.ofEpochMilli(run.getRequestedAt()),
         Instant.ofEpochMilli(run.getDeadline()),

@@ -3,6 +3,7 @@ package aloof.ledger;
 import aloof.model.Entry;
 import aloof.proto.BankTally;
 import aloof.proto.RunRecord;
+import aloof.proto.RunTally;
 import java.util.List;
 import java.util.function.ToLongFunction;
 
@@ -43,6 +44,32 @@ public record RunResult(RunRecord run, List<Entry> list, boolean textIds) {
 
   public static long newRecords(RunRecord run) {
     return sum(run, RunResult::newRecords);
+  }
+
+  /** The banks that have under half the records that they had in the list before. */
+  public static List<BankTally> shrunk(RunRecord run) {
+    return run.getTally().getBanksList().stream()
+        .filter(_ -> run.getStatus() == RunRecord.Status.COMMITTED)
+        .filter(bank -> 2 * bank.getRecords() < bank.getRecordsBefore())
+        .toList();
+  }
+
+  /** The tally to commit, with what each bank had in the list before. */
+  public static RunTally compared(RunRecord run, RunTally tally, History history) {
+    long earlier = run.getQuestion().getSnapshot() - 1;
+    RunTally.Builder compared = tally.toBuilder();
+    List<BankTally> before =
+        history
+            .committed(StandingQuestions.series(run), earlier)
+            .or(() -> history.latest().filter(last -> last.getQuestion().getSnapshot() <= earlier))
+            .map(last -> last.getTally().getBanksList())
+            .orElse(List.of());
+    for (BankTally.Builder bank : compared.getBanksBuilderList()) {
+      before.stream()
+          .filter(then -> then.getBank().equals(bank.getBank()))
+          .forEach(then -> bank.setRecordsBefore(then.getRecords()));
+    }
+    return compared.build();
   }
 
   /** From the request to the end. For a running run, to the time at which it was last seen. */

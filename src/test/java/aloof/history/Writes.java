@@ -110,7 +110,7 @@ final class Writes {
     session
         .attempt(
             expiry.key(), () -> session.bank(bank).expire(Instant.ofEpochMilli(expiry.before())))
-        .ifPresent(position -> acknowledged(expiry.key(), position, 0, 0));
+        .ifPresent(receipt -> acknowledged(expiry.key(), receipt.getPosition(), 0, 0));
   }
 
   /** Says that nobody will send an unacknowledged write again. */

@@ -238,7 +238,7 @@ final class Loader {
   }
 
   private void expire(long before) {
-    attempt(PATIENCE, client -> client.expire(Instant.ofEpochMilli(before)))
+    attempt(PATIENCE, client -> client.expire(Instant.ofEpochMilli(before)).getPosition())
         .ifPresent(books::acknowledge);
   }
 

@@ -238,6 +238,7 @@ public final class Bank implements Machines {
     return switch (command.getKindCase()) {
       case COMMIT, BEGIN_COMPACTIONS, SWAPS, END_UNDO, SKIP_TO, SCHEMA, BEGIN_RESTORE, FOUND ->
           FeatureLevel.SECOND;
+      case EXPIRE -> FeatureLevel.THIRD;
       default -> FeatureLevel.FIRST;
     };
   }

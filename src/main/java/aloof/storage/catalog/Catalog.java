@@ -23,6 +23,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -102,7 +103,7 @@ public final class Catalog implements StateMachine {
                   head.getUndoableFrom(), Math.min(command.getEndUndo(), head.getPosition() + 1)));
       case PIN_SNAPSHOT -> result.setPosition(pin(command.getPinSnapshot(), now, next));
       case RETIRE_SNAPSHOT -> retire(command.getRetireSnapshot(), next);
-      case EXPIRE -> result.setPosition(expire(command.getExpire(), next));
+      case EXPIRE -> expireOnce(command.getExpire(), now, next, result);
       case KEEP_MILLIS -> next.setKeepMillis(command.getKeepMillis());
       case PRESENT -> next.setLayout(PartitionLayouts.present(layout, command.getPresent()));
       case AWAY -> next.setLayout(PartitionLayouts.away(layout, command.getAway()));
@@ -292,6 +293,38 @@ public final class Catalog implements StateMachine {
         .addAllPins(keep(head.getPinsList(), pin -> pin.getSnapshot() != snapshot));
   }
 
+  private void expireOnce(
+      RowExpiry expiry, long now, CatalogHead.Builder next, CatalogResult.Builder result) {
+    Optional<LoadReceipt> earlier = loads.receipt(expiry.getKey());
+    if (earlier.isPresent()) {
+      result.setReceipt(earlier.get()).setPosition(earlier.get().getPosition());
+      return;
+    }
+    if (expiry.hasRecords() && head.getUndoableFrom() == 0) {
+      next.setUndoableFrom(head.getPosition() + 1);
+    }
+    result.setPosition(expire(expiry, next));
+    if (expiry.hasRecords()) {
+      result.setReceipt(
+          LoadReceipt.newBuilder()
+              .setKey(expiry.getKey())
+              .setSource("before " + Instant.ofEpochMilli(expiry.getBeforeMillis()))
+              .setBy(expiry.getBy())
+              .setDeletion(true)
+              .setExpiry(true)
+              .setKeepsPast(true)
+              .setRows(expiry.getRecords())
+              .setReplaced(expiry.getRecords())
+              .setPosition(result.getPosition())
+              .setTimeMillis(now));
+      loads.add(result.getReceipt(), List.of(), undoableFrom(next));
+    }
+  }
+
+  public static boolean isUndoable(RowExpiry expiry, CatalogHeadOrBuilder head) {
+    return expiry.hasRecords() && expiry.getPosition() >= undoableFrom(head);
+  }
+
   private long expire(RowExpiry expiry, CatalogHead.Builder next) {
     for (RowExpiry earlier : head.getExpiriesList()) {
       if (earlier.getKey().equals(expiry.getKey())) {
@@ -306,10 +339,13 @@ public final class Catalog implements StateMachine {
     List<RowExpiry> kept = new ArrayList<>();
     long covered = Long.MIN_VALUE;
     for (int i = all.size() - 1; i >= 0; i--) {
-      if (i >= all.size() - KEPT_EXPIRY_KEYS || all.get(i).getBeforeMillis() > covered) {
+      boolean undoable = isUndoable(all.get(i), next);
+      if (undoable
+          || i >= all.size() - KEPT_EXPIRY_KEYS
+          || all.get(i).getBeforeMillis() > covered) {
         kept.addFirst(all.get(i));
       }
-      if (all.get(i).getPosition() <= oldestPin) {
+      if (!undoable && all.get(i).getPosition() <= oldestPin) {
         covered = Math.max(covered, all.get(i).getBeforeMillis());
       }
     }

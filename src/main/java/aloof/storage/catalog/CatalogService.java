@@ -120,6 +120,9 @@ public final class CatalogService {
     if (command.hasCommit() && caller.role() != Role.GATEWAY) {
       signed.getCommitBuilder().getReceiptBuilder().setBy(caller.name());
     }
+    if (command.hasExpire()) {
+      signed.getExpireBuilder().setBy(caller.name());
+    }
     CatalogResult result = bank.submit(signed);
     var reply = CatalogReply.newBuilder().setResult(result);
     if (command.hasBegin() || command.hasBeginRestore()) {

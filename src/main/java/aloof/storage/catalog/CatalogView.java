@@ -8,6 +8,7 @@ import aloof.proto.RowExpiry;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -65,11 +66,26 @@ public record CatalogView(
         .orElse(head.getPosition());
   }
 
+  /** The same, but an expiry that can be undone keeps the position before it as a pin would. */
+  public long nextKept(long position) {
+    return head.getExpiriesList().stream()
+        .filter(expiry -> Catalog.isUndoable(expiry, head) && expiry.getPosition() > position)
+        .mapToLong(expiry -> expiry.getPosition() - 1)
+        .reduce(nextReadable(position), Math::min);
+  }
+
   /** At this position, the piece's rows with an earlier event time than the result are gone. */
   public long expiredBefore(PieceRef piece, long position) {
+    return expiredBefore(piece, position, Set.of());
+  }
+
+  /** The same without the expiries at some positions. */
+  public long expiredBefore(PieceRef piece, long position, Set<Long> except) {
     long before = Long.MIN_VALUE;
     for (RowExpiry expiry : head.getExpiriesList()) {
-      if (expiry.getPosition() > piece.getPosition() && expiry.getPosition() <= position) {
+      if (expiry.getPosition() > piece.getPosition()
+          && expiry.getPosition() <= position
+          && !except.contains(expiry.getPosition())) {
         before = Math.max(before, expiry.getBeforeMillis());
       }
     }

@@ -188,13 +188,14 @@ public final class BankClient {
     return note.getName().isEmpty() ? Optional.empty() : Optional.of(note.getValue());
   }
 
-  /** Removes the stored rows with an earlier event time, and returns the position. */
-  public long expire(Instant before) {
+  /** Removes the stored rows with an earlier event time, under a key that can be undone. */
+  public LoadReceipt expire(Instant before) {
     var expiry =
         RowExpiry.newBuilder()
-            .setKey(Long.toHexString(scheduler.randomLong()))
+            .setKey("expiry-" + Long.toHexString(scheduler.randomLong()))
+            .setRecords(records(OptionalLong.empty()).countBefore(before.toEpochMilli()))
             .setBeforeMillis(before.toEpochMilli());
-    return command(CatalogCommand.newBuilder().setExpire(expiry)).getPosition();
+    return command(CatalogCommand.newBuilder().setExpire(expiry)).getReceipt();
   }
 
   /** From now on, each cut of a snapshot first expires rows older than this. Zero ends the rule. */

@@ -24,6 +24,7 @@ import com.google.protobuf.Message;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -75,6 +76,16 @@ public final class StoredRecords {
   }
 
   public Days countByDay(ZoneId zone) {
+    return countByDay(zone, Long.MAX_VALUE);
+  }
+
+  /** The records that have an event time, and an earlier one than this. */
+  public long countBefore(long millis) {
+    Days days = countByDay(ZoneOffset.UTC, millis);
+    return days.records() - days.withoutTime();
+  }
+
+  private Days countByDay(ZoneId zone, long beforeMillis) {
     for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
       CatalogUpdate state = state();
       var query =
@@ -82,6 +93,7 @@ public final class StoredRecords {
               .setPosition(position(state))
               .setHistory(state.getHead().getHistory())
               .setZone(zone.getId())
+              .setBeforeMillis(beforeMillis)
               .build();
 
       List<DayCounts> parts =

@@ -10,6 +10,7 @@ import aloof.proto.CatalogResult;
 import aloof.proto.HoldRequest;
 import aloof.proto.LoadReceipt;
 import aloof.proto.LoadsQuery;
+import aloof.proto.RowExpiry;
 import aloof.proto.UndoReply;
 import aloof.proto.UndoRequest;
 import aloof.storage.catalog.BankCaller;
@@ -25,6 +26,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Takes a load back with a new one. The nodes find each of its ids' previous versions, and store
@@ -80,9 +82,8 @@ final class Undo {
 
   /** The later loads that are taken back at this position, and their undos. */
   private Set<Long> cancelled(long position) {
-    var query = LoadsQuery.newBuilder().setUndosAfter(load.getPosition()).build();
     Set<Long> cancelled = new TreeSet<>();
-    for (var undo : peers.awaitCatalog(BankCalls.LOADS, query).getReceiptsList().reversed()) {
+    for (LoadReceipt undo : laterUndos().reversed()) {
       if (undo.getPosition() <= position
           && undo.getUndoes() > load.getPosition()
           && !cancelled.contains(undo.getPosition())) {
@@ -91,6 +92,30 @@ final class Undo {
       }
     }
     return cancelled;
+  }
+
+  private List<LoadReceipt> laterUndos() {
+    var query = LoadsQuery.newBuilder().setUndosAfter(load.getPosition()).build();
+    return peers.awaitCatalog(BankCalls.LOADS, query).getReceiptsList();
+  }
+
+  /** Such changes pass over expired rows without a trace, so those could wrongly come back. */
+  private void requireNewestExpiry(CatalogHead head, Set<Long> cancelled) {
+    Stream.concat(
+            head.getExpiriesList().stream()
+                .filter(RowExpiry::hasRecords)
+                .map(RowExpiry::getPosition),
+            laterUndos().stream()
+                .filter(undo -> undo.getUndoes() < load.getPosition())
+                .map(LoadReceipt::getPosition))
+        .filter(position -> position > load.getPosition() && !cancelled.contains(position))
+        .max(Long::compare)
+        .ifPresent(
+            position -> {
+              throw new Refusal(
+                  "The expiry '%s' can't be undone while the change at position %d stands. Undo that first."
+                      .formatted(load.getKey(), position));
+            });
   }
 
   private LoadReceipt commit(long ticket, Fanout fanout) {
@@ -111,11 +136,11 @@ final class Undo {
       }
       peers.tellMembers(BankCalls.HOLD, HoldRequest.newBuilder().setTicket(ticket).build());
       checkedAt = head();
-      if (CatalogView.lastExpiry(checkedAt) > writtenAt.getPosition()) {
+      if (ask(fanout, checkedAt, 0).getUntouched() != changes.getUntouched()
+          || CatalogView.lastExpiry(checkedAt) > writtenAt.getPosition()
+          || !cancelled(checkedAt.getPosition()).equals(cancelled(writtenAt.getPosition()))) {
         writtenAt = checkedAt;
         changes = write(fanout, writtenAt, ticket);
-      } else {
-        ask(fanout, checkedAt, 0);
       }
     }
     throw new Unavailable(
@@ -142,13 +167,18 @@ final class Undo {
     if (load.getPosition() < Catalog.undoableFrom(head)) {
       throw Catalog.tooLateToUndo();
     }
+    Set<Long> cancelled = load.getKeepsPast() ? cancelled(head.getPosition()) : Set.of();
+    if (load.getExpiry()) {
+      requireNewestExpiry(head, cancelled);
+    }
     var request =
         UndoRequest.newBuilder()
             .setLoad(load.getPosition())
             .setMinPosition(head.getPosition())
             .setHistory(head.getHistory())
             .setTicket(ticket)
-            .addAllCancelled(load.getKeepsPast() ? cancelled(head.getPosition()) : Set.of())
+            .addAllCancelled(cancelled)
+            .setExpiry(load.getExpiry())
             .build();
     var sum = UndoReply.newBuilder();
     List<Integer> all = IntStream.range(0, head.getLayout().getPartitions()).boxed().toList();
@@ -166,7 +196,7 @@ final class Undo {
           .setUnchanged(sum.getUnchanged() + part.getUnchanged())
           .mergeWritten(part.getWritten());
     }
-    if (sum.getUntouched() != load.getIds()) {
+    if (!load.getExpiry() && sum.getUntouched() != load.getIds()) {
       throw new Refusal(
           String.format(
               Locale.ROOT,

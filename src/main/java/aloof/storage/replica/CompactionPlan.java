@@ -20,7 +20,7 @@ import java.util.stream.Collectors;
  *
  * <p>While a load can be undone, two things are no waste: its own ids, which show that no later
  * load has touched them, and their previous versions. A rewrite moves those versions to history
- * pieces.
+ * pieces. An expiry that can be undone cuts the history as a pin does.
  */
 final class CompactionPlan {
   /**
@@ -123,7 +123,7 @@ final class CompactionPlan {
   CompactionPlan(CatalogView view, List<ListedPiece> pieces) {
     for (ListedPiece listed : pieces) {
       Piece piece = listed.piece();
-      long stripe = view.nextReadable(listed.ref().getPosition());
+      long stripe = view.nextKept(listed.ref().getPosition());
       BitSet lifeless = piece.olderThan(view.expiredBefore(listed.ref(), stripe));
       lifeless.set(0, piece.tombstones() ? piece.count() : 0);
       BitSet superseded = new BitSet();

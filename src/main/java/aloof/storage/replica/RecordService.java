@@ -54,7 +54,8 @@ public record RecordService(NodeHoldings holdings) {
                     pieces ->
                         countByDay(
                             Lists.transform(pieces, Stored::live),
-                            ZoneId.of(query.getZone()).getRules()))
+                            ZoneId.of(query.getZone()).getRules(),
+                            query.hasBeforeMillis() ? query.getBeforeMillis() : Long.MAX_VALUE))
                 .orElseGet(() -> DayCounts.newBuilder().setOutdated(true).build()));
   }
 
@@ -76,7 +77,7 @@ public record RecordService(NodeHoldings holdings) {
     return RecordReply.getDefaultInstance();
   }
 
-  private static DayCounts countByDay(List<LiveRows> pieces, ZoneRules zone) {
+  private static DayCounts countByDay(List<LiveRows> pieces, ZoneRules zone, long before) {
     Multiset<Long> days = HashMultiset.create();
     long timeless = 0;
     for (LiveRows live : pieces) {
@@ -86,7 +87,7 @@ public record RecordService(NodeHoldings holdings) {
           row = live.dead().nextClearBit(row + 1)) {
         if (times[row] == Rows.NO_TIME) {
           timeless++;
-        } else {
+        } else if (times[row] < before) {
           Instant time = Instant.ofEpochMilli(times[row]);
           days.add(
               Math.floorDiv(

@@ -11,11 +11,13 @@ import aloof.storage.catalog.CatalogView;
 import aloof.storage.load.Uploader;
 import aloof.storage.replica.CompactionPlan.Kind;
 import aloof.task.Scheduler;
+import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -58,15 +60,20 @@ public final class Undoer {
       Versions versions = new Versions(pieces, request.getLoad(), (_, _, _, _) -> {});
       var rows = new PieceWriter(view.head(), Kind.ROWS, partition, uploader);
       var tombstones = new PieceWriter(view.head(), Kind.TOMBSTONES, partition, uploader);
-      BitSet[] untouched = untouched(versions, pieces.size(), request);
+      Lives lives = new Lives(view, pieces, Set.copyOf(request.getCancelledList()));
+      BitSet[] untouched =
+          request.getExpiry()
+              ? expired(versions, lives, request.getLoad())
+              : untouched(versions, lives, request.getLoad());
+      Lives before = lives.without(request.getLoad());
       for (int piece = 0; piece < pieces.size(); piece++) {
         reply.setUntouched(reply.getUntouched() + untouched[piece].cardinality());
         if (request.getTicket() != 0) {
           for (int row : untouched[piece].stream().toArray()) {
             Versions.Place place = new Versions.Place(piece, row);
             takeBack(
-                live(view, pieces, place),
-                live(view, pieces, versions.previous(place)),
+                lives.row(place),
+                before.row(request.getExpiry() ? place : versions.previous(place)),
                 rows,
                 tombstones,
                 reply);
@@ -80,24 +87,49 @@ public final class Undoer {
   }
 
   /** By piece, the newest versions of the load's ids that no later load in force has written. */
-  private static BitSet[] untouched(Versions versions, int pieces, UndoRequest request) {
-    Set<Long> cancelled = Set.copyOf(request.getCancelledList());
-    BitSet[] own = Stream.generate(BitSet::new).limit(pieces).toArray(BitSet[]::new);
-    BitSet[] touched = Stream.generate(BitSet::new).limit(pieces).toArray(BitSet[]::new);
-    for (int piece = 0; piece < pieces; piece++) {
-      for (int row : versions.recent(piece).stream().toArray()) {
-        Versions.Place place = new Versions.Place(piece, row);
-        Versions.Place newest = versions.newest(place);
-        long origin = versions.origin(place);
-        if (!cancelled.contains(origin)) {
-          (origin == request.getLoad() ? own : touched)[newest.piece()].set(newest.row());
-        }
-      }
-    }
-    for (int piece = 0; piece < pieces; piece++) {
+  private static BitSet[] untouched(Versions versions, Lives lives, long load) {
+    BitSet[] own = written(versions, lives, origin -> origin == load);
+    BitSet[] touched = written(versions, lives, origin -> origin != load);
+    for (int piece = 0; piece < own.length; piece++) {
       own[piece].andNot(touched[piece]);
     }
     return own;
+  }
+
+  /** By piece, the rows that only this expiry has removed. A later load of an id stands. */
+  private static BitSet[] expired(Versions versions, Lives lives, long expiry) {
+    BitSet[] touched = written(versions, lives, _ -> true);
+    BitSet[] expired = lives.noRows();
+    Lives before = lives.without(expiry);
+    for (int piece = 0; piece < expired.length; piece++) {
+      BitSet recent = versions.recent(piece);
+      for (int row = 0; row < lives.pieces.get(piece).piece().count(); row++) {
+        Versions.Place newest = new Versions.Place(piece, row);
+        if (versions.isNewest(newest) && !touched[piece].get(row)) {
+          Versions.Place last = recent.get(row) ? versions.previous(newest) : newest;
+          if (last != null && lives.row(last) == null && before.row(last) != null) {
+            expired[last.piece()].set(last.row());
+          }
+        }
+      }
+    }
+    return expired;
+  }
+
+  /** By piece, the newest versions of the ids that some loads in force have written. */
+  private static BitSet[] written(Versions versions, Lives lives, LongPredicate loads) {
+    BitSet[] written = lives.noRows();
+    for (int piece = 0; piece < written.length; piece++) {
+      for (int row : versions.recent(piece).stream().toArray()) {
+        Versions.Place place = new Versions.Place(piece, row);
+        long origin = versions.origin(place);
+        if (!lives.cancelled.contains(origin) && loads.test(origin)) {
+          Versions.Place newest = versions.newest(place);
+          written[newest.piece()].set(newest.row());
+        }
+      }
+    }
+    return written;
   }
 
   private record LiveRow(ListedPiece piece, int row, long time) {
@@ -116,17 +148,41 @@ public final class Undoer {
     }
   }
 
-  /** Null for no version, a tombstone, and a row that has expired by now. */
-  private static @Nullable LiveRow live(
-      CatalogView view, List<ListedPiece> pieces, Versions.@Nullable Place place) {
-    if (place == null || pieces.get(place.piece()).piece().tombstones()) {
-      return null;
+  /** A partition's rows as they would be without the changes at the cancelled positions. */
+  private static final class Lives {
+    private final CatalogView view;
+    private final List<ListedPiece> pieces;
+    private final Set<Long> cancelled;
+    private final long[] expiredBefore;
+
+    Lives(CatalogView view, List<ListedPiece> pieces, Set<Long> cancelled) {
+      this.view = view;
+      this.pieces = pieces;
+      this.cancelled = cancelled;
+      expiredBefore =
+          pieces.stream()
+              .mapToLong(
+                  each -> view.expiredBefore(each.ref(), view.head().getPosition(), cancelled))
+              .toArray();
     }
-    ListedPiece listed = pieces.get(place.piece());
-    long time = listed.piece().time(place.row());
-    return time < view.expiredBefore(listed.ref(), view.head().getPosition())
-        ? null
-        : new LiveRow(listed, place.row(), time);
+
+    Lives without(long position) {
+      return new Lives(view, pieces, Sets.union(cancelled, Set.of(position)));
+    }
+
+    BitSet[] noRows() {
+      return Stream.generate(BitSet::new).limit(pieces.size()).toArray(BitSet[]::new);
+    }
+
+    /** Null for no version, a tombstone, and a row that has expired by now. */
+    @Nullable LiveRow row(Versions.@Nullable Place place) {
+      if (place == null || pieces.get(place.piece()).piece().tombstones()) {
+        return null;
+      }
+      ListedPiece listed = pieces.get(place.piece());
+      long time = listed.piece().time(place.row());
+      return time < expiredBefore[place.piece()] ? null : new LiveRow(listed, place.row(), time);
+    }
   }
 
   private static void takeBack(

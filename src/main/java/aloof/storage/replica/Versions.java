@@ -73,7 +73,7 @@ final class Versions {
     return Objects.requireNonNullElse(newestOf.get(place), place);
   }
 
-  private boolean isNewest(Place place) {
+  boolean isNewest(Place place) {
     return !older[place.piece].get(place.row);
   }
 

@@ -47,7 +47,7 @@ class NightBenchmark {
       timeRead("read after the spreading", bank.pin());
       timeRead(
           "read after an expiry",
-          bank.client.expire(Instant.ofEpochMilli(STORED / 100L * (night + 1))));
+          bank.client.expire(Instant.ofEpochMilli(STORED / 100L * (night + 1))).getPosition());
     }
   }
 

@@ -83,7 +83,11 @@ final class SimBank {
   }
 
   BankClient client(SimProcess process) {
-    var port = network.attach(process, process.name(), new Caller(Role.CLIENT, name, "loader"));
+    return client(process, Role.CLIENT);
+  }
+
+  BankClient client(SimProcess process, Role role) {
+    var port = network.attach(process, process.name(), new Caller(role, name, "loader"));
     var made = new BankClient(config.members(), steps.watch(Network.class, port, process), process);
     return bundling ? made : made.withoutBundles();
   }

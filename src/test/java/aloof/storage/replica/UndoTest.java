@@ -10,6 +10,7 @@ import aloof.model.Refusal;
 import aloof.model.Rows;
 import aloof.model.Schema;
 import aloof.proto.LoadReceipt;
+import aloof.rpc.Role;
 import aloof.sim.SimProcess;
 import aloof.storage.load.BankClient;
 import aloof.storage.load.Load;
@@ -20,6 +21,7 @@ import aloof.storage.load.StoredRecords.Found;
 import aloof.storage.piece.Batch;
 import aloof.storage.replica.SimBank.Row;
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
@@ -53,9 +55,14 @@ class UndoTest {
   }
 
   /** What is known of a load that may be undone. */
-  private record Done(String key, Set<RecordId> ids, Map<RecordId, Row> before, int undoes) {
+  private record Done(
+      String key, Set<RecordId> ids, Map<RecordId, Row> before, int undoes, long expires) {
     Done(String key, Set<RecordId> ids, Map<RecordId, Row> before) {
-      this(key, ids, before, -1);
+      this(key, ids, before, -1, -1);
+    }
+
+    boolean isExpiry() {
+      return expires >= 0;
     }
   }
 
@@ -103,9 +110,10 @@ class UndoTest {
           }
           case 5 -> {
             long before = random.nextInt(30);
-            bank.client.expire(Instant.ofEpochMilli(before));
+            LoadReceipt receipt = bank.client.expire(Instant.ofEpochMilli(before));
+            loads.add(new Done(receipt.getKey(), Set.of(), new TreeMap<>(live), -1, before));
             live.values().removeIf(row -> row.time() < before);
-            loads.forEach(load -> load.before().values().removeIf(row -> row.time() < before));
+            assertEquals(loads.getLast().before().size() - live.size(), receipt.getRows());
           }
           case 6 -> {
             bank.bank().pin(step);
@@ -127,13 +135,13 @@ class UndoTest {
             int index = loads.size() - 1 - random.nextInt(5);
             if (index >= 0 && !undone.contains(loads.get(index).key())) {
               Done load = loads.get(index);
+              List<Done> standing = standingAfter(index, loads);
               boolean allowed =
                   index >= undoableFrom
-                      && standingAfter(index, loads).stream()
-                          .allMatch(later -> Collections.disjoint(later.ids(), load.ids()));
+                      && standing.stream().noneMatch(later -> hinders(later, load, index));
               outcomes.add(allowed);
               if (allowed) {
-                loads.add(undo(bank, load, index, live));
+                loads.add(undo(bank, load, index, standing, live));
                 undone.add(load.key());
               } else {
                 refusal(bank, load.key());
@@ -150,13 +158,27 @@ class UndoTest {
     assertTrue(outcomes.count(true) > 200 && outcomes.count(false) > 200, outcomes::toString);
   }
 
-  private static Done undo(SimBank bank, Done load, int index, Map<RecordId, Row> live) {
+  private static boolean hinders(Done later, Done load, int index) {
+    return load.isExpiry()
+        ? later.isExpiry() || (later.undoes() >= 0 && later.undoes() < index)
+        : !Collections.disjoint(later.ids(), load.ids());
+  }
+
+  private static Done undo(
+      SimBank bank, Done load, int index, List<Done> standing, Map<RecordId, Row> live) {
     LoadReceipt receipt = bank.client.undo(load.key()).receipt();
+    Map<RecordId, Row> before = new TreeMap<>(load.before());
+    for (Done later : standing) {
+      before.keySet().removeAll(later.ids());
+      before.values().removeIf(row -> row.time() < later.expires());
+    }
     Set<RecordId> changed =
         Set.copyOf(
-            Sets.filter(load.ids(), id -> live.containsKey(id) || load.before().containsKey(id)));
-    Done undo = new Done(receipt.getKey(), changed, new TreeMap<>(live), index);
-    changed.forEach(id -> live.compute(id, (_, _) -> load.before().get(id)));
+            load.isExpiry()
+                ? Maps.filterValues(before, row -> row.time() < load.expires()).keySet()
+                : Sets.filter(load.ids(), id -> live.containsKey(id) || before.containsKey(id)));
+    Done undo = new Done(receipt.getKey(), changed, new TreeMap<>(live), index, -1);
+    changed.forEach(id -> live.compute(id, (_, _) -> before.get(id)));
     assertEquals(changed.size(), receipt.getRows());
     assertEquals(live.size() - undo.before().size(), receipt.getAdded() - receipt.getRemoved());
     return undo;
@@ -322,7 +344,8 @@ class UndoTest {
     bank.delete(List.of(bank.id(4)));
     bank.cutPower(bank.name(3));
 
-    StoredRecords newest = bank.client.records(OptionalLong.empty());
+    StoredRecords newest =
+        bank.client(bank.sim.process("gateway"), Role.GATEWAY).records(OptionalLong.empty());
     StoredRecords first = bank.client.records(OptionalLong.of(1));
     assertEquals(
         new Days(2, "Z", 3, 1, List.of(day("1969-12-31", 1), day("2027-03-27", 1))),
