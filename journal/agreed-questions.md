@@ -38,5 +38,7 @@ The fingerprint is of the point as it travels, so an added feature or another sc
   again then, so the first run after a restore needs the cap, which still counts what was lost.
 - **The default cap as a number** is counted by the nodes when someone asks. The last list's count would show 5,000 to a large bank
   that has had no list yet, which errs to the wrong side.
+- **Whether an id left** could be read off the committed list, but ids also leave for ties and in runs that then fail. A report
+  that says "no" must be right, so they are logged first. That is one more write at the end of a run.
 
 The simulation's watch at the border allows a bank past its cap only in one full list and one window of the default shape.

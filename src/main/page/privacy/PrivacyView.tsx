@@ -10,6 +10,7 @@ import { Pager, Table } from '../ui/Table';
 import { AgreedQuestions } from './AgreedQuestions';
 import { EverLeft } from './EverLeft';
 import { PolicyChanges, PolicyForm } from './Policy';
+import { Report } from './Report';
 
 const PAGE = 30;
 
@@ -77,6 +78,7 @@ export function PrivacyView() {
       <Card title="Agreed questions" id="agreed">
         <Loaded query={policy}>{(status) => <AgreedQuestions agreed={status.policy.agreed} />}</Loaded>
       </Card>
+      <Report />
       <Card title="By run" id="by-run">
         <Failure text={save.error?.message} />
         <Loaded query={log}>

@@ -2,15 +2,21 @@ package aloof.cli;
 
 import aloof.gateway.privacy.DisclosureReports;
 import aloof.gateway.privacy.DisclosureService;
+import aloof.gateway.privacy.ReportRow;
+import aloof.gateway.privacy.ReportRow.ReportPage;
 import aloof.ledger.RunJson;
 import aloof.model.Refusal;
 import aloof.proto.DisclosureQuery;
 import aloof.proto.DisclosureReport;
 import aloof.server.ClusterFolder;
+import aloof.web.ReportCsv;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -30,6 +36,20 @@ final class PrivacyCommands {
   static final class Listing extends AtBank {
     private static final String LINE = "%6s  %8s  %-24s  %-12s  %s";
 
+    static final class Period {
+      @Option(names = "--since", paramLabel = "TIME", description = "What left at or after this.")
+      @Nullable String since;
+
+      @Option(names = "--until", paramLabel = "TIME", description = "What left before this.")
+      @Nullable String until;
+
+      @Option(
+          names = "--after",
+          paramLabel = "CURSOR",
+          description = "What follows an earlier report.")
+      @Nullable String after;
+    }
+
     public record RunTotal(String run, long snapshot, Instant at, String askedBy, long records) {}
 
     public record Totals(long distinctRecords, @Nullable Long lostEntries, List<RunTotal> runs) {}
@@ -48,29 +68,63 @@ final class PrivacyCommands {
     @Option(names = "--id", paramLabel = "ID", description = "Each time that this record left.")
     @Nullable String id;
 
+    @ArgGroup(
+        exclusive = false,
+        heading = "%nThe dated report, as CSV or as JSON, a page a line:%n")
+    @Nullable Period period;
+
     @Option(names = "--json", description = "Print JSON.")
     boolean json;
 
     @Override
     public void run() {
       DisclosureQuery.Builder query = DisclosureQuery.newBuilder();
-      if (run != null && id != null) {
-        throw new Refusal("Give --run or --id, not both.");
+      if (Stream.of(run, id, period).filter(Objects::nonNull).count() > 1) {
+        throw new Refusal("Give only one of --run, --id and a period.");
+      } else if (period != null) {
+        query.setPeriod(ReportRow.period(period.since, period.until, period.after));
       } else if (run != null) {
         query.setRun(run);
       } else if (id != null) {
         query.setId(id);
       }
       try (ClusterFolder folder = cluster.open()) {
-        DisclosureReport report =
-            folder.askMembers(bank, folder.auditor(bank), DisclosureService.QUERY, query.build());
-        System.out.println(run == null && id == null ? totals(report) : departures(report));
-        if (!json && report.getLostEntries() > 0) {
-          System.out.println(
-              RunPrinter.format(
-                  "%s has lost %,d entries of this log with its data, so more may have left.",
-                  bank, report.getLostEntries()));
+        DisclosureReport report = ask(folder, query);
+        if (period != null) {
+          printPages(folder, query, ReportPage.of(report));
+        } else {
+          System.out.println(run == null && id == null ? totals(report) : departures(report));
         }
+        if (!json && report.getLostEntries() > 0) {
+          (period == null ? System.out : System.err)
+              .println(
+                  RunPrinter.format(
+                      "%s has lost %,d entries of this log with its data, so more may have left.",
+                      bank, report.getLostEntries()));
+        }
+      }
+    }
+
+    private DisclosureReport ask(ClusterFolder folder, DisclosureQuery.Builder query) {
+      return folder.askMembers(bank, folder.auditor(bank), DisclosureService.QUERY, query.build());
+    }
+
+    private void printPages(ClusterFolder folder, DisclosureQuery.Builder query, ReportPage first) {
+      ReportPage page = first;
+      for (boolean header = true; ; header = false) {
+        System.out.print(
+            json ? RunJson.text(page) + "\n" : ReportCsv.plain(page.disclosures(), header));
+        if (!page.more()) {
+          break;
+        }
+        query.getPeriodBuilder().setAfter(page.cursor());
+        page = ReportPage.of(ask(folder, query));
+      }
+      if (page.running() != null) {
+        System.err.println("The report stops before run " + page.running() + ", which is running.");
+      }
+      if (!page.cursor().isEmpty()) {
+        System.err.println("For what follows, give --after " + page.cursor());
       }
     }
 

@@ -133,7 +133,7 @@ public final class Gateway {
     ScoreDesk desk = new ScoreDesk(config, log, consortium);
     endpoint.serve(ScoreClient.SCORE, (_, request) -> desk.score(request));
     scores = new ScoreClient(network, config.members(), scheduler);
-    host = new RunHost(log, copy, bank, solver, desk, privacy.admission(), changed, scheduler);
+    host = new RunHost(log, copy, bank, solver, desk, privacy, changed, scheduler);
     RunAccounts accounts = new RunAccounts(history, privacy);
 
     feed = new Feed(log, endpoint, scheduler);

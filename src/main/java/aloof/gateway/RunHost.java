@@ -1,6 +1,6 @@
 package aloof.gateway;
 
-import aloof.gateway.privacy.Admission;
+import aloof.gateway.privacy.Privacy;
 import aloof.ledger.History;
 import aloof.model.Refusal;
 import aloof.model.Unavailable;
@@ -49,7 +49,7 @@ final class RunHost {
   private final Bank bank;
   private final BankSolver solver;
   private final ScoreDesk scores;
-  private final Admission admission;
+  private final Privacy privacy;
   private final Signal changed;
   private final Scheduler scheduler;
   private volatile long overUpTo;
@@ -68,7 +68,7 @@ final class RunHost {
       Bank bank,
       BankSolver solver,
       ScoreDesk scores,
-      Admission admission,
+      Privacy privacy,
       Signal changed,
       Scheduler scheduler) {
     this.log = log;
@@ -77,7 +77,7 @@ final class RunHost {
     this.bank = bank;
     this.solver = solver;
     this.scores = scores;
-    this.admission = admission;
+    this.privacy = privacy;
     this.changed = changed;
     this.scheduler = scheduler;
   }
@@ -174,6 +174,9 @@ final class RunHost {
       // If the run was forgotten meanwhile, this call may have brought its state back.
       hold(question.getRun());
     }
+    if (reply.hasIdentify()) {
+      privacy.limits().identify(question.getRun(), reply.getIdentify().getIdsList());
+    }
     // Logging a disclosure shows a stalled gateway that it was replaced. Its successor may be
     // sending a batch of its own.
     if (log.leaderTerm() == 0) {
@@ -206,7 +209,7 @@ final class RunHost {
         .run(brief.getRun())
         .filter(this::isOpen)
         .filter(run -> History.brief(run.getQuestion()).equals(brief))
-        .filter(run -> admission.judge(run) == RunAccount.Rule.ADMITTED);
+        .filter(run -> privacy.admission().judge(run) == RunAccount.Rule.ADMITTED);
   }
 
   private boolean isOpen(RunRecord run) {

@@ -60,11 +60,11 @@ public final class TimeWindows {
     return piece.between(first(window), end(window));
   }
 
-  private static long first(TimeWindow window) {
+  public static long first(TimeWindow window) {
     return window.hasSince() ? window.getSince() : Long.MIN_VALUE;
   }
 
-  private static long end(TimeWindow window) {
+  public static long end(TimeWindow window) {
     return window.hasUntil() ? window.getUntil() : Rows.NO_TIME;
   }
 

@@ -6,14 +6,20 @@ import static aloof.web.StaffRole.OPERATOR;
 import aloof.gateway.Gateway;
 import aloof.gateway.privacy.DisclosureReports;
 import aloof.gateway.privacy.Policy;
+import aloof.gateway.privacy.ReportRow;
+import aloof.gateway.privacy.ReportRow.ReportPage;
 import aloof.model.Refusal;
+import aloof.proto.DisclosureQuery;
 import aloof.proto.DisclosureReport;
 import aloof.proto.PolicyReport;
 import aloof.proto.SnapshotRecord;
 import aloof.web.Csv.Column;
+import aloof.web.Route.Parameter;
 import com.fasterxml.jackson.annotation.JsonPropertyDescription;
 import com.google.common.primitives.Longs;
+import io.helidon.http.Status;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
@@ -61,6 +67,16 @@ record PrivacyApi(Gateway gateway, Freshness freshness) {
           new Column<>("at", Departure::at),
           new Column<>("askedBy", Departure::askedBy));
 
+  private static final Parameter SINCE =
+      Parameter.optional("since", "string", "What left at or after this date in UTC, or time.");
+  private static final Parameter UNTIL =
+      Parameter.optional("until", "string", "What left before this date or time.");
+  private static final Parameter AFTER =
+      Parameter.optional("after", "string", "The cursor of an earlier answer.");
+
+  /** A file is made in memory. */
+  private static final int MOST_IN_A_FILE = 250_000;
+
   List<Route> routes() {
     return List.of(
         Route.of("GET /v1/disclosures", "Counts the records that left, by run and ever.", AUDITOR)
@@ -72,6 +88,13 @@ record PrivacyApi(Gateway gateway, Freshness freshness) {
         Route.of("GET /v1/disclosures/runs/{run}", "Exports what left in one run.", AUDITOR)
             .export()
             .replies(RunLog.class, this::export),
+        Route.of(
+                "GET /v1/disclosures/report",
+                "Reports what left in a period: as JSON in pages, or whole as CSV.",
+                AUDITOR)
+            .query(SINCE, UNTIL, AFTER)
+            .export()
+            .replies(ReportPage.class, this::report),
         Route.of(
                 "GET /v1/cap",
                 "Shows the most records that may leave in any 24 hours.",
@@ -157,6 +180,34 @@ record PrivacyApi(Gateway gateway, Freshness freshness) {
             .orElseThrow(() -> Problem.notFound("This bank knows of no such run."));
     List<Departure> rows = departures(log.ofRun(run));
     return Csv.export(call, "aloof-disclosed-" + run, COLUMNS, rows, new RunLog("" + run, rows));
+  }
+
+  private Reply report(Call call) {
+    DisclosureReports log = log();
+    DisclosureQuery.Period period =
+        ReportRow.period(
+            call.text(SINCE).orElse(null),
+            call.text(UNTIL).orElse(null),
+            call.text(AFTER).orElse(null));
+    ReportPage page = ReportPage.of(log.dated(period));
+    List<ReportRow> rows = new ArrayList<>(page.disclosures());
+    if (!call.text(Csv.FORMAT).equals(Optional.of("json"))) {
+      while (page.more()) {
+        if (rows.size() >= MOST_IN_A_FILE) {
+          throw new Refusal(
+              "That is too much for one file. Ask for a shorter period, or use aloof disclosures.");
+        }
+        page = ReportPage.of(log.dated(period.toBuilder().setAfter(page.cursor()).build()));
+        rows.addAll(page.disclosures());
+      }
+      // A file has no place to say that it is cut short.
+      if (page.running() != null) {
+        throw new Problem(
+            Status.CONFLICT_409,
+            "Run " + page.running() + " is still running. Wait, or end the period before it.");
+      }
+    }
+    return Csv.export(call, "aloof-disclosure-report", ReportCsv.COLUMNS, rows, page);
   }
 
   private static List<Departure> departures(DisclosureReport report) {

@@ -94,6 +94,7 @@ class ApiTest {
           Map.entry("GET /v1/disclosures", "auditor"),
           Map.entry("GET /v1/disclosures/record", "auditor"),
           Map.entry("GET /v1/disclosures/runs/{run}", "auditor"),
+          Map.entry("GET /v1/disclosures/report", "auditor"),
           Map.entry("GET /v1/cap", "auditor operator"),
           Map.entry("GET /v1/policy", "auditor operator"),
           Map.entry("PATCH /v1/policy", "auditor"),

@@ -410,6 +410,8 @@ class PageTest {
     String run = log.at("/runs/0/run").asString();
     browser.click("#export-" + run);
     assertTrue(browser.downloaded("aloof-disclosed-" + run + ".csv").contains("'" + FORMULA));
+    browser.click("#save-report");
+    assertTrue(browser.downloaded("aloof-disclosure-report.csv").contains("'" + FORMULA));
     browser.screenshot("privacy");
     browser.checkSound();
 

@@ -14,7 +14,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -249,6 +252,39 @@ class PolicyApiTest {
             .at("/account/id")
             .asString();
     auditor.send("DELETE", "/v1/tokens/" + colleague, "").ok();
+  }
+
+  @Test
+  void theReportSaysWhatLeftForWhomAndWhoseIdsAndACursorGoesOn() {
+    Result all = with(cluster.dir(), "disclosures", "--since", "2020-01-01").ok();
+    assertEquals(careful.get("/v1/disclosures/report?format=plain-csv").is(200).text(), all.out());
+    String cursor =
+        careful.get("/v1/disclosures/report?format=json").ok().path("cursor").asString();
+    assertTrue(all.err().contains("--after " + cursor), all::err);
+
+    JsonNode run = cluster.run("run", "--top", 20, "--json").ok().json();
+    Eventually.holds(
+        "the run's end at the bank",
+        () -> careful.get("/v1/runs/" + run.path("run").asString()).json().has("endedAt"));
+    JsonNode rows =
+        with(cluster.dir(), "disclosures", "--after", cursor, "--json")
+            .ok()
+            .json()
+            .path("disclosures");
+    assertEquals(run.at("/banks/1/disclosedRecords").asInt(), rows.size());
+    assertEquals(
+        ids(run.path("outliers"), row -> row.path("bank").asString().equals("bank-02")),
+        ids(rows, row -> row.path("idLeft").asBoolean()));
+    assertEquals(
+        "[\"bank-01\"] \"operator\" 20",
+        rows.at("/0/to") + " " + rows.at("/0/askedBy") + " " + rows.at("/0/top"));
+  }
+
+  private static Set<String> ids(JsonNode rows, Predicate<JsonNode> wanted) {
+    return rows.valueStream()
+        .filter(wanted)
+        .map(row -> row.path("id").asString())
+        .collect(Collectors.toSet());
   }
 
   @Test

@@ -8,12 +8,15 @@ import aloof.proto.DisclosureState.Run;
 import aloof.proto.DisclosureState.Volume;
 import aloof.proto.DisclosureVolume;
 import aloof.raft.BulkFiles;
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /**
  * Every batch of records that was cleared to leave, numbered from 0. Only the newest are on the
@@ -95,6 +98,20 @@ final class DisclosureArchive {
                       }
                     }));
     return found;
+  }
+
+  /** The batches from number {@code from} up to {@code to}. */
+  List<DisclosureBatch> between(long from, long to) {
+    List<DisclosureBatch> batches = new ArrayList<>();
+    read(from, to, Long.MIN_VALUE, batches::add);
+    return batches;
+  }
+
+  /** The ids that were cleared to leave in a run, beside their records. */
+  Set<ByteString> identified(long run) {
+    return batches(run).stream()
+        .flatMap(batch -> batch.getIdentifiedList().stream())
+        .collect(Collectors.toSet());
   }
 
   /**

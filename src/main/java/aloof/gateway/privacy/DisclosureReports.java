@@ -7,6 +7,7 @@ import aloof.model.RecordId;
 import aloof.model.Schema;
 import aloof.model.Unavailable;
 import aloof.proto.DisclosureBatch;
+import aloof.proto.DisclosureQuery;
 import aloof.proto.DisclosureReport;
 import aloof.proto.DisclosureState;
 import aloof.proto.PolicyReport;
@@ -64,6 +65,13 @@ public record DisclosureReports(
           .forEach(id -> report.addLines(line.setId(schema.format(new RecordId(id)))));
     }
     return report.build();
+  }
+
+  /** The first page of what left in a period. */
+  public DisclosureReport dated(DisclosureQuery.Period period) {
+    return new DatedReport(privacy.lost().bank(), privacy.archive(), history, schema)
+        .page(period, report())
+        .build();
   }
 
   /** Each time that a record left. Of the ids that the text may mean, it is the first known one. */

@@ -114,7 +114,8 @@ final class DisclosureSearch {
     try {
       Mark mark = archive.sealed() == 0 ? Mark.EMPTY : trusted();
       while (mark.batches() < archive.sealed()) {
-        List<DisclosureBatch> volume = batches(mark.batches(), archive.endOfVolume(mark.batches()));
+        List<DisclosureBatch> volume =
+            archive.between(mark.batches(), archive.endOfVolume(mark.batches()));
         mark =
             new Mark(
                 mark.batches() + volume.size(),
@@ -124,7 +125,7 @@ final class DisclosureSearch {
       }
       long size = archive.size();
       if (size != count.batches() || !mark.equals(count.indexed())) {
-        List<DisclosureBatch> rest = batches(mark.batches(), size);
+        List<DisclosureBatch> rest = archive.between(mark.batches(), size);
         count =
             new Count(
                 mark,
@@ -154,7 +155,7 @@ final class DisclosureSearch {
     if (Files.exists(index.folder())) {
       try {
         Mark mark = index.verify();
-        if (batches(Math.max(0, mark.batches() - 1), mark.batches()).stream()
+        if (archive.between(Math.max(0, mark.batches() - 1), mark.batches()).stream()
             .anyMatch(last -> label(last).equals(mark.label()))) {
           return mark;
         }
@@ -171,12 +172,6 @@ final class DisclosureSearch {
     trustedUntil = scheduler.nanos();
     return new Unavailable(
         "The index of the disclosure log can't be used: " + cause.getMessage(), cause);
-  }
-
-  private List<DisclosureBatch> batches(long from, long to) {
-    List<DisclosureBatch> batches = new ArrayList<>();
-    archive.read(from, to, Long.MIN_VALUE, batches::add);
-    return batches;
   }
 
   private static String label(DisclosureBatch batch) {

@@ -41,6 +41,7 @@ public final class DisclosureService {
           return switch (query.getKindCase()) {
             case RUN -> reports.ofRun(query.getRun());
             case ID -> reports.ofId(query.getId());
+            case PERIOD -> reports.dated(query.getPeriod());
             case KIND_NOT_SET -> reports.totals();
           };
         });

@@ -104,7 +104,8 @@ record IdIndex(Path folder) {
         IndexWriter writer = new IndexWriter(directory, config)) {
       for (DisclosureBatch batch : batches) {
         Document document = new Document();
-        var heading = batch.toBuilder().clearIds().clearNewPlaces().clearFingerprints();
+        var heading =
+            batch.toBuilder().clearIds().clearNewPlaces().clearFingerprints().clearIdentified();
         document.add(new StoredField(BATCH, heading.build().toByteArray()));
         batch
             .getIdsList()

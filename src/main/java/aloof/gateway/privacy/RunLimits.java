@@ -232,6 +232,23 @@ public final class RunLimits implements DisclosureLog {
         });
   }
 
+  /** Logs that these ids of the run's records are about to leave. One Raft write, or none. */
+  public void identify(long run, List<ByteString> ids) {
+    var _ =
+        writing.take(
+            () -> {
+              while (true) {
+                long version = disclosures.version();
+                Set<ByteString> logged = archive.identified(run);
+                var batch = DisclosureBatch.newBuilder().setRun(run).setAt(now());
+                ids.stream().filter(id -> !logged.contains(id)).forEach(batch::addIdentified);
+                if (batch.getIdentifiedCount() == 0 || disclosures.append(batch.build(), version)) {
+                  return true;
+                }
+              }
+            });
+  }
+
   @Override
   public Optional<String> chargePoints(long run, long total) {
     Long limit = policy.get().points();

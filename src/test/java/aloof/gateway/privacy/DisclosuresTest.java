@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import aloof.gateway.privacy.ReportRow.ReportPage;
 import aloof.model.RecordId;
 import aloof.model.Refusal;
 import aloof.model.Schema;
@@ -17,17 +18,21 @@ import aloof.proto.DisclosureBatch;
 import aloof.proto.DisclosureCommand;
 import aloof.proto.DisclosureReport;
 import aloof.proto.DisclosureState;
+import com.google.common.collect.Lists;
 import com.google.common.io.MoreFiles;
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -79,6 +84,50 @@ class DisclosuresTest {
     bank.restart();
     assertFiveNights();
     assertEquals(0, bank.record(bank.run("operator"), 1), "the last day is read back");
+  }
+
+  private ReportPage page(@Nullable String since, @Nullable String until, String after) {
+    return ReportPage.of(bank.reports().dated(ReportRow.period(since, until, after)));
+  }
+
+  @Test
+  void aCursorCopiesEachEntryOnceAndWaitsForARunningRun() {
+    nights(3, 0);
+    bank.privacy.limits().identify(3, List.of(RecordId.of(-1).bytes()));
+    List<ReportRow> copied = new ArrayList<>();
+    ReportPage page = page(null, null, "");
+    for (copied.addAll(page.disclosures()); page.more(); copied.addAll(page.disclosures())) {
+      page = page(null, null, page.cursor());
+    }
+    assertEquals(
+        200_000, copied.stream().map(row -> row.run() + " " + row.id()).distinct().count());
+    assertEquals(200_000, copied.size());
+    assertEquals("3", page.running());
+
+    // The run ends without a list, and its id has left all the same.
+    bank.run("operator");
+    bank.restart();
+    List<ReportRow> rest = page(null, null, page.cursor()).disclosures();
+    assertEquals(
+        List.of("-1"), rest.stream().filter(ReportRow::idLeft).map(ReportRow::id).toList());
+    assertEquals(List.of(false, true), List.of(rest.getFirst().isNew(), rest.getLast().isNew()));
+    assertEquals(
+        Set.of("2"),
+        Set.copyOf(
+            Lists.transform(page("2030-01-03", "2030-01-04", "").disclosures(), ReportRow::run)));
+  }
+
+  @Test
+  void aCursorIntoALostLogIsRefused() {
+    ByteString backup = bank.machine.save();
+    bank.record(bank.run("operator"), 1);
+    long next = bank.run("operator");
+    String cursor = page(null, null, "").cursor();
+    bank.machine.restore(backup);
+    assertThrows(Refusal.class, () -> page(null, null, cursor));
+    bank.pass(Duration.ofHours(1));
+    bank.record(next, 2);
+    assertThrows(Refusal.class, () -> page(null, null, cursor));
   }
 
   @Test
