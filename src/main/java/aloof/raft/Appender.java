@@ -28,7 +28,8 @@ import org.jspecify.annotations.Nullable;
  * The leader's thread for one follower. Unlike Ratis's own, it goes back to wherever the follower's
  * log ends, even before entries that the follower once acknowledged, and it can't miss a wake-up.
  *
- * <p>One batch and one heartbeat may be under way at a time, so neither waits for the other.
+ * <p>One batch is under way at a time. Heartbeats wait neither for it nor for each other, so a slow
+ * round trip opens no gap between them, in which a follower would stand or the leader step down.
  */
 final class Appender extends LogAppenderBase {
   private static final System.Logger LOG = System.getLogger("aloof.raft");
@@ -43,7 +44,7 @@ final class Appender extends LogAppenderBase {
   private final RatisMachine machine;
   private final Semaphore wake = new Semaphore(0);
   private @Nullable Sent batch;
-  private @Nullable Sent heartbeat;
+  private final List<Sent> heartbeats = new ArrayList<>();
   private long toldCommitted = -1;
 
   Appender(
@@ -66,21 +67,24 @@ final class Appender extends LogAppenderBase {
   public void run() throws InterruptedException, IOException {
     while (isRunning()) {
       if (batch != null && batch.reply().isDone()) {
-        settle(batch);
+        if (!settle(batch)) {
+          Thread.sleep(RETRY_MILLIS);
+        }
         batch = null;
       }
-      if (heartbeat != null && heartbeat.reply().isDone()) {
-        settle(heartbeat);
-        heartbeat = null;
+      for (Sent heartbeat : List.copyOf(heartbeats)) {
+        if (heartbeat.reply().isDone()) {
+          settle(heartbeat);
+          heartbeats.remove(heartbeat);
+        }
       }
       if (batch == null && hasAppendEntries()) {
         sendMissing();
       }
-      if (heartbeat == null && (untilHeartbeatMillis() <= 0 || hasCommitNews())) {
-        heartbeat = send(List.of());
+      if (untilHeartbeatMillis() <= 0 || (heartbeats.isEmpty() && hasCommitNews())) {
+        heartbeats.add(send(List.of()));
       }
-      long millis = heartbeat == null ? untilHeartbeatMillis() : HEARTBEAT_MILLIS;
-      if (wake.tryAcquire(millis, TimeUnit.MILLISECONDS)) {
+      if (wake.tryAcquire(untilHeartbeatMillis(), TimeUnit.MILLISECONDS)) {
         wake.drainPermits();
       }
     }
@@ -134,10 +138,10 @@ final class Appender extends LogAppenderBase {
     return new Sent(next, entries.size(), reply);
   }
 
-  private void settle(Sent sent) throws InterruptedException {
+  /** Says whether the follower heard this leader out. */
+  private boolean settle(Sent sent) {
     if (sent.reply().isCompletedExceptionally()) {
-      Thread.sleep(RETRY_MILLIS);
-      return;
+      return false;
     }
     AppendEntriesReplyProto reply = sent.reply().join();
     FollowerInfo follower = getFollower();
@@ -157,9 +161,10 @@ final class Appender extends LogAppenderBase {
       }
       case NOT_LEADER, UNRECOGNIZED -> {
         onFollowerTerm(reply.getTerm());
-        Thread.sleep(RETRY_MILLIS);
+        return false;
       }
     }
+    return true;
   }
 
   private void sendSnapshot() throws InterruptedException, InterruptedIOException {

@@ -58,7 +58,9 @@ final class Transport implements RaftServerRpc, ServerFactory {
     }
   }
 
-  private static final Duration TIMEOUT = Duration.ofSeconds(3);
+  /** A late answer still counts. A dead peer's connection ends sooner by itself. */
+  private static final Duration TIMEOUT = Duration.ofSeconds(10);
+
   private static final long SLOWEST_BYTES_PER_MILLI = 500;
 
   private final GroupCalls peers;

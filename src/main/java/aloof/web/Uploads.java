@@ -63,6 +63,10 @@ final class Uploads {
   private Outcome run(Path folder, Options options) throws IOException, InterruptedException {
     Process process =
         new ProcessBuilder(
+                // As in the launcher: this member's heartbeats come first.
+                "nice",
+                "-n",
+                "5",
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "-Xmx1g",
                 "-XX:+UseSerialGC",

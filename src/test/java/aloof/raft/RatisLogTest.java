@@ -73,6 +73,24 @@ final class RatisLogTest {
     }
   }
 
+  /** On cores that loaders saturate, messages queue until a round trip outlasts any election. */
+  @Test
+  void aLeaderOutlastsRoundTripsOfFourSeconds() {
+    try (TestGroup group = new TestGroup(root, "a", "b", "c").up()) {
+      Node leader = group.leader();
+      long term = leader.log.leaderTerm();
+      while (group.delay.toMillis() < 2000) {
+        group.delay = group.delay.plusMillis(250);
+        group.scheduler.sleep(Duration.ofMillis(500));
+      }
+      leader.add("slow");
+      leader.add("slower");
+      assertEquals(term, leader.log.leaderTerm());
+      group.delay = Duration.ZERO;
+      group.names.forEach(name -> assertEquals(List.of("slow", "slower"), group.node(name).read()));
+    }
+  }
+
   @Test
   void aLoneRestartedMemberShowsWhatItKnewToBeCommitted() throws IOException {
     try (TestGroup group = new TestGroup(root, "a", "b", "c").up()) {

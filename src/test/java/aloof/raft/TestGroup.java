@@ -41,6 +41,9 @@ final class TestGroup implements AutoCloseable {
   volatile Duration scrubPause = Duration.ofHours(1);
   volatile List<String> names;
 
+  /** How long each request and each reply waits on its way. */
+  volatile Duration delay = Duration.ZERO;
+
   /** The feature levels that members support from their next start on. */
   final Map<String, Integer> levels = new ConcurrentHashMap<>();
 
@@ -142,6 +145,9 @@ final class TestGroup implements AutoCloseable {
     if (isCut(from, to)) {
       scheduler.sleep(timeout);
       throw new Unavailable("lost");
+    }
+    if (delay.isPositive()) {
+      scheduler.sleep(delay);
     }
   }
 
