@@ -5,8 +5,10 @@ import io.grpc.netty.shaded.io.netty.channel.ChannelHandlerContext;
 import io.grpc.netty.shaded.io.netty.channel.ChannelInboundHandlerAdapter;
 import io.grpc.netty.shaded.io.netty.channel.EventLoopGroup;
 import io.grpc.netty.shaded.io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.grpc.netty.shaded.io.netty.channel.WriteBufferWaterMark;
 import io.grpc.netty.shaded.io.netty.channel.nio.NioIoHandler;
 import io.grpc.netty.shaded.io.netty.handler.ssl.SslHandler;
+import io.grpc.netty.shaded.io.netty.util.ResourceLeakDetector;
 import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -31,6 +33,17 @@ final class Connection extends ChannelInboundHandlerAdapter {
   /** Fixed, since gRPC would otherwise tune it with a ping after nearly every small message. */
   static final int WINDOW_BYTES = 8 << 20;
 
+  /**
+   * With Netty's default, a large message goes through all of TLS and a system call each 32 KiB.
+   */
+  private static final WriteBufferWaterMark WRITE_BATCH =
+      new WriteBufferWaterMark(128 << 10, 512 << 10);
+
+  static {
+    // Netty would take a stack trace for one buffer in 128, which a large load pays for.
+    ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
+  }
+
   private final Meter meter = new Meter();
   private final Traffic traffic;
   private final Credentials credentials;
@@ -49,6 +62,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   /** Equips a new socket, before gRPC adds its own handlers, and returns the socket's meter. */
   static Meter equip(Channel socket, Traffic traffic, Credentials credentials) {
     Connection connection = new Connection(traffic, credentials);
+    socket.config().setWriteBufferWaterMark(WRITE_BATCH);
     socket.pipeline().addFirst(connection.meter, new SilenceWatch(), connection);
     return connection.meter;
   }

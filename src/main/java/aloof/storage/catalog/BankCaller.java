@@ -88,7 +88,10 @@ public final class BankCaller {
 
   /** Stores pieces on a machine, once it has room for them, unless it turns out to be down. */
   public PutReply put(String address, PutRequest.Builder put, BooleanSupplier down) {
-    long bytes = put.getFilesList().stream().mapToLong(file -> file.getBytes().size()).sum();
+    long bytes =
+        put.getFilesList().stream()
+            .mapToLong(file -> Math.max(file.getUnpackedBytes(), file.getBytes().size()))
+            .sum();
     if (bytes >= ASK_FOR_ROOM_FROM_BYTES) {
       var room = RoomRequest.newBuilder().setBytes(bytes).setRelayed(put.getRelaysCount() > 0);
       put.setLease(

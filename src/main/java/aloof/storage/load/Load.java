@@ -20,9 +20,11 @@ import aloof.storage.catalog.PieceLists;
 import aloof.storage.catalog.Placement;
 import aloof.storage.piece.Batch;
 import aloof.storage.piece.Bundle;
+import aloof.storage.piece.Packing;
 import aloof.storage.piece.PieceBuilder;
 import aloof.storage.piece.PieceName;
 import aloof.task.Scheduler;
+import com.google.common.base.Suppliers;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
@@ -61,6 +63,8 @@ public final class Load implements AutoCloseable {
   private static final long MOST_WAITING_BYTES_PER_PARTITION = 16 << 20;
 
   /** Some pieces, and the files that hold them: themselves, or a bundle. */
+  private record Encoded(List<PieceRef> pieces, List<PieceFile> files) {}
+
   private record Sent(List<PieceRef> pieces, List<PieceRef> files) {}
 
   private record Sending(CompletableFuture<Sent> task, long bytes) {}
@@ -292,7 +296,7 @@ public final class Load implements AutoCloseable {
     return groups;
   }
 
-  private void send(List<RowRouter.Draft> drafts, UnaryOperator<List<PieceFile>> packing) {
+  private void send(List<RowRouter.Draft> drafts, UnaryOperator<List<PieceFile>> bundling) {
     while (sending.size() >= MOST_SENDING
         || sending.stream().mapToLong(Sending::bytes).sum() >= maxSendingBytes) {
       awaitAnySent();
@@ -302,21 +306,30 @@ public final class Load implements AutoCloseable {
       renewedNanos = scheduler.nanos();
     }
     long bytes = bytes(drafts);
+    Supplier<Encoded> encoding = Suppliers.memoize(() -> encode(drafts, bundling));
+    if (scheduler.cores() == 1) {
+      // More threads would gain nothing, and would each take a share of the core from its node.
+      var _ = encoding.get();
+    }
     var task =
         scheduler.fork(
             "load",
             () -> {
-              List<PieceFile> encoded =
-                  drafts.stream()
-                      .map(draft -> draft.rows().encode(draft.partition(), uploader.ticket()))
-                      .toList();
-              List<PieceFile> packed = packing.apply(encoded);
+              Encoded encoded = encoding.get();
               if (!begun.hasReceipt()) {
-                uploader.store(packed);
+                uploader.store(encoded.files());
               }
-              return new Sent(refs(encoded), refs(packed));
+              return new Sent(encoded.pieces(), refs(encoded.files()));
             });
     sending.add(new Sending(task, bytes));
+  }
+
+  private Encoded encode(List<RowRouter.Draft> drafts, UnaryOperator<List<PieceFile>> bundling) {
+    List<PieceFile> encoded =
+        drafts.stream()
+            .map(draft -> draft.rows().encode(draft.partition(), uploader.ticket()))
+            .toList();
+    return new Encoded(refs(encoded), bundling.apply(encoded).stream().map(Packing::pack).toList());
   }
 
   private static List<PieceRef> refs(List<PieceFile> files) {

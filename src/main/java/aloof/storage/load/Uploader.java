@@ -13,6 +13,7 @@ import aloof.storage.catalog.BankCaller;
 import aloof.storage.catalog.BankCalls;
 import aloof.storage.catalog.PieceLists;
 import aloof.storage.catalog.Placement;
+import aloof.storage.piece.Packing;
 import aloof.task.Scheduler;
 import com.google.common.collect.Lists;
 import java.time.Duration;
@@ -96,7 +97,8 @@ public final class Uploader {
 
   /** Stores pieces that together fit one message. */
   public void store(List<PieceFile> files) {
-    List<Upload> uploads = files.stream().map(file -> new Upload(file, new HashSet<>())).toList();
+    List<Upload> uploads =
+        files.stream().map(file -> new Upload(Packing.pack(file), new HashSet<>())).toList();
     if (resumed) {
       findStored(uploads);
     }

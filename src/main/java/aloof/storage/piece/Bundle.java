@@ -109,6 +109,11 @@ public final class Bundle {
     slices(name, file.size(), (at, length) -> file.substring(at, at + length), _ -> true);
   }
 
+  /** The size of all that comes before the slices, by a little-endian view of a bundle. */
+  static int tableBytes(ByteBuffer bundle) {
+    return FIXED_BYTES + ENTRY_BYTES * bundle.getInt(8);
+  }
+
   /** Verified, and positioned at its first entry. */
   private static ByteBuffer table(PieceName name, long fileBytes, Source file) {
     long count = fileBytes < FIXED_BYTES ? 0 : littleEndian(file.read(0, FIXED_BYTES)).getInt(8);

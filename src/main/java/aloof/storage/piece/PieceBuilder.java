@@ -188,6 +188,8 @@ public final class PieceBuilder {
     if (features > 0) {
       writeValues(shape, order, file);
       pool.giveBack(narrowSlabs, wideSlabs);
+    } else {
+      shape.writeRowChecks(file, 0, order.length);
     }
     if (origins.length > 0) {
       writeOrigins(shape, order, file);
@@ -257,12 +259,7 @@ public final class PieceBuilder {
 
   private void writeKeys(PieceShape shape, int[] order, MemorySegment file) {
     long[] sorted = gather(keys, order);
-    int[] checks = new int[order.length];
-    for (int row = 0; row < checks.length; row++) {
-      checks[row] = IdKeys.check(sorted[row], row);
-    }
     MemorySegment.copy(sorted, 0, file, LONG, shape.keys(), sorted.length);
-    MemorySegment.copy(checks, 0, file, INT, shape.keyChecks(), checks.length);
     file.set(LONG, PieceShape.MIN_KEY, sorted[0]);
     file.set(LONG, PieceShape.MAX_KEY, sorted[sorted.length - 1]);
   }
@@ -306,7 +303,6 @@ public final class PieceBuilder {
     MemorySegment file = MemorySegment.ofArray(bytes);
     int rowBytes = shape.rowBytes();
     int valuesAt = shape.values();
-    long checksAt = shape.rowChecks();
     for (int chunk = 0; chunk < shape.chunks(); chunk++) {
       int first = chunk * Rows.CHUNK;
       int end = Math.min(order.length, first + Rows.CHUNK);
@@ -319,8 +315,8 @@ public final class PieceBuilder {
         } else {
           MemorySegment.copy(narrowSlabs.get(slab), from, file, FLOAT, at, features);
         }
-        file.set(INT, checksAt + 4L * row, crc(bytes, at, rowBytes) ^ row);
       }
+      shape.writeRowChecks(bytes, first, end - first);
       int checksum = crc(bytes, valuesAt + first * rowBytes, (end - first) * rowBytes);
       file.set(INT, PieceShape.CHUNK_CHECKSUMS + 4L * chunk, checksum);
     }

@@ -4,6 +4,7 @@ import aloof.model.Rows;
 import com.google.protobuf.ByteString;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.zip.CRC32C;
 
@@ -117,6 +118,41 @@ record PieceShape(int flags, int rows, int features, int textBytes) {
     MemorySegment.copy(fields, 0, file, INT, 0, fields.length);
   }
 
+  /** Makes the checks of these rows, whose keys and values are in the file. */
+  void writeRowChecks(byte[] bytes, int first, int count) {
+    MemorySegment file = MemorySegment.ofArray(bytes);
+    long[] keys = new long[count];
+    int[] checks = new int[count];
+    MemorySegment.copy(file, LONG, keys() + 8L * first, keys, 0, count);
+    for (int i = 0; i < count; i++) {
+      checks[i] = IdKeys.check(keys[i], first + i);
+    }
+    MemorySegment.copy(checks, 0, file, INT, keyChecks() + 4L * first, count);
+    if (features > 0) {
+      int rowBytes = rowBytes();
+      for (int i = 0, at = values() + first * rowBytes; i < count; i++, at += rowBytes) {
+        checks[i] = crc(bytes, at, rowBytes) ^ (first + i);
+      }
+      MemorySegment.copy(checks, 0, file, INT, rowChecks() + 4L * first, count);
+    }
+  }
+
+  /** What a little-endian header says, right or wrong. */
+  static PieceShape unchecked(ByteBuffer header) {
+    return new PieceShape(
+        header.getInt(8), header.getInt(12), header.getInt(16), header.getInt(20));
+  }
+
+  /** Whether a piece of at most this size can have this shape. */
+  boolean fits(int bytes) {
+    return rows >= 1
+        && rows <= MAX_ROWS
+        && features >= 0
+        && textBytes >= 0
+        && 4L * rows * features + textBytes <= bytes
+        && size() <= bytes;
+  }
+
   /** Reads a header, and throws unless it is sound and belongs to the named piece. */
   static PieceShape read(PieceName name, byte[] header, long fileBytes) {
     MemorySegment fields = MemorySegment.ofArray(header);
@@ -126,9 +162,7 @@ record PieceShape(int flags, int rows, int features, int textBytes) {
     if (fields.get(INT, 4) != VERSION) {
       throw new Damage(name, "its format is " + fields.get(INT, 4) + ", not " + VERSION);
     }
-    var shape =
-        new PieceShape(
-            fields.get(INT, 8), fields.get(INT, 12), fields.get(INT, 16), fields.get(INT, 20));
+    PieceShape shape = unchecked(ByteBuffer.wrap(header).order(ByteOrder.LITTLE_ENDIAN));
     int end = shape.headerChecksum();
     if (shape.rows < 1 || end + 4 > header.length || fields.get(INT, end) != crc(header, 0, end)) {
       throw new Damage(name, "its header fails its checksum");

@@ -15,6 +15,7 @@ import aloof.proto.RoomReply;
 import aloof.rpc.Endpoint;
 import aloof.storage.catalog.BankCaller;
 import aloof.storage.catalog.BankCalls;
+import aloof.storage.piece.Packing;
 import aloof.storage.piece.PieceName;
 import aloof.storage.piece.PieceStore;
 import aloof.task.Scheduler;
@@ -87,7 +88,8 @@ public final class PieceService {
     return reply.build();
   }
 
-  private PutOutcome store(List<PieceFile> files) {
+  private PutOutcome store(List<PieceFile> sent) {
+    List<PieceFile> files = sent.stream().map(Packing::unpack).toList();
     try {
       try {
         store.put(files);

@@ -1,5 +1,6 @@
 package aloof.storage.replica;
 
+import aloof.proto.PutRequest;
 import aloof.rpc.Caller;
 import aloof.rpc.Method;
 import aloof.sim.SimProcess;
@@ -33,7 +34,7 @@ final class Steps {
 
   final List<String> taken = new ArrayList<>();
 
-  /** The bytes of the requests that each process has sent. */
+  /** The bytes of the requests that each process has sent, with pieces at their stored size. */
   final Multiset<String> sentBytes = HashMultiset.create();
 
   private int strikeAt = -1;
@@ -54,6 +55,12 @@ final class Steps {
     strikeAt = -1;
   }
 
+  private static int size(Message request) {
+    return request instanceof PutRequest put
+        ? put.getFilesList().stream().mapToInt(file -> file.getRef().getBytes()).sum()
+        : request.getSerializedSize();
+  }
+
   @SuppressWarnings("unchecked")
   <T> T watch(Class<T> type, T target, SimProcess process) {
     return Reflection.newProxy(
@@ -64,7 +71,7 @@ final class Steps {
             arguments[1] = handler.andThen(reply -> take("handle", process, reply));
           }
           if (method.getName().equals("call")) {
-            sentBytes.add(process.name(), ((Message) arguments[2]).getSerializedSize());
+            sentBytes.add(process.name(), size((Message) arguments[2]));
           }
           try {
             Object result = method.invoke(target, arguments);

@@ -1,0 +1,188 @@
+package aloof.storage.piece;
+
+import aloof.proto.PieceFile;
+import aloof.rpc.Network;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import java.nio.BufferUnderflowException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * A file's form on its way to the machines that store it, where a load spends most of its time
+ * (journal/packed-pieces.md). It is never stored, and the receiver verifies what it unpacks.
+ *
+ * <p>A piece's header and its texts and origins stay as they are. Between them, each 256 rows are a
+ * count of words and their columns as {@link ColumnBits}, with keys and times as differences. The
+ * checks of single rows are left out and made again. A bundle is its table and its packed slices.
+ */
+public final class Packing {
+  private static final int ROWS = 256;
+
+  private final PieceShape shape;
+  private final ByteBuffer file;
+  private final int[] words;
+  private final ColumnBits bits;
+
+  /** The last key and the last time. */
+  private final long[] previous;
+
+  private Packing(PieceShape shape, ByteBuffer file) {
+    this.shape = shape;
+    this.file = file;
+    int rows = Math.min(ROWS, shape.rows());
+    int columns = shape.rowBytes() / 4 + 4;
+    words = new int[rows * columns];
+    bits = new ColumnBits(rows, columns);
+    previous = new long[] {file.getLong(PieceShape.MIN_KEY), file.getLong(PieceShape.MIN_TIME)};
+  }
+
+  /** For a sound file. Returns the same if it is packed already. */
+  public static PieceFile pack(PieceFile file) {
+    if (file.getUnpackedBytes() > 0) {
+      return file;
+    }
+    ByteBuffer in = littleEndian(file.getBytes().asReadOnlyByteBuffer());
+    List<ByteString> out = new ArrayList<>();
+    if (file.getRef().getBundle()) {
+      out.add(ByteString.copyFrom(in, Bundle.tableBytes(in)));
+    }
+    while (in.hasRemaining()) {
+      ByteBuffer piece = littleEndian(in);
+      PieceShape shape = PieceShape.unchecked(piece);
+      new Packing(shape, piece).packInto(out);
+      in.position(in.position() + shape.size());
+    }
+    return file.toBuilder().setBytes(ByteString.copyFrom(out)).setUnpackedBytes(in.limit()).build();
+  }
+
+  /** Returns the same if it is not packed. The result has yet to be verified. */
+  public static PieceFile unpack(PieceFile file) {
+    if (file.getUnpackedBytes() == 0) {
+      return file;
+    }
+    ByteBuffer in = littleEndian(file.getBytes().asReadOnlyByteBuffer());
+    ByteString out = ByteString.EMPTY;
+    int size = Math.min(file.getUnpackedBytes(), Network.MAX_MESSAGE_BYTES);
+    try {
+      if (file.getRef().getBundle()) {
+        out = ByteString.copyFrom(in, Bundle.tableBytes(in));
+      }
+      while (in.hasRemaining()) {
+        out = out.concat(unpackPiece(in, size - out.size()));
+      }
+    } catch (IndexOutOfBoundsException | BufferUnderflowException | IllegalArgumentException e) {
+      throw new Damage(PieceName.of(file.getRef()), "it can't be unpacked");
+    }
+    return file.toBuilder().setBytes(out).clearUnpackedBytes().build();
+  }
+
+  private static ByteString unpackPiece(ByteBuffer in, int mostBytes) {
+    PieceShape shape = PieceShape.unchecked(littleEndian(in));
+    if (!shape.fits(mostBytes)) {
+      throw new IllegalArgumentException();
+    }
+    byte[] bytes = new byte[shape.size()];
+    in.get(bytes, 0, shape.values());
+    new Packing(shape, littleEndian(ByteBuffer.wrap(bytes))).unpackRows(in, bytes);
+    in.get(bytes, shape.textEnds(), bytes.length - shape.textEnds());
+    return UnsafeByteOperations.unsafeWrap(bytes);
+  }
+
+  private void packInto(List<ByteString> out) {
+    out.add(ByteString.copyFrom(file.slice(0, shape.values())));
+    for (int first = 0; first < shape.rows(); first += ROWS) {
+      int rows = Math.min(ROWS, shape.rows() - first);
+      int columns = shape.rowBytes() / 4;
+      bits.at = 0;
+      for (int series = 0; series < seriesCount(); series++) {
+        packSeries(series, first, rows);
+      }
+      from(shape.values() + first * shape.rowBytes()).asIntBuffer().get(words, 0, rows * columns);
+      for (int column = 0; column < columns; column++) {
+        bits.pack(words, column, columns, rows, exponent(column));
+      }
+      ByteBuffer chunk = littleEndian(ByteBuffer.allocate(4 + 4 * bits.at));
+      chunk.asIntBuffer().put(bits.at).put(bits.packed, 0, bits.at);
+      out.add(UnsafeByteOperations.unsafeWrap(chunk.array()));
+    }
+    out.add(ByteString.copyFrom(from(shape.textEnds()), shape.size() - shape.textEnds()));
+  }
+
+  private void unpackRows(ByteBuffer in, byte[] bytes) {
+    for (int first = 0; first < shape.rows(); first += ROWS) {
+      int rows = Math.min(ROWS, shape.rows() - first);
+      int columns = shape.rowBytes() / 4;
+      int count = in.getInt();
+      in.asIntBuffer().get(bits.packed, 0, count);
+      in.position(in.position() + 4 * count);
+      bits.at = 0;
+      for (int series = 0; series < seriesCount(); series++) {
+        unpackSeries(series, first, rows);
+      }
+      for (int column = 0; column < columns; column++) {
+        bits.unpack(words, column, columns, rows, exponent(column));
+      }
+      from(shape.values() + first * shape.rowBytes()).asIntBuffer().put(words, 0, rows * columns);
+      shape.writeRowChecks(bytes, first, rows);
+    }
+  }
+
+  /** The keys, and the times if there are any. One follows the other in the file. */
+  private int seriesCount() {
+    return shape.has(PieceShape.TIMED) ? 2 : 1;
+  }
+
+  private ByteBuffer series(int series, int row) {
+    return from(shape.keys() + 8 * (series * shape.rows() + row));
+  }
+
+  private void packSeries(int series, int first, int rows) {
+    series(series, first).asIntBuffer().get(words, 0, 2 * rows);
+    for (int row = 0; row < rows; row++) {
+      long step = longAt(row) - previous[series];
+      previous[series] += step;
+      setLong(row, step << 1 ^ step >> 63);
+    }
+    bits.pack(words, 0, 2, rows, ColumnBits.PLAIN);
+    bits.pack(words, 1, 2, rows, ColumnBits.PLAIN);
+  }
+
+  private void unpackSeries(int series, int first, int rows) {
+    bits.unpack(words, 0, 2, rows, ColumnBits.PLAIN);
+    bits.unpack(words, 1, 2, rows, ColumnBits.PLAIN);
+    for (int row = 0; row < rows; row++) {
+      long zigzag = longAt(row);
+      previous[series] += zigzag >>> 1 ^ -(zigzag & 1);
+      setLong(row, previous[series]);
+    }
+    series(series, first).asIntBuffer().put(words, 0, 2 * rows);
+  }
+
+  private long longAt(int row) {
+    return Integer.toUnsignedLong(words[2 * row]) | (long) words[2 * row + 1] << 32;
+  }
+
+  private void setLong(int row, long value) {
+    words[2 * row] = (int) value;
+    words[2 * row + 1] = (int) (value >>> 32);
+  }
+
+  private int exponent(int column) {
+    if (!shape.has(PieceShape.WIDE)) {
+      return ColumnBits.FLOAT;
+    }
+    return column % 2 == 1 ? ColumnBits.DOUBLE : ColumnBits.PLAIN;
+  }
+
+  private ByteBuffer from(int at) {
+    return littleEndian(file.position(at));
+  }
+
+  /** A view of what remains. */
+  private static ByteBuffer littleEndian(ByteBuffer bytes) {
+    return bytes.slice().order(ByteOrder.LITTLE_ENDIAN);
+  }
+}
