@@ -22,13 +22,15 @@ import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
- * Starts this release on the configs and data folders that release 0.1.0 left, and finds all that
- * they held. The first of two nights is in Raft snapshots, and the second only in the logs. The
- * script beside the fixture made it.
+ * Starts this release on the configs, data folders and backups that releases 0.1.0 and 0.2.0 left,
+ * and finds all that they held. The first of two nights is in Raft snapshots, and the second only
+ * in the logs. The script beside the fixtures made them.
  */
 class UpgradeTest {
   private static final Pattern PORT = Pattern.compile("(?<=127\\.0\\.0\\.1:|port: )\\d+");
@@ -36,14 +38,58 @@ class UpgradeTest {
   @TempDir Path root;
   private TestCluster cluster;
 
-  @Test
-  void everythingThatTheFirstReleaseStoredIsFound() throws Exception {
-    unpack();
+  private TestCluster prepare(int format) throws IOException {
+    unpack(format);
     FolderPaths layout = new FolderPaths(root.resolve("cluster"));
     moveToFreePorts(layout);
     issueKeys(layout);
-    try (TestCluster started = new TestCluster(layout.dir())) {
+    return new TestCluster(layout.dir());
+  }
+
+  /** From format 2 on the ledger holds the banks' authorities, and the fixture lacks their keys. */
+  private void trustTheNewKeys() {
+    for (String bank : cluster.folder().banks()) {
+      cluster
+          .run("banks", "--add", cluster.dir().resolve("authority/" + bank + ".crt"), "--replace")
+          .ok();
+    }
+  }
+
+  private void start(String site) {
+    cluster.local().processes().stream()
+        .filter(entry -> entry.getBank().equals(site))
+        .forEach(entry -> cluster.local().start(entry.getName()));
+  }
+
+  @Test
+  void theBackupsOfTheSecondReleaseAreRestoredAndContinued() throws Exception {
+    try (TestCluster started = prepare(2)) {
       cluster = started;
+      cluster.local().processes().stream()
+          .filter(entry -> !entry.getBank().equals("bank-02"))
+          .forEach(entry -> cluster.wipe(entry.getName()));
+      start("");
+      cluster.run("restore", "--ledger", "--from", root.resolve("backups/ledger")).ok();
+      trustTheNewKeys();
+      start("bank-01");
+      cluster.run("restore", "--bank", "bank-01", "--from", root.resolve("backups/bank-01")).ok();
+      cluster.up();
+      checkAnswers();
+      assertEquals(expected("night-2.json").get("outliers"), run("--cold").get("outliers"));
+      cluster.run("backup", "--ledger", "--to", root.resolve("backups/ledger")).ok();
+      cluster.run("backup", "--bank", "bank-01", "--to", root.resolve("backups/bank-01")).ok();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void everythingThatAnEarlierReleaseStoredIsFound(int format) throws Exception {
+    try (TestCluster started = prepare(format)) {
+      cluster = started;
+      if (format > 1) {
+        start("");
+        trustTheNewKeys();
+      }
       cluster.up();
       checkAnswers();
 
@@ -63,6 +109,10 @@ class UpgradeTest {
       JsonNode fresh = run("--cold");
       assertEquals(second.get("outliers"), fresh.get("outliers"));
       assertEquals(second.get("records"), fresh.get("records"));
+      if (format > 1) {
+        cluster.run("backup", "--ledger", "--to", root.resolve("backups/ledger")).ok();
+        cluster.run("backup", "--bank", "bank-01", "--to", root.resolve("backups/bank-01")).ok();
+      }
 
       // What it stored is version 1 of the schema. Halving every value halves every score exactly.
       Schema old = cluster.folder().schema();
@@ -136,9 +186,10 @@ class UpgradeTest {
     }
   }
 
-  private void unpack() throws IOException {
+  private void unpack(int format) throws IOException {
     try (var zip =
-        new ZipInputStream(getClass().getResourceAsStream("/aloof/upgrade/format-1.zip"))) {
+        new ZipInputStream(
+            getClass().getResourceAsStream("/aloof/upgrade/format-" + format + ".zip"))) {
       for (ZipEntry entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {
         Path file = root.resolve(entry.getName());
         Files.createDirectories(entry.isDirectory() ? file : file.getParent());
