@@ -19,6 +19,13 @@ groups:
         for: 1m
         annotations:
           summary: The bank has no link to the coordinators, so runs wait for it.
+      - alert: AloofDisclosuresSurge
+        # The margin keeps a quiet bank, and a new one's first night, from raising it.
+        expr: >
+          max(delta(aloof_bank_disclosed_records_total[1d]))
+          > 3 * (max(delta(aloof_bank_disclosed_records_total[7d] offset 1d)) / 7 or vector(0)) + 1500
+        annotations:
+          summary: Far more new records have left the bank in a day than usual.
   # At the consortium.
   - name: aloof-consortium
     rules:
@@ -36,15 +43,32 @@ groups:
   - name: aloof
     rules:
       - alert: AloofProcessGone
-        expr: max_over_time(aloof_ready[1d]) unless aloof_ready
+        # If this Prometheus scrapes other programs too, name your job here.
+        expr: up == 0
         for: 5m
         annotations:
           summary: "{{ $labels.instance }} doesn't answer."
+      - alert: AloofMemberNotVoting
+        expr: aloof_raft_voting == 0
+        for: 5m
+        annotations:
+          summary: "{{ $labels.instance }} runs but doesn't vote, so its group has no member to spare."
+      - alert: AloofNightFailed
+        expr: max(aloof_questions_failed) > 0
+        for: 5m
+        annotations:
+          summary: The last run of a standing question ended without a list.
       - alert: AloofNoList
-        expr: time() - (max(aloof_list_timestamp_seconds) or vector(0)) > 26 * 3600
+        # A day, and half a day for waiting for feeds and for the run's deadline.
+        expr: time() - (max(aloof_list_timestamp_seconds) or vector(0)) > 36 * 3600
         for: 5m
         annotations:
           summary: Last night gave no list.
+      - alert: AloofBackupOld
+        expr: time() - max(aloof_backup_timestamp_seconds) > 36 * 3600
+        for: 5m
+        annotations:
+          summary: This site has had no backup since the night before last.
       - alert: AloofBankBehind
         expr: max(aloof_banks_behind) > 0
         annotations:

@@ -74,6 +74,7 @@ public final class Backup {
         copyPieces(state);
         copyFiles(state);
         writer.commit(manifest, state);
+        site.noteBackup(now);
         return Summary.of(manifest, state, writer.copiedBytes());
       } catch (Unavailable e) {
         progressAt = writer.copiedBytes() > copied ? scheduler.nanos() : progressAt;

@@ -17,6 +17,7 @@ import aloof.task.Failover;
 import aloof.task.Scheduler;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
+import com.google.protobuf.Int64Value;
 import com.google.protobuf.Message;
 import java.time.Duration;
 import java.util.List;
@@ -47,6 +48,15 @@ final class Site {
   /** All that the site had committed before this call. */
   SiteState save() {
     return SiteState.parse(read(ask(BackupService.SAVE, Empty.getDefaultInstance())));
+  }
+
+  /** For the site's metrics. The backup stands without it. */
+  void noteBackup(long takenMillis) {
+    try {
+      ask(BackupService.DONE, Int64Value.of(takenMillis));
+    } catch (Unavailable _) {
+      // The site goes on reporting the backup before.
+    }
   }
 
   ByteString read(BackupPart wanted) {

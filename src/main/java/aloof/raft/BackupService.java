@@ -11,6 +11,7 @@ import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
+import com.google.protobuf.Int64Value;
 import com.google.protobuf.Message;
 import java.time.Duration;
 import java.util.Optional;
@@ -35,9 +36,14 @@ public final class BackupService {
   public static final Method<RestoreCommand, Empty> RESTORE =
       method("Restore", RestoreCommand.getDefaultInstance(), Empty.getDefaultInstance());
 
+  /** Notes that a backup is durable, with the time at which it was taken. */
+  public static final Method<Int64Value, Empty> DONE =
+      method("Done", Int64Value.getDefaultInstance(), Empty.getDefaultInstance());
+
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
   private final RatisLog log;
+  private final LastBackup last = new LastBackup();
 
   /** Bounded, since a client may never come for its state. */
   private final Cache<ByteString, ByteString> saved =
@@ -45,13 +51,27 @@ public final class BackupService {
 
   private BackupService(RatisLog log) {
     this.log = log;
+    log.register(last);
   }
 
-  public static void serve(Endpoint endpoint, RatisLog log) {
+  /** Call it before the log starts. */
+  public static BackupService serve(Endpoint endpoint, RatisLog log) {
     var service = new BackupService(log);
     endpoint.serve(SAVE, (_, _) -> service.save());
     endpoint.serve(READ, (_, part) -> service.read(part));
     endpoint.serve(RESTORE, (_, command) -> service.restore(command));
+    endpoint.serve(DONE, (_, taken) -> service.note(taken.getValue()));
+    return service;
+  }
+
+  /** When the last backup was taken, or 0. */
+  public long lastMillis() {
+    return last.millis();
+  }
+
+  private Empty note(long takenMillis) {
+    log.submit(last, FeatureLevel.THIRD, LastBackup.encode(takenMillis), TIMEOUT);
+    return Empty.getDefaultInstance();
   }
 
   public static ByteString digest(ByteString bytes) {

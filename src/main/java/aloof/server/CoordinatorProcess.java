@@ -45,7 +45,7 @@ public final class CoordinatorProcess {
             tenure,
             tenure.scheduler);
     tenure.accept(Dialer.LINK, coordinator::accept);
-    BackupService.serve(tenure, log);
+    BackupService backups = BackupService.serve(tenure, log);
     StatusService.serveCoordinator(tenure, log, coordinator.ledger());
     CoordinatorMove.serve(tenure);
     return new SeatKeeper.Duties(
@@ -56,7 +56,7 @@ public final class CoordinatorProcess {
               () -> coordinator.followAuthorities(context.credentials::trustBanks));
         },
         () -> coordinator.ledger().shutOut().or(() -> lacking(log, coordinator)),
-        metrics -> metrics.coordinator(coordinator));
+        metrics -> metrics.coordinator(coordinator, backups));
   }
 
   private static Optional<String> lacking(RatisLog log, Coordinator coordinator) {

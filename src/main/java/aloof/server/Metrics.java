@@ -10,6 +10,7 @@ import aloof.proto.CertificateReport.Certificate;
 import aloof.proto.MachineHealth;
 import aloof.proto.NodeReport;
 import aloof.proto.RunRecord;
+import aloof.raft.BackupService;
 import aloof.raft.MemberHealth;
 import aloof.raft.RatisLog;
 import aloof.rpc.Traffic;
@@ -74,7 +75,7 @@ final class Metrics {
     gauge("raft.applied.index", "The last entry applied", health.applied());
   }
 
-  void gateway(Gateway gateway, BankHealth bank) {
+  void gateway(Gateway gateway, BankHealth bank, BackupService backups) {
     long down = bank.getMachinesList().stream().filter(m -> !m.getRetired() && !m.getUp()).count();
     long up = bank.getMachinesList().stream().filter(MachineHealth::getUp).count();
     flag(
@@ -93,10 +94,10 @@ final class Metrics {
         "bank.disclosed.records",
         "Distinct records that ever left this bank",
         gateway.privacy().distinctRecords());
-    runs(gateway.history());
+    member(gateway.history(), backups);
   }
 
-  void coordinator(Coordinator coordinator) {
+  void coordinator(Coordinator coordinator, BackupService backups) {
     if (coordinator.leading()) {
       List<String> unreachable = coordinator.unreachable();
       for (String bank : coordinator.ledger().members().names()) {
@@ -106,10 +107,21 @@ final class Metrics {
             .register(registry);
       }
     }
-    runs(coordinator.ledger().history());
+    member(coordinator.ledger().history(), backups);
   }
 
-  private void runs(History history) {
+  private void member(History history, BackupService backups) {
+    gauge(
+        "backup.timestamp.seconds",
+        "When the last backup was taken, or 0",
+        backups.lastMillis() / 1e3);
+    gauge(
+        "questions.failed",
+        "Standing questions whose last run ended without a list",
+        history.standing().stream()
+            .flatMap(question -> history.lastEnded(question).stream())
+            .filter(run -> run.getStatus() != RunRecord.Status.COMMITTED)
+            .count());
     gauge(
         "banks.behind",
         "Banks that lack data that they had reported",

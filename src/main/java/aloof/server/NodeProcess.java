@@ -68,7 +68,7 @@ public final class NodeProcess {
   private SeatKeeper.Duties gatewayDuties(Tenure tenure) {
     Incarnation incarnation = new Incarnation(context.self.bank(), tenure.log, tenure.scheduler);
     Endpoint guarded = incarnation.guard(tenure);
-    BackupService.serve(guarded, tenure.log);
+    BackupService backups = BackupService.serve(guarded, tenure.log);
     node.takeSeat(tenure.log, guarded);
     tenure.atEnd(node::leaveSeat);
     Bank bank = node.bank();
@@ -92,7 +92,7 @@ public final class NodeProcess {
                 .or(() -> lacking(node))
                 .or(() -> lacking(gateway, bank))
                 .or(web::lacking),
-        metrics -> metrics.gateway(gateway, bank.health()));
+        metrics -> metrics.gateway(gateway, bank.health(), backups));
   }
 
   private Web newWeb(Tenure tenure, WebState state, Gateway gateway, Bank bank, Gateways gateways) {

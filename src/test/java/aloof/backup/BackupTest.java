@@ -2,6 +2,7 @@ package aloof.backup;
 
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -13,6 +14,7 @@ import aloof.proto.PieceRefs;
 import aloof.raft.BackupService;
 import aloof.rpc.Network;
 import aloof.server.ClusterFolder;
+import aloof.server.Monitors;
 import aloof.storage.catalog.BankCalls;
 import aloof.storage.load.BankClient;
 import aloof.storage.load.Load;
@@ -338,7 +340,10 @@ class BackupTest {
         assertEquals(List.of(file), files(dir.resolve(name)));
       }
 
+      String never = "\naloof_backup_timestamp_seconds 0.0";
+      assertHas(Monitors.text(cluster, node, "/metrics"), never);
       save.apply("weekly").ok();
+      assertFalse(Monitors.text(cluster, node, "/metrics").contains(never));
       Path folders = cluster.backUp(node);
       cluster.up();
       // One is newer by a change of policy alone, and one by a load too.

@@ -10,7 +10,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 
 /** Reads a process's metrics port. */
-final class Monitors {
+public final class Monitors {
   private Monitors() {}
 
   static HttpResponse<String> get(TestCluster cluster, String process, String path) {
@@ -29,7 +29,7 @@ final class Monitors {
   }
 
   /** Empty while the process doesn't listen. */
-  static String text(TestCluster cluster, String process, String path) {
+  public static String text(TestCluster cluster, String process, String path) {
     try {
       return get(cluster, process, path).body();
     } catch (UncheckedIOException e) {
