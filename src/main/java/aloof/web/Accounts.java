@@ -119,14 +119,11 @@ final class Accounts implements StateMachine {
         .toByteString();
   }
 
+  /** Tokens of the emptied bank are dropped: it may have issued them to a revoked key. */
   @Override
   public synchronized ByteString merge(ByteString backup) {
     AccountsState old = Stored.parse(AccountsState.parser(), backup);
-    return old.toBuilder()
-        .addAllTokens(tokens.values())
-        .addAllRevocations(revocations.values())
-        .build()
-        .toByteString();
+    return old.toBuilder().addAllRevocations(revocations.values()).build().toByteString();
   }
 
   @Override

@@ -320,7 +320,8 @@ class GatewayTest {
     assertEquals(List.of(77L), tokens.ids());
     // Nothing from another site may loosen the policy.
     assertEquals(
-        BankPolicy.newBuilder().setCap(40).build(), gateway.privacy().report().getPolicy());
+        BankPolicy.newBuilder().setCap(40).setConfigured(true).build(),
+        gateway.privacy().report().getPolicy());
     long position = node.bank().position();
     assertTrue(position > 8);
 

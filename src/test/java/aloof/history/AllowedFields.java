@@ -21,7 +21,7 @@ final class AllowedFields {
           "PositionMark position stamp",
           "BankReport mark lacking safeguards",
           "Safeguards policy_change policy revoked_tokens",
-          "BankPolicy cap budget points scores member_runs agreed allowance trial",
+          "BankPolicy cap budget points scores member_runs agreed allowance trial configured configured_cap",
           "AgreedList questions",
           "AgreedQuestion top neighbors window_hours classic",
           "BankReply bank attempt serial candidates verdicts hopeless survey disclose measure"

@@ -28,6 +28,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -133,6 +134,15 @@ final class World {
       return true;
     }
 
+    /** Once the ledger keeps the cap, a successor's config need not have it. */
+    private OptionalLong configuredCap(Host host) {
+      boolean kept =
+          coordinatorAt.values().stream()
+              .flatMap(coordinator -> coordinator.ledger().members().find(name).stream())
+              .anyMatch(bank -> bank.getProgress().getSafeguards().getPolicy().hasConfiguredCap());
+      return kept && hosts.indexOf(host) >= 3 ? OptionalLong.empty() : plan.cap();
+    }
+
     private Network within(Network port) {
       return new Network() {
         @Override
@@ -189,7 +199,7 @@ final class World {
                     plan.schema(),
                     config::members,
                     coordinatorAddresses(),
-                    plan.cap(),
+                    configuredCap(host),
                     false,
                     Path.of("target", "never-written")),
                 log,

@@ -12,9 +12,16 @@ import aloof.proto.DisclosureReport;
 import aloof.proto.DisclosureState;
 import aloof.proto.PolicyReport;
 import aloof.proto.RunRecord;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,17 +49,35 @@ public record DisclosureReports(
   /** The runs in which something left, newest first, and the distinct records of all. */
   public DisclosureReport totals() {
     var report = report().setDistinctRecords(privacy.search().distinct());
+    Map<Long, Long> lost = privacy.lost().byRun();
+    List<DisclosureReport.Total> totals = new ArrayList<>();
     for (DisclosureState.Run run : privacy.archive().runs()) {
-      report
-          .addTotalsBuilder()
-          .setRun(run.getRun())
-          .setSnapshot(run.getSnapshot())
-          .setRecords(run.getRecords())
-          .setFirstAt(run.getFirstAt())
-          .setLastAt(run.getLastAt())
-          .setAskedBy(askedBy(run.getRun()));
+      totals.add(
+          DisclosureReport.Total.newBuilder()
+              .setRun(run.getRun())
+              .setSnapshot(run.getSnapshot())
+              .setRecords(
+                  run.getRecords() + Objects.requireNonNullElse(lost.remove(run.getRun()), 0L))
+              .setFirstAt(run.getFirstAt())
+              .setLastAt(run.getLastAt())
+              .setAskedBy(askedBy(run.getRun()))
+              .build());
     }
-    return report.build();
+    lost.forEach(
+        (id, records) -> {
+          RunRecord run = history.run(id).orElseThrow();
+          totals.add(
+              DisclosureReport.Total.newBuilder()
+                  .setRun(id)
+                  .setSnapshot(run.getQuestion().getSnapshot())
+                  .setRecords(records)
+                  .setFirstAt(run.getRequestedAt())
+                  .setLastAt(run.getEndedAt())
+                  .setAskedBy(run.getRequestedBy())
+                  .build());
+        });
+    totals.sort(Comparator.comparingLong(DisclosureReport.Total::getRun).reversed());
+    return report.addAllTotals(totals).build();
   }
 
   /** What left in a run, in that order. */
@@ -63,6 +88,9 @@ public record DisclosureReports(
       batch
           .getIdsList()
           .forEach(id -> report.addLines(line.setId(schema.format(new RecordId(id)))));
+    }
+    if (privacy.lost().byRun().containsKey(run)) {
+      addListed(report, run, _ -> true);
     }
     return report.build();
   }
@@ -89,12 +117,35 @@ public record DisclosureReports(
   private DisclosureReport ofId(RecordId id) {
     var report = report().setId(schema.format(id));
     privacy.search().find(id).forEach(batch -> report.addLines(line(batch).setId(report.getId())));
+    privacy.lost().byRun().keySet().forEach(run -> addListed(report, run, id::equals));
     try {
       report.setStored(stored.test(id));
     } catch (Unavailable _) {
       // The log's answer stands without the nodes.
     }
     return report.build();
+  }
+
+  /** Makes up for a run's lost entries as far as its list can. */
+  private void addListed(DisclosureReport.Builder report, long id, Predicate<RecordId> wanted) {
+    RunRecord run = history.run(id).orElseThrow();
+    var line =
+        line(
+            DisclosureBatch.newBuilder()
+                .setRun(id)
+                .setSnapshot(run.getQuestion().getSnapshot())
+                .setAt(run.getEndedAt())
+                .build());
+    Set<String> logged =
+        report.getLinesList().stream()
+            .filter(each -> each.getRun() == id)
+            .map(DisclosureReport.Line::getId)
+            .collect(Collectors.toSet());
+    privacy.lost().listed(run).stream()
+        .filter(wanted)
+        .map(schema::format)
+        .filter(listed -> !logged.contains(listed))
+        .forEach(listed -> report.addLines(line.setId(listed)));
   }
 
   private DisclosureReport.Line.Builder line(DisclosureBatch batch) {

@@ -2,12 +2,20 @@ package aloof.gateway.privacy;
 
 import aloof.ledger.History;
 import aloof.ledger.Ledger;
+import aloof.model.Entry;
+import aloof.model.RecordId;
 import aloof.proto.BankTally;
+import aloof.proto.PointCharge;
 import aloof.proto.RunRecord;
+import com.google.common.collect.Maps;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 
@@ -18,6 +26,9 @@ import java.util.function.Predicate;
 record LostEntries(String bank, History history, DisclosureArchive archive) {
   /** How much further to look back, for runs that began before a span and ended in it. */
   private static final Duration RUN_LENGTH = Duration.ofDays(7);
+
+  private static final Set<RunRecord.Status> ANSWERED =
+      Set.of(RunRecord.Status.COMMITTED, RunRecord.Status.PASSED, RunRecord.Status.SCORED);
 
   /** Over the bank's whole life. */
   long total() {
@@ -53,6 +64,43 @@ record LostEntries(String bank, History history, DisclosureArchive archive) {
         .mapToLong(run -> run.getValue().getFromAllowance() - logged.allowanceUsedBy(run.getKey()))
         .filter(lost -> lost > 0)
         .sum();
+  }
+
+  /** The runs of which the log lacks entries, each with how many. */
+  Map<Long, Long> byRun() {
+    return new TreeMap<>(
+        Maps.transformValues(missing(0, _ -> true), BankTally::getDisclosedRecords));
+  }
+
+  /** The bank's records in a run's list. Those have surely left. */
+  List<RecordId> listed(RunRecord run) {
+    return history.list(run).stream()
+        .filter(entry -> entry.bank().equals(bank))
+        .map(Entry::id)
+        .toList();
+  }
+
+  /** For each run since a time that got all its answers, the candidates of the other banks. */
+  List<PointCharge> points(long afterMillis) {
+    List<PointCharge> answered = new ArrayList<>();
+    history.walkRuns(
+        run -> {
+          if (ANSWERED.contains(run.getStatus()) && run.getEndedAt() > afterMillis) {
+            long points =
+                run.getTally().getBanksList().stream()
+                    .filter(tally -> !tally.getBank().equals(bank))
+                    .mapToLong(BankTally::getDisclosedRecords)
+                    .sum();
+            answered.add(
+                PointCharge.newBuilder()
+                    .setRun(run.getQuestion().getRun())
+                    .setPoints(points)
+                    .setAt(run.getEndedAt())
+                    .build());
+          }
+          return run.getRequestedAt() > afterMillis - RUN_LENGTH.toMillis();
+        });
+    return answered;
   }
 
   /** Whether a run that has ended is known to have drawn on the allowance here. */

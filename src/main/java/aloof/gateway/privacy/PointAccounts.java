@@ -14,12 +14,14 @@ import java.util.function.LongPredicate;
  */
 final class PointAccounts {
   private final Disclosures disclosures;
+  private final LostEntries lost;
   private final Scheduler scheduler;
 
   /** The charges that may not be in the log yet, by run. Guarded by this. */
   private final Map<Long, PointCharge> unwritten = new TreeMap<>();
 
-  PointAccounts(Disclosures disclosures, Scheduler scheduler) {
+  PointAccounts(Disclosures disclosures, LostEntries lost, Scheduler scheduler) {
+    this.lost = lost;
     this.disclosures = disclosures;
     this.scheduler = scheduler;
   }
@@ -54,7 +56,9 @@ final class PointAccounts {
   /** A run's points all count until 24 hours after its last. */
   synchronized long inDay(LongPredicate runs) {
     long start = scheduler.now().minus(RunLimits.DAY).toEpochMilli();
-    return all().values().stream()
+    Map<Long, PointCharge> all = all();
+    lost.points(start).forEach(estimate -> all.putIfAbsent(estimate.getRun(), estimate));
+    return all.values().stream()
         .filter(charge -> charge.getAt() > start && runs.test(charge.getRun()))
         .mapToLong(PointCharge::getPoints)
         .sum();

@@ -50,6 +50,9 @@ public record Policy(
   /** The strictest first. */
   private static final List<String> MEMBER_RUNS = List.of("none", "standing", "any");
 
+  /** The default cap follows the bank's size. This number is never looser than it. */
+  static final long LEAST_DEFAULT_CAP = Limits.defaultDisclosureCap(0);
+
   private static final long DEFAULT_SCORES = 100;
   private static final long DEFAULT_ALLOWANCE = 2000;
 
@@ -222,9 +225,14 @@ public record Policy(
    */
   BankPolicy tightenedBy(Policy other) {
     BankPolicy.Builder set = BankPolicy.newBuilder();
-    // Without a cap the default rule applies, whose least value is never looser than it.
-    if (other.cap != null && (cap == null || other.cap < cap)) {
-      set.setCap(cap == null ? Math.min(other.cap, Limits.defaultDisclosureCap(0)) : other.cap);
+    if (!Objects.equals(cap, other.cap)) {
+      long least =
+          Math.min(
+              Objects.requireNonNullElse(cap, LEAST_DEFAULT_CAP),
+              Objects.requireNonNullElse(other.cap, LEAST_DEFAULT_CAP));
+      if (cap == null || least < cap) {
+        set.setCap(least);
+      }
     }
     if (!other.agreed.containsAll(agreed)) {
       set.setAgreed(Agreed.toMessage(agreed.stream().filter(other.agreed::contains).toList()));

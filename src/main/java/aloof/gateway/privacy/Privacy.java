@@ -3,6 +3,7 @@ package aloof.gateway.privacy;
 import aloof.ledger.History;
 import aloof.model.Unavailable;
 import aloof.proto.BankPolicy;
+import aloof.proto.PolicyChange;
 import aloof.proto.PolicyEdit;
 import aloof.proto.PolicyReport;
 import aloof.proto.Safeguards;
@@ -11,6 +12,7 @@ import aloof.task.Scheduler;
 import java.lang.System.Logger.Level;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.OptionalLong;
 
 /** One member's parts of this package, wired together. Construct it before the log starts. */
@@ -90,34 +92,33 @@ public final class Privacy {
 
   /** As far as this member has applied the log. */
   public PolicyReport report() {
+    List<PolicyChange> changes =
+        disclosures.changes().stream().filter(change -> !onlyMarks(change)).toList();
     return limits
-        .usage(PolicyReport.newBuilder().setPolicy(policy()).addAllChanges(disclosures.changes()))
+        .usage(PolicyReport.newBuilder().setPolicy(policy()).addAllChanges(changes))
         .build();
   }
 
-  /**
-   * The auditors' last change, for the ledger to keep. A config's cap is not lost with the data.
-   */
+  /** Whether it took in a config that sets nothing new. */
+  private static boolean onlyMarks(PolicyChange change) {
+    return !change.getBefore().getConfigured()
+        && change.getBefore().toBuilder().setConfigured(true).build().equals(change.getAfter());
+  }
+
+  /** The policy's last change, for the ledger to keep. */
   public Safeguards.Builder safeguards() {
     Safeguards.Builder safeguards = Safeguards.newBuilder();
-    disclosures.changes().reversed().stream()
-        .filter(
-            change ->
-                change.getBefore().getTrial() == change.getAfter().getTrial()
-                    && change.getBefore().hasConfiguredCap() == change.getAfter().hasConfiguredCap()
-                    && change.getBefore().getConfiguredCap()
-                        == change.getAfter().getConfiguredCap())
-        .findFirst()
-        .ifPresent(
-            change ->
-                safeguards
-                    .setPolicyChange(change.getKey())
-                    .setPolicy(change.getAfter().toBuilder().clearConfiguredCap()));
-    return safeguards;
+    List<PolicyChange> changes = disclosures.changes();
+    return changes.isEmpty()
+        ? safeguards
+        : safeguards
+            .setPolicyChange(changes.getLast().getKey())
+            .setPolicy(changes.getLast().getAfter());
   }
 
   /** If the change that the ledger kept was lost, takes it back as far as it is stricter. */
   public void recover(Safeguards kept) {
+    logConfig();
     long key = kept.getPolicyChange();
     if (key != 0 && disclosures.changes().stream().noneMatch(change -> change.getKey() == key)) {
       submit(
@@ -144,10 +145,19 @@ public final class Privacy {
       search.prepare();
     }
     limits.tidy();
-    if (log.leaderTerm() != 0 && !policy().equals(disclosures.policy())) {
-      var edit = PolicyEdit.newBuilder().setKey(scheduler.randomLong()).addReset("configured_cap");
-      edit.addReset("trial").getSetBuilder().setTrial(trial);
-      configuredCap.ifPresent(edit.getSetBuilder()::setConfiguredCap);
+    if (log.leaderTerm() != 0) {
+      logConfig();
+    }
+  }
+
+  private void logConfig() {
+    BankPolicy next = policy();
+    if (!next.equals(disclosures.policy())) {
+      var edit = PolicyEdit.newBuilder().setKey(scheduler.randomLong()).addReset("trial");
+      edit.getSetBuilder().setConfigured(true).setTrial(next.getTrial());
+      if (next.hasConfiguredCap()) {
+        edit.getSetBuilder().setConfiguredCap(next.getConfiguredCap());
+      }
       submit(edit, "the config of " + log.leader().orElse("a gateway"));
     }
   }
@@ -156,11 +166,19 @@ public final class Privacy {
     disclosures.edit(edit.setBy(by).setAt(scheduler.now().toEpochMilli()).build());
   }
 
-  /** This member's config holds from its start, also before the change is logged. */
+  /**
+   * The first gateway to lead sets the bank's configured limits. After that a member's config only
+   * tightens them, from its start and also before the change is logged.
+   */
   private BankPolicy policy() {
-    BankPolicy.Builder policy =
-        disclosures.policy().toBuilder().clearConfiguredCap().setTrial(trial);
-    configuredCap.ifPresent(policy::setConfiguredCap);
+    BankPolicy logged = disclosures.policy();
+    BankPolicy.Builder policy = logged.toBuilder().setConfigured(true);
+    policy.setTrial(trial && (logged.getTrial() || !logged.getConfigured()));
+    long most =
+        logged.hasConfiguredCap()
+            ? logged.getConfiguredCap()
+            : logged.getConfigured() ? Policy.LEAST_DEFAULT_CAP : Long.MAX_VALUE;
+    configuredCap.ifPresent(cap -> policy.setConfiguredCap(Math.min(cap, most)));
     return policy.build();
   }
 }

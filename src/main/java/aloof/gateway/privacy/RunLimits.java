@@ -16,6 +16,8 @@ import aloof.proto.Question;
 import aloof.proto.RunAccount;
 import aloof.proto.RunRecord;
 import aloof.solve.gateway.DisclosureLog;
+import aloof.solve.gateway.DisclosureLog.Candidate;
+import aloof.solve.gateway.DisclosureLog.Room;
 import aloof.task.Scheduler;
 import aloof.task.SerialQueue;
 import com.google.common.collect.ImmutableSet;
@@ -132,7 +134,7 @@ public final class RunLimits implements DisclosureLog {
     this.lost = lost;
     this.policy = policy;
     this.scheduler = scheduler;
-    points = new PointAccounts(disclosures, scheduler);
+    points = new PointAccounts(disclosures, lost, scheduler);
     writing = new SerialQueue(scheduler);
     counting = new SerialQueue(scheduler);
   }

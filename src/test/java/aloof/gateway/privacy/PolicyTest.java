@@ -11,6 +11,8 @@ import aloof.model.Refusal;
 import aloof.proto.Question;
 import aloof.proto.RunAccount.Rule;
 import aloof.proto.RunRecord;
+import aloof.proto.Safeguards;
+import com.google.protobuf.ByteString;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -140,6 +142,58 @@ class PolicyTest {
     assertEquals(2, bank.privacy.limits().room(run, RECORDS).most());
     bank.set(Policy.Edit.ofCap(null));
     assertEquals(70, bank.privacy.limits().room(run, RECORDS).most());
+  }
+
+  private long mostAfterStartWith(OptionalLong configuredCap) {
+    bank.restart(configuredCap);
+    bank.privacy.tidy();
+    return bank.privacy.limits().room(bank.run("operator"), RECORDS).most();
+  }
+
+  @Test
+  void aLaterConfigOnlyTightens() {
+    assertEquals(300, mostAfterStartWith(OptionalLong.of(300)));
+    assertEquals(300, mostAfterStartWith(OptionalLong.empty()));
+    assertEquals(300, mostAfterStartWith(OptionalLong.of(900)));
+    assertEquals(200, mostAfterStartWith(OptionalLong.of(200)));
+    assertEquals(200, mostAfterStartWith(OptionalLong.of(300)));
+  }
+
+  @Test
+  void aLaterConfigLiftsNeitherTheDefaultCapNorTheAllowance() {
+    TestBank strict = new TestBank(bank.folder, false);
+    strict.privacy.tidy();
+    assertEquals(List.of(), strict.privacy.report().getChangesList());
+    TestBank successor = new TestBank(bank.folder, true);
+    successor.start(OptionalLong.of(1_000_000));
+    successor.machine.restore(strict.machine.save());
+    successor.privacy.tidy();
+    TestBank emptied = new TestBank(bank.folder, true);
+    emptied.start(OptionalLong.of(1_000_000));
+    emptied.privacy.recover(strict.privacy.safeguards().build());
+    for (TestBank loose : List.of(successor, emptied)) {
+      Policy policy = Policy.of(loose.privacy.report().getPolicy());
+      assertEquals(5000, policy.cap());
+      assertEquals(2000, policy.allowance());
+    }
+  }
+
+  @Test
+  void everySettingThatWasResetAfterABackupIsResetAgain() {
+    bank = new TestBank(bank.folder, false);
+    bank.start(OptionalLong.of(300));
+    bank.privacy.tidy();
+    bank.set(
+        "{'cap': 50000, 'allowance': 9000, 'agree': [{'top': 9000, 'neighbors': 5}], 'scores': 900, 'memberRuns': 'any', 'anySchema': true}");
+    ByteString backup = bank.machine.save();
+    bank.set(
+        "{'reset': ['cap', 'allowance', 'agreed', 'scores', 'memberRuns', 'anySchema'], 'budget': 7, 'points': 8}");
+    Policy inForce = Policy.of(bank.privacy.report().getPolicy());
+    Safeguards kept = bank.privacy.safeguards().build();
+    bank.start(OptionalLong.empty());
+    bank.machine.restore(backup);
+    bank.privacy.recover(kept);
+    assertEquals(inForce, Policy.of(bank.privacy.report().getPolicy()));
   }
 
   @Test
