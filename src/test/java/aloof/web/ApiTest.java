@@ -520,6 +520,8 @@ class ApiTest {
     }
     assertEquals(
         distinct.size(), admin.get("/v1/disclosures").ok().path("distinctRecords").asInt());
+    JsonNode report = admin.get("/v1/disclosures/report?format=json").ok();
+    assertEquals(distinct, Set.copyOf(values(report.path("disclosures"), "id")));
     JsonNode left = admin.get("/v1/disclosures/record" + Http.id(MARKUP)).ok();
     assertEquals(List.of(firstRun, secondRun), values(left.path("disclosures"), "run"));
     assertEquals("[\"bank-02\"]", left.path("to").toString());

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import aloof.testing.Eventually;
 import aloof.testing.TestCluster;
+import com.google.common.collect.Comparators;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Ordering;
 import java.io.IOException;
@@ -13,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
 import java.time.temporal.ChronoUnit;
@@ -64,12 +66,18 @@ class SchedulePageTest {
     try (var _ = cluster) {}
   }
 
-  /** A file of records from an hour ago. */
+  /** The night's window ends at its time, or earlier with the day whose feeds it waits for. */
+  private static Instant until() {
+    return Comparators.min(due, LocalDate.parse(day).plusDays(1).atStartOfDay(ZoneOffset.UTC))
+        .toInstant();
+  }
+
+  /** A file of records from the window's last hour. */
   private static String recent(long seed) {
     Map<String, double[]> cards = Cards.ordinary(seed, 100);
     ALL.putAll(cards);
     RECENT.addAll(cards.keySet());
-    String time = "," + Instant.now().minusSeconds(3600).truncatedTo(ChronoUnit.SECONDS);
+    String time = "," + until().minusSeconds(3600);
     return Cards.csv(cards)
         .lines()
         .map(line -> line + (line.startsWith("id,") ? ",at" : time))
@@ -170,7 +178,7 @@ class SchedulePageTest {
     schedule(due, Duration.ZERO);
     JsonNode recent = listsAfter(0);
     assertEquals(bruteForce(), ids(recent));
-    assertEquals(due.toInstant().toString(), recent.path("until").asString());
+    assertEquals(until().toString(), recent.path("until").asString());
     assertEquals("[\"bank-02\"]", recent.path("lateFeeds").toString());
     JsonNode all = prompt.get("/v1/results/latest").ok();
     assertEquals(
@@ -230,7 +238,7 @@ class SchedulePageTest {
     assertEquals(
         "refused",
         ask(due.minusDays(3).toInstant(), Duration.ofHours(24)).path("status").asString());
-    assertEquals("refused", ask(due.toInstant(), Duration.ofHours(25)).path("status").asString());
+    assertEquals("refused", ask(until(), Duration.ofHours(25)).path("status").asString());
     assertEquals(
         "recent",
         cluster
