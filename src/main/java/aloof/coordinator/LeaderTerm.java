@@ -2,20 +2,16 @@ package aloof.coordinator;
 
 import aloof.ledger.History;
 import aloof.ledger.Ledger;
-import aloof.ledger.Schemas;
 import aloof.model.Refusal;
 import aloof.model.Unavailable;
 import aloof.proto.LedgerCommand;
 import aloof.proto.Seating;
 import aloof.raft.FeatureLevel;
 import aloof.raft.ReplicatedLog;
-import aloof.solve.coordinator.HintStore;
 import aloof.task.Scheduler;
 import aloof.task.Signal;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -34,7 +30,6 @@ public final class LeaderTerm {
   final Ledger ledger;
   final History history;
   final Scheduler scheduler;
-  private final Map<Integer, HintStore> hintStores = new HashMap<>();
 
   /** Fires when the ledger, a link or what a bank has confirmed changes, and when the lead ends. */
   final Signal changed;
@@ -71,12 +66,6 @@ public final class LeaderTerm {
   void end() {
     ended = true;
     changed.fire();
-  }
-
-  /** Scores and radii under one schema say nothing about those under another. */
-  synchronized HintStore hintStore(long snapshot) {
-    return hintStores.computeIfAbsent(
-        Schemas.versionOf(ledger.snapshot(snapshot)), _ -> new HintStore(scheduler));
   }
 
   long now() {

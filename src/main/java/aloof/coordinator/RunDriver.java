@@ -76,13 +76,7 @@ final class RunDriver implements RunKeeper {
   private Outcome solve() {
     while (!stopped()) {
       try {
-        return new RunSolver(
-                run.getQuestion(),
-                banks,
-                this,
-                lead.hintStore(run.getQuestion().getSnapshot()),
-                new MeasuredPlanner(),
-                lead.scheduler)
+        return new RunSolver(run.getQuestion(), banks, this, new MeasuredPlanner(), lead.scheduler)
             .solve();
       } catch (Unavailable e) {
         LOG.log(Level.INFO, "Run " + id + " starts its rounds again: " + e.getMessage());

@@ -34,12 +34,14 @@ final class AllowedFields {
           "Question run snapshot top neighbors method cold batch",
           "CutSnapshot key deadline_millis",
           // Bounds, distances without ids, and digests.
-          "SurveyReply records bounds more rungs again accompanied costs judged floor",
+          "SurveyReply records bounds rungs accompanied costs number resting version groups frontier highest lone grouped logged",
+          "Bins bins counts",
+          "Hint name salt bound verdict radius search group",
           "Distances counts squares uppers",
           "CertifyReply certificate rungs",
           "Certificate bank run snapshot digest records",
           // Candidates: the only values.
-          "DiscloseReply tokens points bounds squares neighbors groups",
+          "DiscloseReply tokens points bounds squares neighbors groups fresh hints logged",
           "Points narrow wide",
           // The only ids.
           "IdentifyReply ids");

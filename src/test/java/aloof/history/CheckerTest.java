@@ -343,7 +343,12 @@ class CheckerTest {
     reply(ask.key(), reply -> reply.getIdentifyBuilder().addIds(RecordId.of(2).bytes()));
     assertBreaks(DISCLOSURE);
     Crossing.Builder survey = traffic.getFirst().toBuilder();
-    survey.getReceivedBuilder().getSolveBuilder().getSurveyBuilder().getCutoffBuilder().setScore(2);
+    survey
+        .getReceivedBuilder()
+        .getSolveBuilder()
+        .getGuidanceBuilder()
+        .getCutoffBuilder()
+        .setScore(2);
     traffic.add(survey.build());
     assertPasses();
   }

@@ -97,10 +97,10 @@ final class TrafficRules {
         rules.questions.put(
             new Call(crossing.getBank(), request.getNews().getAttempt(), request.getSerial()),
             request.getQuestion());
-        if (request.hasSurvey()) {
+        if (request.hasGuidance()) {
           rules.cutoffs.put(
               new Part(crossing.getBank(), Long.toString(request.getQuestion().getRun())),
-              request.getSurvey().getCutoff().getScore());
+              request.getGuidance().getCutoff().getScore());
         }
         if (request.hasDisclose()) {
           rules.unanswered.put(crossing.getBank(), crossing.getReceived().getCall(), request);

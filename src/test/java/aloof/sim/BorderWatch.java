@@ -12,7 +12,13 @@ import aloof.proto.RunRecord;
 import aloof.proto.ToBank;
 import aloof.sim.Change.Row;
 import aloof.sim.World.Site;
+import aloof.solve.protocol.CandidateLog;
 import aloof.solve.protocol.Codec;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.Multisets;
+import com.google.common.primitives.Doubles;
+import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -27,23 +33,22 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
- * Watches records leave their banks. Each must be in its bank's log first, within its limits and
- * counted in the run's report, and only completed rounds may let more out. An id may leave only for
- * the list or a tie with the cut-off.
+ * Watches records leave their banks. Each must be in its bank's log first, within the cap over all
+ * runs and counted in the run's report, and new ones without a verdict must stay within the credit.
+ * An id may leave only for the list or a tie with the cut-off.
  */
 final class BorderWatch implements World.Tap {
   private static final class Run {
     final Map<String, Set<RecordId>> left = new HashMap<>();
     final Map<String, Set<ByteString>> arrived = new HashMap<>();
     final Set<Double> cutoffs = new HashSet<>();
-    int savedRound;
-    boolean roundCompleted;
-    int leftByLastRound;
 
-    void completeRound() {
-      roundCompleted = true;
-      leftByLastRound = total();
-    }
+    /**
+     * The values of the new records that have left, and of those that any coordinator has judged.
+     */
+    final Multiset<List<Double>> fresh = HashMultiset.create();
+
+    final Multiset<List<Double>> judged = HashMultiset.create();
 
     int total() {
       return left.values().stream().mapToInt(Set::size).sum();
@@ -54,11 +59,19 @@ final class BorderWatch implements World.Tap {
     }
   }
 
+  /** One coordinator's log, as far as any bank has been sent it. */
+  private static final class Heard {
+    final CandidateLog log = new CandidateLog(0);
+    final Set<Integer> places = new HashSet<>();
+    final Multiset<List<Double>> judged = HashMultiset.create();
+    int verdicts;
+  }
+
   private final Simulation sim;
   private final World world;
   private final Referee referee;
   private final Map<Long, Question> questionOfAttempt = new HashMap<>();
-  private final Map<Long, Integer> verdictsOfAttempt = new HashMap<>();
+  private final Map<Long, Heard> attempts = new HashMap<>();
   private final Map<Long, Run> runs = new HashMap<>();
   private final Map<String, LimitWatch> limits = new HashMap<>();
 
@@ -100,15 +113,19 @@ final class BorderWatch implements World.Tap {
       Question question = message.getSolve().getQuestion();
       Run run = run(question.getRun());
       questionOfAttempt.put(news.getAttempt(), question);
-      if (message.getSolve().hasSurvey()) {
-        run.cutoffs.add(message.getSolve().getSurvey().getCutoff().getScore());
+      if (message.getSolve().hasGuidance()) {
+        run.cutoffs.add(message.getSolve().getGuidance().getCutoff().getScore());
       }
-      // A round is saved later or never, but shows in its verdicts.
-
-      int verdicts = news.getFirstVerdict() + news.getVerdictsCount();
-      if (verdicts > verdictsOfAttempt.getOrDefault(news.getAttempt(), 0)) {
-        verdictsOfAttempt.put(news.getAttempt(), verdicts);
-        run.completeRound();
+      Heard heard = attempts.computeIfAbsent(news.getAttempt(), _ -> new Heard());
+      var _ = heard.log.append(news);
+      for (; heard.verdicts < heard.log.end().verdicts(); heard.verdicts++) {
+        int place = heard.log.verdict(heard.verdicts).place();
+        if (heard.log.get(place).fresh() && heard.places.add(place)) {
+          List<Double> values = Doubles.asList(heard.log.get(place).point());
+          heard.judged.add(values);
+          run.judged.setCount(
+              values, Math.max(run.judged.count(values), heard.judged.count(values)));
+        }
       }
     }
   }
@@ -196,7 +213,17 @@ final class BorderWatch implements World.Tap {
           "%s sent another record than it logged",
           site.name);
     }
-    left.addAll(ids);
+    int before = run.fresh.size();
+    for (int c = 0; c < ids.size(); c++) {
+      boolean fresh = reply.getDisclose().getFresh(c);
+      sim.check(
+          fresh || wasLogged(site, ids.get(c), question.getRun()),
+          "%s passed a new record off as known",
+          site.name);
+      if (left.add(ids.get(c)) && fresh) {
+        run.fresh.add(Doubles.asList(points.get(c)));
+      }
+    }
     long distinct =
         limits
             .computeIfAbsent(site.name, _ -> new LimitWatch(world, site.name))
@@ -204,12 +231,25 @@ final class BorderWatch implements World.Tap {
     if (distinct > left.size() && world.plan.cap().isPresent()) {
       sim.mark("cap held over several runs");
     }
-    int fresh = run.total() - run.leftByLastRound;
+    int waiting = Multisets.difference(run.fresh, run.judged).size();
     sim.check(
-        fresh <= allowance(question, run),
-        "Run %d let %d records out without completing a round",
+        run.fresh.size() == before || waiting <= credit(question, run.fresh.size() - waiting),
+        "Run %d has %d new records out without a verdict",
         question.getRun(),
-        fresh);
+        waiting);
+    if (run.fresh.size() == before) {
+      sim.mark("known records left again");
+    }
+  }
+
+  private boolean wasLogged(Site site, RecordId id, long except) {
+    return runs.keySet().stream()
+        .filter(run -> run != except)
+        .anyMatch(
+            run ->
+                run(run).left(site.name).contains(id)
+                    || site.gateways.values().stream()
+                        .anyMatch(gateway -> gateway.privacy().limits().ids(run).contains(id)));
   }
 
   /** A deposed gateway may write to a closed link, so a report need only cover what arrived. */
@@ -224,24 +264,18 @@ final class BorderWatch implements World.Tap {
     coordinator.accept(message);
   }
 
-  /** One batch, however many coordinators and gateways take over before it is scored. */
-  private static int allowance(Question question, Run run) {
-    int first = question.getTop() * 5 / 4;
-    int classic = question.getBatch() > 0 ? question.getBatch() : 100;
-    int later =
-        question.getMethod() == Question.Method.CLASSIC ? classic : 4 + run.leftByLastRound / 2;
-    return run.roundCompleted ? Math.max(first, later) : first;
+  /** However many coordinators and gateways take over. */
+  private static int credit(Question question, int judged) {
+    int batch = question.getBatch() > 0 ? question.getBatch() : 100;
+    return Ints.max(
+        question.getTop() * 5 / 4,
+        judged / 2,
+        question.getMethod() == Question.Method.CLASSIC ? batch : 0);
   }
 
   private void applied(ByteString bytes) throws IOException {
     LedgerCommand command = LedgerCommand.parseFrom(bytes);
-    if (command.hasSave()) {
-      Run run = run(command.getSave().getRun());
-      if (command.getSave().getRound() > run.savedRound) {
-        run.savedRound = command.getSave().getRound();
-        run.completeRound();
-      }
-    } else if (command.hasCommit()) {
+    if (command.hasCommit()) {
       long id = command.getCommit().getRun();
       for (var tally : command.getCommit().getTally().getBanksList()) {
         int arrived = run(id).arrived.getOrDefault(tally.getBank(), Set.of()).size();

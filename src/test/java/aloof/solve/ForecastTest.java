@@ -27,7 +27,7 @@ class ForecastTest {
 
   private static MemoryConsortium generated(String workload, int records, boolean uneven) {
     var consortium = new MemoryConsortium(Generator.SCHEMA, BANKS, 1, new ThreadScheduler(2));
-    consortium.generate(new Generator(Workload.named(workload), 11, records, BANKS, uneven), false);
+    consortium.generate(new Generator(Workload.named(workload), 11, records, BANKS, uneven));
     return consortium;
   }
 

@@ -23,8 +23,7 @@ public final class ForecastTrial {
             Long.getLong("seed", 1),
             records,
             banks,
-            Boolean.getBoolean("uneven")),
-        false);
+            Boolean.getBoolean("uneven")));
     var question =
         Question.newBuilder()
             .setTop(Integer.getInteger("top", 1000))

@@ -36,7 +36,7 @@ record HomeFloor(long floor, long allowed, long disclosed) {
 
   static MemoryConsortium generated(Workload workload, int banks, long records, long seed) {
     var consortium = new MemoryConsortium(Generator.SCHEMA, banks, 2, SCHEDULER);
-    consortium.generate(new Generator(workload, seed, records, banks, false), false);
+    consortium.generate(new Generator(workload, seed, records, banks, false));
     return consortium;
   }
 

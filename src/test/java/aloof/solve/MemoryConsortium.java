@@ -14,7 +14,6 @@ import aloof.proto.Question;
 import aloof.proto.ShardReply;
 import aloof.proto.ShardRequest;
 import aloof.solve.coordinator.Banks;
-import aloof.solve.coordinator.HintStore;
 import aloof.solve.coordinator.Outcome;
 import aloof.solve.coordinator.RunKeeper;
 import aloof.solve.coordinator.RunSolver;
@@ -27,9 +26,12 @@ import aloof.solve.plan.MeasuredPlanner;
 import aloof.solve.plan.Planner;
 import aloof.synthetic.Generator;
 import aloof.task.Scheduler;
+import com.google.common.collect.Iterables;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -41,6 +43,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.IntToLongFunction;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -109,15 +112,21 @@ final class MemoryConsortium implements Banks {
   private final Map<String, Set<Candidate>> leftNow = new ConcurrentHashMap<>();
   private final Map<String, Set<Candidate>> leftEarlier = new ConcurrentHashMap<>();
   private final LongAdder bytes = new LongAdder();
-  private final HintStore hindsight;
+  private final Map<List<Object>, List<Entry>> lists = new HashMap<>();
   private long runs;
   private Map<String, RecordId> subjects = Map.of();
 
   MemoryConsortium(Schema schema, int banks, int nodes, Scheduler scheduler) {
+    this(schema, Collections.nCopies(banks, nodes), scheduler);
+  }
+
+  /** With this many nodes in each bank. */
+  MemoryConsortium(Schema schema, List<Integer> sizes, Scheduler scheduler) {
     this.schema = schema;
     this.scheduler = scheduler;
-    hindsight = new HintStore(scheduler);
-    for (int b = 0; b < banks; b++) {
+
+    for (int b = 0; b < sizes.size(); b++) {
+      int nodes = sizes.get(b);
       List<List<LiveRows>> bank =
           Stream.<List<LiveRows>>generate(ArrayList::new).limit(nodes).toList();
       data.add(bank);
@@ -197,7 +206,7 @@ final class MemoryConsortium implements Banks {
       }
 
       @Override
-      public boolean isFree(long run, RecordId id) {
+      public synchronized boolean isFree(long run, RecordId id) {
         return disclosed.getOrDefault(bank, Set.of()).contains(id);
       }
 
@@ -212,17 +221,17 @@ final class MemoryConsortium implements Banks {
       }
 
       @Override
-      public long count(long run) {
+      public synchronized long count(long run) {
         return disclosed.getOrDefault(bank, Set.of()).size();
       }
 
       @Override
-      public List<RecordId> ids(long run) {
+      public synchronized List<RecordId> ids(long run) {
         return List.copyOf(disclosed.getOrDefault(bank, Set.of()));
       }
 
       @Override
-      public int record(long run, List<Candidate> batch, long records) {
+      public synchronized int record(long run, List<Candidate> batch, long records) {
         long most = room(run, records).most();
         Set<RecordId> out = disclosed.computeIfAbsent(bank, _ -> new LinkedHashSet<>());
         int taken = 0;
@@ -255,30 +264,58 @@ final class MemoryConsortium implements Banks {
         });
   }
 
-  /** Gives each node an even share of some rows of each bank. */
-  void generate(Generator generator, boolean arrivals) {
-    int nodes = data.getFirst().size();
-    IntStream.range(0, data.size() * nodes)
-        .parallel()
-        .forEach(
-            task -> {
-              int bank = task / nodes;
-              long first = arrivals ? generator.count(bank) : 0;
-              long count = arrivals ? generator.turnover(bank) : generator.count(bank);
-              long from = first + count * (task % nodes) / nodes;
-              int rows = (int) (first + count * (task % nodes + 1) / nodes - from);
-              float[] values = new float[rows * Generator.FEATURES];
-              generator.fill(bank, from, rows, values);
-              long[] ids =
-                  LongStream.range(from, from + rows).map(row -> generator.id(bank, row)).toArray();
-              data.get(bank)
-                  .get(task % nodes)
-                  .add(
-                      new LiveRows(
-                          new MemoryRows(
-                              "rows from " + from, Generator.FEATURES, ids, values, null),
-                          new BitSet()));
-            });
+  /** Gives each node an even share of each bank's records. */
+  void generate(Generator generator) {
+    add(generator, _ -> 0, generator::count);
+  }
+
+  /** Takes a hundredth of the first records out, and adds a day's. Nights count from 2. */
+  void night(Generator generator, int night) {
+    for (List<LiveRows> node : Iterables.concat(data)) {
+      LiveRows first = node.getFirst();
+      BitSet dead = (BitSet) first.dead().clone();
+      IntStream.iterate(night - 2, row -> row < first.rows().count(), row -> row + 100)
+          .forEach(dead::set);
+      node.set(0, new LiveRows(first.rows(), dead));
+    }
+    add(
+        generator,
+        bank -> generator.count(bank) + (night - 2) * generator.turnover(bank),
+        generator::turnover);
+  }
+
+  private void add(Generator generator, IntToLongFunction firsts, IntToLongFunction counts) {
+    for (int b = 0; b < data.size(); b++) {
+      int bank = b;
+      int nodes = data.get(bank).size();
+      long first = firsts.applyAsLong(bank);
+      long count = counts.applyAsLong(bank);
+      IntStream.range(0, nodes)
+          .parallel()
+          .forEach(
+              node -> {
+                long from = first + count * node / nodes;
+                int rows = (int) (first + count * (node + 1) / nodes - from);
+                float[] values = new float[rows * Generator.FEATURES];
+                generator.fill(bank, from, rows, values);
+                long[] ids =
+                    LongStream.range(from, from + rows)
+                        .map(row -> generator.id(bank, row))
+                        .toArray();
+                data.get(bank)
+                    .get(node)
+                    .add(
+                        new LiveRows(
+                            new MemoryRows(
+                                "rows from " + from, Generator.FEATURES, ids, values, null),
+                            new BitSet()));
+              });
+    }
+  }
+
+  /** How many different records have left in all runs. */
+  long everDisclosed() {
+    return leftNow.values().stream().mapToLong(Set::size).sum();
   }
 
   /** The most records that one bank disclosed in the last run. */
@@ -298,6 +335,9 @@ final class MemoryConsortium implements Banks {
     leftNow.forEach((bank, all) -> leftEarlier.put(bank, Set.copyOf(all)));
     bytes.reset();
     Progress[] last = {Progress.getDefaultInstance()};
+    List<Object> kind =
+        List.of(
+            question.getMethod(), question.getTop(), question.getNeighbors(), question.hasWindow());
     RunKeeper keeper =
         new RunKeeper() {
           @Override
@@ -308,6 +348,11 @@ final class MemoryConsortium implements Banks {
           @Override
           public int round() {
             return 0;
+          }
+
+          @Override
+          public List<Entry> precedent() {
+            return lists.getOrDefault(kind, List.of());
           }
 
           @Override
@@ -326,10 +371,12 @@ final class MemoryConsortium implements Banks {
                   question.setRun(runs).setSnapshot(runs).build(),
                   this,
                   keeper,
-                  hindsight,
                   planners.get(),
                   scheduler)
               .solve();
+      if (outcome instanceof Outcome.Proposal proposal) {
+        lists.put(kind, proposal.list());
+      }
       return new Result(
           outcome, last[0], disclosed.values().stream().mapToLong(Set::size).sum(), bytes.sum());
     } finally {

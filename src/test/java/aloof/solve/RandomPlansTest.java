@@ -113,12 +113,10 @@ class RandomPlansTest {
     consortium.steerer =
         request -> {
           var changed = request.toBuilder();
-          if (request.hasSurvey()) {
+          if (request.hasGuidance()) {
             changed
-                .getSurveyBuilder()
-                .setGroupsFirst(groupsFirst)
-                .setSteady(random.nextBoolean())
-                .setGroupsFill(groupsFirst && random.nextBoolean());
+                .getGuidanceBuilder()
+                .setLevel(random.nextDouble() * request.getGuidance().getFloor());
           }
           return changed.build();
         };
@@ -133,7 +131,11 @@ class RandomPlansTest {
                     .toList();
             changed.getClimbBuilder().setPoles(Codec.points(poles));
           } else if (request.getRelay().hasRefine()) {
-            changed.getRelayBuilder().getRefineBuilder().setGather(gather);
+            changed
+                .getRelayBuilder()
+                .getRefineBuilder()
+                .setGather(gather)
+                .setGroupsFirst(groupsFirst);
           } else if (request.hasPull()
               && request.getPull().getRegion() != request.getPartitions(0)) {
             reached.add("a pull from another node");

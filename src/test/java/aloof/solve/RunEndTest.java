@@ -66,7 +66,7 @@ class RunEndTest {
 
   @BeforeEach
   void load() {
-    consortium.generate(new Generator(Workload.named("gauss"), 5, 6000, 1, false), false);
+    consortium.generate(new Generator(Workload.named("gauss"), 5, 6000, 1, false));
     consortium.cap = Long.MAX_VALUE;
   }
 

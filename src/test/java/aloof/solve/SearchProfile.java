@@ -32,7 +32,7 @@ public final class SearchProfile {
     int records = Integer.parseInt(args[1]);
     Scheduler scheduler = new ThreadScheduler(1);
     MemoryConsortium consortium = new MemoryConsortium(Generator.SCHEMA, 1, 1, scheduler);
-    consortium.generate(new Generator(Workload.named(args[0]), 1, records, 1, false), false);
+    consortium.generate(new Generator(Workload.named(args[0]), 1, records, 1, false));
     Shard shard = new Shard(List.of(0), 1, consortium.data.getFirst().getFirst(), Generator.SCHEMA);
     // The index takes 52 bytes a record, and its training sample half of this at most.
     IndexStore store =

@@ -102,7 +102,7 @@ class SolverCasesTest {
 
   private static MemoryConsortium generated(String workload, int records, int banks) {
     MemoryConsortium consortium = new MemoryConsortium(Generator.SCHEMA, banks, 2, SCHEDULER);
-    consortium.generate(new Generator(Workload.named(workload), 5, records, banks, true), false);
+    consortium.generate(new Generator(Workload.named(workload), 5, records, banks, true));
     return consortium;
   }
 
@@ -123,8 +123,8 @@ class SolverCasesTest {
     Generator generator = new Generator(Workload.named("gauss"), 5, 700_000, 1, false);
     MemoryConsortium large = new MemoryConsortium(Generator.SCHEMA, 1, 1, SCHEDULER);
     MemoryConsortium small = new MemoryConsortium(Generator.SCHEMA, 1, 3, SCHEDULER);
-    large.generate(generator, false);
-    small.generate(generator, false);
+    large.generate(generator);
+    small.generate(generator);
     LongAdder searched = new LongAdder();
     large.watcher = (_, request) -> searched.add(exactSearches(request));
     var result = large.run(question(100));

@@ -36,7 +36,7 @@ class SolverNightsTest {
     MemoryConsortium consortium =
         new MemoryConsortium(Generator.SCHEMA, banks, nodes, new ThreadScheduler(2));
     consortium.cap = Long.MAX_VALUE;
-    consortium.generate(new Generator(Workload.named(workload), 9, records, banks, false), false);
+    consortium.generate(new Generator(Workload.named(workload), 9, records, banks, false));
     return consortium;
   }
 
@@ -131,7 +131,7 @@ class SolverNightsTest {
     for (int seed = 1; seed <= 6; seed++) {
       MemoryConsortium consortium =
           new MemoryConsortium(Generator.SCHEMA, 2, 1, new ThreadScheduler(1));
-      consortium.generate(new Generator(Workload.named("planted"), seed, 24_000, 2, true), false);
+      consortium.generate(new Generator(Workload.named("planted"), seed, 24_000, 2, true));
       var question = Question.newBuilder().setTop(200).setNeighbors(K);
       List<Entry> list = consortium.run(question).list();
       long cap = consortium.mostDisclosed() * 21L / 20;

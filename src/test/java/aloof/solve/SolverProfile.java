@@ -1,17 +1,18 @@
 package aloof.solve;
 
 import aloof.model.Entry;
-import aloof.model.LiveRows;
 import aloof.proto.Progress;
 import aloof.proto.Question;
 import aloof.proto.RungCount;
 import aloof.solve.coordinator.Outcome;
 import aloof.solve.protocol.RunScheduler;
+import aloof.synthetic.BankShares;
 import aloof.synthetic.Generator;
+import aloof.synthetic.Timeline;
 import aloof.synthetic.Workload;
 import aloof.task.ThreadScheduler;
+import com.google.common.base.Splitter;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.function.IntConsumer;
@@ -23,10 +24,10 @@ import java.util.logging.SimpleFormatter;
 import java.util.stream.IntStream;
 
 /**
- * Times the solver alone in one JVM, for profiling. Arguments: workload, banks, nodes, records a
- * node, then any of the steps ladder, classic, warm and night. With -Drounds=true it prints each
- * round, with -Dpasses=true each of the first bank's passes, and with -Dcpu=true the rungs' times
- * are CPU times.
+ * Times the solver alone in one JVM, for profiling. Arguments: workload, banks, nodes (as 3, or
+ * 60,15,3), records a node, then any of the steps ladder, classic, warm and night. With
+ * -Drounds=true it prints each round, with -Dpasses='01|14' each of those banks' passes, and with
+ * -Dcpu=true the rungs' times are CPU times.
  */
 public final class SolverProfile {
   private static final Logger SOLVER_LOG = Logger.getLogger("aloof.solve");
@@ -34,41 +35,46 @@ public final class SolverProfile {
   private SolverProfile() {}
 
   public static void main(String[] args) {
-    if (Boolean.getBoolean("passes")) {
+    if (System.getProperty("passes") != null) {
       Handler printer = new ConsoleHandler();
       printer.setLevel(Level.FINE);
-      printer.setFilter(record -> record.getMessage().startsWith(Generator.bankName(0)));
-      System.setProperty("java.util.logging.SimpleFormatter.format", "    %5$s%n");
+      printer.setFilter(
+          record ->
+              record
+                  .getMessage()
+                  .matches("(coordinator|bank-(" + System.getProperty("passes") + ")).*"));
+      System.setProperty(
+          "java.util.logging.SimpleFormatter.format", "    %1$tM:%1$tS.%1$tL %5$s%n");
       printer.setFormatter(new SimpleFormatter());
       SOLVER_LOG.setLevel(Level.FINE);
       SOLVER_LOG.addHandler(printer);
     }
     int banks = Integer.parseInt(args[1]);
-    int nodes = Integer.parseInt(args[2]);
-    long records = Long.parseLong(args[3]) * banks * nodes;
+    List<Integer> nodes = Splitter.on(',').splitToStream(args[2]).map(Integer::valueOf).toList();
+    List<Integer> sizes =
+        IntStream.range(0, banks).mapToObj(b -> nodes.get(Math.min(b, nodes.size() - 1))).toList();
+    long records = sizes.stream().mapToLong(size -> size * Long.parseLong(args[3])).sum();
     Generator generator =
-        new Generator(Workload.named(args[0]), Long.getLong("seed", 1), records, banks, false);
+        new Generator(
+            Workload.named(args[0]),
+            Long.getLong("seed", 1),
+            records,
+            new BankShares(sizes),
+            new Timeline(Timeline.DEFAULT_DAYS));
     MemoryConsortium consortium =
         new MemoryConsortium(
             Generator.SCHEMA,
-            banks,
-            nodes,
+            sizes,
             Boolean.getBoolean("cpu")
                 ? new CpuClock()
                 : new ThreadScheduler(Integer.getInteger("threads", 1)));
+    int night = 1;
     consortium.cap = Long.getLong("cap", -1);
-    consortium.generate(generator, false);
+    consortium.generate(generator);
     for (String step : Arrays.copyOfRange(args, 4, args.length)) {
 
       if (step.equals("night")) {
-        for (List<List<LiveRows>> bank : consortium.data) {
-          for (List<LiveRows> node : bank) {
-            BitSet dead = new BitSet();
-            IntStream.range(0, node.getFirst().count() / 50).forEach(i -> dead.set(50 * i));
-            node.set(0, new LiveRows(node.getFirst().rows(), dead));
-          }
-        }
-        consortium.generate(generator, true);
+        consortium.night(generator, ++night);
       }
       var question =
           Question.newBuilder()
@@ -138,12 +144,13 @@ public final class SolverProfile {
     var result = consortium.run(question);
     Progress progress = result.progress();
     System.out.printf(
-        "%s: %.2f s, %.3f core-s per million, %d rounds, %d disclosed, %.1f MB, %s%n",
+        "%s: %.2f s, %.3f core-s per million, %d rounds, %d disclosed, %d ever, %.1f MB, %s%n",
         step,
         (System.nanoTime() - start) / 1e9,
         (cpuNanos() - cpu) / 1e3 / records,
         progress.getRound(),
         result.disclosed(),
+        consortium.everDisclosed(),
         result.bytes() / 1e6,
         result.outcome() instanceof Outcome.Proposal
             ? Entry.digest(result.list()).substring(0, 8) + " " + result.list().getLast().score()

@@ -49,6 +49,10 @@ public final class ArrayReader {
     return new String(text, StandardCharsets.UTF_8);
   }
 
+  public ByteBuffer message() {
+    return take(number());
+  }
+
   private ByteBuffer take(int length) {
     ByteBuffer part = bytes.slice(bytes.position(), length).order(ByteOrder.LITTLE_ENDIAN);
     bytes.position(bytes.position() + length);

@@ -45,6 +45,10 @@ public final class ArrayWriter {
     return number(bytes.length).add(ByteBuffer.wrap(bytes));
   }
 
+  public ArrayWriter message(ByteString value) {
+    return number(value.size()).add(value.asReadOnlyByteBuffer());
+  }
+
   public ByteString bytes() {
     return ByteString.copyFrom(parts);
   }

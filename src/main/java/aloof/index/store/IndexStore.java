@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 public final class IndexStore {
   private final @Nullable IndexFolder folder;
   private final Memory memory;
+  private final HintShelf hints;
   private final Scheduler scheduler;
   private final Map<List<Integer>, Slot> slots = new LinkedHashMap<>();
 
@@ -40,6 +41,11 @@ public final class IndexStore {
     this.memory = memory;
     this.scheduler = scheduler;
     builds = new SerialQueue(scheduler);
+    hints = new HintShelf(folder, scheduler);
+  }
+
+  public HintShelf hints() {
+    return hints;
   }
 
   /** A store that ends with its process. */

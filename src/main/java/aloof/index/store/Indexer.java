@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.LongFunction;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Keeps a node's indexes current and on disk between runs, and erases them with their records. All
@@ -96,8 +97,9 @@ public final class Indexer {
     }
     folder.sweep(
         () ->
-            store.slots().values().stream()
-                .flatMap(slot -> slot.claims().stream())
+            Stream.concat(
+                    Stream.of(HintShelf.ID),
+                    store.slots().values().stream().flatMap(slot -> slot.claims().stream()))
                 .collect(Collectors.toSet()));
     collect(erasing);
     if (!failures.isEmpty() && !erasing) {

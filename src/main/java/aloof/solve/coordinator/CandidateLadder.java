@@ -1,17 +1,56 @@
 package aloof.solve.coordinator;
 
-import aloof.proto.SurveyReply;
+import aloof.index.search.Revisits;
+import aloof.model.Score;
+import aloof.model.Squares;
+import aloof.proto.Invariant;
+import aloof.proto.Measure;
+import aloof.proto.Question;
 import aloof.solve.plan.Planner;
 import aloof.solve.plan.SearchCosts;
 import aloof.solve.plan.Step;
+import aloof.solve.protocol.BrokenInvariant;
+import com.google.common.collect.ImmutableList;
+import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 
-/** The ladder's last rungs: ever wider searches for the candidates that are still open. */
+/**
+ * The ladder's last rungs: ever wider searches for the candidates that are still open. Each search
+ * has a queue and at most one batch under way, so all searches overlap, and batches grow by
+ * themselves when the banks are the limit.
+ */
 final class CandidateLadder {
-  private static final List<Step> DEPTHS =
-      List.of(Step.DEEP_PROBE_OF_ALL, Step.DEEPER_PROBE_OF_ALL);
+  /** Hints store places in this order. */
+  enum Search {
+    /**
+     * The rest of a tight group lies far inside the radius from home, which would only fill the
+     * answers.
+     */
+    GROUP(0),
+    /** Where most candidates are near misses, the few banks that follow their own settle them. */
+    FEW_BANKS(0),
+    PROBE(0),
+    DEEP_PROBE(1),
+    DEEPER_PROBE(2),
+    /**
+     * The classic method's lazy exchange first asks each bank for little more than an even share.
+     */
+    SHARES(SearchCosts.EXACT),
+    EXACT(SearchCosts.EXACT);
+
+    static final ImmutableList<Search> ALL = ImmutableList.copyOf(values());
+
+    final int depth;
+
+    Search(int depth) {
+      this.depth = depth;
+    }
+  }
 
   /** What waiting for all banks once more costs each of them, in microseconds. */
   private static final double EXCHANGE = 20_000;
@@ -19,133 +58,247 @@ final class CandidateLadder {
   /** One bank in this many is asked first. */
   private static final int BANKS_PER_FIRST = 4;
 
-  private static final int EXACT = SearchCosts.DEEPEST + 1;
+  /** A guess stands while its square is this much over the last neighbor's. */
+  private static final double LEAST_ROOM = 1.01;
 
-  private final Scorer scorer;
-  private final Standings standings;
+  private final Question.Method method;
+  private final int k;
+  private final Exchange exchange;
   private final Planner planner;
-  private final Phases phases;
+  private final IntToDoubleFunction costs;
+  private final Map<Search, List<Pending>> queues = new EnumMap<>(Search.class);
+  private final Map<Search, Measurement> running = new EnumMap<>(Search.class);
+  private final List<Pending> finished = new ArrayList<>();
+  private double floor;
 
-  /** The bound under which a candidate of the present batch is left as it is. */
-  private double least;
+  /** How many more candidates are to be {@linkplain Pending#founding founding} ones. */
+  private int unfounded;
 
-  CandidateLadder(Scorer scorer, Standings standings, Planner planner, Phases phases) {
-    this.scorer = scorer;
-    this.standings = standings;
+  /** {@code costs} gives that of a search of some depth for one candidate in all banks. */
+  CandidateLadder(
+      Question question, Exchange exchange, Planner planner, IntToDoubleFunction costs) {
+    method = question.getMethod();
+    k = question.getNeighbors();
+    unfounded = question.getTop();
+    this.exchange = exchange;
     this.planner = planner;
-    this.phases = phases;
+    this.costs = costs;
   }
 
-  /**
-   * Leaves each candidate with its score, or with a bound that doesn't pass the cut-off. One with a
-   * likely radius needs no probe to find one, unless that guess fails.
-   */
-  void climb(List<Pending> batch, List<SurveyReply> surveys, double least) {
-    this.least = least;
-    for (List<Pending> left = open(batch); !left.isEmpty(); left = open(left)) {
-      List<Pending> all = left;
-      phases.timed(
-          "probes",
-          () -> probe(all.stream().filter(pending -> !pending.guessed()).toList(), surveys));
-      phases.timed("exact scores", () -> scorer.scoreExactly(open(all)));
-    }
-  }
-
-  private void probe(List<Pending> batch, List<SurveyReply> surveys) {
-    probeGroups(batch.stream().filter(pending -> pending.group).toList(), surveys.size());
-    if (standings.full() && surveys.size() > BANKS_PER_FIRST) {
-      probeFewBanks(open(batch), surveys);
-    }
-    List<Pending> first = open(batch);
-    // This probe also finds the radius for an exact search. For a handful that isn't worth the
-    // wait.
-    if (first.size() * each(surveys, EXACT) > EXCHANGE * surveys.size()) {
-      scorer.probe(first, 0, CandidateLadder::unprobed, pending -> pending.square);
-    }
-    for (int d = 0; d < DEPTHS.size() && standings.full(); d++) {
-      int depth = d + 1;
-      List<Pending> left = open(batch);
-      double[] costs =
-          IntStream.rangeClosed(depth, EXACT)
-              .mapToDouble(
-                  later -> each(surveys, later) + (later == EXACT ? 0 : delay(surveys, left)))
-              .toArray();
-      take(
-          DEPTHS.get(d),
-          left,
-          costs,
-          chosen -> scorer.probe(chosen, depth, (_, _) -> true, pending -> pending.square));
+  /** Takes a new candidate, or one whose verdict the floor has fallen to. */
+  void add(Pending pending) {
+    if (method != Question.Method.LADDER) {
+      queue(pending, method == Question.Method.CLASSIC ? Search.SHARES : Search.EXACT);
+    } else if (pending.judged) {
+      pending.guess = Double.POSITIVE_INFINITY;
+      queue(pending, Search.PROBE);
+    } else if (pending.guessed()) {
+      unfounded -= pending.search == Search.EXACT ? 1 : 0;
+      queue(pending, pending.search);
+    } else if (pending.candidate.group()) {
+      queue(pending, Search.GROUP);
+    } else {
+      pending.founding = unfounded-- > 0;
+      queue(pending, Search.FEW_BANKS);
     }
   }
 
-  /**
-   * The rest of a tight group lies far inside the radius from home, which would only fill the
-   * answers. Its own bank is asked too, since only a measured probe can show that records are
-   * equal.
-   */
-  private void probeGroups(List<Pending> groups, int banks) {
-    double[] inner = groups.stream().mapToDouble(pending -> pending.square / 4).toArray();
-    scorer.probe(groups, 0, (_, _) -> true, pending -> pending.square / 4);
-    for (int c = 0; c < inner.length; c++) {
-      groups.get(c).probed.set(0, banks, groups.get(c).square <= inner[c]);
-    }
+  private void queue(Pending pending, Search search) {
+    queues.computeIfAbsent(search, _ -> new ArrayList<>()).add(pending);
   }
 
-  /** Where most candidates are near misses, the few banks that follow their own settle them. */
-  private void probeFewBanks(List<Pending> batch, List<SurveyReply> surveys) {
-    int banks = surveys.size();
-    Scorer.Whom few =
-        (pending, bank) ->
-            unprobed(pending, bank)
-                && Math.floorMod(bank - pending.candidate.source(), banks)
-                    <= banks / BANKS_PER_FIRST;
-    // What these banks have done the next step needn't, so a failure costs only the wait.
-    take(
-        Step.FEW_BANKS,
-        batch,
-        new double[] {delay(surveys, batch), each(surveys, 0)},
-        chosen -> {
-          scorer.probe(chosen, 0, few, pending -> pending.square);
-          chosen.forEach(
-              pending ->
-                  IntStream.range(0, banks)
-                      .filter(bank -> few.asks(pending, bank))
-                      .forEach(pending.probed::set));
+  /** Queues a candidate for the search after this one. */
+  private void pass(Pending pending, Search last) {
+    queue(
+        pending,
+        switch (last) {
+          case GROUP, FEW_BANKS -> Search.PROBE;
+          case PROBE -> Search.DEEP_PROBE;
+          case DEEP_PROBE -> Search.DEEPER_PROBE;
+          case DEEPER_PROBE, SHARES, EXACT -> Search.EXACT;
         });
   }
 
-  private static boolean unprobed(Pending pending, int bank) {
-    return !pending.probed.get(bank);
+  /** Whether a search has all its answers, as one that had to ask no bank has at once. */
+  boolean hasAnswers() {
+    return running.values().stream().anyMatch(Measurement::isDone);
   }
 
-  /** What a search of this depth costs for one candidate, in all banks. */
-  private static double each(List<SurveyReply> surveys, int depth) {
-    return surveys.stream().mapToDouble(survey -> survey.getCosts(depth)).sum();
+  boolean isEmpty() {
+    return queues.isEmpty() && running.isEmpty();
   }
 
-  /** Each candidate's share of one more exchange. */
-  private static double delay(List<SurveyReply> surveys, List<Pending> batch) {
-    return EXCHANGE * surveys.size() / Math.max(1, batch.size());
+  /**
+   * Takes in the answers so far, and returns the candidates that have their score or a bound under
+   * the floor.
+   */
+  List<Pending> collect(double floor) {
+    this.floor = floor;
+    for (Search search : Search.ALL) {
+      Measurement measurement = running.get(search);
+      if (measurement != null && measurement.isDone()) {
+        running.remove(search);
+        measurement.apply();
+        measurement.batch.forEach(pending -> conclude(pending, search));
+      }
+    }
+    for (List<Pending> queue : queues.values()) {
+      queue.removeIf(pending -> !isOpen(pending) && finished.add(pending));
+    }
+    queues.values().removeIf(List::isEmpty);
+    List<Pending> done = List.copyOf(finished);
+    finished.clear();
+    return done;
   }
 
-  private void take(Step step, List<Pending> batch, double[] costs, Consumer<List<Pending>> work) {
-    double floor = Math.max(least, standings.score());
-    List<Pending> chosen =
-        batch.stream().filter(pending -> planner.takes(step, pending.bound, floor, costs)).toList();
-    double[] before = chosen.stream().mapToDouble(pending -> pending.bound).toArray();
-    work.accept(chosen);
-    for (int c = 0; c < before.length; c++) {
-      planner.observe(step, before[c], chosen.get(c).bound, floor);
+  /** The classic method scores every candidate. */
+  private boolean isOpen(Pending pending) {
+    return !pending.exact
+        && (pending.twinned
+            || pending.founding
+            || pending.bound >= floor
+            || method == Question.Method.CLASSIC);
+  }
+
+  private void conclude(Pending pending, Search search) {
+    double[] list = pending.merged(k);
+    double before = pending.bound;
+    boolean guessed = pending.guess < pending.square;
+    pending.search = search;
+    pending.square = Math.min(pending.square, Squares.radius(list, k));
+    if (search == Search.EXACT && (!guessed || list.length == k)) {
+      // Any radius that holds k records holds the k nearest.
+      pending.bound = Score.of(list, k);
+      pending.exact = true;
+      BrokenInvariant.check(
+          pending.bound <= before && pending.bound < Double.POSITIVE_INFINITY,
+          Invariant.SCORE_OVER_BOUND);
+    } else if (search != Search.SHARES) {
+      pending.bound = Math.min(before, Score.of(list, k));
+      pending.twinned = pending.candidate.group() && Squares.radius(list, Math.ceilDiv(k, 4)) == 0;
+      // No score is lower.
+      pending.exact = pending.bound == 0;
+    }
+    if (!guessed) {
+      step(search).ifPresent(step -> planner.observe(step, before, pending.bound, floor));
+    }
+    if (!isOpen(pending)) {
+      // The nodes' notes reach just as far as the guess, so it stands while it has some room left.
+      if (!pending.guessed() || pending.square * LEAST_ROOM > pending.guess) {
+        pending.guess = pending.square * Revisits.SPARE_SQUARE;
+      }
+      finished.add(pending);
+      return;
+    }
+    if (list.length < k && (guessed || search == Search.GROUP)) {
+      // That radius was too small, so the banks have yet to show what lies beyond it.
+      pending.probed.clear();
+      pending.guess = Double.POSITIVE_INFINITY;
+      queue(pending, Search.PROBE);
+    } else {
+      pass(pending, search);
     }
   }
 
-  private List<Pending> open(List<Pending> batch) {
-    return batch.stream()
-        .filter(
+  private static Optional<Step> step(Search search) {
+    return Optional.ofNullable(
+        switch (search) {
+          case FEW_BANKS -> Step.FEW_BANKS;
+          case DEEP_PROBE -> Step.DEEP_PROBE_OF_ALL;
+          case DEEPER_PROBE -> Step.DEEPER_PROBE_OF_ALL;
+          default -> null;
+        });
+  }
+
+  /** Starts the searches that are due. */
+  void start() {
+    long ahead = 0;
+    for (Search search : Search.ALL) {
+      List<Pending> queue = queues.getOrDefault(search, List.of());
+      // A search for a few costs nearly as much as one for many, so it waits if many are coming.
+      if (!queue.isEmpty() && !running.containsKey(search) && queue.size() >= ahead / 4) {
+        List<Pending> part = queue.subList(0, Math.min(queue.size(), exchange.batchLimit()));
+        List<Pending> batch = List.copyOf(part);
+        part.clear();
+        start(search, batch);
+      }
+      Measurement measurement = running.get(search);
+      ahead += queue.size() + (measurement == null ? 0 : measurement.batch.size());
+    }
+    queues.values().removeIf(List::isEmpty);
+  }
+
+  private void start(Search search, List<Pending> all) {
+    double[] prices = prices(search, all.size());
+    List<Pending> batch = new ArrayList<>();
+    for (Pending pending : all) {
+      if (takes(search, pending, prices)) {
+        batch.add(pending);
+      } else {
+        pass(pending, search);
+      }
+    }
+    if (batch.isEmpty()) {
+      return;
+    }
+    int banks = exchange.banks();
+    int share = Math.min(k, Math.ceilDiv(k, banks) + 1);
+    var kind = Measure.newBuilder().setLimit(search == Search.SHARES ? share : k);
+    running.put(
+        search,
+        new Measurement(
+            exchange,
+            batch,
+            (pending, bank) ->
+                switch (search) {
+                  case FEW_BANKS ->
+                      !pending.probed.get(bank)
+                          && Math.floorMod(bank - pending.candidate.source(), banks)
+                              <= banks / BANKS_PER_FIRST;
+                  case PROBE -> !pending.probed.get(bank);
+                  // After the shares, only a bank whose last one is under the k-th of all has more.
+                  case EXACT ->
+                      pending.search != Search.SHARES
+                          || (share < k
+                              && Squares.radius(pending.lists[bank], share) < pending.square);
+                  default -> true;
+                },
             pending ->
-                !pending.exact
-                    && (pending.twinned
-                        || (pending.bound >= least && standings.isOpen(pending.bound))))
-        .toList();
+                Math.min(
+                    pending.guess, search == Search.GROUP ? pending.square / 4 : pending.square),
+            search.depth == SearchCosts.EXACT
+                ? kind.setExhaustive(true).build()
+                : kind.setDepth(search.depth).build()));
+  }
+
+  private boolean takes(Search search, Pending pending, double[] prices) {
+    if (pending.guessed() && search == pending.search) {
+      return true;
+    }
+    return switch (search) {
+      case GROUP, SHARES, EXACT -> true;
+      // It also finds the radius for an exact search. For a handful that isn't worth the wait.
+      case PROBE -> prices[0] < prices[1];
+      case FEW_BANKS, DEEP_PROBE, DEEPER_PROBE ->
+          floor > 0
+              && !pending.founding
+              && (search != Search.FEW_BANKS || exchange.banks() > BANKS_PER_FIRST)
+              && planner.takes(step(search).orElseThrow(), pending.bound, floor, prices);
+    };
+  }
+
+  /** For each of this many candidates, as {@link Planner#takes} wants them. */
+  private double[] prices(Search search, int count) {
+    double delay = EXCHANGE * exchange.banks() / count;
+    return switch (search) {
+      // What these banks have done the next step needn't, so a failure costs only the wait.
+      case FEW_BANKS -> new double[] {delay, costs.applyAsDouble(0)};
+      case PROBE -> new double[] {delay, costs.applyAsDouble(SearchCosts.EXACT)};
+      default ->
+          IntStream.rangeClosed(search.depth, SearchCosts.EXACT)
+              .mapToDouble(
+                  depth -> costs.applyAsDouble(depth) + (depth == SearchCosts.EXACT ? 0 : delay))
+              .toArray();
+    };
   }
 }

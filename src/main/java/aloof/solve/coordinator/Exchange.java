@@ -4,14 +4,19 @@ import aloof.model.Limits;
 import aloof.model.Unavailable;
 import aloof.proto.BankReply;
 import aloof.proto.BankRequest;
+import aloof.proto.Guidance;
 import aloof.proto.News;
 import aloof.proto.Question;
 import aloof.solve.protocol.CandidateLog;
 import aloof.solve.protocol.Codec;
 import aloof.task.Scheduler;
+import aloof.task.Signal;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
@@ -19,9 +24,10 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The coordinator's calls to the banks. It keeps the log of candidates and verdicts, sends each
- * bank the part that it lacks, and repeats a call until it has exactly one reply to it from each
- * bank.
+ * The coordinator's calls to the banks. It keeps the log of candidates and verdicts, and pushes
+ * that and the guidance to each bank as they change. Any number of steps may be open beside, and
+ * each is repeated until it has exactly one reply. Nothing here blocks but {@link #await}. For one
+ * thread.
  */
 final class Exchange {
   /** The keeper said to stop, or a bank can't go on. */
@@ -43,10 +49,13 @@ final class Exchange {
   private final RunKeeper keeper;
   private final Scheduler scheduler;
   private final Consumer<List<String>> onWait;
-
   private final List<Line> lines;
+  private final Signal answered;
+  private int verdictsGuided;
   private long serial;
-  private volatile CompletableFuture<Boolean> news = new CompletableFuture<>();
+
+  /** Whether other steps may have been answered during an {@link #ask}. */
+  private boolean unread;
 
   Exchange(
       Question question,
@@ -60,7 +69,12 @@ final class Exchange {
     this.scheduler = scheduler;
     this.onWait = onWait;
     log = new CandidateLog(scheduler.randomLong());
+    answered = new Signal(scheduler);
     lines = IntStream.range(0, banks.names().size()).mapToObj(Line::new).toList();
+  }
+
+  int banks() {
+    return lines.size();
   }
 
   /**
@@ -72,93 +86,200 @@ final class Exchange {
         question.getNeighbors());
   }
 
-  /**
-   * Sends each bank its step, and returns their replies in order. A bank without a step gets an
-   * empty one.
-   */
-  List<BankReply> ask(IntFunction<BankRequest.Builder> steps) {
-    serial++;
-    for (int b = 0; b < lines.size(); b++) {
-      lines.get(b).begin(steps.apply(b));
+  /** Sets what each bank is to work on. */
+  void guide(IntFunction<Guidance.Builder> guidance) {
+    boolean judged = verdictsGuided < log.end().verdicts();
+    verdictsGuided = log.end().verdicts();
+    for (Line line : lines) {
+      var next = guidance.apply(line.number).setVersion(line.guidance.getVersion());
+      if (judged || !next.build().equals(line.guidance)) {
+        line.guidance = next.setVersion(next.getVersion() + 1).build();
+      }
     }
+  }
+
+  /** That of a bank's present guidance. */
+  int version(int bank) {
+    return lines.get(bank).guidance.getVersion();
+  }
+
+  /** The bank takes the step once it has all of the log so far. */
+  Call send(int bank, BankRequest.Builder step) {
+    Line line = lines.get(bank);
+    Call call = new Call(line, step.setNews(log.since(log.end(), bank, 0)));
+    line.steps.add(call);
+    return call;
+  }
+
+  /** Sends each bank its step, if it has one. */
+  Calls sendAll(IntFunction<BankRequest.Builder> steps) {
+    Map<Integer, Call> calls = new TreeMap<>();
+    for (int b = 0; b < banks(); b++) {
+      BankRequest.Builder step = steps.apply(b);
+      if (step.getStepCase() != BankRequest.StepCase.STEP_NOT_SET) {
+        calls.put(b, send(b, step));
+      }
+    }
+    return new Calls(calls);
+  }
+
+  /** The same, and waits for all the replies. */
+  List<BankReply> ask(IntFunction<BankRequest.Builder> steps) {
+    Calls calls = sendAll(steps);
+    while (!calls.isDone()) {
+      await();
+    }
+    unread = true;
+    return IntStream.range(0, banks()).mapToObj(calls::reply).toList();
+  }
+
+  /** Sends what is due, and returns once a step has been answered. */
+  void await() {
     while (true) {
-      CompletableFuture<Boolean> wake = new CompletableFuture<>();
-      news = wake;
-      List<String> awaited =
-          lines.stream().filter(line -> !line.poll()).map(line -> line.bank).toList();
-      if (awaited.isEmpty()) {
-        return lines.stream().map(line -> Objects.requireNonNull(line.answer)).toList();
+      CompletableFuture<Void> wake = answered.next();
+      List<String> awaited = new ArrayList<>();
+      boolean any = unread;
+      unread = false;
+      for (Line line : lines) {
+        any |= line.poll();
+        if (!line.steps.isEmpty()) {
+          awaited.add(line.bank);
+        }
       }
       onWait.accept(awaited);
       if (keeper.stopped()) {
         throw new Stop(new Outcome.Stopped(awaited));
       }
+      if (any || awaited.isEmpty()) {
+        return;
+      }
       scheduler.await(wake, POLL);
+    }
+  }
+
+  /** One step for each of some banks. */
+  record Calls(Map<Integer, Call> byBank) {
+    boolean isDone() {
+      return byBank.values().stream().allMatch(Call::isDone);
+    }
+
+    /** Empty for a bank without a step. */
+    BankReply reply(int bank) {
+      Call call = byBank.get(bank);
+      return call == null ? BankReply.getDefaultInstance() : call.reply();
+    }
+  }
+
+  /** One request, with all its repetitions. */
+  final class Call {
+    private final Line line;
+    private final BankRequest.Builder request;
+    private @Nullable CompletableFuture<BankReply> open;
+    private @Nullable BankReply reply;
+    private long notBefore = scheduler.nanos();
+
+    private Call(Line line, BankRequest.Builder request) {
+      this.line = line;
+      this.request = request.setQuestion(question).setSerial(++serial);
+    }
+
+    boolean isDone() {
+      return reply != null;
+    }
+
+    BankReply reply() {
+      return Objects.requireNonNull(reply);
+    }
+
+    private boolean poll() {
+      CompletableFuture<BankReply> last = open;
+      if (last != null && last.isDone()) {
+        open = null;
+        try {
+          receive(scheduler.join(last));
+        } catch (Unavailable e) {
+          notBefore = scheduler.nanos() + POLL.toNanos();
+          line.doubted = true;
+        }
+      }
+      if (reply == null && open == null && scheduler.nanos() - notBefore >= 0) {
+        CompletableFuture<BankReply> next = banks.call(line.bank, request.build());
+        open = next;
+        var _ = next.whenComplete((_, _) -> answered.fire());
+      }
+      return isDone();
+    }
+
+    private void receive(BankReply answer) {
+      if (!answer.getBank().equals(line.bank)
+          || answer.getAttempt() != log.attempt()
+          || answer.getSerial() != request.getSerial()) {
+        throw new Unavailable("The reply is to another request.");
+      }
+      if (!answer.getHopeless().isEmpty()) {
+        throw new Stop(new Outcome.OutOfReach(answer.getHopeless()));
+      }
+      if (answer.getStepCase().getNumber() == 0 && request.getStepCase().getNumber() != 0) {
+        line.doubted = true;
+      } else {
+        reply = answer;
+      }
     }
   }
 
   private final class Line {
     final int number;
     final String bank;
-    @Nullable BankReply answer;
-    private BankRequest step = BankRequest.getDefaultInstance();
-    private @Nullable CompletableFuture<BankReply> call;
-    private long notBefore;
+    final List<Call> steps = new ArrayList<>();
+    Guidance guidance = Guidance.getDefaultInstance();
+
+    /** Whether the bank may have lost what it had, as a gateway that takes over has. */
+    boolean doubted;
+
+    private @Nullable Call telling;
     private CandidateLog.Cursor has = CandidateLog.Cursor.START;
+    private int told;
 
     Line(int number) {
       this.number = number;
       bank = banks.names().get(number);
     }
 
-    void begin(BankRequest.Builder next) {
-      step = next.build();
-      answer =
-          step.getStepCase() == BankRequest.StepCase.STEP_NOT_SET
-              ? BankReply.getDefaultInstance()
-              : null;
-      notBefore = scheduler.nanos();
-    }
-
-    /** Whether the answer is in. */
+    /** Whether a step has been answered. */
     boolean poll() {
-      CompletableFuture<BankReply> last = call;
-      if (last != null && last.isDone()) {
-        call = null;
-        try {
-          receive(scheduler.join(last));
-        } catch (Unavailable e) {
-          notBefore = scheduler.nanos() + POLL.toNanos();
+      tell();
+      for (Call call : steps) {
+        // The guidance belongs with the verdicts, so a step carries it only if it needs them all.
+        if (call.open == null && call.request.getNews().getFirstVerdict() == verdictsGuided) {
+          call.request.setGuidance(guidance);
         }
       }
-      if (answer == null && call == null && scheduler.nanos() - notBefore >= 0) {
-        send();
-      }
-      return answer != null;
+      boolean any = steps.removeIf(Call::poll);
+      tell();
+      return any;
     }
 
-    private void receive(BankReply reply) {
-      if (!reply.getBank().equals(bank)
-          || reply.getAttempt() != log.attempt()
-          || reply.getSerial() != serial) {
-        throw new Unavailable("The reply is to another request.");
+    /** One message of news is open at a time. A bank that has lost a long log gets it in parts. */
+    private void tell() {
+      Call last = telling;
+      if (last != null) {
+        if (!last.poll()) {
+          return;
+        }
+        telling = null;
+        has = new CandidateLog.Cursor(last.reply().getCandidates(), last.reply().getVerdicts());
+        told = last.request.getGuidance().getVersion();
       }
-      if (!reply.getHopeless().isEmpty()) {
-        throw new Stop(new Outcome.OutOfReach(reply.getHopeless()));
+      if (doubted || !has.covers(log.end()) || told != guidance.getVersion()) {
+        doubted = false;
+        News part = log.since(has, number, batchLimit());
+        var request = BankRequest.newBuilder().setNews(part);
+        telling =
+            new Call(
+                this,
+                CandidateLog.reaches(part, log.end()) ? request.setGuidance(guidance) : request);
+        var _ = telling.poll();
       }
-      has = new CandidateLog.Cursor(reply.getCandidates(), reply.getVerdicts());
-      answer = reply.getStepCase() == BankReply.StepCase.STEP_NOT_SET ? null : reply;
-    }
-
-    /** A bank that has lost a long log gets it in parts before its step. */
-    private void send() {
-      News part = log.since(has, number, batchLimit());
-      var request =
-          CandidateLog.reaches(part, log.end()) ? step.toBuilder() : BankRequest.newBuilder();
-      request.setQuestion(question).setSerial(serial).setNews(part);
-      CompletableFuture<BankReply> reply = banks.call(bank, request.build());
-      call = reply;
-      var _ = reply.whenComplete((_, _) -> news.complete(true));
     }
   }
 }

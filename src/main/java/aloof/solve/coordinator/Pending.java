@@ -1,22 +1,25 @@
 package aloof.solve.coordinator;
 
+import aloof.index.search.Ranking;
 import aloof.model.Squares;
+import aloof.proto.Hint;
 import aloof.solve.protocol.CandidateLog;
+import aloof.solve.protocol.Codec;
 import java.util.Arrays;
 import java.util.BitSet;
 
-/** A candidate being scored. */
+/** A candidate, and all that the coordinator has learned of its score. */
 final class Pending {
   /** Its place in the coordinator's log. */
   final int place;
 
   final CandidateLog.Candidate candidate;
 
-  /** The bound that it came with. */
-  final double homeBound;
+  /** The bound that it came with, or that it first left with in an earlier run. */
+  double homeBound;
 
-  /** Whether it stands for a tight group in its own bank. */
-  final boolean group;
+  /** How many batches had to be judged, one after the other, before it left. */
+  int round;
 
   /**
    * Each bank's nearest known squares. There is one list for each bank, so no record counts twice.
@@ -37,27 +40,57 @@ final class Pending {
    */
   boolean twinned;
 
-  /** A squared radius that likely holds k neighbors, now or, once it is exact, in the next run. */
+  /** A squared radius that likely holds k neighbors, now or, once it is judged, in the next run. */
   double guess = Double.POSITIVE_INFINITY;
+
+  /** The search that it had last, or is to have first if it has a guess. */
+  CandidateLadder.Search search = CandidateLadder.Search.PROBE;
 
   /** The banks that have had their first probe for it. */
   final BitSet probed = new BitSet();
 
-  Pending(
-      int place,
-      CandidateLog.Candidate candidate,
-      boolean group,
-      int banks,
-      double square,
-      double bound) {
+  /**
+   * The verdict, of this run or the last, that the {@link Prediction} counts it with. NaN if none.
+   */
+  double counted = Double.NaN;
+
+  /** Whether it is among the first of a run, which get exact scores so that there is a cut-off. */
+  boolean founding;
+
+  boolean judged;
+
+  Pending(int place, CandidateLog.Candidate candidate, int banks, double square, double bound) {
     this.place = place;
     this.candidate = candidate;
-    this.group = group;
     this.square = square;
     this.bound = bound;
     homeBound = bound;
     lists = new double[banks][];
+    forgetLists();
+  }
+
+  void forgetLists() {
     Arrays.fill(lists, Squares.NONE);
+    probed.clear();
+  }
+
+  void follow(Hint hint) {
+    homeBound = hint.getBound();
+    counted = hint.getVerdict();
+    guess = (double) hint.getRadius() * hint.getRadius();
+    search = CandidateLadder.Search.ALL.get(hint.getSearch());
+  }
+
+  Hint toHint() {
+    return Hint.newBuilder()
+        .setName(candidate.name())
+        .setSalt(candidate.salt())
+        .setBound((float) (homeBound < Ranking.NO_BOUND ? homeBound : bound))
+        .setVerdict((float) bound)
+        .setRadius(Codec.upper(guess))
+        .setSearch(CandidateLadder.Search.ALL.indexOf(search))
+        .setGroup(candidate.group())
+        .build();
   }
 
   boolean guessed() {

@@ -9,245 +9,284 @@ import aloof.proto.Certify;
 import aloof.proto.CertifyReply;
 import aloof.proto.Disclose;
 import aloof.proto.DiscloseReply;
+import aloof.proto.Hint;
 import aloof.proto.Identify;
+import aloof.proto.Invariant;
 import aloof.proto.Progress;
 import aloof.proto.Question;
 import aloof.proto.RungCount;
-import aloof.proto.Survey;
-import aloof.proto.SurveyReply;
+import aloof.solve.coordinator.Phases.Phase;
 import aloof.solve.plan.Planner;
+import aloof.solve.protocol.BrokenInvariant;
 import aloof.solve.protocol.CandidateLog;
 import aloof.solve.protocol.Codec;
 import aloof.solve.protocol.Tallies;
 import aloof.task.Scheduler;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.BitSet;
-import java.util.HashMap;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.stream.IntStream;
 
 /**
- * The coordinator's side of a run: the rounds of the distributed solving set (Angiulli, Basta, Lodi
- * and Sartori, IEEE TKDE 25(7), 2013). Unlike the paper, banks report bounds before they disclose,
- * a record is not its own neighbor, and the run ends only when every bank has certified the list.
- * It stores nothing: a successor gets the same candidates from the banks' disclosure logs.
+ * The coordinator's side of a run: the distributed solving set (Angiulli, Basta, Lodi and Sartori,
+ * IEEE TKDE 25(7), 2013), without its rounds. Banks work down to a floor by themselves, while
+ * candidates and verdicts flow under a credit. The run ends only when every bank has certified the
+ * list. It stores nothing: a successor reads the same candidates from the banks' disclosure logs.
  */
 public final class RunSolver {
-  private record Token(int bank, ByteString token) {}
+  private static final System.Logger LOG = System.getLogger("aloof.solve");
+
+  /** When 2% of a list of 1,000 change, its cut-off moves by about six places. This allows 20. */
+  private static final int ENTRIES_A_PLACE = 50;
+
+  /** A window's list is all new each night, which moves it by about 45 places. This allows 125. */
+  private static final int WINDOW_ENTRIES_A_PLACE = 8;
 
   private final Question question;
   private final List<String> names;
   private final RunKeeper keeper;
-  private final HintStore hintStore;
-  private final Hints hints;
+  private final Scheduler scheduler;
   private final Exchange exchange;
-  private final Scorer scorer;
+  private final List<BankLine> banks;
   private final Standings standings;
-  private final Batches batches;
-  private final Phases phases;
+  private final Dealer dealer;
   private final CandidateLadder ladder;
+  private final Phases phases;
+  private final boolean hasPrecedent;
   private final Progress.Builder progress = Progress.newBuilder();
-  private final Map<Token, Integer> places = new HashMap<>();
-  private final BitSet senders = new BitSet();
-  private int surveys;
+  private final List<Pending> candidates = new ArrayList<>();
 
-  /**
-   * Includes what the banks heard from earlier leaders, so that batches don't start small again.
-   */
-  private int judged;
-
-  /** Banks may leave bounds under this for later. */
-  private double floor;
-
-  /** For the next {@link Hints}. */
-  private final Map<Long, Double> squares = new HashMap<>();
+  /** Candidates whose verdict is a bound under the floor. The floor may yet fall to it. */
+  private final Queue<Pending> parked =
+      new PriorityQueue<>(Comparator.comparingDouble((Pending pending) -> -pending.bound));
 
   public RunSolver(
-      Question question,
-      Banks banks,
-      RunKeeper keeper,
-      HintStore hintStore,
-      Planner planner,
-      Scheduler scheduler) {
+      Question question, Banks sites, RunKeeper keeper, Planner planner, Scheduler scheduler) {
     this.question = question;
     this.keeper = keeper;
-    this.hintStore = hintStore;
-    hints = hintStore.recall(question, keeper::precedent);
-    floor = hints.floor();
-    names = banks.names();
-    exchange = new Exchange(question, banks, keeper, scheduler, this::report);
-    scorer = new Scorer(exchange, names.size(), question.getNeighbors());
+    this.scheduler = scheduler;
+    names = sites.names();
+    exchange = new Exchange(question, sites, keeper, scheduler, this::report);
+    banks = IntStream.range(0, names.size()).mapToObj(b -> new BankLine(b, exchange)).toList();
     standings = new Standings(question.getTop(), names, this::identify);
-    batches = new Batches(question, names.size(), standings);
+    List<Entry> precedent = isLadder() && !question.getCold() ? keeper.precedent() : List.of();
+    hasPrecedent = !precedent.isEmpty();
+    // Without its floor, an audit's random sample would fill the first batch.
+    double guess = hasPrecedent ? nextFloor(precedent) : question.getAudit().getFloor();
+    dealer = new Dealer(question, exchange, banks, standings, guess);
+    ladder = new CandidateLadder(question, exchange, planner, this::cost);
     phases = new Phases(scheduler);
-    ladder = new CandidateLadder(scorer, standings, planner, phases);
+  }
+
+  private boolean isLadder() {
+    return question.getMethod() == Question.Method.LADDER;
+  }
+
+  /** A little under a list's last score, and likely under the next like run's. */
+  private double nextFloor(List<Entry> list) {
+    int places = list.size() / (question.hasWindow() ? WINDOW_ENTRIES_A_PLACE : ENTRIES_A_PLACE);
+    return Math.max(0, 2 * list.getLast().score() - list.get(list.size() - 1 - places).score());
+  }
+
+  private double cost(int depth) {
+    return banks.stream()
+        .filter(bank -> bank.survey.getCostsCount() > depth)
+        .mapToDouble(bank -> bank.survey.getCosts(depth))
+        .sum();
   }
 
   /** Blocks until the run ends. Throws a refusal if there are too few records. */
   public Outcome solve() {
     progress.setRound(keeper.round());
     try {
-      Optional<Outcome> outcome = Optional.empty();
-      while (outcome.isEmpty()) {
-        outcome = keeper.stopped() ? Optional.of(new Outcome.Stopped(names)) : round();
+      while (true) {
+        receive();
+        Optional<Outcome> outcome =
+            switch (phases.now()) {
+              case COUNTING -> count();
+              case RECALLING -> recall();
+              case SETTLING -> settle();
+              case CERTIFYING -> certify();
+            };
+        if (outcome.isPresent()) {
+          report(List.of());
+          return outcome.get();
+        }
       }
-      report(List.of());
-      return outcome.get();
     } catch (Exchange.Stop stop) {
       return stop.outcome;
     }
   }
 
-  private Optional<Outcome> round() {
-    if (isSingle() && standings.full()) {
-      // Nothing is ranked, so no bank has anything to certify, and none needs to hear the score.
-      return Optional.of(new Outcome.Scored(standings.score()));
+  private void receive() {
+    for (BankLine bank : banks) {
+      if (bank.takeSurvey()) {
+        dealer.surveyed(bank);
+      }
+      bank.takeDisclosure().ifPresent(reply -> receive(bank.number, reply));
     }
-    int size = batches.size(judged, exchange.batchLimit());
-    List<SurveyReply> offers =
-        phases.timed(
-            surveys == 0 ? "index and first bounds" : "bounds at home", () -> survey(size));
-    if (offers.stream().allMatch(offer -> offer.getBoundsCount() == 0)) {
-      floor = 0;
-      return offers.stream().anyMatch(SurveyReply::getMore)
-          ? Optional.empty()
-          : phases.timed("certificates", this::certify);
+  }
+
+  private void receive(int bank, DiscloseReply reply) {
+    List<double[]> points = Codec.points(reply.getPoints(), reply.getTokensCount());
+    List<double[]> neighbors = Codec.lists(reply.getNeighbors(), points.size(), false);
+    Map<ByteString, Hint> hints = Maps.uniqueIndex(reply.getHintsList(), Hint::getName);
+    for (int c = 0; c < points.size(); c++) {
+      Hint hint = hints.get(reply.getTokens(c));
+      // Never 0, which stands for none.
+      long salt = hint != null ? hint.getSalt() : isLadder() ? scheduler.randomLong() | 1 : 0;
+      var candidate =
+          new CandidateLog.Candidate(
+              points.get(c), salt, bank, reply.getTokens(c), reply.getGroups(c), reply.getFresh(c));
+      Pending pending =
+          new Pending(
+              exchange.log.add(candidate),
+              candidate,
+              banks.size(),
+              reply.getSquares(c),
+              reply.getBounds(c));
+      pending.round = progress.getRound() + 1;
+      pending.lists[bank] = neighbors.get(c);
+      pending.probed.set(bank, neighbors.get(c).length > 0);
+      if (hint != null) {
+        pending.follow(hint);
+      }
+      candidates.add(pending);
+      dealer.disclosed(pending);
+      ladder.add(pending);
     }
-    int[] counts = batches.deal(offers, size);
-    if (Arrays.stream(counts).sum() == 0) {
-      standings.breakTies();
-    } else {
-      score(phases.timed("disclosure", () -> disclose(counts, Batches.inTurn(offers))), offers);
+  }
+
+  /** Nothing leaves before every bank has answered, since any may show that the run is hopeless. */
+  private Optional<Outcome> count() {
+    if (!banks.stream().allMatch(BankLine::isSurveyed)) {
+      return await();
     }
+    long records = banks.stream().mapToLong(bank -> bank.survey.getRecords()).sum();
+    if (records <= question.getNeighbors()) {
+      throw new Refusal(
+          "The snapshot holds %d records, but %d neighbors need at least %d."
+              .formatted(records, question.getNeighbors(), question.getNeighbors() + 1));
+    }
+    progress.setRecords(records);
+    if (hasPrecedent) {
+      // None of them is new, so they need no credit.
+      banks.forEach(
+          bank ->
+              bank.disclose(
+                  Disclose.newBuilder()
+                      .setSource(Disclose.Source.HINTS)
+                      .setCount(Integer.MAX_VALUE)));
+    }
+    phases.enter(hasPrecedent ? Phase.RECALLING : Phase.SETTLING);
     return Optional.empty();
   }
 
-  private boolean isSingle() {
-    return question.getMethod() == Question.Method.SCORE;
+  private Optional<Outcome> recall() {
+    if (banks.stream().anyMatch(BankLine::isDisclosing)) {
+      return await();
+    }
+    phases.enter(Phase.SETTLING);
+    return Optional.empty();
   }
 
-  private List<SurveyReply> survey(int size) {
-    surveys++;
-    List<SurveyReply> offers =
-        Lists.transform(
-            exchange.ask(
-                b ->
-                    BankRequest.newBuilder()
-                        .setSurvey(
-                            Survey.newBuilder()
-                                .setRound(surveys)
-                                .setCutoff(standings.cutoff())
-                                .setWanted(batches.wanted(b, size))
-                                .setFloor(floor)
-                                .setSteady(batches.steady())
-                                .setGroupsFirst(batches.groupsFirst())
-                                .setGroupsFill(batches.groupsFill())
-                                .setSenders(senders.cardinality())
-                                .addAllListed(tokens(standings.best(), b)))),
-            BankReply::getSurvey);
-    long records = offers.stream().mapToLong(SurveyReply::getRecords).sum();
-    if (records <= question.getNeighbors()) {
-      throw new Refusal(
-          "The snapshot holds "
-              + records
-              + " records, but "
-              + question.getNeighbors()
-              + " neighbors need at least "
-              + (question.getNeighbors() + 1)
-              + ".");
+  private Optional<Outcome> settle() {
+    judge(ladder.collect(dealer.floor()));
+    if (question.getMethod() == Question.Method.SCORE && standings.full()) {
+      // Nothing is ranked, so no bank has anything to certify, and none needs to hear the score.
+      return Optional.of(new Outcome.Scored(standings.score()));
     }
-    judged = offers.stream().mapToInt(SurveyReply::getJudged).reduce(judged, Math::max);
-    progress.setRecords(records);
-    tally(Lists.transform(offers, SurveyReply::getRungsList));
-    return offers;
+    dealer.plan(parked.isEmpty() ? -1 : parked.element().bound);
+    while (!parked.isEmpty() && parked.element().bound >= dealer.floor()) {
+      ladder.add(parked.remove());
+    }
+    guide();
+    boolean quiet = ladder.isEmpty() && banks.stream().allMatch(BankLine::isResting);
+    if (quiet
+        && dealer.floor() == standings.score()
+        && banks.stream().allMatch(bank -> bank.survey.getHighest() < 0)) {
+      phases.enter(Phase.CERTIFYING);
+      return Optional.empty();
+    }
+    dealer.deal(quiet);
+    if (quiet && banks.stream().noneMatch(BankLine::isDisclosing)) {
+      // Only records that tie the cut-off can be left.
+      BrokenInvariant.check(standings.full() && !standings.breaksTies(), Invariant.STALLED);
+      standings.breakTies();
+    }
+    // The other methods score each round's candidates together.
+    if (isLadder() || banks.stream().noneMatch(BankLine::isDisclosing)) {
+      ladder.start();
+    }
+    return ladder.hasAnswers() ? Optional.empty() : await();
+  }
+
+  private void guide() {
+    boolean opening = hasPrecedent && phases.now().compareTo(Phase.SETTLING) < 0;
+    exchange.guide(
+        b -> dealer.guidance(banks.get(b)).setPrecedent(hasPrecedent).setOpening(opening));
+  }
+
+  private Optional<Outcome> await() {
+    guide();
+    banks.forEach(BankLine::watch);
+    exchange.await();
+    return Optional.empty();
+  }
+
+  private void judge(List<Pending> batch) {
+    if (batch.isEmpty()) {
+      return;
+    }
+    int round = batch.stream().mapToInt(pending -> pending.round).max().orElseThrow();
+    if (round > progress.getRound()) {
+      progress.setRound(round);
+      report(List.of());
+      keeper.save(round);
+    }
+    for (Pending pending : batch) {
+      exchange.log.judge(pending.place, pending.bound);
+      dealer.judged(pending);
+
+      pending.forgetLists();
+      if (!pending.exact) {
+        parked.add(pending);
+      }
+    }
+    double before = standings.score();
+    standings.admit(batch.stream().filter(pending -> pending.exact).map(Pending::scored).toList());
+    if (standings.score() > before) {
+      progress.addCutoffs(standings.score());
+    }
+    LOG.log(
+        System.Logger.Level.DEBUG,
+        () ->
+            String.format(
+                Locale.ROOT,
+                "coordinator: judged %d, round %d, %d candidates, floor %.5g, cut-off %.5g",
+                batch.size(),
+                round,
+                candidates.size(),
+                dealer.floor(),
+                standings.score()));
   }
 
   private static List<ByteString> tokens(List<Standings.Scored> scored, int bank) {
     return scored.stream().filter(one -> one.bank() == bank).map(Standings.Scored::token).toList();
   }
 
-  /**
-   * In turn, each bank hears of the earlier ones' candidates first. The first to go changes each
-   * round.
-   */
-  private List<Pending> disclose(int[] counts, boolean inTurn) {
-    List<Pending> batch = new ArrayList<>();
-    for (int turn = 0; turn < (inTurn ? counts.length : 1); turn++) {
-      int only = (turn + surveys) % counts.length;
-      List<BankReply> replies =
-          exchange.ask(
-              b ->
-                  counts[b] == 0 || (inTurn && b != only)
-                      ? BankRequest.newBuilder()
-                      : BankRequest.newBuilder()
-                          .setDisclose(
-                              Disclose.newBuilder().setRound(surveys).setCount(counts[b])));
-      for (int b = 0; b < counts.length; b++) {
-        log(b, replies.get(b).getDisclose(), batch);
-      }
-    }
-    return batch;
-  }
-
-  private void log(int bank, DiscloseReply reply, List<Pending> batch) {
-    List<double[]> points = Codec.points(reply.getPoints(), reply.getTokensCount());
-    List<double[]> neighbors = Codec.lists(reply.getNeighbors(), points.size(), false);
-    for (int c = 0; c < points.size(); c++) {
-      double[] point = points.get(c);
-      long salt = question.getMethod() == Question.Method.LADDER ? hintStore.salts.of(point) : 0;
-      var candidate = new CandidateLog.Candidate(point, salt, bank, reply.getTokens(c));
-      int place =
-          places.computeIfAbsent(
-              new Token(bank, candidate.name()), _ -> exchange.log.add(candidate));
-      Pending pending =
-          new Pending(
-              place,
-              candidate,
-              reply.getGroups(c),
-              names.size(),
-              reply.getSquares(c),
-              reply.getBounds(c));
-      pending.lists[bank] = neighbors.get(c);
-      pending.probed.set(bank, neighbors.get(c).length > 0);
-      pending.guess = hints.squares().getOrDefault(salt, Double.POSITIVE_INFINITY);
-      batch.add(pending);
-      senders.set(bank);
-    }
-  }
-
-  private void score(List<Pending> batch, List<SurveyReply> offers) {
-    switch (question.getMethod()) {
-      case CLASSIC -> phases.timed("exact scores", () -> scorer.scoreLazily(batch));
-      case LADDER -> ladder.climb(batch, offers, batches.worthScoring(offers));
-      default ->
-          phases.timed(
-              "exact scores",
-              () ->
-                  scorer.scoreExactly(
-                      batch.stream().filter(pending -> standings.isOpen(pending.bound)).toList()));
-    }
-    List<Pending> exact = batch.stream().filter(pending -> pending.exact).toList();
-    standings.admit(Lists.transform(exact, Pending::scored));
-    if (standings.full()) {
-      progress.addCutoffs(standings.score());
-    }
-    exact.stream()
-        .filter(Pending::guessed)
-        .forEach(pending -> squares.put(pending.candidate.salt(), pending.guess));
-    batch.forEach(pending -> exchange.log.judge(pending.place, pending.bound));
-    judged = Math.max(judged, places.size());
-    batches.scored(batch);
-    progress.setRound(progress.getRound() + 1);
-    report(List.of());
-    keeper.save(progress.getRound());
-  }
-
   private List<RecordId> identify(List<Standings.Scored> scored) {
+    // A bank hears of the cut-off before it gives the ids that tie it.
+    guide();
     List<Iterator<ByteString>> ids =
         exchange
             .ask(
@@ -263,7 +302,7 @@ public final class RunSolver {
   }
 
   private Optional<Outcome> certify() {
-    if (isSingle()) {
+    if (question.getMethod() == Question.Method.SCORE) {
       throw new Refusal("The snapshot doesn't hold the record that was to be scored.");
     }
     List<Entry> list = standings.list();
@@ -271,16 +310,33 @@ public final class RunSolver {
         Certify.newBuilder().addAllList(Lists.transform(list, Entry::toMessage)).build();
     List<CertifyReply> replies =
         Lists.transform(
-            exchange.ask(_ -> BankRequest.newBuilder().setCertify(certify)), BankReply::getCertify);
+            exchange.ask(
+                b ->
+                    BankRequest.newBuilder()
+                        .setCertify(certify.toBuilder().addAllHints(hints(b, list)))),
+            BankReply::getCertify);
     if (!replies.stream().allMatch(CertifyReply::hasCertificate)) {
+      banks.forEach(BankLine::doubt);
+      phases.enter(Phase.SETTLING);
       return Optional.empty();
     }
     tally(Lists.transform(replies, CertifyReply::getRungsList));
-    if (question.getMethod() == Question.Method.LADDER) {
-      hintStore.keep(question, Hints.of(question, list, squares));
-    }
     return Optional.of(
         new Outcome.Proposal(list, replies.stream().map(CertifyReply::getCertificate).toList()));
+  }
+
+  /** For a bank's candidates that it would likely have to disclose again. */
+  private List<Hint> hints(int bank, List<Entry> list) {
+    if (!isLadder() || list.isEmpty()) {
+      return List.of();
+    }
+    double floor = nextFloor(list);
+    return candidates.stream()
+        .filter(pending -> pending.candidate.source() == bank)
+        .filter(pending -> Math.max(pending.homeBound, pending.bound) >= floor)
+        .sorted(Comparator.comparingDouble(pending -> -pending.bound))
+        .map(Pending::toHint)
+        .toList();
   }
 
   private void tally(List<List<RungCount>> byBank) {
@@ -290,6 +346,9 @@ public final class RunSolver {
   }
 
   private void report(List<String> awaited) {
+    if (phases.now() != Phase.CERTIFYING) {
+      tally(Lists.transform(banks, bank -> bank.survey.getRungsList()));
+    }
     keeper.report(
         progress
             .clearAwaited()

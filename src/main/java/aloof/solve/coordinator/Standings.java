@@ -11,11 +11,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The best exact scores so far, under their banks' tokens. Ids are asked for only where the order
  * needs them: for the final list, and for the records that tie the cut-off once the tie matters.
- * Until then it keeps any of the tied ones, and their banks offer the others again.
  */
 final class Standings {
   /** A candidate with an exact score. */
@@ -31,11 +31,11 @@ final class Standings {
   private final Identifier identifier;
   private final Map<Scored, Entry> known = new HashMap<>();
 
-  /** Highest first. */
+  /** Highest first: the list so far, and all that tie its last and aren't known to be behind it. */
   private List<Scored> best = List.of();
 
-  /** The score at which ties are broken by id, if it is still the cut-off's. */
-  private double namedScore = -1;
+  /** The cut-off with its id, as of the last time that ties were broken. */
+  private @Nullable Entry named;
 
   Standings(int top, List<String> banks, Identifier identifier) {
     this.top = top;
@@ -43,58 +43,64 @@ final class Standings {
     this.identifier = identifier;
   }
 
-  List<Scored> best() {
-    return best;
+  int size() {
+    return Math.min(top, best.size());
   }
 
   boolean full() {
-    return best.size() == top;
+    return size() == top;
   }
 
   /** The cut-off's score, or 0. */
   double score() {
-    return full() ? best.getLast().score : 0;
+    return full() ? best.get(top - 1).score : 0;
   }
 
-  private boolean named() {
-    return full() && score() == namedScore;
+  /** How many scores are at this one or over it. */
+  long reaching(double score) {
+    return best.stream().takeWhile(one -> one.score >= score).count();
+  }
+
+  /** Whether records that tie the cut-off are told apart by their ids. */
+  boolean breaksTies() {
+    return named != null && named.score() == score();
   }
 
   /** Whether a record with this bound has to be scored, as things stand. */
   boolean isOpen(double bound) {
-    return !full() || bound > score() || (bound == score() && named());
+    return !full() || bound > score() || (bound == score() && breaksTies());
   }
 
   EntryMessage cutoff() {
-    return named()
-        ? entry(best.getLast()).toMessage()
+    return named != null && breaksTies()
+        ? named.toMessage()
         : EntryMessage.newBuilder().setScore(score()).build();
   }
 
   void admit(List<Scored> scored) {
-    List<Scored> all =
+    best =
         Stream.concat(best.stream(), scored.stream())
-            .distinct()
             .sorted(Comparator.comparingDouble(Scored::score).reversed())
             .toList();
-    if (all.size() >= top && all.get(top - 1).score == namedScore) {
-      all =
-          Stream.concat(
-                  all.stream().filter(one -> one.score > namedScore),
-                  inOrder(all.stream().filter(one -> one.score == namedScore).toList()).stream())
-              .toList();
+    best = best.subList(0, (int) reaching(score()));
+    if (breaksTies()) {
+      breakTies();
     }
-    best = List.copyOf(all.subList(0, Math.min(top, all.size())));
   }
 
-  /** Gives the cut-off its id, since only records that tie it are left to offer. */
+  /** Gives the cut-off its id. */
   void breakTies() {
-    namedScore = score();
-    admit(List.of());
+    int ahead = (int) reaching(Math.nextUp(score()));
+    best =
+        Stream.concat(
+                best.stream().limit(ahead), inOrder(best.subList(ahead, best.size())).stream())
+            .limit(top)
+            .toList();
+    named = entry(best.getLast());
   }
 
   List<Entry> list() {
-    return inOrder(best).stream().map(this::entry).toList();
+    return inOrder(best).stream().limit(top).map(this::entry).toList();
   }
 
   private List<Scored> inOrder(List<Scored> some) {

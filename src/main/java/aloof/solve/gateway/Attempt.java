@@ -1,51 +1,55 @@
 package aloof.solve.gateway;
 
 import aloof.model.RecordId;
+import aloof.model.Squares;
 import aloof.proto.Measure;
 import aloof.proto.News;
+import aloof.proto.Question;
+import aloof.solve.protocol.Bounded;
 import aloof.solve.protocol.CandidateLog;
 import aloof.solve.protocol.Codec;
+import aloof.solve.protocol.Credit;
 import aloof.solve.protocol.Offer;
 import com.google.common.primitives.Doubles;
 import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.function.Function;
-import java.util.stream.IntStream;
+import java.util.Objects;
+import java.util.function.Consumer;
 
 /**
  * One coordinator's log of candidates as far as it has arrived, and where each lies in the
  * gateway's own. A coordinator that takes over sends some of the same records again. The bank's own
  * are known by their tokens. Others have no name here, so they are matched by their values: equal
  * records are interchangeable, and no more of them count as neighbors than one coordinator has
- * sent.
+ * sent. Safe for many threads.
  */
 final class Attempt {
   private final CandidateLog heard;
   private final CandidateLog log;
+  private final Credit credit;
   private final List<Integer> places = new ArrayList<>();
   private final Map<ByteString, Integer> own = new HashMap<>();
 
   /** The places of earlier attempts' foreign candidates that this one hasn't sent yet. */
   private final Map<List<Double>, Deque<Integer>> earlier = new HashMap<>();
 
+  /** Those in the coordinator's log that have no verdict yet. */
+  private final BitSet inFlight = new BitSet();
+
   private int verdicts;
 
-  // The coordinator's latest request, and what its latest survey was offered.
-  long serial;
-  int round;
-  List<Offer> offered = List.of();
-
   /** No other attempt may add to the gateway's log from now on. */
-  Attempt(long number, CandidateLog log) {
+  Attempt(long number, Question question, CandidateLog log) {
     this.log = log;
     heard = new CandidateLog(number);
+    credit = new Credit(question);
     for (int place = 0; place < log.end().candidates(); place++) {
       CandidateLog.Candidate candidate = log.get(place);
       if (candidate.own()) {
@@ -62,67 +66,83 @@ final class Attempt {
     return heard.attempt();
   }
 
-  CandidateLog.Cursor end() {
+  synchronized CandidateLog.Cursor end() {
     return heard.end();
   }
 
-  /** Returns false if the news leaves a gap. {@code ids} turns a token into its record's id. */
-  boolean read(News news, Function<ByteString, RecordId> ids) {
+  /**
+   * Does nothing if the news leaves a gap.
+   *
+   * @param ids the records of the bank's tokens in it
+   * @param judged is given the bank's own records with their verdicts as bounds
+   */
+  synchronized void read(News news, Map<ByteString, RecordId> ids, Consumer<Offer> judged) {
     if (!heard.append(news)) {
-      return false;
+      return;
     }
     while (places.size() < heard.end().candidates()) {
-      places.add(place(heard.get(places.size()), ids));
+      CandidateLog.Candidate candidate = heard.get(places.size());
+      credit.disclosed(candidate);
+      inFlight.set(places.size());
+      places.add(place(candidate, ids));
     }
     for (; verdicts < heard.end().verdicts(); verdicts++) {
       CandidateLog.Verdict verdict = heard.verdict(verdicts);
-      log.judge(places.get(verdict.place()), verdict.bound());
+      if (inFlight.get(verdict.place())) {
+        inFlight.clear(verdict.place());
+        credit.judged(heard.get(verdict.place()));
+      }
+      int place = places.get(verdict.place());
+      log.judge(place, verdict.bound());
+      CandidateLog.Candidate candidate = log.get(place);
+      if (candidate.own()) {
+        var record =
+            new Bounded(new RecordId(candidate.name()), candidate.point(), verdict.bound());
+        judged.accept(
+            new Offer(record, Double.POSITIVE_INFINITY, Squares.NONE, 0, candidate.group()));
+      }
     }
-    return true;
   }
 
-  private int place(CandidateLog.Candidate candidate, Function<ByteString, RecordId> ids) {
+  private int place(CandidateLog.Candidate candidate, Map<ByteString, RecordId> ids) {
     if (candidate.own()) {
       return own.computeIfAbsent(
-          ids.apply(candidate.name()).bytes(),
+          Objects.requireNonNull(ids.get(candidate.name())).bytes(),
           id ->
               log.add(
                   new CandidateLog.Candidate(
-                      candidate.point(), candidate.salt(), CandidateLog.OWN, id)));
+                      candidate.point(),
+                      candidate.salt(),
+                      CandidateLog.OWN,
+                      id,
+                      candidate.group(),
+                      candidate.fresh())));
     }
     Deque<Integer> same = earlier.isEmpty() ? null : earlier.get(Doubles.asList(candidate.point()));
     return same == null || same.isEmpty() ? log.add(candidate) : same.remove();
   }
 
   /** The same request about places in the gateway's log. */
-  Measure translate(Measure measure) {
+  synchronized Measure translate(Measure measure) {
     int[] ours =
         Arrays.stream(Codec.places(measure.getCandidatesList())).map(places::get).toArray();
     return measure.toBuilder().clearCandidates().addAllCandidates(Codec.differences(ours)).build();
   }
 
-  /** The values of one of the bank's own candidates, if they have come back yet. */
-  Optional<double[]> point(RecordId id) {
-    return Optional.ofNullable(own.get(id.bytes())).map(place -> log.get(place).point());
-  }
-
   /** How many other banks' candidates have arrived, in all attempts. */
-  long foreign() {
+  synchronized long foreign() {
     return (long) log.end().candidates() - own.size();
   }
 
-  /** The points of the candidates that came after the last one with a verdict. */
-  List<double[]> unjudged() {
-    int from =
-        verdicts == 0
-            ? 0
-            : 1
-                + IntStream.range(0, verdicts)
-                    .map(v -> heard.verdict(v).place())
-                    .max()
-                    .orElseThrow();
-    return IntStream.range(from, places.size())
-        .mapToObj(place -> heard.get(place).point())
-        .toList();
+  /** See {@link Credit#left}. */
+  synchronized long credit() {
+    return credit.left();
+  }
+
+  /** The places in the gateway's log of the candidates that await their first verdict. */
+  synchronized BitSet inFlight() {
+    BitSet ours = new BitSet();
+    inFlight.stream().map(places::get).forEach(ours::set);
+    return ours;
   }
 }

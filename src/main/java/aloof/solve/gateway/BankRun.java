@@ -11,9 +11,9 @@ import aloof.proto.Certificate;
 import aloof.proto.Certify;
 import aloof.proto.CertifyReply;
 import aloof.proto.Disclose;
-import aloof.proto.DiscloseReply;
 import aloof.proto.Distances;
 import aloof.proto.EntryMessage;
+import aloof.proto.Guidance;
 import aloof.proto.Invariant;
 import aloof.proto.Measure;
 import aloof.proto.News;
@@ -21,36 +21,44 @@ import aloof.proto.Question;
 import aloof.proto.RungCount;
 import aloof.proto.Survey;
 import aloof.proto.SurveyReply;
-import aloof.solve.protocol.Bounded;
 import aloof.solve.protocol.BrokenInvariant;
+import aloof.solve.protocol.CandidateLog;
 import aloof.solve.protocol.Codec;
+import aloof.solve.protocol.Histogram;
 import aloof.solve.protocol.Offer;
 import aloof.solve.protocol.Tallies;
 import aloof.task.SerialQueue;
-import com.google.common.collect.Comparators;
-import com.google.common.collect.Iterables;
+import aloof.task.Signal;
 import com.google.common.collect.Lists;
-import com.google.common.collect.Ordering;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
+import com.google.protobuf.ByteString;
 import java.time.Duration;
-import java.util.Comparator;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Consumer;
-import java.util.function.ToDoubleFunction;
-import java.util.stream.Collectors;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One run at one gateway. All of it can be lost: the coordinator and the nodes then tell it again.
  * The nominator answers for the records that haven't left. This class answers for those in the
- * disclosure log: each is in the coordinator's list, has a verdict behind the cut-off, or is
- * offered again.
+ * disclosure log: each is in the coordinator's list or has a verdict behind the cut-off, or the
+ * bank gives no certificate. Safe for many threads.
  */
 final class BankRun {
+  /** How long a step waits for the news that it needs, which travels beside it. */
+  private static final Duration NEWS_WAIT = Duration.ofSeconds(1);
+
+  private static final Duration POLL = Duration.ofSeconds(1);
+
   /** The Raft term in which this gateway leads. */
   final long term;
 
@@ -60,8 +68,29 @@ final class BankRun {
   private final RunTokens tokens;
   private final Nominator nominator;
   private final Forecast forecast;
-  private final SerialQueue turns;
+  private final Passes passes;
+  private final Discloser discloser;
+  private final HintKeeper hints;
+  private final SerialQueue disclosing;
+
+  /** Fire when a survey may tell something new, and when news has come. */
+  private final Signal changed;
+
+  private final Signal heard;
+
+  /** The bank's own candidates that have a verdict, with the lowest as their bound. */
+  private final Map<RecordId, Offer> judged = new ConcurrentHashMap<>();
+
+  /** Offers of the last pass that must first meet a verdict. */
+  private final Set<Offer> shadowed = Sets.newIdentityHashSet();
+
+  private @Nullable CompletableFuture<Discloser.Recalled> recalled;
   private Attempt attempt;
+  private long lastDisclose;
+
+  // What the last survey told, and its number.
+  private SurveyReply told = SurveyReply.getDefaultInstance();
+  private long number;
 
   BankRun(
       Question question,
@@ -84,17 +113,26 @@ final class BankRun {
           case SCORE -> ChosenNominator.ofScore(view, subject);
           case UNRECOGNIZED -> throw new Refusal("This bank doesn't know the run's method.");
         };
-    turns = new SerialQueue(view.scheduler());
-    attempt = new Attempt(0, view.log());
-  }
-
-  BankReply handle(BankRequest request) {
-    return turns.take(() -> forecast.timed(() -> answer(request)));
+    changed = new Signal(view.scheduler());
+    heard = new Signal(view.scheduler());
+    passes =
+        new Passes(
+            view,
+            this::open,
+            guidance -> forecast.timed(() -> nominator.pass(guidance)),
+            this::tallies,
+            changed);
+    discloser = new Discloser(view, question.getRun(), log, tokens, judged);
+    hints = new HintKeeper(view, question);
+    disclosing = new SerialQueue(view.scheduler());
+    attempt = new Attempt(0, question, view.log());
+    number = view.scheduler().randomLong() >>> 2;
   }
 
   /** Stops this gateway's work. The nodes keep theirs for its successor. */
   void abandon() {
     view.scheduler().end();
+    changed.fire();
   }
 
   void close() {
@@ -102,35 +140,40 @@ final class BankRun {
     view.shards().close();
   }
 
+  private void open() {
+    nominator.open();
+    var _ = room();
+  }
+
   private DisclosureLog.Room room() {
     log.narrow(question.getRun(), view.listable());
     return log.room(question.getRun(), view.records());
   }
 
-  private BankReply answer(BankRequest request) {
-    News news = request.getNews();
-    if (news.getAttempt() != attempt.number()) {
-      attempt = new Attempt(news.getAttempt(), view.log());
-    }
-    if (request.getSerial() < attempt.serial) {
-      throw new Unavailable("The request is out of date.");
-    }
-    attempt.serial = request.getSerial();
+  BankReply handle(BankRequest request) {
+    Attempt current = hear(request.getNews());
     var reply =
         BankReply.newBuilder()
             .setBank(view.bank())
-            .setAttempt(news.getAttempt())
+            .setAttempt(current.number())
             .setSerial(request.getSerial());
-    if (attempt.read(news, tokens::id)) {
-      view.verdicts().catchUp();
+    CandidateLog.Cursor needed = CandidateLog.Cursor.before(request.getNews());
+    boolean stepped = request.getStepCase() != BankRequest.StepCase.STEP_NOT_SET;
+    if (heard.until(() -> current.end().covers(needed), stepped ? NEWS_WAIT : Duration.ZERO)) {
+      if (request.hasGuidance()) {
+        guide(current, request.getGuidance());
+      }
       switch (request.getStepCase()) {
-        case SURVEY -> reply.setSurvey(survey(request.getSurvey(), reply::setHopeless));
-        case DISCLOSE -> reply.setDisclose(disclose(request.getDisclose(), reply::setHopeless));
+        case SURVEY -> survey(request.getSurvey(), current, reply);
+        case DISCLOSE -> disclosing.take(() -> disclose(request, current, reply));
         case MEASURE ->
-            log.chargePoints(question.getRun(), attempt.foreign())
+            log.chargePoints(question.getRun(), current.foreign())
                 .ifPresentOrElse(
                     limit -> reply.setHopeless(reached(limit)),
-                    () -> reply.setMeasure(measure(request.getMeasure())));
+                    () ->
+                        reply.setMeasure(
+                            forecast.timed(
+                                () -> measure(current.translate(request.getMeasure())))));
         case IDENTIFY ->
             reply
                 .getIdentifyBuilder()
@@ -141,82 +184,120 @@ final class BankRun {
         case STEP_NOT_SET -> {}
       }
     }
-    return reply
-        .setCandidates(attempt.end().candidates())
-        .setVerdicts(attempt.end().verdicts())
-        .build();
+    CandidateLog.Cursor end = current.end();
+    return reply.setCandidates(end.candidates()).setVerdicts(end.verdicts()).build();
+  }
+
+  private Attempt hear(News news) {
+    Map<ByteString, RecordId> ids = Maps.toMap(news.getNamesList(), tokens::id);
+    Attempt current;
+    synchronized (this) {
+      if (news.getAttempt() != attempt.number()) {
+        attempt = new Attempt(news.getAttempt(), question, view.log());
+        lastDisclose = 0;
+      }
+      current = attempt;
+      current.read(
+          news, ids, own -> judged.merge(own.id(), own, (a, b) -> a.bound() <= b.bound() ? a : b));
+    }
+    heard.fire();
+    return current;
+  }
+
+  private synchronized void guide(Attempt from, Guidance guidance) {
+    view.cutoff().raise(guidance.getCutoff());
+    if (from.equals(attempt)) {
+      passes.guide(new Passes.Order(from.number(), guidance));
+    }
+    if (guidance.getOpening() && recalled == null) {
+      // Read while the nodes open their indexes, so that they are at hand when they are asked for.
+      recalled =
+          view.scheduler()
+              .fork("recall hints", () -> discloser.recall(hints.recall(), room().most()));
+    }
   }
 
   private String reached(String limit) {
     return view.bank() + " has reached " + limit + ".";
   }
 
-  private SurveyReply survey(Survey survey, Consumer<String> hopeless) {
-    view.cutoff().raise(survey.getCutoff());
-    int wanted = survey.getWanted();
-    List<Offer> logged =
-        openInLog(
-            survey.getListedList().stream().map(tokens::id).collect(Collectors.toSet()), wanted);
-    // Only a failover leaves a logged record without a verdict.
-    List<Offer> offers =
-        logged.stream().filter(offer -> offer.priority() == Double.POSITIVE_INFINITY).toList();
-    var reply = SurveyReply.newBuilder().setAgain(!offers.isEmpty()).setMore(true);
-    if (offers.isEmpty()) {
-      Nominator.Nominees nominees = nominator.nominate(survey);
-      reply.setFloor(nominees.floor());
-      offers =
-          Ordering.from(Offer.BEST_FIRST)
-              .leastOf(Iterables.concat(logged, nominees.best()), wanted);
-      reply.setMore(nominees.more() || offers.size() < logged.size() + nominees.best().size());
-      // The classic method settles most records late and all at once, so its early pace says
-      // nothing.
-      // Nor does the cut-off while tight groups fill the batches.
-      if (nominees.more()
-          && nominator instanceof LadderNominator
-          && offers.stream().noneMatch(offer -> Offer.isUnordered(offer.priority()))) {
-        forecast.check(survey.getSenders()).ifPresent(hopeless);
-        offers = forecast.withSpotCheck(offers, wanted);
+  /** Waits for a result that passes a test. */
+  private Passes.Result await(Predicate<Passes.Result> test) {
+    while (true) {
+      CompletableFuture<Void> change = changed.next();
+      view.scheduler().check();
+      Optional<Passes.Result> result = passes.result().filter(test);
+      if (result.isPresent()) {
+        return result.get();
       }
+      view.scheduler().await(change, POLL);
     }
-    attempt.round = survey.getRound();
-    attempt.offered = offers;
-    var _ = room();
-    return reply
+  }
+
+  private void survey(Survey survey, Attempt asking, BankReply.Builder reply) {
+    var _ =
+        await(
+            result -> {
+              reply.setSurvey(numbered(describe(result, asking)));
+              return reply.getSurvey().getNumber() != survey.getAfter() || passes.isResting();
+            });
+    forecast.reason().ifPresent(reply::setHopeless);
+  }
+
+  private synchronized SurveyReply numbered(SurveyReply survey) {
+    if (!survey.equals(told)) {
+      told = survey;
+      number++;
+    }
+    return survey.toBuilder().setNumber(number).build();
+  }
+
+  private SurveyReply describe(Passes.Result result, Attempt asking) {
+    Nominator.Standing standing = result.standing();
+    int logged = tokens.logged().size();
+    // The coordinator counts those that have left by itself.
+    Histogram lone = new Histogram().addAll(standing.lone());
+    Histogram grouped = new Histogram().addAll(standing.grouped());
+    standing.offers().stream()
+        .filter(offer -> tokens.isLogged(offer.id()))
+        .forEach(offer -> (offer.group() ? grouped : lone).add(offer.bound(), -1));
+    List<Offer> offers = offers(standing);
+    return SurveyReply.newBuilder()
         .setRecords(view.records())
-        .addAllBounds(Lists.transform(offers, offer -> Offer.blurred(offer.priority())))
+        .addAllBounds(Lists.transform(offers, offer -> Offer.blurred(offer.bound())))
+        .addAllGroups(Lists.transform(offers, Offer::group))
         .setAccompanied((int) offers.stream().filter(Offer::accompanied).count())
         .addAllCosts(nominator.costs())
-        .setJudged(view.verdicts().candidates())
-        .addAllRungs(tallies())
+        .addAllRungs(result.rungs())
+        .setResting(standing.resting())
+        .setVersion(
+            result.order().attempt() == asking.number()
+                ? result.order().guidance().getVersion()
+                : 0)
+        .setFrontier(Offer.blurred(standing.frontier()))
+        .setHighest(Offer.blurred(standing.highest()))
+        .setLone(lone.toMessage())
+        .setGrouped(grouped.toMessage())
+        .setLogged(logged)
         .build();
   }
 
-  /** The best records in the disclosure log that are neither listed nor behind the cut-off. */
-  private List<Offer> openInLog(Set<RecordId> listed, int most) {
-    Map<RecordId, Double> verdicts = view.verdicts().own();
-    ToDoubleFunction<RecordId> bound = id -> verdicts.getOrDefault(id, Double.POSITIVE_INFINITY);
-    List<RecordId> open =
-        tokens.logged().stream()
-            .filter(id -> !listed.contains(id))
-            .map(id -> new Entry(view.bank(), id, bound.applyAsDouble(id)))
-            .filter(entry -> !view.cutoff().settles(entry))
-            .collect(Comparators.least(most, Comparator.<Entry>naturalOrder()))
-            .stream()
-            .map(Entry::id)
-            .toList();
-    Map<RecordId, double[]> points = new HashMap<>();
-    open.forEach(id -> attempt.point(id).ifPresent(point -> points.put(id, point)));
-    view.fetch(open.stream().filter(id -> !points.containsKey(id)).map(RecordId::bytes).toList())
-        .forEach(record -> points.put(record.id(), record.point()));
-    return open.stream()
-        .map(
-            id ->
-                Offer.of(
-                    new Bounded(
-                        id, Objects.requireNonNull(points.get(id)), bound.applyAsDouble(id)),
-                    Squares.NONE,
-                    view.k()))
+  /** Those that can leave now. After a failure, two regions may offer the same record. */
+  private List<Offer> offers(Nominator.Standing standing) {
+    Set<RecordId> seen = new HashSet<>();
+    return standing.offers().stream()
+        .filter(offer -> seen.add(offer.id()) && !tokens.isLogged(offer.id()) && !isShadowed(offer))
         .toList();
+  }
+
+  private synchronized boolean isShadowed(Offer offer) {
+    return shadowed.contains(offer);
+  }
+
+  /** The bound on a logged record's score. */
+  private double verdict(RecordId id) {
+    Offer own = judged.get(id);
+    return own == null ? Double.POSITIVE_INFINITY : own.bound();
   }
 
   private List<RungCount> tallies() {
@@ -224,44 +305,84 @@ final class BankRun {
     if (question.hasWindow()) {
       all.add("outside the window", view.records() - view.listable(), 0, 0);
     }
-    return all.addAll(nominator.tallies().list())
-        .add("disclosed", view.verdicts().own().size(), 0, 0)
-        .list();
+    return all.addAll(nominator.tallies().list()).add("disclosed", judged.size(), 0, 0).list();
   }
 
-  /** A gateway that has taken over since the survey has offered nothing, and sends nothing. */
-  private DiscloseReply disclose(Disclose disclose, Consumer<String> hopeless) {
-    var reply = DiscloseReply.newBuilder();
-    if (disclose.getRound() != attempt.round) {
-      return reply.build();
+  private BankReply.Builder disclose(BankRequest request, Attempt asking, BankReply.Builder reply) {
+    Disclose disclose = request.getDisclose();
+    CompletableFuture<Discloser.Recalled> hinted;
+    synchronized (this) {
+      if (!asking.equals(attempt) || request.getSerial() < lastDisclose) {
+        throw new Unavailable("The request is out of date.");
+      }
+      lastDisclose = request.getSerial();
+      hinted = recalled;
     }
-    List<Offer> chosen = Shadows.choose(attempt.offered, disclose.getCount(), attempt.unjudged());
-    List<DisclosureLog.Candidate> batch =
-        chosen.stream().map(o -> DisclosureLog.Candidate.of(o.id(), o.record().point())).toList();
-    if (log.record(question.getRun(), batch, view.records()) < chosen.size()) {
-      hopeless.accept(reached(room().limit()));
-      return reply.build();
+    try {
+      if (tokens.logged().size() == disclose.getFrom()) {
+        switch (disclose.getSource()) {
+          case HINTS -> {
+            if (hinted != null && disclose.getFrom() == 0) {
+              discloser.add(recalled(hinted));
+            }
+          }
+          case OFFERS, GROUP_OFFERS -> {
+            BrokenInvariant.check(
+                disclose.getCredit() <= asking.credit(), Invariant.CREDIT_OVERDRAWN);
+            passes
+                .result()
+                .ifPresent(
+                    result -> discloser.add(choose(result.standing(), disclose, asking), disclose));
+          }
+          case NOTHING, UNRECOGNIZED -> {}
+        }
+      }
+      return reply.setDisclose(discloser.read(disclose));
+    } catch (Discloser.LimitReached _) {
+      return reply.setHopeless(reached(room().limit()));
+    } finally {
+      changed.fire();
     }
-    nominator.disclosed(disclose.getCount());
-    chosen.forEach(
-        offer ->
-            reply
-                .addTokens(tokens.of(offer.id()))
-                .addBounds(Offer.blurred(offer.record().bound()))
-                .addSquares(offer.square())
-                .addGroups(offer.group()));
-    return reply
-        .setPoints(Codec.points(Lists.transform(chosen, offer -> offer.record().point())))
-        .setNeighbors(
-            Codec.distances(
-                Lists.transform(
-                    chosen, offer -> Squares.within(offer.neighbors(), offer.square(), view.k())),
-                false))
-        .build();
   }
 
-  private Distances measure(Measure request) {
-    Measure measure = attempt.translate(request);
+  private Discloser.Recalled recalled(CompletableFuture<Discloser.Recalled> hinted) {
+    try {
+      return view.scheduler().join(hinted);
+    } catch (Unavailable _) {
+      return new Discloser.Recalled(List.of(), Map.of());
+    }
+  }
+
+  /** A shadowed offer's place goes to another only where the order means nothing. */
+  private List<Offer> choose(Nominator.Standing standing, Disclose disclose, Attempt asking) {
+    boolean groups = disclose.getSource() == Disclose.Source.GROUP_OFFERS;
+    List<Offer> eligible =
+        offers(standing).stream()
+            .filter(
+                offer ->
+                    Offer.blurred(offer.bound()) >= disclose.getLeast()
+                        && (!groups || offer.group()))
+            .sorted(Offer.BEST_FIRST)
+            .limit(groups ? Long.MAX_VALUE : disclose.getCount())
+            .toList();
+    Shadows shadows = new Shadows(view.log(), asking.inFlight(), standing.met());
+    List<Offer> chosen = new ArrayList<>();
+    List<Offer> held = new ArrayList<>();
+    for (Offer offer : eligible) {
+      if (chosen.size() < disclose.getCount()) {
+        (shadows.admits(offer) ? chosen : held).add(offer);
+      }
+    }
+    synchronized (this) {
+      Set<Offer> present = Sets.newIdentityHashSet();
+      present.addAll(standing.offers());
+      shadowed.retainAll(present);
+      shadowed.addAll(held);
+    }
+    return chosen;
+  }
+
+  private Distances measure(Measure measure) {
     int[] places = Codec.places(measure.getCandidatesList());
     List<double[]> lists = nominator.measure(measure);
     return Codec.distances(
@@ -289,19 +410,29 @@ final class BankRun {
             ? list.getLast().toMessage()
             : EntryMessage.getDefaultInstance();
     view.cutoff().raise(last);
-    List<Entry> own = list.stream().filter(entry -> entry.bank().equals(view.bank())).toList();
-    Nominator.Nominees open = nominator.nominate(Survey.newBuilder().setWanted(1).build());
-    if (!open.best().isEmpty()
-        || open.more()
-        || !openInLog(own.stream().map(Entry::id).collect(Collectors.toSet()), 1).isEmpty()) {
+    Passes.Result result = await(_ -> passes.isResting());
+    Map<RecordId, Double> listed = new HashMap<>();
+    list.stream()
+        .filter(entry -> entry.bank().equals(view.bank()))
+        .forEach(entry -> listed.put(entry.id(), entry.score()));
+    if (result.standing().highest() >= 0
+        || !tokens.logged().stream()
+            .allMatch(
+                id ->
+                    listed.containsKey(id)
+                        || view.cutoff().settles(new Entry(view.bank(), id, verdict(id))))) {
       return CertifyReply.getDefaultInstance();
     }
     BrokenInvariant.check(last.equals(view.cutoff().toMessage()), Invariant.CUTOFF_FELL);
     BrokenInvariant.check(
-        own.stream()
-            .allMatch(
-                entry -> Objects.equals(view.verdicts().own().get(entry.id()), entry.score())),
+        listed.entrySet().stream().allMatch(entry -> verdict(entry.getKey()) == entry.getValue()),
         Invariant.SCORE_NOT_VERDICT);
+    if (question.getMethod() == Question.Method.LADDER) {
+      hints.keep(
+          Lists.transform(
+              certify.getHintsList(),
+              hint -> hint.toBuilder().setName(tokens.id(hint.getName()).bytes()).build()));
+    }
     var certificate =
         Certificate.newBuilder()
             .setBank(view.bank())
@@ -316,7 +447,7 @@ final class BankRun {
         .setCertificate(certificate)
         .addAllRungs(
             Lists.transform(
-                tallies(),
+                result.rungs(),
                 rung ->
                     rung.toBuilder()
                         .setSettled(rung.getSettled() + rung.getOpen())

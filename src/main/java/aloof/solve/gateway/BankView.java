@@ -49,7 +49,7 @@ record BankView(
         new BankSearch(shards, schema.size(), k),
         cutoff,
         log,
-        new JudgedCandidates(log, k, scheduler),
+        new JudgedCandidates(log, k, false, scheduler),
         scheduler);
   }
 

@@ -6,8 +6,8 @@ import aloof.model.Score;
 import aloof.model.Squares;
 import aloof.proto.AuditPlan;
 import aloof.proto.EntryMessage;
+import aloof.proto.Guidance;
 import aloof.proto.Measure;
-import aloof.proto.Survey;
 import aloof.solve.protocol.Bounded;
 import aloof.solve.protocol.Codec;
 import aloof.solve.protocol.Offer;
@@ -49,18 +49,18 @@ final class ChosenNominator implements Nominator {
   }
 
   @Override
-  public Nominees nominate(Survey survey) {
+  public Standing pass(Guidance guidance) {
     if (scored == null) {
       scored = scoreAtHome();
     }
     List<Offer> open =
-        scored.stream().filter(offer -> !view.settled(offer.id(), offer.priority())).toList();
+        scored.stream().filter(offer -> !view.settled(offer.id(), offer.bound())).toList();
     List<Offer> best =
         open.stream()
-            .takeWhile(offer -> offer.priority() >= survey.getFloor())
-            .limit(survey.getWanted())
+            .takeWhile(offer -> offer.bound() >= guidance.getFloor())
+            .limit(guidance.getWanted())
             .toList();
-    return new Nominees(best, open.size() > best.size(), 0);
+    return Standing.of(best, true, open.isEmpty() ? -1 : open.getFirst().bound());
   }
 
   private static List<Bounded> suspects(BankView view, AuditPlan plan) {

@@ -3,18 +3,19 @@ package aloof.solve.gateway;
 import aloof.index.search.Search;
 import aloof.model.RecordId;
 import aloof.model.Squares;
+import aloof.proto.Guidance;
 import aloof.proto.Measure;
 import aloof.proto.SearchKind;
 import aloof.proto.ShardAbsorb;
 import aloof.proto.ShardPeek;
 import aloof.proto.ShardReply;
 import aloof.proto.ShardRequest;
-import aloof.proto.Survey;
 import aloof.solve.protocol.Bounded;
 import aloof.solve.protocol.CandidateLog;
 import aloof.solve.protocol.Codec;
 import aloof.solve.protocol.Offer;
 import aloof.solve.protocol.Tallies;
+import aloof.task.SerialQueue;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
 import java.util.ArrayList;
@@ -30,6 +31,7 @@ import java.util.stream.IntStream;
  */
 final class ClassicNominator implements Nominator {
   private final BankView view;
+  private final SerialQueue turns;
 
   /**
    * The last batch's full lists, since the lazy exchange asks for a few distances and then for
@@ -39,11 +41,15 @@ final class ClassicNominator implements Nominator {
 
   ClassicNominator(BankView view) {
     this.view = view;
+    turns = new SerialQueue(view.scheduler());
   }
 
   @Override
-  public Nominees nominate(Survey survey) {
-    int wanted = survey.getWanted();
+  public Standing pass(Guidance guidance) {
+    return turns.take(() -> nominate(guidance.getWanted()));
+  }
+
+  private Standing nominate(int wanted) {
     List<ShardReply> replies = peek(wanted);
     int all = view.log().end().candidates();
     if (replies.stream().anyMatch(reply -> reply.getAbsorbed() < all)) {
@@ -58,8 +64,11 @@ final class ClassicNominator implements Nominator {
             .map(item -> Offer.of(item, Squares.NONE, view.k()))
             .sorted(Offer.BEST_FIRST)
             .toList();
-    boolean more = open.size() > wanted || replies.stream().anyMatch(reply -> reply.getRest() >= 0);
-    return new Nominees(open.subList(0, Math.min(wanted, open.size())), more, 0);
+    double rest = replies.stream().mapToDouble(ShardReply::getRest).max().orElse(-1);
+    return Standing.of(
+        open.subList(0, Math.min(wanted, open.size())),
+        !open.isEmpty() || rest < 0,
+        Math.max(rest, open.isEmpty() ? -1 : open.getFirst().bound()));
   }
 
   private List<ShardReply> peek(int wanted) {
@@ -76,6 +85,10 @@ final class ClassicNominator implements Nominator {
 
   @Override
   public List<double[]> measure(Measure measure) {
+    return turns.take(() -> lists(measure));
+  }
+
+  private List<double[]> lists(Measure measure) {
     List<Integer> places = Ints.asList(Codec.places(measure.getCandidatesList()));
     if (!lists.keySet().containsAll(places)) {
       lists.clear();

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -40,7 +41,8 @@ final class Forecast {
   private final Pace pace = new Pace();
   private Projection.@Nullable Start start;
   private @Nullable SpotCheck spotCheck;
-  private long busyNanos;
+  private final AtomicLong busyNanos = new AtomicLong();
+  private volatile @Nullable String reason;
   private long lastCap;
 
   /** {@code allowed} is the time from the run's request to its deadline. */
@@ -66,13 +68,18 @@ final class Forecast {
   <T> T timed(Supplier<T> step) {
     long before = view.scheduler().nanos();
     T result = step.get();
-    busyNanos += view.scheduler().nanos() - before;
+    busyNanos.addAndGet(view.scheduler().nanos() - before);
     return result;
   }
 
-  /** The reason to give up, if there is one. Called once a round. */
-  Optional<String> check(int senders) {
-    pace.observe(view.verdicts().size(), busyNanos / 1e9);
+  /** Why the bank should give up, if it should. Any thread may ask. */
+  Optional<String> reason() {
+    return Optional.ofNullable(reason);
+  }
+
+  /** Looks for a {@link #reason}. Called after each pass. */
+  void check(int senders) {
+    pace.observe(view.verdicts().size(), busyNanos.get() / 1e9);
     // An operator may raise the cap in mid-run, and a forecast for the old one is then void.
     long cap = room.get().most();
     if (cap != lastCap) {
@@ -81,14 +88,14 @@ final class Forecast {
     }
     if (spotCheck != null && spotCheck.finished()) {
       if (spotCheck.confirms()) {
-        return Optional.of(spotCheck.reason);
+        reason = spotCheck.reason;
+        return;
       }
       spotCheck = null;
     }
     if (spotCheck == null) {
       lookAhead(cap, senders);
     }
-    return Optional.empty();
   }
 
   /** Starts a spot check if the cap or the deadline looks out of reach. */
@@ -122,7 +129,7 @@ final class Forecast {
     boolean capped = projection.needsMoreThan((double) cap);
     if (capped || (!early && inTime < cap && projection.needsMoreThan(inTime))) {
       double budget = capped ? (double) cap : inTime;
-      String reason =
+      String words =
           String.format(
               Locale.ROOT,
               "About %d%% of the records of %s still look as isolated as the list's last, and %s. %s",
@@ -134,11 +141,7 @@ final class Forecast {
               cause(open.size()));
       spotCheck =
           new SpotCheck(
-              view,
-              open,
-              (budget - disclosed) / last.weight(),
-              projection.cutoffAt(budget),
-              reason);
+              view, open, (budget - disclosed) / last.weight(), projection.cutoffAt(budget), words);
     }
   }
 

@@ -1,24 +1,22 @@
 package aloof.solve.gateway;
 
+import aloof.proto.Guidance;
 import aloof.proto.Measure;
 import aloof.proto.NodeMeasure;
 import aloof.proto.Refine;
 import aloof.proto.RegionReport;
 import aloof.proto.ShardReply;
-import aloof.proto.Survey;
-import aloof.solve.plan.Beam;
 import aloof.solve.plan.SearchCosts;
 import aloof.solve.protocol.Offer;
 import aloof.solve.protocol.Tallies;
 import java.util.List;
 import java.util.Locale;
-import java.util.Optional;
 import java.util.stream.IntStream;
 
 /**
- * The bound ladder at a gateway, which only sets the pace. The nodes work best bound first: on the
- * records that could still be among the bank's {@code wanted} best, in passes that widen until none
- * is left. So the cut-off rises before the bulk of the records is touched.
+ * The bound ladder at a gateway, which only sets the pace. The nodes work best bound first and down
+ * to the floor, in passes that widen for as long as they fall short of it. So the floor has risen
+ * to about the final cut-off before the bulk of the records is touched.
  */
 final class LadderNominator implements Nominator {
   private static final System.Logger LOG = System.getLogger("aloof.solve");
@@ -26,35 +24,30 @@ final class LadderNominator implements Nominator {
   /** A region of this many values takes no more until disclosures have made room. */
   private static final long MAX_REGION_VALUES = 48 << 20;
 
-  /** Past groups, one pass goes down at most to the shards' highest bound divided by this. */
-  private static final int STRIDE = 3;
+  /** The most records that a shard sets aside in one pass. */
+  private static final int MAX_BEAM = 1 << 17;
+
+  private static final int WIDENING = 4;
+
+  /**
+   * The width of a pass to a floor that a committed list vouches for. Past it, the bounds on the
+   * shards are too loose to keep the offers waiting.
+   */
+  private static final int WIDE = WIDENING * WIDENING;
 
   /** Regions gather tight groups once one probed record in this many lies in one. */
   private static final int RARE = 8;
-
-  /** The records from each shard that show whether most join groups. */
-  private static final int FIRST_GATHERING = 8192;
 
   private final BankView view;
   private final Forecast forecast;
   private final NodeTree tree;
 
-  // From the last pass.
-  private ShardReply last = ShardReply.getDefaultInstance();
-  private List<Offer> offers = List.of();
-  private boolean truncated;
+  /** From the last pass. */
+  private volatile ShardReply last = ShardReply.getDefaultInstance();
 
-  /** See {@code RegionReport.bounds}. Those of records that have left since are taken out. */
-  private List<Double> bounds = List.of();
-
-  /** The floor of the last pass, if the shards hold nothing over it. */
-  private double reached;
-
-  /** How wide a survey's beam may grow once it has something to show. */
-  private int effort = Beam.ORDINARY;
-
-  private boolean groupsFirst;
-  private boolean exhausted;
+  // As multiples of the narrowest: the records that climb and are probed for, and those readied.
+  private int width;
+  private int depth = 1;
 
   LadderNominator(BankView view, long term, Forecast forecast) {
     this.view = view;
@@ -63,196 +56,130 @@ final class LadderNominator implements Nominator {
   }
 
   @Override
-  public Nominees nominate(Survey survey) {
-    if (exhausted) {
-      return new Nominees(List.of(), false, 0);
-    }
-    if (groupsFirst != survey.getGroupsFirst()) {
-      groupsFirst = survey.getGroupsFirst();
-      reached = 0;
-      if (groupsFirst && tree.rest() < Double.POSITIVE_INFINITY) {
-        gather(survey);
+  public void open() {
+    var _ = tree.costs();
+  }
+
+  @Override
+  public Standing pass(Guidance guidance) {
+    double floor = Math.max(guidance.getFloor(), view.cutoff().score());
+    int groups = view.shards().groups();
+    int share = Math.ceilDiv(2 * guidance.getWanted(), groups);
+    width = width > 0 ? width : guidance.getPrecedent() ? WIDE : 1;
+    int beam = (int) Math.min(MAX_BEAM, (long) width * Math.max(4 * Math.min(groups, 64), share));
+    boolean gathers =
+        guidance.getGroupsFirst() || RARE * report().getTight() > report().getProbed();
+    if (isRoomy() && tree.rest() >= floor) {
+      if (groups > 1 && gathers) {
+        tree.divide(floor);
       }
+      tree.climb(floor, beam);
     }
-    Beam beam =
-        new Beam(
-            survey.getWanted(),
-            view.shards().groups(),
-            survey.getFloor() > view.cutoff().score() || survey.getSteady());
-    while (true) {
-      Optional<Nominees> nominees = pass(survey, beam);
-      if (nominees.isPresent()) {
-        return nominees.get();
-      }
+    if (guidance.getOpening()) {
+      return Standing.of(List.of(), true, Double.POSITIVE_INFINITY);
     }
+    int met = view.log().end().verdicts();
+    RegionReport before = report();
+    NodeTree.Standing standing =
+        tree.refine(
+            Refine.newBuilder()
+                // Only disclosures can make room, so a full region offers whatever it has.
+                .setFloor(isRoomy() ? floor : 0)
+                .setLevel(guidance.getLevel())
+                .setBreadth(2 * beam)
+                .setDepth((int) Math.min(MAX_BEAM, (long) depth * (share + 4)))
+                .setWanted(guidance.getWanted())
+                .setGroupsFirst(guidance.getGroupsFirst())
+                .setGather(gathers)
+                .build());
+    last = standing.reply();
+    boolean absorbed =
+        2 * (report().getJoined() - before.getJoined())
+            > report().getReceived() - before.getReceived();
+    return conclude(guidance, floor, standing.rest(), absorbed, met);
   }
 
   /**
-   * Sets records aside for as long as many of them join groups, which costs no search. All banks do
-   * that in one round, where each would otherwise keep the others waiting in a round of its own.
+   * {@code absorbed} says that most of the pass's records joined groups, which costs next to
+   * nothing.
    */
-  private void gather(Survey survey) {
-    double floor = Math.max(lowest(survey), tree.rest() / STRIDE);
-    for (int beam = FIRST_GATHERING;
-        tree.rest() >= floor;
-        beam = Math.min(Beam.MAX, Beam.WIDENING * beam)) {
-      RegionReport before = report();
-      climb(floor, beam);
-      var _ = refine(Refine.newBuilder().setFloor(floor).setWanted(survey.getWanted()));
-      if (!roomy()
-          || RARE * (report().getJoined() - before.getJoined())
-              < report().getReceived() - before.getReceived()) {
-        return;
-      }
+  private Standing conclude(
+      Guidance guidance, double floor, double rest, boolean absorbed, int met) {
+    List<Offer> offers = Offer.from(report().getOffers());
+    boolean full = offers.size() == guidance.getWanted();
+    boolean climbing = rest >= floor && isRoomy();
+    boolean readying =
+        report().getFrontier() >= 0
+            && !(full
+                && (guidance.getGroupsFirst()
+                    || offers.getLast().bound() >= report().getFrontier()));
+    boolean loose = width > WIDE || !isRoomy();
+    // Where climbing all would settle few, the bank first sees what disclosures achieve.
+    boolean waiting =
+        loose
+            && !absorbed
+            && !offers.isEmpty()
+            && (view.cutoff().score() == 0 ? full : forecast.crowded());
+    boolean resting = waiting || !(climbing || readying);
+    double frontier = loose ? -1 : Math.max(rest, report().getFrontier());
+    if (!climbing && !readying) {
+      width = 1;
+      depth = 1;
+    } else if (!waiting) {
+      width = Math.min(MAX_BEAM, WIDENING * width);
+      depth =
+          readying && (!climbing || loose)
+              ? Math.min(MAX_BEAM, WIDENING * depth)
+              : Math.max(1, depth / WIDENING);
     }
-    reached = floor;
-  }
-
-  private double lowest(Survey survey) {
-    return Math.max(view.cutoff().score(), survey.getFloor());
-  }
-
-  private boolean roomy() {
-    return report().getFullest() * view.schema().size() < MAX_REGION_VALUES;
-  }
-
-  /** The shards climb and then the regions refine. Empty if another pass is needed. */
-  private Optional<Nominees> pass(Survey survey, Beam beam) {
-    double lowest = lowest(survey);
-    double goal = Math.max(lowest, bar(survey, beam.place()));
-    // A wide beam that runs out of groups would drag all the ordinary records up the ladder.
-    double floor =
-        groupsFirst && tree.rest() < Double.POSITIVE_INFINITY
-            ? Math.max(goal, tree.rest() / STRIDE)
-            : goal;
-    boolean roomy = roomy();
-    boolean climbing = roomy && tree.rest() >= floor;
-    if (climbing) {
-      climb(floor, beam.climb());
+    LOG.log(
+        System.Logger.Level.DEBUG,
+        () ->
+            String.format(
+                Locale.ROOT,
+                "%s: floor %.5g, rest %.5g, frontier %.5g, offers %d of %d, received %d, fullest %d, joined %d, probed %d, tight %d, next width %d, depth %d%s",
+                view.bank(),
+                floor,
+                rest,
+                report().getFrontier(),
+                offers.size(),
+                guidance.getWanted(),
+                report().getReceived(),
+                report().getFullest(),
+                report().getJoined(),
+                report().getProbed(),
+                report().getTight(),
+                width,
+                depth,
+                resting ? ", resting" : ""));
+    double highest = Math.max(rest < view.cutoff().score() ? -1 : rest, report().getHighest());
+    if (guidance.getGroupsFirst() && offers.stream().anyMatch(Offer::group)) {
+      // The regions have left their lone records for later.
+      frontier = highest;
     }
-    // Records that join groups cost next to nothing, however many they are.
-    boolean absorbed = groupsFirst && 2 * report().getJoined() > report().getReceived();
-    boolean spent = !roomy || beam.stalled() || (beam.width() > effort && !absorbed);
-    // Dear steps wait until the shards hold nothing better, or most would go to records that are
-    // overtaken.
-    boolean readying = spent || tree.rest() < goal;
-    double rest =
-        refine(
-            Refine.newBuilder()
-                .setFloor(spent ? lowest : floor)
-                .setGroupsFill(survey.getGroupsFill())
-                .setBreadth(
-                    beam.breadth(
-                        spent
-                            || (survey.getGroupsFill()
-                                && Offer.isUnordered(report().getFrontier()))))
-                .setDepth(readying ? beam.depth(spent) : 0)
-                .setWanted(survey.getWanted()));
-    reached = readying && !spent ? floor : 0;
-
-    double frontier = Math.max(rest, report().getFrontier());
-    if (frontier < lowest
-        // One unordered offer is as good as another.
-        || (offers.size() == survey.getWanted()
-            && Offer.blurred(offers.getLast().priority()) >= Offer.blurred(frontier))
-        || ((spent || (readying && enoughGroups(survey, beam, frontier))) && !offers.isEmpty())) {
-      return Optional.of(finish(rest, spent));
+    // The cut-off says nothing of the pace while tight groups fill the batches.
+    if ((full || climbing)
+        && !(guidance.getGroupsFirst() && (absorbed || offers.stream().anyMatch(Offer::group)))) {
+      forecast.check(guidance.getSenders());
     }
-    if (readying) {
-      beam.deepen();
-    }
-    if (rest >= floor || (!climbing && report().getFrontier() >= floor)) {
-      beam.widen();
-    } else if (floor > goal) {
-      beam.narrow();
-    }
-    return Optional.empty();
-  }
-
-  /** Other banks' groups fill the batch, so one that has few needn't look further. */
-  private static boolean enoughGroups(Survey survey, Beam beam, double frontier) {
-    return survey.getGroupsFill() && (beam.deepened() || !Offer.isUnordered(frontier));
+    return new Standing(
+        forecast.withSpotCheck(offers, guidance.getWanted()),
+        resting,
+        full && !guidance.getGroupsFirst()
+            ? Math.max(frontier, offers.getLast().bound())
+            : frontier,
+        highest,
+        report().getLone(),
+        report().getGrouped(),
+        met);
   }
 
   private RegionReport report() {
     return last.getReport();
   }
 
-  /** The bound that this survey's offers are likely to stay above, or 0. */
-  private double bar(Survey survey, int place) {
-    if (reached > 0 && (survey.getGroupsFill() || Offer.isUnordered(report().getFrontier()))) {
-      // The waiting groups fill the batch.
-      return reached;
-    }
-    if (survey.getSteady() || bounds.isEmpty()) {
-      return 0;
-    }
-    return place < bounds.size() ? bounds.get(place) : truncated ? bounds.getLast() : 0;
-  }
-
-  /** Records move to other nodes, and wait for each other, only where there are tight groups. */
-  private boolean gathers() {
-    return groupsFirst || RARE * report().getTight() > report().getProbed();
-  }
-
-  private void climb(double floor, int beam) {
-    if (view.shards().groups() > 1 && gathers()) {
-      tree.divide(floor);
-    }
-    tree.climb(floor, beam);
-  }
-
-  /** Returns the highest bound that was still on a shard. */
-  private double refine(Refine.Builder order) {
-    NodeTree.Standing standing =
-        tree.refine(
-            order
-                .setGroupsFirst(groupsFirst)
-                .setGather(gathers())
-                .setSeed(view.bank().hashCode())
-                .build());
-    last = standing.reply();
-    offers = Offer.places(Offer.from(report().getOffers()), order.getWanted());
-    bounds = report().getBoundsList();
-    truncated = bounds.size() == Offer.boundsFor(order.getWanted());
-    LOG.log(
-        System.Logger.Level.DEBUG,
-        () ->
-            String.format(
-                Locale.ROOT,
-                "%s: floor %.4g, breadth %d, depth %d, rest %.4g, frontier %.4g, offers %d of %d, open %d of %d, fullest %d, joined %d, probed %d, tight %d",
-                view.bank(),
-                order.getFloor(),
-                order.getBreadth(),
-                order.getDepth(),
-                standing.rest(),
-                report().getFrontier(),
-                offers.size(),
-                order.getWanted(),
-                report().getOpen(),
-                report().getReceived(),
-                report().getFullest(),
-                report().getJoined(),
-                report().getProbed(),
-                report().getTight()));
-    return standing.rest();
-  }
-
-  private Nominees finish(double rest, boolean spent) {
-    if (spent && view.cutoff().score() > 0 && !forecast.crowded()) {
-      effort = Math.min(Beam.MAX, Beam.WIDENING * effort);
-    }
-    boolean onShards = rest >= view.cutoff().score();
-    exhausted = report().getOpen() == 0 && !onShards;
-    return new Nominees(
-        offers, onShards || report().getOpen() > offers.stream().distinct().count(), reached);
-  }
-
-  @Override
-  public void disclosed(int count) {
-    long ordered =
-        offers.stream().limit(count).filter(offer -> !(groupsFirst && offer.group())).count();
-    bounds = bounds.subList((int) Math.min(ordered, bounds.size()), bounds.size());
+  private boolean isRoomy() {
+    return report().getFullest() * view.schema().size() < MAX_REGION_VALUES;
   }
 
   @Override
@@ -269,12 +196,12 @@ final class LadderNominator implements Nominator {
   @Override
   public List<Float> costs() {
     SearchCosts costs = tree.costs();
-    return IntStream.rangeClosed(0, SearchCosts.DEEPEST + 1)
+    return IntStream.rangeClosed(0, SearchCosts.EXACT)
         .mapToObj(
             depth ->
                 (float)
                     (costs.groups()
-                        * (depth > SearchCosts.DEEPEST
+                        * (depth == SearchCosts.EXACT
                             ? costs.exact()
                             : SearchCosts.probe(costs.foreignCells(depth)))))
         .toList();

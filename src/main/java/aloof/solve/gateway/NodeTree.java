@@ -38,7 +38,7 @@ final class NodeTree {
   private final long term;
   private final FanOut fanOut;
 
-  /** Guards {@link Shards}, and what follows. */
+  /** Guards what follows. */
   private final SerialQueue turns;
 
   private final List<List<Shards.Reply>> answers;
@@ -60,19 +60,13 @@ final class NodeTree {
 
   /** No record that is still on a shard has a higher bound. */
   double rest() {
-    return rest(roster);
-  }
-
-  private static double rest(ShardRoster roster) {
-    return roster.getMembersList().stream()
-        .mapToDouble(member -> member.getStand().getRest())
-        .max()
-        .orElse(Double.POSITIVE_INFINITY);
+    return Peers.rest(roster);
   }
 
   SearchCosts costs() {
-    if (roster.getMembersCount() == 0) {
-      repair(roster);
+    ShardRoster known = roster;
+    if (known.getMembersCount() == 0) {
+      repair(known);
     }
     return Peers.costs(roster, view.k());
   }
@@ -144,7 +138,7 @@ final class NodeTree {
         BrokenInvariant.check(
             reply.get().getReport().getReceived() == handed, Invariant.RECORD_LOST);
         view.cutoff().raise(reply.get().getCutoff());
-        return new Standing(reply.get(), rest(used));
+        return new Standing(reply.get(), Peers.rest(used));
       }
     }
   }

@@ -1,7 +1,8 @@
 package aloof.solve.gateway;
 
+import aloof.proto.Bins;
+import aloof.proto.Guidance;
 import aloof.proto.Measure;
-import aloof.proto.Survey;
 import aloof.solve.protocol.Offer;
 import aloof.solve.protocol.Tallies;
 import java.util.List;
@@ -9,24 +10,40 @@ import java.util.List;
 /** The part in which the methods differ at a gateway. */
 interface Nominator {
   /**
-   * The best open records that haven't left yet, best first.
+   * How a bank stands after a pass. See {@code SurveyReply}.
    *
-   * @param more false only if every other record has left or has a bound behind the cut-off
-   * @param floor see {@code SurveyReply.floor}
+   * @param offers the best records that are ready to leave, in that order
+   * @param met how many of the gateway's verdicts they have met
    */
-  record Nominees(List<Offer> best, boolean more, double floor) {}
+  record Standing(
+      List<Offer> offers,
+      boolean resting,
+      double frontier,
+      double highest,
+      Bins lone,
+      Bins grouped,
+      int met) {
+    /** Before the first pass. */
+    static final Standing UNKNOWN = of(List.of(), false, Double.POSITIVE_INFINITY);
 
-  /** Records with bounds under the survey's floor may be left for a later call. */
-  Nominees nominate(Survey survey);
+    /** For a method that predicts nothing. */
+    static Standing of(List<Offer> offers, boolean resting, double highest) {
+      Bins none = Bins.getDefaultInstance();
+      return new Standing(offers, resting, highest, highest, none, none, 0);
+    }
+  }
 
-  /** Says that this many of the last nominees have left. The next call may so be prepared. */
-  default void disclosed(int count) {}
+  /** Does some of the work that the guidance asks for. One pass runs at a time. */
+  Standing pass(Guidance guidance);
 
   /**
    * For each candidate, its nearest k + 1 squares in this bank within its radius. The places are
-   * those of the gateway's own log.
+   * those of the gateway's own log. Several may run at once, and beside a pass.
    */
   List<double[]> measure(Measure measure);
+
+  /** Returns once every node has opened its index. */
+  default void open() {}
 
   /** See {@code SurveyReply.costs}. */
   default List<Float> costs() {

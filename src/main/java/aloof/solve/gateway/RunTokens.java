@@ -25,7 +25,7 @@ final class RunTokens {
   }
 
   /** All that the run has logged. */
-  List<RecordId> logged() {
+  synchronized List<RecordId> logged() {
     if (log.count(run) > ids.size()) {
       ids = log.ids(run);
       for (int place = places.size(); place < ids.size(); place++) {
@@ -35,7 +35,11 @@ final class RunTokens {
     return ids;
   }
 
-  ByteString of(RecordId id) {
+  synchronized boolean isLogged(RecordId id) {
+    return places.containsKey(id);
+  }
+
+  synchronized ByteString of(RecordId id) {
     var _ = logged();
     Integer place = places.get(id);
     if (place == null) {
@@ -44,7 +48,7 @@ final class RunTokens {
     return ByteString.copyFrom(Ints.toByteArray(place));
   }
 
-  RecordId id(ByteString token) {
+  synchronized RecordId id(ByteString token) {
     int place = Ints.fromByteArray(token.toByteArray());
     if (place >= ids.size() && place >= logged().size()) {
       throw new Unavailable("This member's copy of the disclosure log is behind.");

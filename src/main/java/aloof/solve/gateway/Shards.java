@@ -15,6 +15,7 @@ import aloof.solve.protocol.Nodes;
 import aloof.solve.protocol.RunScheduler;
 import aloof.solve.protocol.Tallies;
 import aloof.solve.region.Cover;
+import aloof.task.Signal;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -38,7 +39,8 @@ import org.jspecify.annotations.Nullable;
  * lags.
  *
  * <p>Silence and lateness also come from overload, which a new stand-in's index would add to. So a
- * node only becomes a stand-in while it has nothing else to do and the trouble lasts.
+ * node only becomes a stand-in while it has nothing else to do and the trouble lasts. Safe for many
+ * threads.
  */
 final class Shards implements Cover {
   /** Some partitions on one node. */
@@ -71,7 +73,7 @@ final class Shards implements Cover {
   private final Cutoff cutoff;
   private final List<Group> groups;
 
-  private volatile CompletableFuture<Boolean> news = new CompletableFuture<>();
+  private final Signal answered;
 
   Shards(Question question, Machines machines, Cutoff cutoff, RunScheduler scheduler) {
     this.question = question.toBuilder().clearAudit().build();
@@ -79,6 +81,7 @@ final class Shards implements Cover {
     this.cutoff = cutoff;
     this.scheduler = scheduler;
     position = machines.position(question.getSnapshot());
+    answered = new Signal(scheduler);
     Map<String, Group> byNode = new LinkedHashMap<>();
     for (int partition = 0; partition < machines.partitions(); partition++) {
       byNode
@@ -96,22 +99,22 @@ final class Shards implements Cover {
   }
 
   /** Whether every group has answered once. */
-  boolean counted() {
+  synchronized boolean counted() {
     return groups.stream().allMatch(group -> group.records >= 0);
   }
 
   /** The bank's records, once they are {@link #counted}. */
-  long records() {
+  synchronized long records() {
     BrokenInvariant.check(counted(), Invariant.PARTITIONS_MISCOUNTED);
     return groups.stream().mapToLong(group -> group.records).sum();
   }
 
   /** Those of its {@link #records} that the question can list. */
-  long listable() {
+  synchronized long listable() {
     return groups.stream().mapToLong(group -> group.listable).sum();
   }
 
-  Tallies tallies() {
+  synchronized Tallies tallies() {
     Tallies all = new Tallies();
     groups.forEach(group -> all.addAll(group.tallies));
     return all;
@@ -139,28 +142,17 @@ final class Shards implements Cover {
     List<List<Reply>> replies = new ArrayList<>(Collections.nCopies(groups.size(), List.of()));
     List<Asking> open = new ArrayList<>();
     Workload workload = new Workload();
-    IntStream.range(0, groups.size())
-        .filter(chosen)
-        .forEach(group -> open.add(new Asking(group, step, workload)));
+    synchronized (this) {
+      IntStream.range(0, groups.size())
+          .filter(chosen)
+          .forEach(group -> open.add(new Asking(group, step, workload)));
+    }
     int asked = open.size();
     long patience = Long.MAX_VALUE;
     while (true) {
       scheduler.check();
-      CompletableFuture<Boolean> wake = new CompletableFuture<>();
-      news = wake;
-      // A node whose call has just failed looks idle until its own share is sent again.
-      for (boolean dealt : List.of(false, true)) {
-        workload.recruiting = dealt && (question.getRun() == 0 || machines.term() != 0);
-        for (Iterator<Asking> each = open.iterator(); each.hasNext(); ) {
-          Asking asking = each.next();
-          List<Reply> answer = asking.poll(patience);
-          if (!answer.isEmpty()) {
-            replies.set(asking.number, answer);
-            note(asking.group, answer);
-            each.remove();
-          }
-        }
-      }
+      CompletableFuture<Void> wake = answered.next();
+      poll(open, workload, patience, replies);
       if (open.isEmpty()) {
         return replies;
       }
@@ -174,11 +166,28 @@ final class Shards implements Cover {
     }
   }
 
+  private synchronized void poll(
+      List<Asking> open, Workload workload, long patience, List<List<Reply>> replies) {
+    // A node whose call has just failed looks idle until its own share is sent again.
+    for (boolean dealt : List.of(false, true)) {
+      workload.recruiting = dealt && (question.getRun() == 0 || machines.term() != 0);
+      for (Iterator<Asking> each = open.iterator(); each.hasNext(); ) {
+        Asking asking = each.next();
+        List<Reply> answer = asking.poll(patience);
+        if (!answer.isEmpty()) {
+          replies.set(asking.number, answer);
+          note(asking.group, answer);
+          each.remove();
+        }
+      }
+    }
+  }
+
   /**
    * The median time that the nodes say they took for their indexes. It shows how slow the machines
    * are, even to a gateway that took over and got its first answers at once.
    */
-  private long indexNanos() {
+  private synchronized long indexNanos() {
     long[] times =
         groups.stream()
             .flatMap(group -> group.tallies.stream())
@@ -387,7 +396,7 @@ final class Shards implements Cover {
         CompletableFuture<ShardReply> reply = machines.call(shard.node, request);
         calls.add(new Call(shard, reply));
         workload.add(shard.node, reply);
-        var _ = reply.whenComplete((_, _) -> news.complete(true));
+        var _ = reply.whenComplete((_, _) -> answered.fire());
         sentAt = scheduler.nanos();
         sent++;
       }

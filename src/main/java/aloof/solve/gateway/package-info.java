@@ -1,10 +1,10 @@
 /**
  * On a bank's active gateway: chooses the records that leave, and certifies the list. {@link
- * BankRun} answers each of the coordinator's steps. For a survey, {@link LadderNominator} drives
- * shards and regions through the {@link NodeTree} until it has the bank's best offers. One that the
- * coordinator then asks for is written to the {@link DisclosureLog}, and goes to {@code
- * aloof.solve.coordinator} under one of the {@link RunTokens}. {@link Shards} decides which node
- * answers for which partitions. A "group" there is one first-choice node's partitions, and has
- * nothing to do with tight groups.
+ * BankRun} answers the coordinator's steps, several at once. Beside them, {@link Passes} has {@link
+ * LadderNominator} drive shards and regions through the {@link NodeTree} down to the floor. The
+ * {@link Discloser} writes the offers that the coordinator asks for to the {@link DisclosureLog},
+ * and sends them under the {@link RunTokens}. {@link Shards} decides which node answers for which
+ * partitions. A "group" there is one first-choice node's partitions, and has nothing to do with
+ * tight groups.
  */
 package aloof.solve.gateway;

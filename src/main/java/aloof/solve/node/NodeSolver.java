@@ -90,6 +90,15 @@ public final class NodeSolver {
       forget(run);
       return ShardReply.getDefaultInstance();
     }
+    if (request.hasKeep()) {
+      parts.indexes.hints().keep(request.getKeep());
+      return ShardReply.getDefaultInstance();
+    }
+    if (request.hasRecall()) {
+      return ShardReply.newBuilder()
+          .setHints(parts.indexes.hints().recall(request.getRecall()))
+          .build();
+    }
     if (run == 0) {
       // Outside a run, such as for an explanation, there is nothing to remember.
       return newRun(request).handle(request);

@@ -27,12 +27,12 @@ import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** One run's work on one shard. Steps that use its index take turns. */
+/** One run's work on one shard. Its climbs take turns, and searches run beside them. */
 public final class ShardRun {
   /** The tally of the index's time, by which gateways time their stand-ins. */
   public static final String INDEX = "index";
 
-  /** Records to set aside in one turn, so that searches needn't wait for a whole climb. */
+  /** Records to set aside at once, which bounds the memory of the rungs below. */
   private static final int TURN_BEAM = 32_768;
 
   private final Question question;
@@ -97,8 +97,10 @@ public final class ShardRun {
                           .peek(request.getPeek())
                           .mergeFrom(tallies().build()));
           case SEARCH -> search(request.getSearch());
-          case FETCH -> inTurn(() -> tallies().setItems(Fetcher.fetch(request, pieces, schema)));
-          case FORGET, RELAY, STEP_NOT_SET -> throw new IllegalArgumentException("no step");
+          case FETCH ->
+              unlessFailed(() -> tallies().setItems(Fetcher.fetch(request, pieces, schema)));
+          case FORGET, RELAY, KEEP, RECALL, STEP_NOT_SET ->
+              throw new IllegalArgumentException("no step");
         };
     return reply
         .setRecords(index.records())
@@ -200,17 +202,17 @@ public final class ShardRun {
   }
 
   ShardReply.Builder search(SearchKind kind, List<Search.Query> queries) {
-    Supplier<List<double[]>> search = searches.submit(kind, queries);
+    List<double[]> lists = unlessFailed(() -> searches.search(kind, queries));
     return ShardReply.newBuilder()
         .setRecords(index.records())
-        .setDistances(Codec.distances(inTurn(search), kind.getCells() == 0));
+        .setDistances(Codec.distances(lists, kind.getCells() == 0));
   }
 
   /** A reply with what its rungs have settled, and their times. */
   ShardReply.Builder tallies() {
     LadderShard current = ladder;
     return ShardReply.newBuilder()
-        .setReport(RegionReport.newBuilder().setFrontier(-1))
+        .setReport(RegionReport.newBuilder().setFrontier(-1).setHighest(-1))
         .addAllRungs(
             new Tallies()
                 .add(INDEX, 0, 0, indexNanos)

@@ -3,85 +3,99 @@ package aloof.solve.node;
 import aloof.index.search.Index;
 import aloof.index.search.Revisits;
 import aloof.index.search.Search;
+import aloof.model.Unavailable;
 import aloof.proto.SearchKind;
 import aloof.solve.protocol.Tallies;
 import aloof.task.Scheduler;
-import java.util.ArrayList;
+import aloof.task.SerialQueue;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
-import java.util.function.Supplier;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The searches that wait for a shard. Every region sends its own few queries, and fetching a cell
- * costs as much as measuring ten queries against it, so all that are of one kind run together.
+ * costs as much as measuring ten queries against it. So all that are of one kind share a sweep, and
+ * those that arrive during it share the next. Safe for many threads.
  */
 final class ShardSearches {
   private static final class Waiting {
-    final SearchKind kind;
     final List<Search.Query> queries;
     @Nullable List<double[]> lists;
 
-    Waiting(SearchKind kind, List<Search.Query> queries) {
-      this.kind = kind;
+    Waiting(List<Search.Query> queries) {
       this.queries = queries;
     }
   }
 
+  /**
+   * @param noted whether the queries are candidates whose searches are noted for the next run
+   */
+  private record Kind(SearchKind search, boolean noted) {}
+
+  private record Line(SerialQueue turns, Queue<Waiting> waiting) {}
+
   final Tallies times = new Tallies();
+
   private final Index index;
   private final Scheduler scheduler;
-  private final List<Waiting> waiting = new ArrayList<>();
+  private final Map<Kind, Line> lines = new ConcurrentHashMap<>();
 
   ShardSearches(Index index, Scheduler scheduler) {
     this.index = index;
     this.scheduler = scheduler;
   }
 
-  /**
-   * Returns the search, to be run in the shard's turn. An earlier turn may have done it already.
-   */
-  synchronized Supplier<List<double[]>> submit(SearchKind kind, List<Search.Query> queries) {
-    Waiting own = new Waiting(kind, queries);
-    waiting.add(own);
-    return () -> {
-      if (own.lists == null) {
-        run(kind, take(kind));
-      }
-      return Objects.requireNonNull(own.lists);
-    };
+  List<double[]> search(SearchKind search, List<Search.Query> queries) {
+    Kind kind = new Kind(search, queries.stream().allMatch(query -> query.salt() != 0));
+    Line line =
+        lines.computeIfAbsent(
+            kind, _ -> new Line(new SerialQueue(scheduler), new ConcurrentLinkedQueue<>()));
+    Waiting own = new Waiting(queries);
+    line.waiting.add(own);
+    return line.turns.take(
+        () -> {
+          if (own.lists == null) {
+            List<Waiting> batch =
+                Stream.generate(line.waiting::poll).takeWhile(Objects::nonNull).toList();
+            sweep(kind, batch);
+          }
+          if (own.lists == null) {
+            throw new Unavailable("The sweep that this search was part of has failed.");
+          }
+          return own.lists;
+        });
   }
 
-  private synchronized List<Waiting> take(SearchKind kind) {
-    List<Waiting> alike = waiting.stream().filter(other -> other.kind.equals(kind)).toList();
-    waiting.removeAll(alike);
-    return alike;
-  }
-
-  private void run(SearchKind kind, List<Waiting> batch) {
+  private void sweep(Kind kind, List<Waiting> batch) {
     long start = scheduler.nanos();
     List<double[]> lists =
-        search(kind, batch.stream().flatMap(each -> each.queries.stream()).toList());
+        run(kind, batch.stream().flatMap(each -> each.queries.stream()).toList());
     int from = 0;
     for (Waiting each : batch) {
       each.lists = lists.subList(from, from + each.queries.size());
       from += each.queries.size();
     }
-    times.add(kind.getCells() > 0 ? "probes" : "exact searches", 0, 0, scheduler.nanos() - start);
+    times.add(
+        kind.search.getCells() > 0 ? "probes" : "exact searches", 0, 0, scheduler.nanos() - start);
   }
 
-  private List<double[]> search(SearchKind kind, List<Search.Query> queries) {
+  private List<double[]> run(Kind of, List<Search.Query> queries) {
+    SearchKind kind = of.search;
     Search search = new Search(index, scheduler);
     int k = kind.getNeighbors();
-    boolean candidates = queries.stream().allMatch(query -> query.salt() != 0);
-    if (kind.getCells() > 0 && !candidates) {
+    if (kind.getCells() > 0 && !of.noted) {
       return Arrays.asList(
           search.probe(
               queries, k, new Search.Probe(kind.getCells(), kind.getMeasured(), kind.getOwn())));
     }
     List<List<Search.Neighbor>> found;
-    if (kind.getOwn() || candidates) {
+    if (kind.getOwn() || of.noted) {
       Revisits revisits = new Revisits(index, queries, k, scheduler);
       found = kind.getCells() > 0 ? revisits.probe(kind.getCells()) : revisits.exact();
     } else {

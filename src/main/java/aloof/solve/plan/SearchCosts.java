@@ -16,6 +16,9 @@ public record SearchCosts(long records, int groups, int k, double beyondReach) {
   /** Probes have the depths 0 to this. */
   public static final int DEEPEST = 2;
 
+  /** The depth of an exact search. */
+  public static final int EXACT = DEEPEST + 1;
+
   /** The groups that a record is probed in first. Each later wave has this many times as many. */
   public static final int WAVE = 4;
 

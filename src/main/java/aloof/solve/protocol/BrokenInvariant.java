@@ -67,6 +67,8 @@ public final class BrokenInvariant extends IllegalStateException {
       case SCORE_OVER_BOUND -> "a score exceeds its bound";
       case CUTOFF_FELL -> "the list ends behind an earlier cut-off";
       case SCORE_NOT_VERDICT -> "a listed score is not its record's verdict";
+      case CREDIT_OVERDRAWN -> "too many new records would await a verdict";
+      case STALLED -> "records are open, but nobody has work";
       case MESSAGE_TOO_LARGE -> "a message is too large to send";
       case UNEXPECTED_ERROR, UNRECOGNIZED -> "an unexpected error occurred";
     };

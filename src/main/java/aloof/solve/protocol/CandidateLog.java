@@ -26,8 +26,11 @@ public final class CandidateLog {
    * @param salt hides what nodes remember of searches for it
    * @param source at the coordinator, its bank's number
    * @param name its token between sites and its id inside its own bank; elsewhere empty
+   * @param group whether it stands for a tight group
+   * @param fresh whether it never left before, and so takes up {@link Credit}
    */
-  public record Candidate(double[] point, long salt, int source, ByteString name) {
+  public record Candidate(
+      double[] point, long salt, int source, ByteString name, boolean group, boolean fresh) {
     public boolean own() {
       return source == OWN;
     }
@@ -39,6 +42,15 @@ public final class CandidateLog {
   /** How much of a log someone has. */
   public record Cursor(int candidates, int verdicts) {
     public static final Cursor START = new Cursor(0, 0);
+
+    public boolean covers(Cursor other) {
+      return candidates >= other.candidates && verdicts >= other.verdicts;
+    }
+
+    /** Where some news begins. */
+    public static Cursor before(News news) {
+      return new Cursor(news.getFirstCandidate(), news.getFirstVerdict());
+    }
   }
 
   private final long attempt;
@@ -87,7 +99,7 @@ public final class CandidateLog {
             .setPoints(Codec.points(Lists.transform(part, Candidate::point)))
             .setFirstVerdict(cursor.verdicts);
     for (int c = 0; c < part.size(); c++) {
-      news.addSalts(part.get(c).salt);
+      news.addSalts(part.get(c).salt).addGroups(part.get(c).group).addFresh(part.get(c).fresh);
       if (part.get(c).source == source) {
         news.addOwn(from + c).addNames(part.get(c).name);
       }
@@ -121,7 +133,14 @@ public final class CandidateLog {
       boolean named = own < news.getOwnCount() && news.getOwn(own) == first + c;
       ByteString name = named ? news.getNames(own++) : ByteString.EMPTY;
       if (first + c == candidates.size()) {
-        candidates.add(new Candidate(points.get(c), news.getSalts(c), named ? OWN : FOREIGN, name));
+        candidates.add(
+            new Candidate(
+                points.get(c),
+                news.getSalts(c),
+                named ? OWN : FOREIGN,
+                name,
+                news.getGroups(c),
+                news.getFresh(c)));
       }
     }
     int[] places = Codec.places(news.getJudgedList());

@@ -2,6 +2,7 @@ package aloof.solve.protocol;
 
 import aloof.proto.News;
 import aloof.proto.NodeRelay;
+import aloof.proto.Refine;
 import aloof.proto.RegionReport;
 import aloof.proto.SearchKind;
 import aloof.proto.ShardReply;
@@ -9,7 +10,6 @@ import aloof.proto.ShardRequest;
 import aloof.task.Scheduler;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -90,32 +90,32 @@ public final class FanOut {
     return merged
         .setCutoff(cutoff.toMessage())
         .addAllRungs(tallies.list())
-        .setReport(
-            merge(Lists.transform(replies, ShardReply::getReport), relay.getRefine().getWanted()));
+        .setReport(merge(Lists.transform(replies, ShardReply::getReport), relay.getRefine()));
   }
 
-  private static RegionReport merge(List<RegionReport> reports, int wanted) {
-    var all = RegionReport.newBuilder().setFrontier(-1);
+  private static RegionReport merge(List<RegionReport> reports, Refine order) {
+    var all = RegionReport.newBuilder().setFrontier(-1).setHighest(-1);
+    Histogram lone = new Histogram();
+    Histogram grouped = new Histogram();
     for (RegionReport report : reports) {
       all.setFrontier(Math.max(all.getFrontier(), report.getFrontier()))
-          .setOpen(all.getOpen() + report.getOpen())
+          .setHighest(Math.max(all.getHighest(), report.getHighest()))
           .setFullest(Math.max(all.getFullest(), report.getFullest()))
           .setReceived(all.getReceived() + report.getReceived())
           .setProbed(all.getProbed() + report.getProbed())
           .setJoined(all.getJoined() + report.getJoined())
           .setTight(all.getTight() + report.getTight());
+      lone.addAll(report.getLone());
+      grouped.addAll(report.getGrouped());
     }
-    return all.setOffers(
+    return all.setLone(lone.toMessage())
+        .setGrouped(grouped.toMessage())
+        .setOffers(
             Offer.toMessage(
                 reports.stream()
                     .flatMap(report -> Offer.from(report.getOffers()).stream())
-                    .collect(Comparators.least(wanted, Offer.BEST_FIRST))))
-        .addAllBounds(
-            reports.stream()
-                .flatMap(report -> report.getBoundsList().stream())
-                .collect(
-                    Comparators.greatest(
-                        Offer.boundsFor(wanted), Comparator.<Double>naturalOrder())))
+                    .collect(
+                        Comparators.least(order.getWanted(), Offer.order(order.getGroupsFirst())))))
         .build();
   }
 }

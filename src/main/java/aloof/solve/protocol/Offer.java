@@ -5,7 +5,6 @@ import aloof.model.RecordId;
 import aloof.model.Squares;
 import aloof.proto.Offers;
 import com.google.common.collect.Lists;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -13,71 +12,38 @@ import java.util.stream.IntStream;
 /**
  * A record that is ready to leave its bank.
  *
- * @param priority its bound, or {@link #unordered} if that says little of its score
  * @param square a squared radius within which it has k neighbors
  * @param neighbors its nearest known squares in its own bank
  * @param reach it should wait for the verdict of any candidate nearer than this
  * @param group whether it stands for a tight group
- * @param members the records that wait for its verdict, and may score as it does
  */
 public record Offer(
-    Bounded record,
-    double priority,
-    double square,
-    double[] neighbors,
-    double reach,
-    boolean group,
-    int members) {
+    Bounded record, double square, double[] neighbors, double reach, boolean group) {
   public static final Comparator<Offer> BEST_FIRST =
-      (a, b) ->
-          a.priority != b.priority
-              ? Double.compare(b.priority, a.priority)
-              : a.id().compareTo(b.id());
+      Comparator.comparing(Offer::record, Bounded.BEST_FIRST);
 
-  /** Above any score, and above the classic method's stand-ins for no bound. */
-  private static final double UNORDERED = 1e300;
+  /** The order in which offers are made. See {@code Guidance.groups_first}. */
+  public static Comparator<Offer> order(boolean groupsFirst) {
+    return groupsFirst
+        ? Comparator.comparing((Offer offer) -> !offer.group).thenComparing(BEST_FIRST)
+        : BEST_FIRST;
+  }
 
   /** A record of which nothing is known but its bound and these own-bank squares. */
   public static Offer of(Bounded record, double[] neighbors, int k) {
-    return new Offer(record, record.bound(), Squares.radius(neighbors, k), neighbors, 0, false, 0);
+    return new Offer(record, Squares.radius(neighbors, k), neighbors, 0, false);
+  }
+
+  public double bound() {
+    return record.bound();
   }
 
   /**
-   * A priority ahead of all bounds, in an order that each bank shuffles by its own seed. Each
-   * bank's members of one group have like bounds, so by bounds all banks would offer the same
-   * groups at once. Records with a twin go first: one whose pooled score is 0 settles its
-   * surroundings without a margin.
+   * A bound as other sites may see it. The classic method's stand-ins for no bound are fingerprints
+   * of their records.
    */
-  public static double unordered(double[] point, int seed, boolean twinned) {
-    return UNORDERED * ((twinned ? 3 : 2) + Ranking.shuffled(point, seed) * 0x1p-32);
-  }
-
-  /**
-   * A bound or priority as other sites may see it. The digits of a shuffled one are a fingerprint
-   * of its record, so it keeps only its kind.
-   */
-  public static double blurred(double priority) {
-    if (isUnordered(priority)) {
-      return UNORDERED * (priority < 2.5 * UNORDERED ? 2 : 3);
-    }
-    return priority == Double.POSITIVE_INFINITY ? priority : Math.min(priority, Ranking.NO_BOUND);
-  }
-
-  public static boolean isUnordered(double priority) {
-    return priority >= UNORDERED && priority < Double.POSITIVE_INFINITY;
-  }
-
-  /** How many bounds a report has, so that the gateway can tell how deep its next surveys go. */
-  public static int boundsFor(int wanted) {
-    return 4 * wanted;
-  }
-
-  /** The first places in a batch that some offers take. A nominee keeps places for its members. */
-  public static List<Offer> places(List<Offer> offers, int most) {
-    return offers.stream()
-        .flatMap(offer -> Collections.nCopies(1 + offer.members, offer).stream())
-        .limit(most)
-        .toList();
+  public static double blurred(double bound) {
+    return bound == Double.POSITIVE_INFINITY ? bound : Math.min(bound, Ranking.NO_BOUND);
   }
 
   /**
@@ -85,7 +51,7 @@ public record Offer(
    * too.
    */
   public boolean accompanied() {
-    return neighbors.length > 0 && neighbors[0] < reach * reach;
+    return group || (neighbors.length > 0 && neighbors[0] < reach * reach);
   }
 
   public RecordId id() {
@@ -98,13 +64,7 @@ public record Offer(
             .setItems(Bounded.toMessage(Lists.transform(offers, Offer::record)))
             .setNeighbors(Codec.distances(Lists.transform(offers, Offer::neighbors), false));
     offers.forEach(
-        offer ->
-            message
-                .addPriorities(offer.priority)
-                .addSquares(offer.square)
-                .addReaches(offer.reach)
-                .addGroups(offer.group)
-                .addMembers(offer.members));
+        offer -> message.addSquares(offer.square).addReaches(offer.reach).addGroups(offer.group));
     return message.build();
   }
 
@@ -116,12 +76,10 @@ public record Offer(
             i ->
                 new Offer(
                     records.get(i),
-                    message.getPriorities(i),
                     message.getSquares(i),
                     neighbors.get(i),
                     message.getReaches(i),
-                    message.getGroups(i),
-                    message.getMembers(i)))
+                    message.getGroups(i)))
         .toList();
   }
 }

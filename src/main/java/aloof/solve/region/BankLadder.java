@@ -21,9 +21,13 @@ final class BankLadder {
   private final JudgedCandidates verdicts;
   private final Planner planner;
   private final double floor;
+  private final double goal;
   private final Predicate<OpenRecord> open;
 
-  /** {@code open} says whether a record is still over the floor and not settled. */
+  /**
+   * @param goal what a step must bring a bound under to be worth its cost. It is at most the floor
+   * @param open says whether a record is still over the floor and not settled
+   */
   BankLadder(
       int region,
       BankSearch search,
@@ -31,6 +35,7 @@ final class BankLadder {
       JudgedCandidates verdicts,
       Planner planner,
       double floor,
+      double goal,
       Predicate<OpenRecord> open) {
     this.region = region;
     this.search = search;
@@ -38,21 +43,17 @@ final class BankLadder {
     this.verdicts = verdicts;
     this.planner = planner;
     this.floor = floor;
+    this.goal = goal;
     this.open = open;
   }
 
-  /** Puts records into groups, where that pays. */
+  /** Puts records into groups. The shards' plan learns how many needed no search. */
   void group(List<OpenRecord> records, TightGroups groups) {
-    double[] prices = {SearchCosts.scan(groups.size()), wave(SearchCosts.WAVE, records.size())};
-    List<OpenRecord> chosen =
-        records.stream()
-            .filter(record -> planner.takes(Step.JOIN_GROUP, record.bound, floor, prices))
-            .toList();
-    records.forEach(record -> record.placed = true);
-    groups.join(chosen);
-    chosen.forEach(
-        record ->
-            planner.observe(Step.JOIN_GROUP, record.bound, record.held ? 0 : record.bound, floor));
+    for (OpenRecord record : records) {
+      record.placed = true;
+      groups.join(record);
+      planner.observe(Step.JOIN_GROUP, record.bound, record.held ? 0 : record.bound, floor);
+    }
   }
 
   /** Probes the bank in widening waves, until a record is under the floor or has had all groups. */
@@ -121,9 +122,7 @@ final class BankLadder {
       double[] prices,
       Consumer<List<OpenRecord>> work) {
     List<OpenRecord> chosen =
-        records.stream()
-            .filter(record -> planner.takes(step, record.bound, floor, prices))
-            .toList();
+        records.stream().filter(record -> planner.takes(step, record.bound, goal, prices)).toList();
     observed(step, meetIfCheaper(chosen, cost), work);
   }
 
@@ -137,7 +136,7 @@ final class BankLadder {
                     planner.takes(
                         Step.MEET_CANDIDATES,
                         record.bound,
-                        floor,
+                        goal,
                         new double[] {SearchCosts.scan(verdicts.size() - record.seen), cost}))
             .toList();
     observed(Step.MEET_CANDIDATES, chosen, met -> verdicts.meet(met, floor));
@@ -148,7 +147,7 @@ final class BankLadder {
     double[] before = records.stream().mapToDouble(OpenRecord::bound).toArray();
     work.accept(records);
     for (int r = 0; r < before.length; r++) {
-      planner.observe(step, before[r], records.get(r).bound, floor);
+      planner.observe(step, before[r], records.get(r).bound, goal);
     }
   }
 

@@ -7,12 +7,14 @@ import aloof.proto.ShardRequest;
 import aloof.proto.ShardRoster;
 import aloof.solve.protocol.Bounded;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.ToIntFunction;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Pulls what the shards have set aside for one region, each record once. */
 final class Inbox {
@@ -22,8 +24,11 @@ final class Inbox {
   /** How far each incarnation of a shard has been read. */
   private final Map<Long, Integer> cursors = new HashMap<>();
 
-  /** A shard that starts again, or its stand-ins, set the same records aside once more. */
-  private final Set<RecordId> known = new HashSet<>();
+  /**
+   * A shard that starts again, or its stand-ins, set the same records aside once more. Of a settled
+   * record only the id stays.
+   */
+  private final Map<RecordId, @Nullable OpenRecord> known = new HashMap<>();
 
   private long repeated;
 
@@ -32,7 +37,25 @@ final class Inbox {
     this.batchLimit = batchLimit;
   }
 
-  void pull(Peers peers, Consumer<Bounded> receiver) {
+  Optional<OpenRecord> find(RecordId id) {
+    return Optional.ofNullable(known.get(id));
+  }
+
+  /** All that aren't settled, in no fixed order. */
+  Stream<OpenRecord> records() {
+    return known.values().stream().filter(Objects::nonNull);
+  }
+
+  void forget(OpenRecord record) {
+    known.put(record.id, null);
+  }
+
+  /** How many different records have arrived. */
+  int size() {
+    return known.size();
+  }
+
+  void pull(Peers peers, Consumer<OpenRecord> receiver) {
     while (true) {
       List<ShardRoster.Member> behind =
           peers.roster().getMembersList().stream()
@@ -58,10 +81,12 @@ final class Inbox {
                               .setTo(end.applyAsInt(member))));
       for (int m = 0; m < behind.size(); m++) {
         for (Bounded record : Bounded.from(replies.get(m).getItems())) {
-          if (known.add(record.id())) {
-            receiver.accept(record);
-          } else {
+          if (known.containsKey(record.id())) {
             repeated++;
+          } else {
+            OpenRecord open = new OpenRecord(record);
+            known.put(open.id, open);
+            receiver.accept(open);
           }
         }
         cursors.put(behind.get(m).getStand().getIncarnation(), end.applyAsInt(behind.get(m)));

@@ -5,6 +5,7 @@ import aloof.model.RecordId;
 import aloof.model.Score;
 import aloof.model.Squares;
 import aloof.solve.protocol.CandidateLog;
+import aloof.solve.protocol.NearPoints;
 import aloof.task.Scheduler;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
@@ -14,6 +15,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,8 +41,18 @@ public final class JudgedCandidates {
 
   private final BitSet judged = new BitSet();
   private final Map<RecordId, Double> own = new HashMap<>();
+  private final boolean apart;
+  private final NearPoints groupPoints = new NearPoints();
+  private final List<Integer> groupPlaces = new ArrayList<>();
+  private final Map<Integer, Double> groupBounds = new HashMap<>();
+  private int read;
 
-  public JudgedCandidates(CandidateLog log, int k, Scheduler scheduler) {
+  /**
+   * @param apart whether to keep tight groups' verdicts apart. They may be a million, and each
+   *     helps only the records right beside it, so they aren't counted or numbered with the others
+   */
+  public JudgedCandidates(CandidateLog log, int k, boolean apart, Scheduler scheduler) {
+    this.apart = apart;
     this.log = log;
     this.k = k;
     this.scheduler = scheduler;
@@ -48,26 +60,29 @@ public final class JudgedCandidates {
 
   /** Takes in what the log has gained. */
   public void catchUp() {
-    for (int end = log.end().verdicts(); size() < end; ) {
-      CandidateLog.Verdict verdict = log.verdict(size());
+    for (int end = log.end().verdicts(); read < end; read++) {
+      CandidateLog.Verdict verdict = log.verdict(read);
       CandidateLog.Candidate candidate = log.get(verdict.place());
       if (candidate.own()) {
         own.merge(new RecordId(candidate.name()), verdict.bound(), Math::min);
       }
-      neighbors.set(size(), !candidate.own() && !judged.get(verdict.place()));
+      if (apart && candidate.group()) {
+        groupBounds.merge(verdict.place(), verdict.bound(), Math::min);
+        if (!judged.get(verdict.place())) {
+          groupPoints.add(candidate.point());
+          groupPlaces.add(verdict.place());
+        }
+      } else {
+        neighbors.set(size(), !candidate.own() && !judged.get(verdict.place()));
+        points.add(candidate.point());
+        verdicts.add(verdict);
+      }
       judged.set(verdict.place());
-      points.add(candidate.point());
-      verdicts.add(verdict);
     }
   }
 
   public int size() {
     return verdicts.size();
-  }
-
-  /** How many candidates have a verdict. */
-  public int candidates() {
-    return judged.cardinality();
   }
 
   /** The lowest verdict on each of the bank's own candidates. */
@@ -107,6 +122,49 @@ public final class JudgedCandidates {
             .toList();
     List<List<OpenRecord>> parts = Lists.partition(behind, BATCH);
     scheduler.parallel(parts.size(), part -> meetTogether(parts.get(part), floor));
+  }
+
+  /** Has each record meet the nearest judged group, if one has come since it last looked. */
+  void meetGroups(List<OpenRecord> records) {
+    List<List<OpenRecord>> parts =
+        Lists.partition(
+            records.stream().filter(record -> record.seenGroups < read).toList(), BATCH);
+    if (groupPoints.size() > 0) {
+      scheduler.parallel(parts.size(), part -> parts.get(part).forEach(this::meetGroup));
+    }
+  }
+
+  private void meetGroup(OpenRecord record) {
+    record.seenGroups = read;
+    NearPoints.Found found = groupPoints.nearest(record.point, record.bound / (2 * k));
+    if (found != null) {
+      int place = groupPlaces.get(found.place());
+      lower(
+          record,
+          log.get(place).point(),
+          found.square(),
+          Objects.requireNonNull(groupBounds.get(place)));
+    }
+  }
+
+  /** By the triangle bound from a candidate at this squared distance. */
+  private void lower(OpenRecord record, double[] candidate, double square, double verdict) {
+    record.patience = Math.min(record.patience, Math.sqrt(square) / 2);
+    double bound = Triangle.bound(record.point, candidate, square, verdict, k);
+    if (bound < record.bound) {
+      record.lower(bound, Rung.TRIANGLE);
+      // What helps a nominee is likely to help its group, which so needs no pass of its own.
+      for (OpenRecord member : record.members) {
+        member.lower(
+            Triangle.bound(
+                member.point,
+                candidate,
+                Score.squaredDistance(member.point, candidate),
+                verdict,
+                k),
+            Rung.TRIANGLE);
+      }
+    }
   }
 
   /** The one that has seen least comes first. */
@@ -157,18 +215,7 @@ public final class JudgedCandidates {
         }
         nearest.add(square);
       }
-      record.patience = Math.min(record.patience, Math.sqrt(square) / 2);
-      double bound = triangle(verdict, record.point, square);
-      if (bound < record.bound) {
-        record.lower(bound, Rung.TRIANGLE);
-        // What helps a nominee is likely to help its group, which so needs no pass of its own.
-        for (OpenRecord member : record.members) {
-          double[] candidate = log.get(verdicts.get(verdict).place()).point();
-          member.lower(
-              triangle(verdict, member.point, Score.squaredDistance(member.point, candidate)),
-              Rung.TRIANGLE);
-        }
-      }
+      lower(record, log.get(verdicts.get(verdict).place()).point(), square, bound(verdict));
     }
 
     void end(int seen) {

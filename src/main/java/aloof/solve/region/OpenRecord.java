@@ -12,16 +12,12 @@ import java.util.List;
 /** A record that its shard couldn't settle, and all that has been learned about it since. */
 public final class OpenRecord {
   static final Comparator<OpenRecord> BEST_FIRST =
-      (a, b) ->
-          a.priority != b.priority ? Double.compare(b.priority, a.priority) : a.id.compareTo(b.id);
+      (a, b) -> a.bound != b.bound ? Double.compare(b.bound, a.bound) : a.id.compareTo(b.id);
 
   public final RecordId id;
   public final double[] point;
   double bound;
   Rung rung = Rung.NODE;
-
-  /** See {@link Offer#priority}. It is set for each ranking. */
-  double priority;
 
   /** Its nearest k + 1 squares in the groups probed so far. One may be its own. */
   double[] home = Squares.NONE;
@@ -36,6 +32,12 @@ public final class OpenRecord {
 
   int seen;
 
+  /** How many verdicts there were when it last looked for a judged group. */
+  int seenGroups;
+
+  /** Whether it has had every search at home that pays. */
+  boolean ready;
+
   /** Half the distance to the nearest record whose bound has failed to settle it. */
   double patience = Double.POSITIVE_INFINITY;
 
@@ -45,8 +47,11 @@ public final class OpenRecord {
   /** Whether it waits for a nominee's verdict. */
   boolean held;
 
-  /** Whether one of its members is known to equal it. */
-  boolean twinned;
+  /** Which of its region's {@link Queues} it is in. */
+  Queues.Place place = Queues.Place.NONE;
+
+  /** Whether it is one of the bank's candidates. The gateway then answers for it. */
+  boolean left;
 
   /** The records that wait for this one's verdict. */
   List<OpenRecord> members = List.of();
@@ -109,21 +114,17 @@ public final class OpenRecord {
     return near > 1 && home[near] >= home[k] / 4 && home[1] < patience * patience;
   }
 
-  Offer offer(int k, boolean groupsFirst) {
+  /** Whether more is known of it than its own node could tell. */
+  boolean isKnown(int groups) {
+    return probed == groups || rung != Rung.NODE;
+  }
+
+  Offer offer(int k) {
     return new Offer(
         new Bounded(id, point, bound),
-        priority,
         Squares.radius(neighbors(k), k),
         Squares.withoutSelf(home),
         reach(k),
-        tight(k),
-        keptPlaces(groupsFirst));
-  }
-
-  /**
-   * The places that it keeps in a batch for its members, unless groups mostly turn out ordinary.
-   */
-  int keptPlaces(boolean groupsFirst) {
-    return groupsFirst ? 0 : members.size();
+        tight(k));
   }
 }

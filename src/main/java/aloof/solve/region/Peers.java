@@ -46,6 +46,14 @@ public final class Peers implements Cover {
     return roster.getMembersList().getLast().getGroup() + 1;
   }
 
+  /** No record that is still on a shard has a higher bound. */
+  public static double rest(ShardRoster roster) {
+    return roster.getMembersList().stream()
+        .mapToDouble(member -> member.getStand().getRest())
+        .max()
+        .orElse(Double.POSITIVE_INFINITY);
+  }
+
   ShardRoster roster() {
     return order.getRelay().getRoster();
   }

@@ -15,13 +15,10 @@ import aloof.solve.protocol.Offer;
 import aloof.solve.protocol.Tallies;
 import aloof.task.Scheduler;
 import aloof.task.SerialQueue;
-import com.google.common.collect.EnumMultiset;
-import com.google.common.collect.Iterables;
+import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
-import com.google.common.collect.Multiset;
 import com.google.common.collect.Ordering;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -30,9 +27,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One region's open records in one run. Its steps take turns. */
 public final class Region {
-  /** A tight group's bound says little of its score once it is this many times the floor. */
-  private static final double UNORDERED_RATIO = 2;
-
   private final int number;
   private final int features;
   private final int k;
@@ -42,25 +36,17 @@ public final class Region {
   private final Cutoff cutoff = new Cutoff();
   private final Inbox inbox;
   private final TightGroups groups;
+  private final Queues queues;
 
-  /** All that aren't settled. Those that have left stay, in case another gateway takes over. */
-  private final List<OpenRecord> records = new ArrayList<>();
-
-  private final Multiset<Rung> settled = EnumMultiset.create(Rung.class);
   private @Nullable CandidateLog log;
   private @Nullable JudgedCandidates verdicts;
 
   /** The bank's own candidates. The gateway that has them in its log answers for them. */
   private final Set<RecordId> left = new HashSet<>();
 
-  private boolean groupsFirst;
-  private double unorderedRatio;
-
-  private int seed;
   private int candidates;
   private long probed;
   private long tight;
-  private long swept;
 
   public Region(int number, int features, int k, Planner planner, Scheduler scheduler) {
     this.number = number;
@@ -71,6 +57,7 @@ public final class Region {
     turns = new SerialQueue(scheduler);
     inbox = new Inbox(number, Codec.batchLimit(features, 0));
     groups = new TightGroups(k, scheduler);
+    queues = new Queues(cutoff, inbox::forget);
   }
 
   /** Safe to repeat. If a peer fails, all that was done before stands. */
@@ -78,164 +65,215 @@ public final class Region {
     return turns.take(
         () -> {
           cutoff.raise(request.getCutoff());
-          return refine(
-              request.getRelay().getRefine(),
-              new Peers(request, nodes, cutoff, scheduler),
-              follow(candidates));
+          return new Pass(
+                  request.getRelay().getRefine(),
+                  new Peers(request, nodes, cutoff, scheduler),
+                  follow(candidates))
+              .run();
         });
-  }
-
-  private ShardReply refine(Refine order, Peers peers, JudgedCandidates verdicts) {
-    inbox.pull(peers, record -> records.add(new OpenRecord(record)));
-    double floor = Math.max(order.getFloor(), cutoff.score());
-    int all = peers.groups();
-    groupsFirst = order.getGroupsFirst();
-    // While groups fill the batches, the floor itself is a third of the first groups' bounds.
-    unorderedRatio = order.getGroupsFill() ? 1 : UNORDERED_RATIO;
-    seed = order.getSeed();
-    Predicate<OpenRecord> open = record -> record.bound >= floor && isFree(record);
-    Predicate<OpenRecord> done =
-        record -> isSettled(record) || verdicts.own().containsKey(record.id);
-    BankLadder ladder =
-        new BankLadder(
-            number,
-            new BankSearch(peers, features, k),
-            Peers.costs(peers.roster(), k),
-            verdicts,
-            planner,
-            floor,
-            open);
-
-    verdicts.meet(groups.withMembers(), cutoff.score());
-    groups.update(done, floor);
-    if (order.getGather()) {
-      ladder.group(records.stream().filter(open).filter(record -> !record.placed).toList(), groups);
-      groups.update(done, floor);
-    }
-
-    // An unordered nominee's place doesn't depend on its bound, so its probe can wait.
-    Predicate<OpenRecord> unordered = record -> Offer.isUnordered(ranked(record, floor).priority);
-    probe(
-        ladder,
-        best(
-            open.and(record -> record.probed < all).and(unordered.negate()),
-            floor,
-            order.getBreadth()),
-        all);
-    List<OpenRecord> ready =
-        best(open.and(unordered.or(record -> record.probed == all)), floor, order.getDepth());
-    probe(ladder, ready, all);
-    // A probe finds nearly all of a tight group, and no search gets past the gap around it.
-    ladder.deepen(ready.stream().filter(unordered.negate()).toList());
-    ladder.meet(ready);
-    groups.update(done, floor);
-
-    sweep();
-    return report(ready.stream().filter(open).toList(), order.getWanted(), floor, peers);
   }
 
   /** A new gateway has a log of its own, in which the same candidates may have other places. */
   private JudgedCandidates follow(CandidateLog latest) {
     if (verdicts == null || !latest.equals(log)) {
       log = latest;
-      verdicts = new JudgedCandidates(latest, k, scheduler);
+      verdicts = new JudgedCandidates(latest, k, true, scheduler);
       left.clear();
       candidates = 0;
-      for (OpenRecord record : Iterables.concat(records, groups.nominees())) {
+      for (OpenRecord record : inbox.records().toList()) {
         record.foreign = Squares.NONE;
         record.seen = 0;
+        record.seenGroups = 0;
+        record.left = false;
       }
+      queues.recall();
     }
     for (int end = latest.end().candidates(); candidates < end; candidates++) {
       if (latest.get(candidates).own()) {
-        left.add(new RecordId(latest.get(candidates).name()));
+        RecordId id = new RecordId(latest.get(candidates).name());
+        left.add(id);
+        inbox.find(id).ifPresent(queues::leave);
       }
     }
     verdicts.catchUp();
     return verdicts;
   }
 
-  private boolean isSettled(OpenRecord record) {
-    return cutoff.settles(record.id, record.bound);
-  }
+  private final class Pass {
+    private final Refine order;
+    private final Peers peers;
+    private final JudgedCandidates verdicts;
+    private final double floor;
+    private final int all;
+    private final BankLadder ladder;
 
-  /** Whether it is still for this region to settle or to offer, and waits for no other record. */
-  private boolean isFree(OpenRecord record) {
-    return !record.held && !isSettled(record) && !left.contains(record.id);
-  }
+    Pass(Refine order, Peers peers, JudgedCandidates verdicts) {
+      this.order = order;
+      this.peers = peers;
+      this.verdicts = verdicts;
+      floor = Math.max(order.getFloor(), cutoff.score());
+      all = peers.groups();
+      ladder =
+          new BankLadder(
+              number,
+              new BankSearch(peers, features, k),
+              Peers.costs(peers.roster(), k),
+              verdicts,
+              planner,
+              floor,
+              Math.clamp(order.getLevel(), cutoff.score(), floor),
+              this::isOpen);
+    }
 
-  private void probe(BankLadder ladder, List<OpenRecord> chosen, int all) {
-    List<OpenRecord> fresh = chosen.stream().filter(record -> record.probed < all).toList();
-    ladder.probe(fresh);
-    probed += fresh.stream().filter(record -> record.probed == all).count();
-    tight += fresh.stream().filter(record -> record.probed == all && record.tight(k)).count();
-  }
+    /** Whether it is for this pass to settle or to offer. */
+    private boolean isOpen(OpenRecord record) {
+      return record.bound >= floor && !record.held && !record.left && !queues.isSettled(record);
+    }
 
-  private List<OpenRecord> best(Predicate<OpenRecord> among, double floor, int most) {
-    return Ordering.from(OpenRecord.BEST_FIRST)
-        .leastOf(
-            records.stream().filter(among).map(record -> ranked(record, floor)).toList(), most);
-  }
+    private boolean isGroupDue(OpenRecord record) {
+      return order.getGroupsFirst() && isOpen(record) && record.tight(k);
+    }
 
-  private OpenRecord ranked(OpenRecord record, double floor) {
-    boolean unordered = groupsFirst && record.bound > unorderedRatio * floor && record.tight(k);
-    record.priority =
-        unordered
-            ? Offer.unordered(
-                record.point, seed, record.twinned || Squares.radius(record.home, 2) == 0)
-            : record.bound;
-    return record;
-  }
+    ShardReply run() {
+      long arrived = -inbox.size();
+      long joined = -groups.joined();
+      inbox.pull(
+          peers,
+          record -> {
+            record.left = left.contains(record.id);
+            queues.add(record);
+          });
+      update();
+      if (order.getGather()) {
+        ladder.group(queues.active(record -> !record.placed), groups);
+        update();
+      }
+      arrived += inbox.size();
+      joined += groups.joined();
+      // A group may yet settle itself, so none is searched for while its members pour in.
+      boolean pouring = floor > 0 && 2 * joined > arrived && Peers.rest(peers.roster()) >= floor;
+      List<OpenRecord> ready = pouring ? List.of() : ready();
+      update();
+      return report(ready.stream().filter(this::isOpen).toList());
+    }
 
-  private void sweep() {
-    records.removeIf(
-        record -> {
-          boolean gone = isSettled(record);
-          settled.add(record.rung, gone && !left.contains(record.id) ? 1 : 0);
-          swept += gone ? 1 : 0;
-          return gone;
-        });
-  }
-
-  private ShardReply report(List<OpenRecord> ready, int wanted, double floor, Peers peers) {
-    Set<OpenRecord> offered = new HashSet<>(ready);
-    Multiset<Rung> open = EnumMultiset.create(Rung.class);
-    List<Double> bounds = new ArrayList<>();
-    double frontier = -1;
-    for (OpenRecord record : records) {
-      open.add(record.rung, left.contains(record.id) ? 0 : 1);
-      if (isFree(record)) {
-        double priority = ranked(record, floor).priority;
-        frontier = offered.contains(record) ? frontier : Math.max(frontier, priority);
-        if (record.probed == peers.groups() && !(groupsFirst && record.tight(k))) {
-          // As many as its offer would take, or the gateway would wait for offers that never come.
-          bounds.addAll(Collections.nCopies(1 + record.keptPlaces(groupsFirst), record.bound));
+    /** Lets go of the members that have nothing more to wait for, and sorts the queues. */
+    private void update() {
+      for (OpenRecord nominee : groups.withMembers()) {
+        if (nominee.left) {
+          nominee.lower(verdicts.own().getOrDefault(nominee.id, nominee.bound), Rung.TRIANGLE);
         }
       }
+      queues.sort(floor, this::entry);
+      groups
+          .update(
+              record ->
+                  queues.isSettled(record)
+                      || (record.left && verdicts.own().containsKey(record.id)),
+              floor)
+          .forEach(queues::add);
+      queues.sort(floor, this::entry);
     }
-    Tallies tallies = new Tallies();
-    for (Rung rung : Rung.values()) {
-      tallies.add(rung.label, settled.count(rung), open.count(rung), 0);
+
+    private Census.Entry entry(OpenRecord record) {
+      return new Census.Entry(record.rung, record.bound, record.isKnown(all), record.tight(k));
     }
-    return ShardReply.newBuilder()
-        .setCutoff(cutoff.toMessage())
-        .addAllRungs(tallies.list())
-        .setReport(
-            RegionReport.newBuilder()
-                .setOffers(
-                    Offer.toMessage(
-                        Lists.transform(
-                            Ordering.from(OpenRecord.BEST_FIRST).leastOf(ready, wanted),
-                            record -> record.offer(k, groupsFirst))))
-                .setFrontier(frontier)
-                .addAllBounds(
-                    Ordering.<Double>natural().greatestOf(bounds, Offer.boundsFor(wanted)))
-                .setOpen(open.size())
-                .setFullest(records.size())
-                .setReceived(inbox.received(peers.roster(), records.size() + swept))
-                .setProbed(probed)
-                .setTight(tight)
-                .setJoined(groups.joined()))
-        .build();
+
+    /**
+     * Readies the best records. Where groups go first, the others wait for them, since their
+     * verdicts settle many that look lone, such as a bank's only member of a group.
+     */
+    private List<OpenRecord> ready() {
+      List<OpenRecord> best = best(this::isGroupDue, order.getDepth());
+      if (best.isEmpty()) {
+        probe(best(record -> record.probed < all, order.getBreadth()));
+        best = best(record -> record.probed == all, order.getDepth());
+      }
+      probe(best);
+      // A probe finds nearly all of a tight group, and no search gets past the gap around it.
+      ladder.deepen(best.stream().filter(record -> !record.ready && !isGroupDue(record)).toList());
+      ladder.meet(best);
+      best.forEach(record -> record.ready |= isOpen(record));
+      return best;
+    }
+
+    /** The best of some open records, once they have met the judged groups. */
+    private List<OpenRecord> best(Predicate<OpenRecord> among, int most) {
+      List<OpenRecord> sorted =
+          Ordering.from(OpenRecord.BEST_FIRST).sortedCopy(queues.active(among.and(this::isOpen)));
+      List<OpenRecord> best = new ArrayList<>();
+      for (List<OpenRecord> part : Lists.partition(sorted, Math.max(1, most))) {
+        if (best.size() < most) {
+          verdicts.meetGroups(part);
+          part.stream()
+              .filter(among.and(this::isOpen))
+              .limit((long) most - best.size())
+              .forEach(best::add);
+        }
+      }
+      return best;
+    }
+
+    private void probe(List<OpenRecord> chosen) {
+      List<OpenRecord> fresh = chosen.stream().filter(record -> record.probed < all).toList();
+      ladder.probe(fresh);
+      probed += fresh.stream().filter(record -> record.probed == all).count();
+      tight += fresh.stream().filter(record -> record.probed == all && record.tight(k)).count();
+    }
+
+    private ShardReply report(List<OpenRecord> ready) {
+      List<OpenRecord> active = queues.active(_ -> true);
+      boolean groupsDue = active.stream().anyMatch(this::isGroupDue);
+      Set<OpenRecord> offered = new HashSet<>(ready);
+      Census census = new Census();
+      // Far lower bounds hardly bear on the predicted cut-off.
+      census.addAll(queues.dormantCensus, floor / 2);
+      double frontier = -1;
+      double highest = queues.dormantHighest();
+      for (OpenRecord record : active) {
+        census.add(entry(record), 1);
+        highest = Math.max(highest, record.bound);
+        if (!offered.contains(record) && (!groupsDue || isGroupDue(record))) {
+          frontier = Math.max(frontier, record.bound);
+        }
+      }
+      long held = 0;
+      for (OpenRecord nominee : groups.withMembers()) {
+        // Members count as their nominee does, since nothing is done for them before it is judged
+        // or settled.
+        boolean counts = nominee.isKnown(all) && nominee.bound >= floor / 2;
+        census.add(
+            new Census.Entry(Rung.GROUP, nominee.bound, counts, true), nominee.members.size());
+        highest = Math.max(highest, nominee.bound);
+        held += nominee.members.size();
+      }
+      Tallies tallies = new Tallies();
+      for (Rung rung : Rung.values()) {
+        tallies.add(rung.label, queues.settled.count(rung), census.rungs.count(rung), 0);
+      }
+      return ShardReply.newBuilder()
+          .setCutoff(cutoff.toMessage())
+          .addAllRungs(tallies.list())
+          .setReport(
+              RegionReport.newBuilder()
+                  .setOffers(
+                      Offer.toMessage(
+                          ready.stream()
+                              .map(record -> record.offer(k))
+                              .collect(
+                                  Comparators.least(
+                                      order.getWanted(), Offer.order(order.getGroupsFirst())))))
+                  .setFrontier(frontier)
+                  .setHighest(highest)
+                  .setLone(census.lone.toMessage())
+                  .setGrouped(census.grouped.toMessage())
+                  .setFullest(queues.size() + held)
+                  .setReceived(
+                      inbox.received(peers.roster(), queues.size() + held + queues.settled.size()))
+                  .setProbed(probed)
+                  .setTight(tight)
+                  .setJoined(groups.joined()))
+          .build();
+    }
   }
 }

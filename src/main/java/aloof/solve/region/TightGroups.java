@@ -1,39 +1,56 @@
 package aloof.solve.region;
 
 import aloof.model.Score;
+import aloof.solve.protocol.NearPoints;
 import aloof.task.Scheduler;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.LinkedHashMap;
+import java.util.Arrays;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Gathers a region's records into tight groups. The first record of each is its nominee. The others
- * wait, and cost nothing, until its bound or its verdict has done what it can for them by the
- * {@link Triangle} bound. Those that it didn't settle go on alone, or in smaller groups.
+ * Gathers a region's records into tight groups, each behind one nominee. The others wait, and cost
+ * nothing, until its bound or its verdict has done what it can for them by the {@link Triangle}
+ * bound. Those that it didn't settle go on alone, or in smaller groups.
  */
 final class TightGroups {
-  /** Records that pass over the nominees together. */
+  /** Groups that one core takes at once. */
   private static final int BATCH = 256;
 
   /** A large group's bounds come from this many times k of its members. */
   private static final int WITNESSES = 4;
 
+  private static final class Group {
+    OpenRecord nominee;
+
+    /** The nominee's bound when the members last heard of it, or NaN if some never have. */
+    double told = Double.NaN;
+
+    /** Those that have just been let go. */
+    List<OpenRecord> released = List.of();
+
+    Group(OpenRecord nominee) {
+      this.nominee = nominee;
+    }
+  }
+
   private final int k;
   private final Scheduler scheduler;
-  private final NomineeSearch points = new NomineeSearch();
 
-  /** Also those that are settled, since they still bound the records that arrive near them. */
-  private final List<OpenRecord> nominees = new ArrayList<>();
+  /**
+   * Each group's first record. Settled groups stay, since they bound the records that arrive near
+   * them.
+   */
+  private final NearPoints points = new NearPoints();
 
-  /** The nominees that have members, each with its bound when they last heard of it. */
-  private final Map<OpenRecord, Double> told = new LinkedHashMap<>();
+  private final List<Group> groups = new ArrayList<>();
+
+  /** Those that have members. */
+  private final Set<Group> waiting = new LinkedHashSet<>();
 
   private long joined;
 
@@ -46,85 +63,69 @@ final class TightGroups {
     return joined;
   }
 
-  int size() {
-    return nominees.size();
-  }
-
-  List<OpenRecord> nominees() {
-    return Collections.unmodifiableList(nominees);
-  }
-
+  /** The nominees that have members. */
   List<OpenRecord> withMembers() {
-    return List.copyOf(told.keySet());
+    return waiting.stream().map(group -> group.nominee).toList();
   }
 
-  /** Has each record wait for a nominee in its reach, or become one. */
-  void join(List<OpenRecord> records) {
-    for (List<OpenRecord> round : Lists.partition(records, BATCH * scheduler.cores())) {
-      List<NomineeSearch.Query> queries =
-          round.stream().map(record -> new NomineeSearch.Query(record, record.reach(k))).toList();
-      List<List<NomineeSearch.Query>> parts = Lists.partition(queries, BATCH);
-      int known = size();
-      scheduler.parallel(parts.size(), part -> points.search(parts.get(part)));
-      for (NomineeSearch.Query query : queries) {
-        if (query.place < 0) {
-          points.searchFrom(known, List.of(query));
-        }
-        place(query.record, query.place, query.square);
-      }
-    }
-  }
-
-  private void place(OpenRecord record, int place, double square) {
-    record.placed = true;
-    if (place < 0) {
+  /** Has a record wait for a nominee in its reach, or become one. */
+  void join(OpenRecord record) {
+    NearPoints.Found found = points.nearest(record.point, record.reach(k));
+    if (found == null) {
       points.add(record.point);
-      nominees.add(record);
+      groups.add(new Group(record));
       return;
     }
-    OpenRecord nominee = nominees.get(place);
-    if (nominee.members.isEmpty()) {
-      nominee.members = new ArrayList<>();
+    Group group = groups.get(found.place());
+    if (group.nominee.members.isEmpty()) {
+      group.nominee.members = new ArrayList<>();
     }
-    nominee.members.add(record);
-    nominee.twinned |= square == 0;
+    group.nominee.members.add(record);
+    group.told = Double.NaN;
     record.held = true;
     joined++;
-    told.put(nominee, Double.NaN);
+    waiting.add(group);
   }
 
   /**
    * Passes each nominee's bound on to its members, and lets go of those that have no more to gain:
-   * all of them if the nominee is {@code done}.
+   * all of them if the nominee is {@code done}. Returns those, and any that has become a nominee.
    */
-  void update(Predicate<OpenRecord> done, double floor) {
-    List<OpenRecord> changed =
-        told.keySet().stream()
-            .filter(
-                nominee -> !Objects.equals(told.get(nominee), nominee.bound) || done.test(nominee))
+  List<OpenRecord> update(Predicate<OpenRecord> done, double floor) {
+    List<Group> changed =
+        waiting.stream()
+            .filter(group -> group.told != group.nominee.bound || done.test(group.nominee))
             .toList();
-    List<List<OpenRecord>> parts = Lists.partition(changed, BATCH);
+    List<List<Group>> parts = Lists.partition(changed, BATCH);
     scheduler.parallel(
-        parts.size(),
-        part ->
-            parts.get(part).forEach(nominee -> update(nominee, told.get(nominee), done, floor)));
-    for (OpenRecord nominee : changed) {
-      if (nominee.members.isEmpty()) {
-        told.remove(nominee);
-      } else {
-        told.put(nominee, nominee.bound);
+        parts.size(), part -> parts.get(part).forEach(group -> update(group, done, floor)));
+    List<OpenRecord> released = new ArrayList<>();
+    for (Group group : changed) {
+      released.addAll(group.released);
+      group.released = List.of();
+      group.told = group.nominee.bound;
+      if (group.nominee.members.isEmpty()) {
+        waiting.remove(group);
       }
     }
+    return released;
   }
 
-  private void update(
-      OpenRecord nominee, @Nullable Double before, Predicate<OpenRecord> done, double floor) {
-    List<OpenRecord> members = nominee.members;
+  private void update(Group group, Predicate<OpenRecord> done, double floor) {
+    group.released = new ArrayList<>();
     // Only a group that has grown can say more about itself.
-    boolean thick = before != null && before.isNaN() && members.size() >= k;
+    boolean grown = Double.isNaN(group.told);
+    if (grown
+        && !group.nominee.left
+        && group.nominee.place == Queues.Place.ACTIVE
+        && !done.test(group.nominee)) {
+      elect(group);
+    }
+    OpenRecord nominee = group.nominee;
+    boolean thick = grown && nominee.members.size() >= k && nominee.bound >= floor;
     List<OpenRecord> witnesses =
         thick
-            ? Stream.concat(Stream.of(nominee), members.stream())
+            ? Stream.concat(Stream.of(nominee), nominee.members.stream())
                 .limit((long) WITNESSES * k)
                 .toList()
             : List.of();
@@ -132,7 +133,7 @@ final class TightGroups {
       boundAmong(nominee, witnesses);
     }
     boolean over = done.test(nominee);
-    members.removeIf(
+    nominee.members.removeIf(
         member -> {
           double square = Score.squaredDistance(member.point, nominee.point);
           member.lower(
@@ -144,9 +145,43 @@ final class TightGroups {
             member.held = false;
             member.placed = false;
             member.patience = Math.min(member.patience, Math.sqrt(square) / 2);
+            group.released.add(member);
           }
           return !member.held;
         });
+  }
+
+  /**
+   * A far more central member takes the nominee's place, since its verdict settles more of the
+   * others.
+   */
+  private static void elect(Group group) {
+    OpenRecord old = group.nominee;
+    double[] mean = old.point.clone();
+    for (OpenRecord member : old.members) {
+      for (int f = 0; f < mean.length; f++) {
+        mean[f] += member.point[f];
+      }
+    }
+    Arrays.setAll(mean, f -> mean[f] / (old.members.size() + 1));
+    OpenRecord best = old;
+    double least = Score.squaredDistance(old.point, mean) / 4;
+    for (OpenRecord member : old.members) {
+      double square = Score.squaredDistance(member.point, mean);
+      if (square < least && !member.left) {
+        least = square;
+        best = member;
+      }
+    }
+    if (!best.equals(old)) {
+      best.members = old.members;
+      best.members.set(best.members.indexOf(best), old);
+      best.held = false;
+      old.members = List.of();
+      old.held = true;
+      group.nominee = best;
+      group.released.add(best);
+    }
   }
 
   /** A region holds no record twice, so the witnesses are different records of the bank. */

@@ -1,11 +1,11 @@
 package aloof.solve.region;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import aloof.model.RecordId;
-import aloof.solve.protocol.Bounded;
-import com.google.protobuf.ByteString;
+import aloof.model.Score;
+import aloof.solve.protocol.NearPoints;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -51,18 +51,16 @@ class RegionSearchTest {
   }
 
   @Test
-  void everyMemberFindsItsNomineeWhicheverPartItLiesIn() {
+  void everyMemberFindsItsNomineeAndNoStrangerDoes() {
     List<double[]> nominees = centers(5000);
-    NomineeSearch search = new NomineeSearch();
-    nominees.forEach(search::add);
-    List<NomineeSearch.Query> queries =
-        Stream.concat(nominees.stream().map(center -> near(center, 0.5)), centers(50).stream())
-            .map(point -> new Bounded(new RecordId(ByteString.copyFromUtf8("1")), point, 1000))
-            .map(record -> new NomineeSearch.Query(new OpenRecord(record), 6))
-            .toList();
-    search.search(queries);
-    for (int q = 0; q < queries.size(); q++) {
-      assertEquals(q < nominees.size() ? q : -1, queries.get(q).place);
+    NearPoints points = new NearPoints();
+    nominees.forEach(points::add);
+    for (int place = 0; place < nominees.size(); place++) {
+      double[] member = near(nominees.get(place), 0.5);
+      assertEquals(
+          new NearPoints.Found(place, Score.squaredDistance(member, nominees.get(place))),
+          points.nearest(member, 20));
     }
+    centers(50).forEach(stranger -> assertNull(points.nearest(stranger, 6)));
   }
 }

@@ -1,0 +1,311 @@
+package aloof.solve.coordinator;
+
+import aloof.proto.Disclose;
+import aloof.proto.Guidance;
+import aloof.proto.Question;
+import aloof.solve.protocol.Credit;
+import com.google.common.collect.LinkedHashMultiset;
+import com.google.common.collect.Multiset;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.ToIntFunction;
+import java.util.stream.IntStream;
+
+/**
+ * Decides how deep the banks work and which of their offers leave. Both follow the {@link
+ * Prediction}: a record whose bound ends up behind the final cut-off was worked on, or has left its
+ * bank, for nothing.
+ */
+final class Dealer {
+  /** A kind of candidate that makes up less than one in this many gets no special treatment. */
+  private static final int FEW = 8;
+
+  /** More offers would mostly be out of date before their turn. */
+  private static final int MOST_WANTED = 8192;
+
+  /** Some candidates, without a verdict and with one. */
+  private static final class Count {
+    int waiting;
+    int judged;
+  }
+
+  private final Question question;
+  private final Exchange exchange;
+  private final List<BankLine> banks;
+  private final Standings standings;
+  private final Prediction prediction;
+  private final Credit credit;
+  private final Count lone = new Count();
+  private final Count groups = new Count();
+  private int ordinaryGroups;
+  private boolean groupsFirst;
+
+  /** The banks go no deeper before verdicts from that depth are in, whatever is predicted. */
+  private double limit;
+
+  private double level;
+  private double floor;
+
+  /** {@code guess} is a little under the likely cut-off, or 0. */
+  Dealer(
+      Question question,
+      Exchange exchange,
+      List<BankLine> banks,
+      Standings standings,
+      double guess) {
+    this.question = question;
+    this.exchange = exchange;
+    this.banks = banks;
+    this.standings = standings;
+    prediction = new Prediction(banks.size());
+    credit = new Credit(question);
+    limit = guess;
+    floor = guess;
+  }
+
+  /** Bounds under this wait. It is never under the cut-off. */
+  double floor() {
+    return floor;
+  }
+
+  void surveyed(BankLine bank) {
+    prediction.surveyed(bank.number, bank.survey);
+  }
+
+  void disclosed(Pending pending) {
+    prediction.disclosed(pending);
+    credit.disclosed(pending.candidate);
+    count(pending).waiting++;
+  }
+
+  void judged(Pending pending) {
+    boolean first = !pending.judged;
+    pending.judged = true;
+    prediction.judged(pending, first);
+    if (!first) {
+      return;
+    }
+    credit.judged(pending.candidate);
+    count(pending).waiting--;
+    count(pending).judged++;
+    ordinaryGroups += pending.candidate.group() && pending.bound < pending.homeBound / 2 ? 1 : 0;
+  }
+
+  private Count count(Pending pending) {
+    return pending.candidate.group() ? groups : lone;
+  }
+
+  private boolean isLadder() {
+    return question.getMethod() == Question.Method.LADDER;
+  }
+
+  /** So few that one more exchange would cost more than their order could save. */
+  private int handful() {
+    return 4 + question.getTop() / (2 * FEW);
+  }
+
+  /** Sets the floor anew. {@code parked} is the highest verdict that isn't exact, or -1. */
+  void plan(double parked) {
+    int top = question.getTop();
+    int judged = lone.judged + groups.judged;
+    groupsFirst |= 2 * ordinaryGroups > groups.judged && FEW * ordinaryGroups > judged;
+    double highest =
+        banks.stream().mapToDouble(bank -> bank.survey.getHighest()).reduce(parked, Math::max);
+    if (isLadder() && judged >= top && prediction.lowestJudged() < Double.POSITIVE_INFINITY) {
+      double reached = Prediction.STRIDE * prediction.lowestJudged();
+      limit = limit == 0 ? reached : Math.min(limit, reached);
+    }
+    boolean through =
+        lone.waiting + groups.waiting == 0 && banks.stream().noneMatch(BankLine::isDisclosing);
+    if (through && highest < limit) {
+      limit = isLadder() ? Math.max(0, Prediction.STRIDE * highest) : 0;
+    }
+    level =
+        isLadder() ? Math.max(standings.score(), prediction.level(top + (double) handful())) : 0;
+    floor =
+        Math.max(standings.score(), Math.max(limit, through ? Math.min(level, highest) : level));
+  }
+
+  Guidance.Builder guidance(BankLine bank) {
+    int size =
+        isLadder()
+            ? (int) Math.min(size(groupsFirst ? groups : lone), Integer.MAX_VALUE / 4)
+            : roundSize();
+    // Twice an even share, so that no bank fills a batch alone until it has shown that it should.
+    int wanted = Math.min(size, Math.max(2 * bank.lastSent, 2 * size / banks.size() + 4));
+    return Guidance.newBuilder()
+        .setCutoff(standings.cutoff())
+        .setFloor(floor)
+        .setLevel(level)
+        .setWanted(
+            Math.min(
+                wanted,
+                isLadder() ? Math.min(MOST_WANTED, exchange.batchLimit()) : exchange.batchLimit()))
+        .setGroupsFirst(groupsFirst)
+        .setSenders((int) banks.stream().filter(other -> other.sent > 0).count());
+  }
+
+  /** How many of a kind may be without a verdict. Those of one kind say nothing of the other. */
+  private long size(Count kind) {
+    return credit.limit(kind == groups && groupsFirst ? kind.judged : kind.judged / 2);
+  }
+
+  /** The other methods go in rounds. */
+  private int roundSize() {
+    return question.getMethod() == Question.Method.CLASSIC
+        ? Credit.classicBatch(question)
+        : question.getTop();
+  }
+
+  private long creditLeft() {
+    return credit.left() - banks.stream().mapToLong(bank -> bank.grant().getCredit()).sum();
+  }
+
+  /**
+   * Asks banks for records, as far as the credit goes. {@code quiet} says that all else has
+   * stopped.
+   */
+  void deal(boolean quiet) {
+    List<BankLine> behind = banks.stream().filter(BankLine::hasBacklog).toList();
+    if (!behind.isEmpty()) {
+      // What has left before goes first, so a failover lets out nothing more.
+      long each = Math.ceilDiv(creditLeft(), behind.size());
+      behind.stream()
+          .filter(bank -> !bank.isDisclosing() && creditLeft() > 0)
+          .forEach(
+              bank ->
+                  bank.disclose(
+                      Disclose.newBuilder()
+                          .setCount(exchange.batchLimit())
+                          .setCredit((int) Math.min(each, creditLeft()))));
+    } else if (isLadder()) {
+      if (!(groupsFirst && dealGroups())) {
+        dealInOrder(quiet);
+      }
+    } else if (quiet) {
+      int listed = standings.size();
+      long room =
+          Math.min(
+              roundSize(), standings.full() ? Long.MAX_VALUE : question.getTop() * 5L / 4 - listed);
+      grant(best(floor, Math.min(room, exchange.batchLimit())), Disclose.Source.OFFERS, floor);
+    }
+  }
+
+  private long room(Count kind) {
+    long granted = banks.stream().mapToLong(bank -> bank.grant().getCount()).sum();
+    return size(kind) - granted - (groupsFirst ? kind.waiting : lone.waiting + groups.waiting);
+  }
+
+  /**
+   * Groups' bounds say nothing of their scores, so they need no order. One bank discloses at a
+   * time, and holds back the groups that the others have sent. Says whether groups are still going
+   * on.
+   */
+  private boolean dealGroups() {
+    ToIntFunction<BankLine> offers =
+        bank ->
+            (int)
+                IntStream.range(0, bank.survey.getBoundsCount())
+                    .filter(
+                        i -> bank.survey.getGroups(i) && isWanted(bank.survey.getBounds(i), floor))
+                    .count();
+    List<BankLine> offering = banks.stream().filter(bank -> offers.applyAsInt(bank) > 0).toList();
+    if (banks.stream().anyMatch(BankLine::isDisclosing)) {
+      return true;
+    }
+    offering.stream()
+        .filter(BankLine::canDisclose)
+        .min(Comparator.comparingInt(bank -> bank.sent))
+        .ifPresent(
+            bank -> {
+              int count = (int) Math.min(offers.applyAsInt(bank), room(groups));
+              if (count == offers.applyAsInt(bank) || FEW * (long) count >= size(groups)) {
+                grant(bank, count, Disclose.Source.GROUP_OFFERS, floor);
+              }
+            });
+    return !offering.isEmpty() || groups.waiting > 0;
+  }
+
+  private boolean isWanted(double bound, double least) {
+    return bound >= least && standings.isOpen(bound);
+  }
+
+  private void dealInOrder(boolean quiet) {
+    int top = question.getTop();
+    // The more of the list is only predicted, the more room is left for an error.
+    double unsure = Math.max(0, top - prediction.known(prediction.level(top)));
+    double bar = Math.max(floor, prediction.level(top - (unsure < top ? unsure / FEW : 0)));
+    long room = room(lone);
+    if (standings.isOpen(bar) && bar == prediction.level(top + (double) handful())) {
+      // A wide tie. Only as many go as the list has places left.
+      room =
+          Math.min(
+              room,
+              Math.max(handful(), top - standings.reaching(bar)) - lone.waiting - groups.waiting);
+    }
+    double frontier =
+        banks.stream().mapToDouble(bank -> bank.survey.getFrontier()).max().orElseThrow();
+    double least = Math.max(bar, frontier);
+    List<BankLine> dealt = best(least, room);
+    List<BankLine> all = best(Math.max(floor, frontier), room);
+    if (all.size() <= dealt.size() + handful()) {
+      dealt = all;
+      least = Math.max(floor, frontier);
+    }
+    if (quiet && dealt.isEmpty()) {
+      dealt = best(0, handful());
+      least = 0;
+    }
+    // A few wait for more, unless no more are coming.
+    boolean complete = frontier <= least && frontier < bar && dealt.size() < room;
+    if (quiet || complete || 4L * dealt.size() >= size(lone)) {
+      grant(dealt, Disclose.Source.OFFERS, least);
+    }
+  }
+
+  /** The banks of the best offers at or over a bound, one entry for each offer. Ties go in turn. */
+  private List<BankLine> best(double least, long most) {
+    record Place(BankLine bank, double bound, int rank) {}
+    List<Place> places = new ArrayList<>();
+    for (BankLine bank : banks) {
+      for (int i = 0; bank.canDisclose() && i < bank.survey.getBoundsCount(); i++) {
+        if (isWanted(bank.survey.getBounds(i), least)) {
+          places.add(new Place(bank, bank.survey.getBounds(i), i));
+        }
+      }
+    }
+    return places.stream()
+        .sorted(Comparator.comparingDouble(Place::bound).reversed().thenComparingInt(Place::rank))
+        .limit(Math.max(0, most))
+        .map(Place::bank)
+        .toList();
+  }
+
+  private void grant(List<BankLine> dealt, Disclose.Source source, double least) {
+    Multiset<BankLine> counts = LinkedHashMultiset.create(dealt);
+    // Where one record's verdict may settle another's, banks take turns, and each holds back what
+    // lies near the others' candidates.
+    boolean inTurn =
+        dealt.size() > handful()
+            && FEW * banks.stream().mapToLong(bank -> bank.survey.getAccompanied()).sum()
+                > banks.stream().mapToLong(bank -> bank.survey.getBoundsCount()).sum();
+    for (BankLine bank : counts.elementSet()) {
+      if (!inTurn || banks.stream().noneMatch(BankLine::isDisclosing)) {
+        grant(bank, counts.count(bank), source, least);
+      }
+    }
+  }
+
+  private void grant(BankLine bank, int count, Disclose.Source source, double least) {
+    int allowed = (int) Math.min(count, creditLeft());
+    if (allowed > 0) {
+      bank.disclose(
+          Disclose.newBuilder()
+              .setSource(source)
+              .setCount(count)
+              .setCredit(allowed)
+              .setLeast(least));
+    }
+  }
+}

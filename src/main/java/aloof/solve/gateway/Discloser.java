@@ -1,0 +1,153 @@
+package aloof.solve.gateway;
+
+import aloof.model.RecordId;
+import aloof.model.Squares;
+import aloof.model.Unavailable;
+import aloof.proto.Disclose;
+import aloof.proto.DiscloseReply;
+import aloof.proto.Hint;
+import aloof.solve.protocol.Codec;
+import aloof.solve.protocol.Offer;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
+import com.google.protobuf.ByteString;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/**
+ * Lets a run's records out of the bank. Each is logged first, and the coordinator reads the log
+ * from a cursor. So a repeated request, a new gateway or a new coordinator gets the same records
+ * again, and no others. For one thread at a time.
+ */
+final class Discloser {
+  /** One of the bank's limits forbids the records. */
+  static final class LimitReached extends RuntimeException {}
+
+  private final BankView view;
+  private final long run;
+  private final DisclosureLog log;
+  private final RunTokens tokens;
+  private final Map<RecordId, Offer> judged;
+
+  /** What was known of the records that this gateway logged last, which spares reading them. */
+  private Map<RecordId, Offer> staged = Map.of();
+
+  private Map<RecordId, Hint> hints = Map.of();
+
+  /** {@code judged} has the logged records that have a verdict, with that as their bound. */
+  Discloser(
+      BankView view, long run, DisclosureLog log, RunTokens tokens, Map<RecordId, Offer> judged) {
+    this.view = view;
+    this.run = run;
+    this.log = log;
+    this.tokens = tokens;
+    this.judged = judged;
+  }
+
+  /**
+   * Hinted records, with their values, that are live, in the window and have left before as they
+   * are.
+   */
+  record Recalled(List<Offer> offers, Map<RecordId, Hint> hints) {}
+
+  /** They may take half of the room, since a few will turn out needless. */
+  Recalled recall(List<Hint> kept, long room) {
+    Map<RecordId, Hint> byId = new LinkedHashMap<>();
+    kept.stream().limit(room / 2).forEach(hint -> byId.put(new RecordId(hint.getName()), hint));
+    Map<RecordId, Offer> found = fetch(List.copyOf(byId.keySet()));
+    return new Recalled(
+        byId.keySet().stream()
+            .map(found::get)
+            .filter(offer -> offer != null && !isNew(offer))
+            .toList(),
+        byId);
+  }
+
+  private Map<RecordId, Offer> fetch(List<RecordId> ids) {
+    Map<RecordId, Offer> found = new HashMap<>();
+    view.fetch(Lists.transform(ids, RecordId::bytes))
+        .forEach(record -> found.put(record.id(), Offer.of(record, Squares.NONE, view.k())));
+    return found;
+  }
+
+  private static DisclosureLog.Candidate candidate(Offer offer) {
+    return DisclosureLog.Candidate.of(offer.id(), offer.record().point());
+  }
+
+  private boolean isNew(Offer offer) {
+    return log.isNew(run, offer.id(), candidate(offer).fingerprint());
+  }
+
+  /** Logs the last run's candidates, as far as the limits allow. */
+  void add(Recalled recalled) {
+    hints = recalled.hints;
+    var _ = stage(recalled.offers);
+  }
+
+  /** Logs the first offers that a request's credit covers. */
+  void add(List<Offer> offers, Disclose request) {
+    List<Offer> chosen = withinCredit(offers, request);
+    if (stage(chosen) < chosen.size()) {
+      throw new LimitReached();
+    }
+  }
+
+  private int stage(List<Offer> offers) {
+    staged = Maps.uniqueIndex(offers, Offer::id);
+    return offers.isEmpty()
+        ? 0
+        : log.record(run, Lists.transform(offers, Discloser::candidate), view.records());
+  }
+
+  private List<Offer> withinCredit(List<Offer> offers, Disclose request) {
+    int count = 0;
+    for (int credit = request.getCredit(); count < offers.size(); count++) {
+      if (isNew(offers.get(count)) && --credit < 0) {
+        break;
+      }
+    }
+    return offers.subList(0, count);
+  }
+
+  /** The logged records from the request's cursor on. */
+  DiscloseReply read(Disclose request) {
+    List<RecordId> logged = tokens.logged();
+    if (logged.size() < request.getFrom()) {
+      throw new Unavailable("This member's copy of the disclosure log is behind.");
+    }
+    int most = Math.min(request.getCount(), Codec.batchLimit(view.schema().size(), view.k()));
+    List<RecordId> ids = logged.stream().skip(request.getFrom()).limit(most).toList();
+    Map<RecordId, Offer> known =
+        fetch(
+            ids.stream().filter(id -> !judged.containsKey(id) && !staged.containsKey(id)).toList());
+    ids.forEach(id -> known.computeIfAbsent(id, _ -> judged.getOrDefault(id, staged.get(id))));
+    List<Offer> sent =
+        withinCredit(Lists.transform(ids, id -> Objects.requireNonNull(known.get(id))), request);
+    var reply =
+        DiscloseReply.newBuilder()
+            .setLogged(logged.size())
+            .setPoints(Codec.points(Lists.transform(sent, offer -> offer.record().point())))
+            .setNeighbors(
+                Codec.distances(
+                    Lists.transform(
+                        sent, offer -> Squares.within(offer.neighbors(), offer.square(), view.k())),
+                    false));
+    for (Offer offer : sent) {
+      ByteString token = tokens.of(offer.id());
+      Hint hint = offer.bound() == Double.POSITIVE_INFINITY ? hints.get(offer.id()) : null;
+      reply
+          .addTokens(token)
+          .addBounds(Offer.blurred(offer.bound()))
+          .addSquares(offer.square())
+          .addGroups(hint == null ? offer.group() : hint.getGroup())
+          .addFresh(isNew(offer));
+      if (hint != null) {
+        reply.addHints(hint.toBuilder().setName(token));
+      }
+    }
+    return reply.build();
+  }
+}

@@ -1,0 +1,129 @@
+package aloof.solve.region;
+
+import aloof.proto.EntryMessage;
+import aloof.solve.protocol.Cutoff;
+import com.google.common.collect.EnumMultiset;
+import com.google.common.collect.Multiset;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+
+/**
+ * A region's records that wait for no nominee and aren't settled. Most lie under the floor and may
+ * never be needed, so a pass touches them only when the floor or the cut-off gets to them.
+ */
+final class Queues {
+  enum Place {
+    NONE,
+    /** At or over the floor. */
+    ACTIVE,
+    DORMANT,
+    /** It is a candidate. It stays in case another gateway takes over. */
+    LEFT
+  }
+
+  private record Dormant(OpenRecord record, Census.Entry entry) {}
+
+  final Multiset<Rung> settled = EnumMultiset.create(Rung.class);
+  final Census dormantCensus = new Census();
+
+  private final Cutoff cutoff;
+  private final Consumer<OpenRecord> onSettled;
+  private final List<OpenRecord> active = new ArrayList<>();
+  private final List<OpenRecord> left = new ArrayList<>();
+  private final Queue<Dormant> dormant =
+      new PriorityQueue<>(Comparator.comparingDouble(one -> -one.entry.bound()));
+
+  /** The cut-off that no dormant record is behind. */
+  private EntryMessage swept = EntryMessage.getDefaultInstance();
+
+  /** Whether a dormant record has left. */
+  private boolean stirred;
+
+  Queues(Cutoff cutoff, Consumer<OpenRecord> onSettled) {
+    this.cutoff = cutoff;
+    this.onSettled = onSettled;
+  }
+
+  void add(OpenRecord record) {
+    if (record.place == Place.NONE) {
+      record.place = Place.ACTIVE;
+      active.add(record);
+    }
+  }
+
+  void leave(OpenRecord record) {
+    record.left = true;
+    stirred |= record.place == Place.DORMANT;
+  }
+
+  /** Takes back the candidates, for a gateway that may not know of them. */
+  void recall() {
+    left.forEach(this::wake);
+    left.clear();
+  }
+
+  private void wake(OpenRecord record) {
+    record.place = Place.NONE;
+    add(record);
+  }
+
+  private boolean wake(Dormant one) {
+    dormantCensus.add(one.entry, -1);
+    wake(one.record);
+    return true;
+  }
+
+  boolean isSettled(OpenRecord record) {
+    return cutoff.settles(record.id, record.bound);
+  }
+
+  /** Puts each record where its bound now belongs. */
+  void sort(double floor, Function<OpenRecord, Census.Entry> entries) {
+    if (stirred || !swept.equals(cutoff.toMessage())) {
+      dormant.removeIf(one -> (one.record.left || isSettled(one.record)) && wake(one));
+      swept = cutoff.toMessage();
+      stirred = false;
+    }
+    while (!dormant.isEmpty() && dormant.element().entry.bound() >= floor) {
+      wake(dormant.remove());
+    }
+    active.removeIf(
+        record -> {
+          if (record.held) {
+            record.place = Place.NONE;
+          } else if (record.left) {
+            record.place = Place.LEFT;
+            left.add(record);
+          } else if (isSettled(record)) {
+            record.place = Place.NONE;
+            settled.add(record.rung);
+            onSettled.accept(record);
+          } else if (record.bound < floor) {
+            record.place = Place.DORMANT;
+            Dormant one = new Dormant(record, entries.apply(record));
+            dormant.add(one);
+            dormantCensus.add(one.entry, 1);
+          }
+          return record.place != Place.ACTIVE;
+        });
+  }
+
+  List<OpenRecord> active(Predicate<OpenRecord> chosen) {
+    return active.stream().filter(chosen).toList();
+  }
+
+  /** The highest dormant bound, or -1. */
+  double dormantHighest() {
+    return dormant.isEmpty() ? -1 : dormant.element().entry.bound();
+  }
+
+  int size() {
+    return active.size() + dormant.size() + left.size();
+  }
+}
