@@ -1,5 +1,10 @@
 package aloof.sim;
 
+import java.util.ArrayList;
+import java.util.Objects;
+import aloof.storage.piece.Piece;
+import aloof.storage.piece.PieceName;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import aloof.sim.Variant.Edit;
@@ -31,6 +36,14 @@ public final class PlantedBugs {
           new Variant(
               "a missing fence: a drill that was turned away waits for no word",
               new Edit("coordinator/Fence.java", "hello.getWaiting() &&", "false &&")));
+  private static final Edit OVERDRAFT =
+      new Edit(
+          "solve/coordinator/Dealer.java",
+          "return size(kind) - granted - (groupsFirst ? kind.waiting : lone.waiting + groups.waiting);",
+          "return 2 * size(kind);");
+
+  private static final Edit UNCOUNTED =
+      new Edit("solve/coordinator/Dealer.java", "credit.disclosed(pending.candidate);", "");
 
   static final List<Variant> BUGS =
       List.of(
@@ -39,7 +52,7 @@ public final class PlantedBugs {
               new Edit("rpc/OpenCalls.java", "scheduler.randomLong() >>> 16", "0"),
               new Edit(
                   "solve/coordinator/Exchange.java",
-                  "|| reply.getAttempt() != log.attempt() || reply.getSerial() != serial",
+                  "|| answer.getAttempt() != log.attempt() || answer.getSerial() != request.getSerial()",
                   "")),
           new Variant(
               "a reply counted twice: a candidate that arrives again is a neighbor again",
@@ -212,8 +225,8 @@ List<Piece> pieces = open(view, refs);
               "an id that leaves without need",
               new Edit(
                   "solve/coordinator/Standings.java",
-                  "best = List.copyOf(all.subList",
-                  "best = inOrder(all.subList")),
+                  "best = best.subList(0, (int) reaching(score()));",
+                  "best = inOrder(best.subList(0, (int) reaching(score())));")),
           new Variant(
               "a deleted record kept as a remembered neighbor",
               new Edit(
@@ -238,15 +251,29 @@ List<Piece> pieces = open(view, refs);
           new Variant(
               "a guess taken on trust: a radius that holds too few neighbors",
               new Edit(
-                  "solve/coordinator/Scorer.java",
-                  "pending.guess >= pending.square || list.length == k",
+                  "solve/coordinator/CandidateLadder.java",
+                  "!guessed || list.length == k",
                   "true")),
           new Variant(
-              "lost progress: a gateway doesn't offer a scored record again",
+              "lost progress: a new coordinator doesn't read what has left before",
               new Edit(
-                  "solve/gateway/BankRun.java",
-                  "entry -> !view.cutoff().settles(entry)",
-                  "entry -> entry.score() == Double.POSITIVE_INFINITY")));
+                  "solve/coordinator/BankLine.java",
+                  "return sent < logged;",
+                  "sent = Math.max(sent, isDisclosing() ? 0 : logged); return false;")),
+          new Variant("a credit that is overdrawn", OVERDRAFT, UNCOUNTED),
+          new Variant(
+              "a credit that is overdrawn, and no gateway counts",
+              OVERDRAFT,
+              UNCOUNTED,
+              new Edit(
+                  "solve/gateway/BankRun.java", "disclose.getCredit() <= asking.credit()", "true")),
+          new Variant(
+              "a certificate given with a record in flight",
+              new Edit(
+                  "solve/coordinator/RunSolver.java",
+                  "boolean quiet = ladder.isEmpty() &&",
+                  "boolean quiet ="),
+              new Edit("solve/gateway/BankRun.java", "listed.containsKey(id) ||", "true ||")));
 
   private PlantedBugs() {}
 

@@ -7,15 +7,21 @@ import aloof.model.Entry;
 import aloof.model.LiveRows;
 import aloof.model.Schema;
 import aloof.model.Score;
+import aloof.proto.News;
 import aloof.proto.Question;
+import aloof.solve.protocol.Codec;
 import aloof.task.Scheduler;
 import aloof.task.ThreadScheduler;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -47,12 +53,7 @@ class SolverHistoryTest {
       if (nodes > 1 && random.nextInt(5) == 0) {
         consortium.down.add(Integer.toString(random.nextInt(nodes)));
       }
-      long[] left = {0};
-      consortium.afterRound =
-          (_, disclosed) -> {
-            assertTrue(disclosed - left[0] <= Math.max(top * 5 / 4, 4 + left[0] / 2));
-            left[0] = disclosed;
-          };
+      watchCredit(consortium, top);
       List<Entry> all = SolverPropertiesTest.pooled(consortium, consortium.schema, k);
       assertEquals(
           all.subList(0, top),
@@ -60,6 +61,30 @@ class SolverHistoryTest {
           "night " + night + " of seed " + seed);
       history.change(all.subList(0, 2 * top), k);
     }
+  }
+
+  /** New records without a verdict stay within 1.25 top, or half of those that have one. */
+  private static void watchCredit(MemoryConsortium consortium, int top) {
+    Set<Integer> fresh = ConcurrentHashMap.newKeySet();
+    Set<Integer> judged = ConcurrentHashMap.newKeySet();
+    AtomicLong left = new AtomicLong();
+    consortium.steerer =
+        request -> {
+          News news = request.getNews();
+          IntStream.range(0, news.getFreshCount())
+              .filter(news::getFresh)
+              .forEach(c -> fresh.add(news.getFirstCandidate() + c));
+          Arrays.stream(Codec.places(news.getJudgedList()))
+              .filter(fresh::contains)
+              .forEach(judged::add);
+          return request;
+        };
+    consortium.listener =
+        (_, reply) -> {
+          long all =
+              left.addAndGet(Collections.frequency(reply.getDisclose().getFreshList(), true));
+          assertTrue(all - judged.size() <= Math.max(top * 5 / 4, judged.size() / 2));
+        };
   }
 
   /** A consortium's data and all its earlier snapshots. */

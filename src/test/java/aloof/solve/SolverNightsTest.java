@@ -16,7 +16,6 @@ import aloof.synthetic.Workload;
 import aloof.task.ThreadScheduler;
 import com.google.common.collect.Maps;
 import com.google.common.primitives.Doubles;
-import com.google.common.primitives.Ints;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
@@ -24,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -83,25 +83,21 @@ class SolverNightsTest {
   }
 
   @Test
-  void skipsProbesOnceItHasAPrecedentAndIgnoresItWhenCold() {
-    // With few nodes, an exact search costs less than the wait for a probe.
+  void beginsWithTheLastCandidatesAndIgnoresThemWhenCold() {
     MemoryConsortium consortium = consortium("gauss", 6000, 3, 20);
-    Set<Integer> probed = ConcurrentHashMap.newKeySet();
-    consortium.listener =
-        (request, _) -> {
-          if (!request.getMeasure().getExhaustive()) {
-            probed.addAll(Ints.asList(Codec.places(request.getMeasure().getCandidatesList())));
-          }
-        };
+    LongAdder hinted = new LongAdder();
+    consortium.listener = (_, reply) -> hinted.add(reply.getDisclose().getHintsCount());
     var question = Question.newBuilder().setTop(200).setNeighbors(K);
-    List<Entry> list = consortium.run(question).list();
-    int first = probed.size();
-    probed.clear();
-    assertEquals(list, consortium.run(question).list());
-    assertTrue(probed.size() < first - 100, probed.size() + " of " + first);
-    probed.clear();
-    assertEquals(list, consortium.run(question.setCold(true)).list());
-    assertTrue(probed.size() > first - 20, probed.size() + " of " + first);
+    var first = consortium.run(question);
+    assertEquals(0, hinted.sumThenReset());
+
+    var next = consortium.run(question);
+    assertEquals(first.list(), next.list());
+    assertTrue(hinted.sumThenReset() >= 0.95 * next.disclosed());
+    assertTrue(2 * next.progress().getRound() <= first.progress().getRound());
+
+    assertEquals(first.list(), consortium.run(question.setCold(true)).list());
+    assertEquals(0, hinted.sum());
   }
 
   @Test

@@ -12,12 +12,18 @@ import aloof.solve.plan.Step;
 import aloof.solve.protocol.BrokenInvariant;
 import com.google.common.collect.ImmutableList;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.function.IntToDoubleFunction;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The ladder's last rungs: ever wider searches for the candidates that are still open. Each search
@@ -68,15 +74,30 @@ final class CandidateLadder {
   private final IntToDoubleFunction costs;
   private final Map<Search, List<Pending>> queues = new EnumMap<>(Search.class);
   private final Map<Search, Measurement> running = new EnumMap<>(Search.class);
+
+  /** Lone candidates, then groups. */
+  private final List<Queue<Pending>> parked =
+      Stream.<Queue<Pending>>generate(
+              () -> new PriorityQueue<>(Comparator.comparingDouble(one -> -one.bound)))
+          .limit(2)
+          .toList();
+
   private final List<Pending> finished = new ArrayList<>();
-  private double floor;
+
+  /** The bound under which a candidate needs no more work for now. */
+  private final ToDoubleFunction<Pending> goal;
 
   /** How many more candidates are to be {@linkplain Pending#founding founding} ones. */
   private int unfounded;
 
   /** {@code costs} gives that of a search of some depth for one candidate in all banks. */
   CandidateLadder(
-      Question question, Exchange exchange, Planner planner, IntToDoubleFunction costs) {
+      Question question,
+      Exchange exchange,
+      Planner planner,
+      IntToDoubleFunction costs,
+      ToDoubleFunction<Pending> goal) {
+    this.goal = goal;
     method = question.getMethod();
     k = question.getNeighbors();
     unfounded = question.getTop();
@@ -85,7 +106,30 @@ final class CandidateLadder {
     this.costs = costs;
   }
 
-  /** Takes a new candidate, or one whose verdict the floor has fallen to. */
+  /** Has a judged candidate wait, in case its goal falls to its verdict. */
+  void park(Pending pending) {
+    parked.get(pending.candidate.group() ? 1 : 0).add(pending);
+  }
+
+  /** The highest verdict that waits so, or -1. */
+  double highestParked() {
+    return parked.stream()
+        .map(Queue::peek)
+        .filter(Objects::nonNull)
+        .mapToDouble(one -> one.bound)
+        .max()
+        .orElse(-1);
+  }
+
+  /** Takes those back whose goal has fallen so far. */
+  void reopen() {
+    for (Queue<Pending> queue : parked) {
+      while (!queue.isEmpty() && queue.element().bound >= goal.applyAsDouble(queue.element())) {
+        add(queue.remove());
+      }
+    }
+  }
+
   void add(Pending pending) {
     if (method != Question.Method.LADDER) {
       queue(pending, method == Question.Method.CLASSIC ? Search.SHARES : Search.EXACT);
@@ -130,10 +174,9 @@ final class CandidateLadder {
 
   /**
    * Takes in the answers so far, and returns the candidates that have their score or a bound under
-   * the floor.
+   * their goal.
    */
-  List<Pending> collect(double floor) {
-    this.floor = floor;
+  List<Pending> collect() {
     for (Search search : Search.ALL) {
       Measurement measurement = running.get(search);
       if (measurement != null && measurement.isDone()) {
@@ -156,7 +199,7 @@ final class CandidateLadder {
     return !pending.exact
         && (pending.twinned
             || pending.founding
-            || pending.bound >= floor
+            || pending.bound >= goal.applyAsDouble(pending)
             || method == Question.Method.CLASSIC);
   }
 
@@ -180,7 +223,9 @@ final class CandidateLadder {
       pending.exact = pending.bound == 0;
     }
     if (!guessed) {
-      step(search).ifPresent(step -> planner.observe(step, before, pending.bound, floor));
+      step(search)
+          .ifPresent(
+              step -> planner.observe(step, before, pending.bound, goal.applyAsDouble(pending)));
     }
     if (!isOpen(pending)) {
       // The nodes' notes reach just as far as the guess, so it stands while it has some room left.
@@ -280,10 +325,11 @@ final class CandidateLadder {
       // It also finds the radius for an exact search. For a handful that isn't worth the wait.
       case PROBE -> prices[0] < prices[1];
       case FEW_BANKS, DEEP_PROBE, DEEPER_PROBE ->
-          floor > 0
+          goal.applyAsDouble(pending) > 0
               && !pending.founding
               && (search != Search.FEW_BANKS || exchange.banks() > BANKS_PER_FIRST)
-              && planner.takes(step(search).orElseThrow(), pending.bound, floor, prices);
+              && planner.takes(
+                  step(search).orElseThrow(), pending.bound, goal.applyAsDouble(pending), prices);
     };
   }
 

@@ -62,11 +62,20 @@ final class Dealer {
     credit = new Credit(question);
     limit = guess;
     floor = guess;
+    level = guess;
   }
 
   /** Bounds under this wait. It is never under the cut-off. */
   double floor() {
     return floor;
+  }
+
+  /**
+   * The bound under which a candidate needs no more work for now. While groups fill the batches the
+   * level is far from final, and most that would enter the list would only be pushed off it again.
+   */
+  double goal(Pending pending) {
+    return pending.candidate.group() || !isLadder() ? floor : Math.min(floor, level);
   }
 
   void surveyed(BankLine bank) {

@@ -32,8 +32,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
-import java.util.PriorityQueue;
-import java.util.Queue;
 import java.util.stream.IntStream;
 
 /**
@@ -65,10 +63,6 @@ public final class RunSolver {
   private final Progress.Builder progress = Progress.newBuilder();
   private final List<Pending> candidates = new ArrayList<>();
 
-  /** Candidates whose verdict is a bound under the floor. The floor may yet fall to it. */
-  private final Queue<Pending> parked =
-      new PriorityQueue<>(Comparator.comparingDouble((Pending pending) -> -pending.bound));
-
   public RunSolver(
       Question question, Banks sites, RunKeeper keeper, Planner planner, Scheduler scheduler) {
     this.question = question;
@@ -83,7 +77,7 @@ public final class RunSolver {
     // Without its floor, an audit's random sample would fill the first batch.
     double guess = hasPrecedent ? nextFloor(precedent) : question.getAudit().getFloor();
     dealer = new Dealer(question, exchange, banks, standings, guess);
-    ladder = new CandidateLadder(question, exchange, planner, this::cost);
+    ladder = new CandidateLadder(question, exchange, planner, this::cost, dealer::goal);
     phases = new Phases(scheduler);
   }
 
@@ -200,15 +194,13 @@ public final class RunSolver {
   }
 
   private Optional<Outcome> settle() {
-    judge(ladder.collect(dealer.floor()));
+    judge(ladder.collect());
     if (question.getMethod() == Question.Method.SCORE && standings.full()) {
       // Nothing is ranked, so no bank has anything to certify, and none needs to hear the score.
       return Optional.of(new Outcome.Scored(standings.score()));
     }
-    dealer.plan(parked.isEmpty() ? -1 : parked.element().bound);
-    while (!parked.isEmpty() && parked.element().bound >= dealer.floor()) {
-      ladder.add(parked.remove());
-    }
+    dealer.plan(ladder.highestParked());
+    ladder.reopen();
     guide();
     boolean quiet = ladder.isEmpty() && banks.stream().allMatch(BankLine::isResting);
     if (quiet
@@ -259,7 +251,7 @@ public final class RunSolver {
 
       pending.forgetLists();
       if (!pending.exact) {
-        parked.add(pending);
+        ladder.park(pending);
       }
     }
     double before = standings.score();

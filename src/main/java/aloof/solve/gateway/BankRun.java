@@ -305,7 +305,7 @@ final class BankRun {
     if (question.hasWindow()) {
       all.add("outside the window", view.records() - view.listable(), 0, 0);
     }
-    return all.addAll(nominator.tallies().list()).add("disclosed", judged.size(), 0, 0).list();
+    return all.addAll(nominator.tallies().list()).list();
   }
 
   private BankReply.Builder disclose(BankRequest request, Attempt asking, BankReply.Builder reply) {

@@ -128,6 +128,7 @@ final class ClassicNominator implements Nominator {
   public Tallies tallies() {
     return view.shards()
         .tallies()
-        .add("candidates as neighbors", 0, view.listable() - view.verdicts().own().size(), 0);
+        .add("candidates as neighbors", 0, view.listable() - view.verdicts().own().size(), 0)
+        .add(Tallies.DISCLOSED, view.verdicts().own().size(), 0, 0);
   }
 }

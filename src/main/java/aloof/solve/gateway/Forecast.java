@@ -8,8 +8,10 @@ import aloof.solve.region.OpenRecord;
 import com.google.common.math.Stats;
 import com.google.common.primitives.Doubles;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
@@ -23,9 +25,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Tells from a sample whether a bank's open records can be settled within its disclosure cap and
- * the run's time. Whenever the candidates have grown by half, it asks an {@link Projection} what
- * more of the same would do, and has a bad projection confirmed by a {@link SpotCheck}. Giving up
- * wrongly is much worse than giving up late.
+ * the run's time. Whenever the candidates have grown by an eighth, it asks a {@link Projection}
+ * what more of the same would do, and has a bad projection confirmed by a {@link SpotCheck}. Giving
+ * up wrongly is much worse than giving up late.
  */
 final class Forecast {
   private static final int SAMPLE = 3000;
@@ -39,7 +41,7 @@ final class Forecast {
   private final Duration allowed;
   private final List<OpenRecord> sample = new ArrayList<>();
   private final Pace pace = new Pace();
-  private Projection.@Nullable Start start;
+  private final Deque<Projection.Start> starts = new ArrayDeque<>();
   private @Nullable SpotCheck spotCheck;
   private final AtomicLong busyNanos = new AtomicLong();
   private volatile @Nullable String reason;
@@ -105,20 +107,25 @@ final class Forecast {
     int judged = view.verdicts().size();
     // An ordinary run ends before this, and so never pays for the sample.
     boolean early = disclosed < Math.min(ORDINARY, cap < records ? cap / 16 : ORDINARY);
-    Projection.Start last = start;
+
     if (view.cutoff().score() == 0
         || (sample.isEmpty() && early)
-        || (last != null && 2L * judged <= 3L * last.judged())) {
+        || (!starts.isEmpty() && 8L * judged <= 9L * starts.getLast().judged())) {
       return;
     }
     List<OpenRecord> open = open();
-    start =
+    // The window is at least a third of the candidates so far.
+    Projection.Start last = null;
+    while (!starts.isEmpty() && 3L * starts.getFirst().judged() <= 2L * judged) {
+      last = starts.removeFirst();
+    }
+    starts.add(
         new Projection.Start(
             open.stream()
                 .map(one -> new Projection.Open(one.point, one.bound(), one.neighbors(view.k())))
                 .toList(),
             (double) records / Math.max(1, sample.size()),
-            judged);
+            judged));
     if (last == null || open.isEmpty()) {
       return;
     }

@@ -49,6 +49,9 @@ final class LadderNominator implements Nominator {
   private int width;
   private int depth = 1;
 
+  /** Where climbing all would settle few, the bank first sees what disclosures achieve. */
+  private boolean waiting;
+
   LadderNominator(BankView view, long term, Forecast forecast) {
     this.view = view;
     this.forecast = forecast;
@@ -66,10 +69,12 @@ final class LadderNominator implements Nominator {
     int groups = view.shards().groups();
     int share = Math.ceilDiv(2 * guidance.getWanted(), groups);
     width = width > 0 ? width : guidance.getPrecedent() ? WIDE : 1;
-    int beam = (int) Math.min(MAX_BEAM, (long) width * Math.max(4 * Math.min(groups, 64), share));
+    int beam =
+        (int)
+            Math.min(MAX_BEAM, (waiting ? 1L : width) * Math.max(4 * Math.min(groups, 64), share));
     boolean gathers =
         guidance.getGroupsFirst() || RARE * report().getTight() > report().getProbed();
-    if (isRoomy() && tree.rest() >= floor) {
+    if (!waiting && isRoomy() && tree.rest() >= floor) {
       if (groups > 1 && gathers) {
         tree.divide(floor);
       }
@@ -114,13 +119,13 @@ final class LadderNominator implements Nominator {
                 && (guidance.getGroupsFirst()
                     || offers.getLast().bound() >= report().getFrontier()));
     boolean loose = width > WIDE || !isRoomy();
-    // Where climbing all would settle few, the bank first sees what disclosures achieve.
-    boolean waiting =
+    waiting =
         loose
             && !absorbed
-            && !offers.isEmpty()
-            && (view.cutoff().score() == 0 ? full : forecast.crowded());
-    boolean resting = waiting || !(climbing || readying);
+            && 2 * offers.size() > guidance.getWanted()
+            && (view.cutoff().score() == 0 || forecast.crowded());
+    // Without a floor, the next pass would likely go far too deep. These offers bring one.
+    boolean resting = waiting || !(climbing || readying) || (full && floor == 0);
     double frontier = loose ? -1 : Math.max(rest, report().getFrontier());
     if (!climbing && !readying) {
       width = 1;
@@ -158,8 +163,9 @@ final class LadderNominator implements Nominator {
       frontier = highest;
     }
     // The cut-off says nothing of the pace while tight groups fill the batches.
-    if ((full || climbing)
-        && !(guidance.getGroupsFirst() && (absorbed || offers.stream().anyMatch(Offer::group)))) {
+    if ((!offers.isEmpty() || climbing)
+        && !(guidance.getGroupsFirst()
+            && (absorbed || 2 * offers.stream().filter(Offer::group).count() > offers.size()))) {
       forecast.check(guidance.getSenders());
     }
     return new Standing(

@@ -118,14 +118,14 @@ final class Projection {
   }
 
   /**
-   * How many such windows pass for each record that this bank discloses. It is infinite for a bank
-   * that has sent over twice its share, as a small one does at first: the others' records have yet
-   * to come, and nothing here tells what they will do.
+   * How many such windows pass for each record that this bank discloses. The others are supposed to
+   * keep step. It is infinite while they have sent too few to tell what theirs will do, as when a
+   * tiny bank goes first.
    */
   private static double windowsPerRecord(JudgedCandidates judged, int from, int end, int others) {
     long own = own(judged, 0, end);
     long ownRecent = own(judged, from, end);
-    if (others <= 0 || ownRecent == 0 || 2 * (end - own) < others * own) {
+    if (others <= 0 || ownRecent == 0 || end - from - ownRecent < FEW) {
       return Double.POSITIVE_INFINITY;
     }
     double foreignPerOwn = Math.max((double) others, (double) (end - own) / own);

@@ -159,20 +159,20 @@ final class LadderShard implements Climber.Plan {
         items.stream()
             .mapToInt(item -> poles.isEmpty() ? group : map.regionOf(index.point(item.ref)))
             .toArray();
-    Tallies all = new Tallies();
-    climber
-        .tallies()
-        .forEach(rung -> all.add(rung.name(), rung.settled(), rung.open(), rung.nanos()));
     synchronized (this) {
       for (int i = 0; i < regions.length; i++) {
         logs.get(regions[i]).add(items.get(i));
       }
       stand = note();
-      tallies = all.add("equal records", settledById, 0, 0).list();
     }
   }
 
   private ShardStand note() {
+    Tallies all = new Tallies();
+    climber
+        .tallies()
+        .forEach(rung -> all.add(rung.name(), rung.settled(), rung.open(), rung.nanos()));
+    tallies = all.add("equal records", settledById, 0, 0).list();
     return ShardStand.newBuilder()
         .setIncarnation(incarnation)
         .addAllHanded(Lists.transform(logs, List::size))

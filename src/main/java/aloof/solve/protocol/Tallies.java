@@ -7,6 +7,9 @@ import java.util.Map;
 
 /** Sums of {@link RungCount}s by name, in order of first mention. */
 public final class Tallies {
+  /** The rung of the records that only a verdict could settle. */
+  public static final String DISCLOSED = "disclosed";
+
   private final Map<String, RungCount> byName = new LinkedHashMap<>();
 
   public synchronized Tallies add(String name, long settled, long open, long nanos) {

@@ -67,7 +67,9 @@ public final class BankSearch {
                       .contains(Math.floorMod(group - first, cover.groups()));
           List<double[]> found =
               search(
-                  Lists.transform(part, record -> record.query(k)), probing(cells).build(), wave);
+                  Lists.transform(part, record -> record.query(k)),
+                  probing(cells).setOwn(true).build(),
+                  wave);
           for (int r = 0; r < part.size(); r++) {
             OpenRecord record = part.get(r);
             record.probed = until;

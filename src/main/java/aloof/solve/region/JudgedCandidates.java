@@ -45,11 +45,13 @@ public final class JudgedCandidates {
   private final NearPoints groupPoints = new NearPoints();
   private final List<Integer> groupPlaces = new ArrayList<>();
   private final Map<Integer, Double> groupBounds = new HashMap<>();
+  private final Map<Integer, Integer> numbers = new HashMap<>();
   private int read;
 
   /**
-   * @param apart whether to keep tight groups' verdicts apart. They may be a million, and each
-   *     helps only the records right beside it, so they aren't counted or numbered with the others
+   * @param apart as for a region: tight groups' verdicts are kept apart and aren't numbered, since
+   *     they may be a million and each helps only the records beside it. Otherwise every candidate
+   *     has one number, with its last verdict, as the forecast needs
    */
   public JudgedCandidates(CandidateLog log, int k, boolean apart, Scheduler scheduler) {
     this.apart = apart;
@@ -72,7 +74,12 @@ public final class JudgedCandidates {
           groupPoints.add(candidate.point());
           groupPlaces.add(verdict.place());
         }
+      } else if (!apart && judged.get(verdict.place())) {
+        verdicts.set(Objects.requireNonNull(numbers.get(verdict.place())), verdict);
       } else {
+        if (!apart) {
+          numbers.put(verdict.place(), size());
+        }
         neighbors.set(size(), !candidate.own() && !judged.get(verdict.place()));
         points.add(candidate.point());
         verdicts.add(verdict);

@@ -123,6 +123,10 @@ final class Queues {
     return dormant.isEmpty() ? -1 : dormant.element().entry.bound();
   }
 
+  int left() {
+    return left.size();
+  }
+
   int size() {
     return active.size() + dormant.size() + left.size();
   }

@@ -253,7 +253,7 @@ public final class Region {
       }
       return ShardReply.newBuilder()
           .setCutoff(cutoff.toMessage())
-          .addAllRungs(tallies.list())
+          .addAllRungs(tallies.add(Tallies.DISCLOSED, queues.left(), 0, 0).list())
           .setReport(
               RegionReport.newBuilder()
                   .setOffers(
