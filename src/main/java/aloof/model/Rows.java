@@ -44,6 +44,9 @@ public interface Rows {
    */
   default void expect(int row) {}
 
+  /** The same for all ids, for when many will be read. */
+  default void expectIds() {}
+
   RecordId id(int row);
 
   /** The row with this id, or -1. */

@@ -1,10 +1,5 @@
 package aloof.sim;
 
-import java.util.ArrayList;
-import java.util.Objects;
-import aloof.storage.piece.Piece;
-import aloof.storage.piece.PieceName;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import aloof.sim.Variant.Edit;

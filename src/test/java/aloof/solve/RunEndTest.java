@@ -13,6 +13,7 @@ import aloof.solve.protocol.Bounded;
 import aloof.solve.protocol.BrokenInvariant;
 import aloof.solve.protocol.Codec;
 import aloof.solve.protocol.RunScheduler;
+import aloof.solve.region.RegionMap;
 import aloof.synthetic.Generator;
 import aloof.synthetic.Workload;
 import aloof.task.ThreadScheduler;
@@ -86,7 +87,8 @@ class RunEndTest {
   @Test
   void aRecordThatNeverReachesItsRegionFailsTheRun() {
     // With equal poles, all records go to the first node's region.
-    Points poles = Codec.points(Collections.nCopies(2, new double[Generator.FEATURES]));
+    Points poles =
+        Codec.points(Collections.nCopies(RegionMap.poles(2), new double[Generator.FEATURES]));
     consortium.meddler =
         request ->
             request.hasClimb()

@@ -96,6 +96,10 @@ public final class RowRefs {
     rows[piece].expect(ref - starts[piece]);
   }
 
+  public void expectIds() {
+    Arrays.stream(rows).forEach(Rows::expectIds);
+  }
+
   public RecordId id(int ref) {
     int piece = pieceOf(ref);
     return rows[piece].id(ref - starts[piece]);

@@ -222,6 +222,13 @@ public final class Index {
     pieces.expect(ref);
   }
 
+  /** Starts to fetch the ids, if so many will be read that they lie on most pages. */
+  public void expectIds(int count) {
+    if (count > records / 1024) {
+      pieces.expectIds();
+    }
+  }
+
   /** Some live records' defining squared distances from a point, in a list that may be changed. */
   List<Search.Neighbor> measure(int[] refs, double[] point) {
     for (int ref : refs) {

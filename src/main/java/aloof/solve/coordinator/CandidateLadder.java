@@ -255,8 +255,10 @@ final class CandidateLadder {
         });
   }
 
-  /** Starts the searches that are due. */
-  void start() {
+  /**
+   * Starts the searches that are due. {@code coming} is how many tight groups are about to arrive.
+   */
+  void start(long coming) {
     long ahead = 0;
     for (Search search : Search.ALL) {
       List<Pending> queue = queues.getOrDefault(search, List.of());
@@ -269,6 +271,7 @@ final class CandidateLadder {
       }
       Measurement measurement = running.get(search);
       ahead += queue.size() + (measurement == null ? 0 : measurement.batch.size());
+      ahead += search == Search.GROUP && ahead > 0 ? coming : 0;
     }
     queues.values().removeIf(List::isEmpty);
   }

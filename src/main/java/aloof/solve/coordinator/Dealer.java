@@ -7,6 +7,7 @@ import aloof.solve.protocol.Credit;
 import com.google.common.collect.LinkedHashMultiset;
 import com.google.common.collect.Multiset;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.ToIntFunction;
@@ -44,6 +45,12 @@ final class Dealer {
   /** The banks go no deeper before verdicts from that depth are in, whatever is predicted. */
   private double limit;
 
+  /**
+   * The ranks past {@code top} that are worked for. It doubles whenever the work runs dry short of
+   * the cut-off, so a prediction that stays too high costs few exchanges.
+   */
+  private double slack;
+
   private double level;
   private double floor;
 
@@ -61,6 +68,7 @@ final class Dealer {
     prediction = new Prediction(banks.size());
     credit = new Credit(question);
     limit = guess;
+    slack = handful();
     floor = guess;
     level = guess;
   }
@@ -118,22 +126,28 @@ final class Dealer {
   void plan(double parked) {
     int top = question.getTop();
     int judged = lone.judged + groups.judged;
-    groupsFirst |= 2 * ordinaryGroups > groups.judged && FEW * ordinaryGroups > judged;
+    if (!groupsFirst && 2 * ordinaryGroups > groups.judged && FEW * ordinaryGroups > judged) {
+      groupsFirst = true;
+      prediction.ignoreGroups();
+    }
     double highest =
         banks.stream().mapToDouble(bank -> bank.survey.getHighest()).reduce(parked, Math::max);
     if (isLadder() && judged >= top && prediction.lowestJudged() < Double.POSITIVE_INFINITY) {
       double reached = Prediction.STRIDE * prediction.lowestJudged();
       limit = limit == 0 ? reached : Math.min(limit, reached);
     }
-    boolean through =
-        lone.waiting + groups.waiting == 0 && banks.stream().noneMatch(BankLine::isDisclosing);
+    boolean through = isThrough();
     if (through && highest < limit) {
       limit = isLadder() ? Math.max(0, Prediction.STRIDE * highest) : 0;
     }
-    level =
-        isLadder() ? Math.max(standings.score(), prediction.level(top + (double) handful())) : 0;
+    level = isLadder() ? Math.max(standings.score(), prediction.level(top + slack)) : 0;
     floor =
         Math.max(standings.score(), Math.max(limit, through ? Math.min(level, highest) : level));
+  }
+
+  /** Whether all that has left has its verdict. */
+  private boolean isThrough() {
+    return lone.waiting + groups.waiting == 0 && banks.stream().noneMatch(BankLine::isDisclosing);
   }
 
   Guidance.Builder guidance(BankLine bank) {
@@ -165,6 +179,15 @@ final class Dealer {
     return question.getMethod() == Question.Method.CLASSIC
         ? Credit.classicBatch(question)
         : question.getTop();
+  }
+
+  /** About how many more candidates are sure to come soon. */
+  long coming() {
+    return banks.stream()
+        .mapToLong(
+            bank -> groupsFirst ? Collections.frequency(bank.survey.getGroupsList(), true) : 0)
+        .max()
+        .orElse(0);
   }
 
   private long creditLeft() {
@@ -244,9 +267,11 @@ final class Dealer {
     int top = question.getTop();
     // The more of the list is only predicted, the more room is left for an error.
     double unsure = Math.max(0, top - prediction.known(prediction.level(top)));
-    double bar = Math.max(floor, prediction.level(top - (unsure < top ? unsure / FEW : 0)));
+    double bar =
+        Math.max(
+            floor, prediction.level(top - (unsure < top ? unsure / FEW : 0) + slack - handful()));
     long room = room(lone);
-    if (standings.isOpen(bar) && bar == prediction.level(top + (double) handful())) {
+    if (standings.isOpen(bar) && bar == prediction.level(top + slack)) {
       // A wide tie. Only as many go as the list has places left.
       room =
           Math.min(
@@ -268,7 +293,9 @@ final class Dealer {
     }
     // A few wait for more, unless no more are coming.
     boolean complete = frontier <= least && frontier < bar && dealt.size() < room;
-    if (quiet || complete || 4L * dealt.size() >= size(lone)) {
+    boolean few = 4L * dealt.size() < size(lone);
+    if (quiet || complete || !few) {
+      slack *= few && !dealt.isEmpty() && isThrough() && lone.judged + groups.judged >= top ? 2 : 1;
       grant(dealt, Disclose.Source.OFFERS, least);
     }
   }
@@ -297,8 +324,9 @@ final class Dealer {
     // lies near the others' candidates.
     boolean inTurn =
         dealt.size() > handful()
-            && FEW * banks.stream().mapToLong(bank -> bank.survey.getAccompanied()).sum()
-                > banks.stream().mapToLong(bank -> bank.survey.getBoundsCount()).sum();
+            && (groupsFirst
+                || FEW * banks.stream().mapToLong(bank -> bank.survey.getAccompanied()).sum()
+                    > banks.stream().mapToLong(bank -> bank.survey.getBoundsCount()).sum());
     for (BankLine bank : counts.elementSet()) {
       if (!inTurn || banks.stream().noneMatch(BankLine::isDisclosing)) {
         grant(bank, counts.count(bank), source, least);

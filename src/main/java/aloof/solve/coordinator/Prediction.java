@@ -46,7 +46,6 @@ final class Prediction {
 
     void observe(double bound, double verdict) {
       shares.add(verdict / bound);
-      lowestBound = Math.min(lowestBound, bound);
     }
   }
 
@@ -57,6 +56,7 @@ final class Prediction {
   private final Histogram verdicts = new Histogram();
 
   private List<DoubleUnaryOperator> counts = List.of();
+  private boolean ignoresGroups;
 
   Prediction(int banks) {
     kinds = Stream.generate(Kind::new).limit(2L * banks + 2).toList();
@@ -68,6 +68,15 @@ final class Prediction {
 
   private Kind ofAllBanks(boolean group) {
     return kind(kinds.size() / 2 - 1, group);
+  }
+
+  /**
+   * For when groups have turned out ordinary: one odd share, times a million members, would
+   * mislead.
+   */
+  void ignoreGroups() {
+    ignoresGroups = true;
+    counts = List.of();
   }
 
   void surveyed(int bank, SurveyReply survey) {
@@ -89,6 +98,10 @@ final class Prediction {
 
   /** Call it once the candidate is marked as judged. */
   void judged(Pending pending, boolean first) {
+    if (pending.homeBound > 0 && pending.homeBound < Ranking.NO_BOUND) {
+      Kind all = ofAllBanks(pending.candidate.group());
+      all.lowestBound = Math.min(all.lowestBound, pending.homeBound);
+    }
     if (!Double.isNaN(pending.counted)) {
       verdicts.add(pending.counted, -1);
       count(pending, first);
@@ -146,7 +159,7 @@ final class Prediction {
       counts = new ArrayList<>();
       DoubleToLongFunction judged = Histogram.from(verdicts.toMessage());
       counts.add(judged::applyAsLong);
-      for (int i = 0; i < kinds.size() - 2; i++) {
+      for (int i = 0; i < kinds.size() - 2; i += ignoresGroups ? 2 : 1) {
         Kind kind = kinds.get(i);
         Kind all = ofAllBanks(i % 2 == 1);
         for (Bins bins : List.of(kind.open, kind.waiting.toMessage())) {

@@ -217,7 +217,7 @@ public final class RunSolver {
     }
     // The other methods score each round's candidates together.
     if (isLadder() || banks.stream().noneMatch(BankLine::isDisclosing)) {
-      ladder.start();
+      ladder.start(dealer.coming());
     }
     return ladder.hasAnswers() ? Optional.empty() : await();
   }

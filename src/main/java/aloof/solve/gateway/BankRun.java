@@ -362,7 +362,7 @@ final class BankRun {
                 offer ->
                     Offer.blurred(offer.bound()) >= disclose.getLeast()
                         && (!groups || offer.group()))
-            .sorted(Offer.BEST_FIRST)
+            .sorted(Offer.order(groups))
             .limit(groups ? Long.MAX_VALUE : disclose.getCount())
             .toList();
     Shadows shadows = new Shadows(view.log(), asking.inFlight(), standing.met());

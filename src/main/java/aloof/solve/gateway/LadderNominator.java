@@ -11,6 +11,8 @@ import aloof.solve.protocol.Offer;
 import aloof.solve.protocol.Tallies;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
 /**
@@ -49,6 +51,9 @@ final class LadderNominator implements Nominator {
   private int width;
   private int depth = 1;
 
+  /** A climb for the next pass that began during the last. */
+  private Optional<CompletableFuture<Boolean>> ahead = Optional.empty();
+
   /** Where climbing all would settle few, the bank first sees what disclosures achieve. */
   private boolean waiting;
 
@@ -74,11 +79,17 @@ final class LadderNominator implements Nominator {
             Math.min(MAX_BEAM, (waiting ? 1L : width) * Math.max(4 * Math.min(groups, 64), share));
     boolean gathers =
         guidance.getGroupsFirst() || RARE * report().getTight() > report().getProbed();
-    if (!waiting && isRoomy() && tree.rest() >= floor) {
-      if (groups > 1 && gathers) {
-        tree.divide(floor);
-      }
-      tree.climb(floor, beam);
+    Optional<CompletableFuture<Boolean>> early = ahead;
+    ahead = Optional.empty();
+    if (early.isPresent()) {
+      view.scheduler().join(early.get());
+    } else if (mayClimb(floor)) {
+      climb(floor, beam, gathers);
+    }
+    // The shards climb on while the regions work, unless these records may yet raise the floor
+    // much.
+    if (width > WIDE && !guidance.getOpening() && mayClimb(floor)) {
+      ahead = Optional.of(view.scheduler().fork("climb", () -> climb(floor, beam, gathers)));
     }
     if (guidance.getOpening()) {
       return Standing.of(List.of(), true, Double.POSITIVE_INFINITY);
@@ -129,11 +140,11 @@ final class LadderNominator implements Nominator {
     double frontier = loose ? -1 : Math.max(rest, report().getFrontier());
     if (!climbing && !readying) {
       width = 1;
-      depth = 1;
+      depth = Math.max(1, depth / 2);
     } else if (!waiting) {
       width = Math.min(MAX_BEAM, WIDENING * width);
       depth =
-          readying && (!climbing || loose)
+          readying && (!climbing || (loose && !absorbed))
               ? Math.min(MAX_BEAM, WIDENING * depth)
               : Math.max(1, depth / WIDENING);
     }
@@ -178,6 +189,18 @@ final class LadderNominator implements Nominator {
         report().getLone(),
         report().getGrouped(),
         met);
+  }
+
+  private boolean mayClimb(double floor) {
+    return !waiting && isRoomy() && tree.rest() >= floor;
+  }
+
+  private boolean climb(double floor, int beam, boolean gathers) {
+    if (gathers && view.shards().groups() > 1) {
+      tree.divide(floor);
+    }
+    tree.climb(floor, beam);
+    return true;
   }
 
   private RegionReport report() {

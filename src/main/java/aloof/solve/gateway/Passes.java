@@ -31,6 +31,10 @@ final class Passes {
   private final Runnable open;
   private final Signal changed;
 
+  // What the last pass was for, and how many verdicts it knew. Only passes touch these.
+  private Guidance passed = Guidance.getDefaultInstance();
+  private int heard;
+
   private Order order = new Order(0, Guidance.getDefaultInstance());
   private @Nullable Result result;
   private boolean running;
@@ -117,14 +121,30 @@ final class Passes {
       open.run();
       return new Result(next, Nominator.Standing.UNKNOWN, List.of());
     }
+    int verdicts = view.log().end().verdicts();
     view.verdicts().catchUp();
+    if (isIdle(last.standing, next.guidance)) {
+      return new Result(next, last.standing, last.rungs);
+    }
+    passed = next.guidance;
+    heard = verdicts;
+    return new Result(next, pass.apply(next.guidance), tallies.get());
+  }
+
+  /** Whether a pass would find what the last one did. */
+  private boolean isIdle(Nominator.Standing last, Guidance next) {
     // Nothing opens again, and records between the cut-off and the floor only wait.
-    double highest = last.standing.highest();
-    boolean idle =
-        highest < 0
-            || (last.standing.resting()
-                && highest >= view.cutoff().score()
-                && highest < next.guidance.getFloor());
-    return new Result(next, idle ? last.standing : pass.apply(next.guidance), tallies.get());
+    return last.highest() < 0
+        || (last.resting()
+            && last.highest() >= view.cutoff().score()
+            && last.highest() < next.getFloor())
+        || (last.resting()
+            && heard == view.log().end().verdicts()
+            && passed.getFloor() > 0
+            && next.getFloor() >= passed.getFloor()
+            && next.getWanted() < 2 * passed.getWanted()
+            && next.getCutoff().equals(passed.getCutoff())
+            && next.getGroupsFirst() == passed.getGroupsFirst()
+            && next.getOpening() == passed.getOpening());
   }
 }

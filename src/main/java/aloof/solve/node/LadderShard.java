@@ -153,6 +153,7 @@ final class LadderShard implements Climber.Plan {
     // A disk serves many reads at once far faster than one after the other.
     items.sort(Comparator.comparingInt(Handed::ref));
     items.forEach(item -> index.expect(item.ref));
+    index.expectIds(items.size());
     RegionMap map = new RegionMap(poles);
 
     int[] regions =

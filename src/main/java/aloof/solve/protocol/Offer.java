@@ -5,6 +5,7 @@ import aloof.model.RecordId;
 import aloof.model.Squares;
 import aloof.proto.Offers;
 import com.google.common.collect.Lists;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -25,8 +26,20 @@ public record Offer(
   /** The order in which offers are made. See {@code Guidance.groups_first}. */
   public static Comparator<Offer> order(boolean groupsFirst) {
     return groupsFirst
-        ? Comparator.comparing((Offer offer) -> !offer.group).thenComparing(BEST_FIRST)
+        ? Comparator.comparing((Offer offer) -> !offer.group)
+            .thenComparingDouble(
+                offer -> -offer.bound() * (offer.group ? jitter(offer.record.point()) : 1))
+            .thenComparing(BEST_FIRST)
         : BEST_FIRST;
+  }
+
+  /**
+   * A factor from 7/8 to 1 that shuffles the order of groups. Each bank's members of one group have
+   * like bounds, so by bounds alone all banks would offer the same groups at once. It ignores the
+   * id, of which the order of disclosures would otherwise tell.
+   */
+  public static double jitter(double[] point) {
+    return 1 - (Arrays.hashCode(point) * 0x9e3779b97f4a7c15L >>> 11) * 0x1p-56;
   }
 
   /** A record of which nothing is known but its bound and these own-bank squares. */

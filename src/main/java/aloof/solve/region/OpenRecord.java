@@ -14,6 +14,11 @@ public final class OpenRecord {
   static final Comparator<OpenRecord> BEST_FIRST =
       (a, b) -> a.bound != b.bound ? Double.compare(b.bound, a.bound) : a.id.compareTo(b.id);
 
+  /** See {@link Offer#jitter}. */
+  static final Comparator<OpenRecord> GROUPS_ORDER =
+      Comparator.comparingDouble((OpenRecord record) -> -record.bound * record.jitter())
+          .thenComparing(BEST_FIRST);
+
   public final RecordId id;
   public final double[] point;
   double bound;
@@ -56,10 +61,17 @@ public final class OpenRecord {
   /** The records that wait for this one's verdict. */
   List<OpenRecord> members = List.of();
 
+  private float jitter;
+
   public OpenRecord(Bounded record) {
     id = record.id();
     point = record.point();
     bound = record.bound();
+  }
+
+  private float jitter() {
+    jitter = jitter > 0 ? jitter : (float) Offer.jitter(point);
+    return jitter;
   }
 
   public double bound() {

@@ -39,7 +39,7 @@ final class Queues {
   private final Queue<Dormant> dormant =
       new PriorityQueue<>(Comparator.comparingDouble(one -> -one.entry.bound()));
 
-  /** The cut-off that no dormant record is behind. */
+  /** The cut-off as of the last search for settled records among the dormant ones. */
   private EntryMessage swept = EntryMessage.getDefaultInstance();
 
   /** Whether a dormant record has left. */
@@ -85,7 +85,9 @@ final class Queues {
 
   /** Puts each record where its bound now belongs. */
   void sort(double floor, Function<OpenRecord, Census.Entry> entries) {
-    if (stirred || !swept.equals(cutoff.toMessage())) {
+    // A cut-off far under the floor may creep up many times.
+    boolean due = cutoff.score() >= Math.min(floor, 2 * swept.getScore());
+    if (stirred || (due && !swept.equals(cutoff.toMessage()))) {
       dormant.removeIf(one -> (one.record.left || isSettled(one.record)) && wake(one));
       swept = cutoff.toMessage();
       stirred = false;

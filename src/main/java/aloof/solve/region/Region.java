@@ -19,6 +19,7 @@ import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Ordering;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -144,8 +145,9 @@ public final class Region {
             queues.add(record);
           });
       update();
-      if (order.getGather()) {
-        ladder.group(queues.active(record -> !record.placed), groups);
+      List<OpenRecord> unplaced = queues.active(record -> order.getGather() && !record.placed);
+      if (!unplaced.isEmpty()) {
+        ladder.group(unplaced, groups);
         update();
       }
       arrived += inbox.size();
@@ -159,24 +161,27 @@ public final class Region {
 
     /** Lets go of the members that have nothing more to wait for, and sorts the queues. */
     private void update() {
-      for (OpenRecord nominee : groups.withMembers()) {
-        if (nominee.left) {
-          nominee.lower(verdicts.own().getOrDefault(nominee.id, nominee.bound), Rung.TRIANGLE);
-        }
-      }
       queues.sort(floor, this::entry);
-      groups
-          .update(
-              record ->
-                  queues.isSettled(record)
-                      || (record.left && verdicts.own().containsKey(record.id)),
-              floor)
-          .forEach(queues::add);
+      groups.update(this::isDone, floor).forEach(queues::add);
       queues.sort(floor, this::entry);
     }
 
+    /** Whether a nominee can do no more for its members. One that has left takes on its verdict. */
+    private boolean isDone(OpenRecord nominee) {
+      Double verdict = nominee.left ? verdicts.own().get(nominee.id) : null;
+      if (verdict != null) {
+        nominee.lower(verdict, Rung.TRIANGLE);
+      }
+      return verdict != null || queues.isSettled(nominee);
+    }
+
     private Census.Entry entry(OpenRecord record) {
-      return new Census.Entry(record.rung, record.bound, record.isKnown(all), record.tight(k));
+      boolean group = record.tight(k);
+      return new Census.Entry(
+          record.rung,
+          record.bound,
+          record.isKnown(all) && !(group && order.getGroupsFirst()),
+          group);
     }
 
     /**
@@ -184,10 +189,13 @@ public final class Region {
      * verdicts settle many that look lone, such as a bank's only member of a group.
      */
     private List<OpenRecord> ready() {
-      List<OpenRecord> best = best(this::isGroupDue, order.getDepth());
+      List<OpenRecord> best =
+          order.getGroupsFirst()
+              ? best(this::isGroupDue, OpenRecord.GROUPS_ORDER, order.getDepth())
+              : List.of();
       if (best.isEmpty()) {
-        probe(best(record -> record.probed < all, order.getBreadth()));
-        best = best(record -> record.probed == all, order.getDepth());
+        probe(best(record -> record.probed < all, OpenRecord.BEST_FIRST, order.getBreadth()));
+        best = best(record -> record.probed == all, OpenRecord.BEST_FIRST, order.getDepth());
       }
       probe(best);
       // A probe finds nearly all of a tight group, and no search gets past the gap around it.
@@ -198,9 +206,10 @@ public final class Region {
     }
 
     /** The best of some open records, once they have met the judged groups. */
-    private List<OpenRecord> best(Predicate<OpenRecord> among, int most) {
+    private List<OpenRecord> best(
+        Predicate<OpenRecord> among, Comparator<OpenRecord> by, int most) {
       List<OpenRecord> sorted =
-          Ordering.from(OpenRecord.BEST_FIRST).sortedCopy(queues.active(among.and(this::isOpen)));
+          Ordering.from(by).sortedCopy(queues.active(among.and(this::isOpen)));
       List<OpenRecord> best = new ArrayList<>();
       for (List<OpenRecord> part : Lists.partition(sorted, Math.max(1, most))) {
         if (best.size() < most) {
@@ -241,7 +250,8 @@ public final class Region {
       for (OpenRecord nominee : groups.withMembers()) {
         // Members count as their nominee does, since nothing is done for them before it is judged
         // or settled.
-        boolean counts = nominee.isKnown(all) && nominee.bound >= floor / 2;
+        boolean counts =
+            !order.getGroupsFirst() && nominee.isKnown(all) && nominee.bound >= floor / 2;
         census.add(
             new Census.Entry(Rung.GROUP, nominee.bound, counts, true), nominee.members.size());
         highest = Math.max(highest, nominee.bound);

@@ -16,6 +16,11 @@ public final class RegionMap {
   /** Records to train on, for each region. */
   public static final int SAMPLE = 256;
 
+  /**
+   * A region is this many scattered parts, since the sample shows only where the first records lie.
+   */
+  private static final int PARTS = 4;
+
   /** Two for each plane, which lies midway between them. A plane's left subtree follows it. */
   private final List<double[]> poles;
 
@@ -25,7 +30,11 @@ public final class RegionMap {
 
   /** How many poles a map of this many regions has. */
   public static int poles(int regions) {
-    return 2 * (regions - 1);
+    return polesOfParts(PARTS * regions);
+  }
+
+  private static int polesOfParts(int parts) {
+    return 2 * (parts - 1);
   }
 
   public int regionOf(double[] point) {
@@ -36,12 +45,12 @@ public final class RegionMap {
         at += 2;
         regions = left;
       } else {
-        at += 2 + poles(left);
+        at += 2 + polesOfParts(left);
         first += left;
         regions -= left;
       }
     }
-    return first;
+    return first % ((poles.size() / 2 + 1) / PARTS);
   }
 
   /** Positive on the second pole's side. */
@@ -56,7 +65,7 @@ public final class RegionMap {
   /** The poles for a sample that isn't empty. */
   public static List<double[]> train(List<double[]> sample, int regions) {
     List<double[]> poles = new ArrayList<>();
-    split(new ArrayList<>(sample), regions, poles);
+    split(new ArrayList<>(sample), PARTS * regions, poles);
     return poles;
   }
 
@@ -83,10 +92,13 @@ public final class RegionMap {
         .orElseThrow();
   }
 
-  /** The middle of a and b, moved by the step from one point to another. */
+  /**
+   * The middle of a and b, moved by the step from one point to another. Float32 halves the
+   * messages.
+   */
   private static double[] shifted(double[] a, double[] b, double[] from, double[] to) {
     double[] point = new double[a.length];
-    Arrays.setAll(point, f -> (a[f] + b[f]) / 2 + to[f] - from[f]);
+    Arrays.setAll(point, f -> (float) ((a[f] + b[f]) / 2 + to[f] - from[f]));
     return point;
   }
 }

@@ -6,9 +6,7 @@ import aloof.task.Scheduler;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -50,7 +48,7 @@ final class TightGroups {
   private final List<Group> groups = new ArrayList<>();
 
   /** Those that have members. */
-  private final Set<Group> waiting = new LinkedHashSet<>();
+  private final List<Group> waiting = new ArrayList<>();
 
   private long joined;
 
@@ -65,7 +63,7 @@ final class TightGroups {
 
   /** The nominees that have members. */
   List<OpenRecord> withMembers() {
-    return waiting.stream().map(group -> group.nominee).toList();
+    return Lists.transform(waiting, group -> group.nominee);
   }
 
   /** Has a record wait for a nominee in its reach, or become one. */
@@ -79,12 +77,12 @@ final class TightGroups {
     Group group = groups.get(found.place());
     if (group.nominee.members.isEmpty()) {
       group.nominee.members = new ArrayList<>();
+      waiting.add(group);
     }
     group.nominee.members.add(record);
     group.told = Double.NaN;
     record.held = true;
     joined++;
-    waiting.add(group);
   }
 
   /**
@@ -94,7 +92,7 @@ final class TightGroups {
   List<OpenRecord> update(Predicate<OpenRecord> done, double floor) {
     List<Group> changed =
         waiting.stream()
-            .filter(group -> group.told != group.nominee.bound || done.test(group.nominee))
+            .filter(group -> done.test(group.nominee) || group.told != group.nominee.bound)
             .toList();
     List<List<Group>> parts = Lists.partition(changed, BATCH);
     scheduler.parallel(
@@ -104,9 +102,9 @@ final class TightGroups {
       released.addAll(group.released);
       group.released = List.of();
       group.told = group.nominee.bound;
-      if (group.nominee.members.isEmpty()) {
-        waiting.remove(group);
-      }
+    }
+    if (!changed.isEmpty()) {
+      waiting.removeIf(group -> group.nominee.members.isEmpty());
     }
     return released;
   }

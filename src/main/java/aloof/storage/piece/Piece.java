@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * file and then checks the copy, so nothing is verified ahead and nothing unverified is returned.
  */
 public final class Piece implements Rows {
+  /** The system fetches only about this many keys for one piece of advice. */
+  private static final int ID_ROWS = 16_384;
+
   private static final int CHUNKS_AHEAD = 16;
   private static final int SAMPLE_BYTES = 64 << 10;
 
@@ -198,6 +201,15 @@ public final class Piece implements Rows {
     if (!resident) {
       bytes.expect(valuesAt + (long) row * shape.rowBytes(), shape.rowBytes());
       bytes.expect(rowChecksAt + 4L * row, 4);
+    }
+  }
+
+  @Override
+  public void expectIds() {
+    for (int from = 0; from < count(); from += ID_ROWS) {
+      int rows = Math.min(ID_ROWS, count() - from);
+      bytes.expect(keysAt + 8L * from, 8L * rows);
+      bytes.expect(shape.keyChecks() + 4L * from, 4L * rows);
     }
   }
 

@@ -69,6 +69,11 @@ final class FeatureView implements Rows {
   }
 
   @Override
+  public void expectIds() {
+    piece.expectIds();
+  }
+
+  @Override
   public RecordId id(int row) {
     return piece.id(row);
   }
