@@ -6,11 +6,15 @@ import aloof.model.Refusal;
 import aloof.model.Rows;
 import aloof.model.Schema;
 import aloof.model.Unavailable;
+import aloof.proto.BankMachine;
 import aloof.proto.NodeHeartbeat;
 import aloof.proto.NodeReport;
+import aloof.proto.ShardReply;
+import aloof.proto.ShardRequest;
 import aloof.raft.ReplicatedLog;
 import aloof.rpc.Endpoint;
 import aloof.rpc.Network;
+import aloof.solve.local.Rehearsal;
 import aloof.solve.node.Holdings;
 import aloof.solve.node.NodeSolver;
 import aloof.solve.plan.MeasuredPlanner;
@@ -23,6 +27,7 @@ import aloof.storage.catalog.Catalog;
 import aloof.storage.catalog.CatalogLeader;
 import aloof.storage.catalog.CatalogService;
 import aloof.storage.catalog.CopyCount;
+import aloof.storage.catalog.Placement;
 import aloof.storage.catalog.Roster;
 import aloof.storage.piece.Disk;
 import aloof.storage.piece.PieceStore;
@@ -45,6 +50,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Assembles one machine of a bank: its store, its solver and, on a member, the catalog. */
@@ -128,7 +134,12 @@ public final class BankNode {
     new PieceService(store, follower, sweeper, peers, scheduler).serve(endpoint);
     new LoadChecker(config.schema(), store, follower, copies, slices, peers, scheduler)
         .serve(endpoint);
-    endpoint.serve(BankCalls.SOLVE, (_, request) -> pace.foreground(() -> solver.handle(request)));
+    endpoint.serve(
+        BankCalls.SOLVE,
+        (_, request) ->
+            request.getStepCase() == ShardRequest.StepCase.STEP_NOT_SET
+                ? ShardReply.getDefaultInstance()
+                : pace.foreground(() -> solver.handle(request)));
     endpoint.serve(
         BankCalls.COMPACT,
         (_, nothing) -> {
@@ -200,12 +211,27 @@ public final class BankNode {
   public void warmUp() {
     Schema schema = ready() ? BankSchemas.inForce(follower.view().head()) : config.schema();
     // Pieces from before a change of schema may have another width.
-    indexer.warmUp(
-        schema.scales(),
+    LongFunction<List<? extends Rows>> sample =
         records ->
             store.sample(records).stream()
                 .filter(piece -> piece.features() == schema.size())
-                .toList());
+                .toList();
+    indexer.warmUp(
+        schema.scales(),
+        sample,
+        rows -> {
+          greetPeers();
+          Rehearsal.run(rows, schema, pace::inRun, scheduler);
+        });
+  }
+
+  /** Regions call all shards, and a handshake with each of 59 takes a fresh process seconds. */
+  private void greetPeers() {
+    Placement placement = follower.view().placement();
+    for (BankMachine peer : placement.candidates(0)) {
+      var _ =
+          BankCalls.solve(network, placement, peer.getName(), ShardRequest.getDefaultInstance());
+    }
   }
 
   /** See {@link PieceStore#sample}. */

@@ -196,7 +196,8 @@ public final class GrpcNetwork implements Network, AutoCloseable {
         .withOption(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
         .disableRetry()
         .disableServiceConfigLookUp()
-        .idleTimeout(10, TimeUnit.MINUTES)
+        // A night would otherwise begin with a handshake between every two nodes of a bank.
+        .idleTimeout(2, TimeUnit.DAYS)
         .flowControlWindow(Connection.WINDOW_BYTES)
         .maxInboundMessageSize(MAX_MESSAGE_BYTES)
         .intercept(MetadataUtils.newAttachHeadersInterceptor(version));

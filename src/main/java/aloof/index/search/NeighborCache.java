@@ -2,10 +2,12 @@ package aloof.index.search;
 
 import aloof.index.build.ArrayReader;
 import aloof.index.build.ArrayWriter;
+import com.google.common.collect.Iterables;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.LongBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -13,6 +15,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,14 +34,14 @@ final class NeighborCache {
   record Ref(int ref) implements Key {}
 
   /** A point that was asked about, by a digest of its values and its query's salt. */
-  record Point(HashCode digest) implements Key {
+  record Point(HashCode digest, boolean salted) implements Key {
     /** One of the bank's own records. */
     Point(double[] values) {
       this(values, 0);
     }
 
     Point(double[] values, long salt) {
-      this(Hashing.sha256().hashBytes(bytes(values, salt)));
+      this(Hashing.sha256().hashBytes(bytes(values, salt)), salt != 0);
     }
 
     private static byte[] bytes(double[] values, long salt) {
@@ -70,6 +74,11 @@ final class NeighborCache {
 
   /** What an entry takes besides its witnesses. */
   private static final int ENTRY_BYTES = 160;
+
+  /** In a file, stands for a candidate's key. Lower numbers also say what its proof has seen. */
+  private static final int NOTE = -1;
+
+  private static final int DIGEST_WORDS = 4;
 
   private static final class Item {
     final Entry entry;
@@ -149,7 +158,7 @@ final class NeighborCache {
     if (bytes[kind(key)] < maxBytes || growth <= 0) {
       items.put(key, item);
       bytes[kind(key)] += growth;
-      changes += key instanceof Ref ? 1 : 0;
+      changes += key instanceof Point(var _, boolean salted) && !salted ? 0 : 1;
     }
   }
 
@@ -189,31 +198,73 @@ final class NeighborCache {
     return all;
   }
 
-  /** Writes what is known among some of the index's records. Points' entries stay in memory. */
+  /**
+   * Writes what is known among some of the index's records. The entries of the bank's own points
+   * stay in memory, since their digests could be tested against a guess after the record is erased.
+   */
   synchronized void write(ArrayWriter out, BitSet refs) {
+    List<BitSet> seens = new ArrayList<>();
     IntStream.Builder heads = IntStream.builder();
-    List<long[]> witnesses = new ArrayList<>();
+    LongStream.Builder body = LongStream.builder();
     items.forEach(
         (key, item) -> {
-          if (key instanceof Ref(int ref) && refs.get(ref)) {
-            Entry entry = item.entry;
-            Witnesses kept = entry.witnesses.among(refs);
-            if (!isSpent(entry, kept, entry.wanted)) {
-              heads.add(ref).add(entry.wanted).add(entry.cells);
-              witnesses.add(kept.items);
-            }
+          Entry entry = item.entry;
+          Witnesses kept = entry.witnesses.among(refs);
+          if (key instanceof Ref(int ref) && refs.get(ref) && !isSpent(entry, kept, entry.wanted)) {
+            heads.add(ref);
+          } else if (key instanceof Point(HashCode digest, boolean salted) && salted) {
+            Proof proof = entry.proof;
+            heads.add(proof == null ? NOTE : NOTE - 1 - placeOf(proof.seen, seens));
+            LongBuffer words = ByteBuffer.wrap(digest.asBytes()).asLongBuffer();
+            Stream.generate(words::get).limit(DIGEST_WORDS).forEach(body::add);
+            // Rounded down, which keeps the proof true and leaves no exact distance.
+            body.add(proof == null ? 0 : Double.doubleToRawLongBits(proof.edge) & -1L << 42);
+          } else {
+            return;
           }
+          heads.add(entry.wanted).add(entry.cells).add(kept.size()).add(run - item.usedIn);
+          Arrays.stream(kept.items).forEach(body::add);
         });
-    out.ints(heads.build().toArray());
-    witnesses.forEach(out::longs);
+    out.number(seens.size());
+    for (BitSet seen : seens) {
+      BitSet among = (BitSet) seen.clone();
+      among.and(refs);
+      out.longs(among.toLongArray());
+    }
+    out.ints(heads.build().toArray()).longs(body.build().toArray());
   }
 
-  void read(ArrayReader in) {
-    int[] heads = in.ints();
-    for (int at = 0; at < heads.length; at += 3) {
-      put(
-          new Ref(heads[at]),
-          new Entry(new Witnesses(in.longs()), heads[at + 1], heads[at + 2], null));
+  @SuppressWarnings("ReferenceEquality")
+  private static int placeOf(BitSet seen, List<BitSet> seens) {
+    if (seens.stream().noneMatch(other -> other == seen)) {
+      seens.add(seen);
     }
+    return Iterables.indexOf(seens, other -> other == seen);
+  }
+
+  synchronized void read(ArrayReader in) {
+    List<BitSet> seens =
+        Stream.generate(() -> BitSet.valueOf(in.longs())).limit(in.number()).toList();
+    int[] heads = in.ints();
+    LongBuffer body = LongBuffer.wrap(in.longs());
+    for (int at = 0; at < heads.length; at += 5) {
+      Key key = new Ref(heads[at]);
+      Proof proof = null;
+      if (heads[at] <= NOTE) {
+        ByteBuffer digest = ByteBuffer.allocate(DIGEST_WORDS * Long.BYTES);
+        Stream.generate(body::get).limit(DIGEST_WORDS).forEach(digest::putLong);
+        key = new Point(HashCode.fromBytes(digest.array()), true);
+        double edge = Double.longBitsToDouble(body.get());
+        proof = heads[at] == NOTE ? null : new Proof(seens.get(NOTE - 1 - heads[at]), edge);
+      }
+      long[] witnesses = new long[heads[at + 3]];
+      body.get(witnesses);
+      put(key, new Entry(new Witnesses(witnesses), heads[at + 1], heads[at + 2], proof));
+      Item item = items.get(key);
+      if (item != null) {
+        item.usedIn = run - heads[at + 4];
+      }
+    }
+    used = false;
   }
 }

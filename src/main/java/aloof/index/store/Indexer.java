@@ -13,6 +13,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -63,11 +64,13 @@ public final class Indexer {
    * See {@link WarmUp}. It blocks until the node has enough records.
    *
    * @param sample gives pieces that hold a number of records, or none if the node has fewer
+   * @param then warms up other code afterwards, on one piece
    */
-  public void warmUp(double[] scales, LongFunction<List<? extends Rows>> sample) {
+  public void warmUp(
+      double[] scales, LongFunction<List<? extends Rows>> sample, Consumer<Rows> then) {
     Yielding background =
         new Yielding(scheduler, () -> node.sinceRun().compareTo(Upkeep.RUN_OVER) < 0);
-    new WarmUp(store, scales, background).once(sample);
+    new WarmUp(store, scales, background).once(sample, then);
   }
 
   /** Every shard gets its turn, and the first failure is thrown afterwards. */

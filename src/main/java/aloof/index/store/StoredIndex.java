@@ -33,6 +33,11 @@ record StoredIndex(String key, String schema, Base base, FileBlocks blocks, Set<
     return key + ".index";
   }
 
+  /** With the layout's version, so that a file of another is passed over without a rebuild. */
+  private String neighborsOf() {
+    return blocks.id() + " 2";
+  }
+
   private String neighborFile() {
     return blocks.id() + ".neighbors";
   }
@@ -63,7 +68,7 @@ record StoredIndex(String key, String schema, Base base, FileBlocks blocks, Set<
   private void loadNeighbors(IndexFolder folder) {
     try {
       ArrayReader in = folder.read(neighborFile());
-      if (in.text().equals(blocks.id())) {
+      if (in.text().equals(neighborsOf())) {
         base.readNeighbors(in);
       }
     } catch (IOException e) {
@@ -123,7 +128,7 @@ record StoredIndex(String key, String schema, Base base, FileBlocks blocks, Set<
   }
 
   void saveNeighbors(IndexFolder folder) {
-    ArrayWriter out = IndexFolder.header().text(blocks.id());
+    ArrayWriter out = IndexFolder.header().text(neighborsOf());
     base.writeNeighbors(out);
     folder.replace(neighborFile(), out);
   }

@@ -14,7 +14,9 @@ import com.google.common.collect.Lists;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.LongFunction;
 
 /**
@@ -44,7 +46,7 @@ final class WarmUp {
     this.scheduler = scheduler;
   }
 
-  void once(LongFunction<List<? extends Rows>> sample) {
+  void once(LongFunction<List<? extends Rows>> sample, Consumer<Rows> then) {
     long records = RECORDS * 40 / Math.max(40, scales.length);
     if (records <= 0) {
       return;
@@ -55,7 +57,9 @@ final class WarmUp {
         scheduler.check();
       }
       long start = scheduler.nanos();
-      run(sample.apply(records / 2), space);
+      List<? extends Rows> pieces = sample.apply(records / 2);
+      run(pieces, space);
+      pieces.stream().max(Comparator.comparingInt(Rows::count)).ifPresent(then);
       LOG.log(
           System.Logger.Level.INFO,
           "Warmed up in " + (scheduler.nanos() - start) / 1_000_000 + " ms.");

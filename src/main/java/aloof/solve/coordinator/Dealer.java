@@ -42,6 +42,9 @@ final class Dealer {
   private int ordinaryGroups;
   private boolean groupsFirst;
 
+  /** Whether records that left before a failover may still lack a verdict. */
+  private boolean recovering;
+
   /** The banks go no deeper before verdicts from that depth are in, whatever is predicted. */
   private double limit;
 
@@ -200,9 +203,10 @@ final class Dealer {
    */
   void deal(boolean quiet) {
     List<BankLine> behind = banks.stream().filter(BankLine::hasBacklog).toList();
-    if (!behind.isEmpty()) {
+    recovering = !behind.isEmpty() || (recovering && !isThrough());
+    if (recovering) {
       // What has left before goes first, so a failover lets out nothing more.
-      long each = Math.ceilDiv(creditLeft(), behind.size());
+      long each = Math.ceilDiv(creditLeft(), Math.max(1, behind.size()));
       behind.stream()
           .filter(bank -> !bank.isDisclosing() && creditLeft() > 0)
           .forEach(

@@ -84,12 +84,15 @@ final class LadderNominator implements Nominator {
     if (early.isPresent()) {
       view.scheduler().join(early.get());
     } else if (mayClimb(floor)) {
-      climb(floor, beam, gathers);
+      climb(floor, guidance.getLevel(), beam, gathers);
     }
     // The shards climb on while the regions work, unless these records may yet raise the floor
     // much.
     if (width > WIDE && !guidance.getOpening() && mayClimb(floor)) {
-      ahead = Optional.of(view.scheduler().fork("climb", () -> climb(floor, beam, gathers)));
+      ahead =
+          Optional.of(
+              view.scheduler()
+                  .fork("climb", () -> climb(floor, guidance.getLevel(), beam, gathers)));
     }
     if (guidance.getOpening()) {
       return Standing.of(List.of(), true, Double.POSITIVE_INFINITY);
@@ -195,11 +198,11 @@ final class LadderNominator implements Nominator {
     return !waiting && isRoomy() && tree.rest() >= floor;
   }
 
-  private boolean climb(double floor, int beam, boolean gathers) {
+  private boolean climb(double floor, double level, int beam, boolean gathers) {
     if (gathers && view.shards().groups() > 1) {
       tree.divide(floor);
     }
-    tree.climb(floor, beam);
+    tree.climb(floor, level, beam);
     return true;
   }
 

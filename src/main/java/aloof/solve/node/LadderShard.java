@@ -58,6 +58,9 @@ final class LadderShard implements Climber.Plan {
 
   private long settledById;
 
+  /** What a probe must bring a bound under to be worth its cost, if that is under the floor. */
+  private double level;
+
   LadderShard(
       Question question,
       ShardClimb order,
@@ -87,14 +90,15 @@ final class LadderShard implements Climber.Plan {
 
   @Override
   public boolean takes(int probe, double bound, double floor) {
+    double goal = goal(floor);
     // A record that joins a group in its region needs no search there.
     double aside =
-        SearchCosts.scan(0) + (1 - planner.settles(Step.JOIN_GROUP, bound, floor)) * waveCost;
+        SearchCosts.scan(0) + (1 - planner.settles(Step.JOIN_GROUP, bound, goal)) * waveCost;
     double own = SearchCosts.probe(Climber.probeCells(probe, k));
     return planner.takes(
         step(probe),
         bound,
-        floor,
+        goal,
         probe == 0
             ? new double[] {own, SearchCosts.probe(Climber.probeCells(1, k)), aside}
             : new double[] {own, aside});
@@ -102,7 +106,11 @@ final class LadderShard implements Climber.Plan {
 
   @Override
   public void observe(int probe, double before, double after, double floor) {
-    planner.observe(step(probe), before, after, floor);
+    planner.observe(step(probe), before, after, goal(floor));
+  }
+
+  private double goal(double floor) {
+    return Math.min(floor, Math.max(level, cutoff.score()));
   }
 
   private static Step step(int probe) {
@@ -110,7 +118,8 @@ final class LadderShard implements Climber.Plan {
   }
 
   /** Sets about {@code beam} records aside, and says whether more are at or over the floor. */
-  boolean climb(double floor, int beam, List<double[]> poles) {
+  boolean climb(double floor, double level, int beam, List<double[]> poles) {
+    this.level = level;
     hand(take(floor, beam), poles);
     return stand().getRest() >= Math.max(floor, cutoff.score());
   }

@@ -137,7 +137,7 @@ public final class ShardRun {
     boolean more = true;
     for (int left = order.getBeam(); left > 0 && more; left -= TURN_BEAM) {
       int beam = Math.min(left, TURN_BEAM);
-      more = inTurn(() -> shard.climb(order.getFloor(), beam, poles));
+      more = inTurn(() -> shard.climb(order.getFloor(), order.getLevel(), beam, poles));
     }
     return tallies()
         .setStand(shard.stand())

@@ -52,7 +52,7 @@ final class BankLadder {
     for (OpenRecord record : records) {
       record.placed = true;
       groups.join(record);
-      planner.observe(Step.JOIN_GROUP, record.bound, record.held ? 0 : record.bound, floor);
+      planner.observe(Step.JOIN_GROUP, record.bound, record.held ? 0 : record.bound, goal);
     }
   }
 

@@ -14,10 +14,8 @@ public final class OpenRecord {
   static final Comparator<OpenRecord> BEST_FIRST =
       (a, b) -> a.bound != b.bound ? Double.compare(b.bound, a.bound) : a.id.compareTo(b.id);
 
-  /** See {@link Offer#jitter}. */
   static final Comparator<OpenRecord> GROUPS_ORDER =
-      Comparator.comparingDouble((OpenRecord record) -> -record.bound * record.jitter())
-          .thenComparing(BEST_FIRST);
+      Comparator.comparingDouble((OpenRecord record) -> -record.turn()).thenComparing(BEST_FIRST);
 
   public final RecordId id;
   public final double[] point;
@@ -61,7 +59,7 @@ public final class OpenRecord {
   /** The records that wait for this one's verdict. */
   List<OpenRecord> members = List.of();
 
-  private float jitter;
+  private float turn;
 
   public OpenRecord(Bounded record) {
     id = record.id();
@@ -69,9 +67,13 @@ public final class OpenRecord {
     bound = record.bound();
   }
 
-  private float jitter() {
-    jitter = jitter > 0 ? jitter : (float) Offer.jitter(point);
-    return jitter;
+  /**
+   * See {@link Offer#jitter}. A group keeps its place when a probe lowers its bound, or the next
+   * ones would move up until all had been probed for.
+   */
+  private float turn() {
+    turn = turn > 0 ? turn : (float) (bound * Offer.jitter(point));
+    return turn;
   }
 
   public double bound() {

@@ -153,7 +153,8 @@ public final class Region {
       arrived += inbox.size();
       joined += groups.joined();
       // A group may yet settle itself, so none is searched for while its members pour in.
-      boolean pouring = floor > 0 && 2 * joined > arrived && Peers.rest(peers.roster()) >= floor;
+      boolean pouring =
+          order.getGroupsFirst() && 2 * joined > arrived && Peers.rest(peers.roster()) >= floor;
       List<OpenRecord> ready = pouring ? List.of() : ready();
       update();
       return report(ready.stream().filter(this::isOpen).toList());

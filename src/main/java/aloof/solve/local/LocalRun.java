@@ -1,0 +1,133 @@
+package aloof.solve.local;
+
+import aloof.model.Entry;
+import aloof.model.RecordId;
+import aloof.model.Schema;
+import aloof.proto.BankReply;
+import aloof.proto.BankRequest;
+import aloof.proto.Progress;
+import aloof.proto.Question;
+import aloof.solve.coordinator.Banks;
+import aloof.solve.coordinator.Outcome;
+import aloof.solve.coordinator.RunKeeper;
+import aloof.solve.coordinator.RunSolver;
+import aloof.solve.gateway.BankSolver;
+import aloof.solve.gateway.DisclosureLog;
+import aloof.solve.gateway.Machines;
+import aloof.solve.plan.MeasuredPlanner;
+import aloof.task.Scheduler;
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.Lists;
+import com.google.common.collect.SetMultimap;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+
+/**
+ * A run over one bank alone, whose coordinator is in the gateway's own process. No record leaves,
+ * so none is logged and no limit holds.
+ */
+public final class LocalRun implements Banks, RunKeeper {
+  private final String bank;
+  private final BankSolver gateway;
+  private final BooleanSupplier stopped;
+  private final Scheduler scheduler;
+  private List<Entry> precedent = List.of();
+
+  /** Keeps only the tokens. No record is new to its own bank. */
+  private static final class Tokens implements DisclosureLog {
+    private final SetMultimap<Long, RecordId> ids = LinkedHashMultimap.create();
+
+    @Override
+    public Room room(long run, long records) {
+      return new Room(Integer.MAX_VALUE, Integer.MAX_VALUE, "no limit");
+    }
+
+    @Override
+    public boolean isFree(long run, RecordId id) {
+      return true;
+    }
+
+    @Override
+    public boolean isNew(long run, RecordId id, long fingerprint) {
+      return false;
+    }
+
+    @Override
+    public synchronized long count(long run) {
+      return ids.get(run).size();
+    }
+
+    @Override
+    public synchronized List<RecordId> ids(long run) {
+      return List.copyOf(ids.get(run));
+    }
+
+    @Override
+    public synchronized int record(long run, List<Candidate> batch, long records) {
+      ids.putAll(run, Lists.transform(batch, Candidate::id));
+      return batch.size();
+    }
+
+    @Override
+    public Optional<String> chargePoints(long run, long total) {
+      return Optional.empty();
+    }
+  }
+
+  public LocalRun(
+      String bank, Schema schema, Machines machines, BooleanSupplier stopped, Scheduler scheduler) {
+    this.bank = bank;
+    this.stopped = stopped;
+    this.scheduler = scheduler;
+    gateway = new BankSolver(bank, _ -> schema, machines, new Tokens(), scheduler);
+  }
+
+  /** Blocks until the run ends. A later one starts from this one's list. */
+  public Outcome solve(Question question) {
+    try {
+      Outcome outcome =
+          new RunSolver(question, this, this, new MeasuredPlanner(), scheduler).solve();
+      if (outcome instanceof Outcome.Proposal proposal) {
+        precedent = proposal.list();
+      }
+      return outcome;
+    } finally {
+      gateway.forget(question.getRun());
+    }
+  }
+
+  @Override
+  public List<String> names() {
+    return List.of(bank);
+  }
+
+  @Override
+  public CompletableFuture<BankReply> call(String name, BankRequest request) {
+    return scheduler.fork(
+        "own gateway", () -> gateway.handle(request, Duration.ofDays(1), Optional.empty()));
+  }
+
+  @Override
+  public void save(int round) {}
+
+  @Override
+  public int round() {
+    return 0;
+  }
+
+  @Override
+  public List<Entry> precedent() {
+    return precedent;
+  }
+
+  @Override
+  public void report(Progress progress) {}
+
+  @Override
+  public boolean stopped() {
+    return stopped.getAsBoolean();
+  }
+}

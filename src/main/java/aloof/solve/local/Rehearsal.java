@@ -1,0 +1,110 @@
+package aloof.solve.local;
+
+import aloof.index.store.IndexStore;
+import aloof.model.LiveRows;
+import aloof.model.Rows;
+import aloof.model.Schema;
+import aloof.proto.Question;
+import aloof.proto.ShardReply;
+import aloof.proto.ShardRequest;
+import aloof.solve.gateway.Machines;
+import aloof.solve.node.Holdings;
+import aloof.solve.node.NodeSolver;
+import aloof.solve.plan.MeasuredPlanner;
+import aloof.task.Scheduler;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+
+/**
+ * A few tiny nights on some of a node's own records, inside its process. Loading and linking the
+ * solver's code would otherwise cost a first run more than its work.
+ */
+public final class Rehearsal implements Machines {
+  private static final int NODES = 5;
+  private static final int NIGHTS = 3;
+  private static final int ROWS_A_NODE = 2000;
+
+  private final List<NodeSolver> nodes = new ArrayList<>();
+  private final Scheduler scheduler;
+
+  private Rehearsal(Rows rows, Scheduler scheduler) {
+    this.scheduler = scheduler;
+    int each = Math.min(ROWS_A_NODE, rows.count() / NODES);
+    for (int node = 0; node < NODES; node++) {
+      int first = node * each;
+      Holdings holdings =
+          (night, _, _) -> {
+            BitSet dead = new BitSet();
+            dead.set(0, rows.count());
+            dead.clear(
+                first + (int) night * each / 64, first + each - (NIGHTS - (int) night) * each / 64);
+            return List.of(new LiveRows(rows, dead));
+          };
+      var parts =
+          new NodeSolver.Parts(
+              Integer.toString(node),
+              holdings,
+              IndexStore.inMemory(scheduler),
+              this,
+              MeasuredPlanner::new);
+      nodes.add(new NodeSolver(parts, scheduler));
+    }
+  }
+
+  /** It ends early once {@code inTheWay} holds. */
+  public static void run(Rows rows, Schema schema, BooleanSupplier inTheWay, Scheduler scheduler) {
+    LocalRun run =
+        new LocalRun("rehearsal", schema, new Rehearsal(rows, scheduler), inTheWay, scheduler);
+    for (int night = 1;
+        night <= NIGHTS && rows.count() >= ROWS_A_NODE && !inTheWay.getAsBoolean();
+        night++) {
+      var _ =
+          run.solve(
+              Question.newBuilder()
+                  .setRun(night)
+                  .setSnapshot(night)
+                  .setTop(50)
+                  .setNeighbors(50)
+                  .build());
+    }
+  }
+
+  @Override
+  public long position(long snapshot) {
+    return snapshot;
+  }
+
+  @Override
+  public int partitions() {
+    return NODES;
+  }
+
+  @Override
+  public List<String> holders(int partition) {
+    return IntStream.range(0, NODES)
+        .mapToObj(i -> Integer.toString((partition + i) % NODES))
+        .toList();
+  }
+
+  @Override
+  public boolean isUp(String node) {
+    return true;
+  }
+
+  /** Through bytes, as over the network. */
+  @Override
+  public CompletableFuture<ShardReply> call(String node, ShardRequest request) {
+    return scheduler.fork(
+        "rehearsal",
+        () ->
+            ShardReply.parseFrom(
+                nodes
+                    .get(Integer.parseInt(node))
+                    .handle(ShardRequest.parseFrom(request.toByteString()))
+                    .toByteString()));
+  }
+}
