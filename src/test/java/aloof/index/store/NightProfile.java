@@ -87,7 +87,7 @@ public final class NightProfile implements IndexedNode {
   private boolean take(String step) throws IOException {
     switch (step) {
       case "load" -> load();
-      case "warm-up" -> indexer.warmUp(Generator.SCHEMA.scales(), store::sample);
+      case "warm-up" -> indexer.warmUp(Generator.SCHEMA.scales(), store::sample, _ -> {});
       case "idle" -> indexer.step();
       case "night" -> storeDay(100 + night++);
       default -> run(step.equals("cold"));
