@@ -135,7 +135,9 @@ final class Dealer {
     }
     double highest =
         banks.stream().mapToDouble(bank -> bank.survey.getHighest()).reduce(parked, Math::max);
-    if (isLadder() && judged >= top && prediction.lowestJudged() < Double.POSITIVE_INFINITY) {
+    if (isLadder()
+        && (groupsFirst || judged >= top)
+        && prediction.lowestJudged() < Double.POSITIVE_INFINITY) {
       double reached = Prediction.STRIDE * prediction.lowestJudged();
       limit = limit == 0 ? reached : Math.min(limit, reached);
     }
@@ -143,9 +145,13 @@ final class Dealer {
     if (through && highest < limit) {
       limit = isLadder() ? Math.max(0, Prediction.STRIDE * highest) : 0;
     }
+    slack *= through && highest < floor && judged >= top ? 2 : 1;
     level = isLadder() ? Math.max(standings.score(), prediction.level(top + slack)) : 0;
-    floor =
-        Math.max(standings.score(), Math.max(limit, through ? Math.min(level, highest) : level));
+    double next = Math.max(limit, through ? Math.min(level, highest) : level);
+    // Each small step down would bring a few more groups, and lone records would never get their
+    // turn.
+    boolean holds = groupsFirst && highest >= floor && next < floor && FEW * (floor - next) < floor;
+    floor = Math.max(standings.score(), holds ? floor : next);
   }
 
   /** Whether all that has left has its verdict. */
