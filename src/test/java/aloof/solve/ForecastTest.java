@@ -59,7 +59,8 @@ class ForecastTest {
   @ValueSource(strings = {"uniform", "timestamp"})
   void givesUpBeforeHalfTheCapHasLeft(String workload) {
     MemoryConsortium consortium = generated(workload, 60_000, false);
-    consortium.cap = 600;
+    // Under half of what a bank needs, 1,070 or 1,190: nearer to that, the forecast may go on.
+    consortium.cap = 500;
     var result = run(consortium);
     assertTrue(reason(result).contains("can't settle them"), reason(result));
     assertTrue(result.disclosed() < BANKS * consortium.cap / 2, "disclosed " + result.disclosed());

@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * up wrongly is much worse than giving up late.
  */
 final class Forecast {
-  private static final int SAMPLE = 3000;
+  private static final int SAMPLE = 6000;
   private static final int PROBED_CELLS = 8;
 
   /** The most that a bank discloses before it draws the sample. */
