@@ -116,7 +116,7 @@ class ScenarioTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"LADDER,7,false", "LADDER,7,true", "CLASSIC,55,false", "CLASSIC,55,true"})
+  @CsvSource({"LADDER,9,false", "LADDER,9,true", "CLASSIC,55,false", "CLASSIC,55,true"})
   void leadersThatDieInMidRoundShareOneBatch(
       Question.Method method, int after, boolean gatewaysToo) {
     Line line = new Line(8, method);
