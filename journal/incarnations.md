@@ -41,6 +41,9 @@ history stops for good. It believes only a bank's live copy, or a full drill's b
 - A copy sent its hello, took a load, and was turned away. It named that load only 3 s later, and a snapshot was cut in
   between. It now dials again at once.
 
+A trial on real processes once left a restored bank closed for two minutes, until it was stopped. The cause was found by reading: its hello
+was made while the restore was being applied, and named the emptied bank's revision, so no history was sent. The simulation's restore is one step, and can't show that.
+
 ## What is left
 
 A copy that never reaches the coordinators is never noticed. Coordinators that no bank dials are never told, and show all banks

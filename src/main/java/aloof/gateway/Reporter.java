@@ -71,6 +71,10 @@ final class Reporter {
   }
 
   LinkHello.Builder introduce(IncarnationState self) {
+    if (!self.getAdmitted()) {
+      // A restore shows before it has replaced the state, which the hello must describe.
+      log.catchUp(TIMEOUT);
+    }
     return Incarnation.introduce(self, bank);
   }
 

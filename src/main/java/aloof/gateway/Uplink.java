@@ -10,6 +10,7 @@ import aloof.proto.HistoryPage;
 import aloof.proto.IncarnationState;
 import aloof.proto.LeaderReply;
 import aloof.proto.LeaderRequest;
+import aloof.proto.LinkHello;
 import aloof.proto.PositionMark;
 import aloof.proto.Seating;
 import aloof.proto.ToBank;
@@ -306,11 +307,11 @@ final class Uplink {
     }
 
     void hello() {
-      HistoryPage copied = history.end();
       try {
+        LinkHello.Builder hello = reporter.introduce(self);
+        HistoryPage copied = history.end();
         egress.hello(
-            reporter
-                .introduce(self)
+            hello
                 .setVersion(Dialer.VERSION)
                 .setTerm(term)
                 .setSchema(config.schema().toMessage())

@@ -107,7 +107,7 @@ final class Dispatcher {
     reply.send(request, response);
   }
 
-  private static Reply explain(RuntimeException error) {
+  static Reply explain(RuntimeException error) {
     String message = String.valueOf(error.getMessage());
     return switch (error) {
       case Problem problem -> Reply.error(problem.status(), message);

@@ -24,6 +24,8 @@ import aloof.proto.BankReport;
 import aloof.proto.BankRequest;
 import aloof.proto.BankTally;
 import aloof.proto.FromBank;
+import aloof.proto.HistoryIndex;
+import aloof.proto.HistoryPage;
 import aloof.proto.LinkHello;
 import aloof.proto.Measure;
 import aloof.proto.PositionMark;
@@ -170,6 +172,20 @@ class GatewayTest {
     assertEquals(1, hello.getRevision());
     assertEquals(7, hello.getLedgerId());
     assertTrue(gateway.bankLinked());
+  }
+
+  /** Or the ledger would send no history, for which a restored bank waits. */
+  @Test
+  void aHelloDuringARestoreNamesTheBackupsRevision() {
+    ledger.change(run());
+    sync();
+    log.lastRestore = 5;
+    log.unapplied =
+        () ->
+            gateway
+                .history()
+                .restore(HistoryPage.getDefaultInstance(), HistoryIndex.getDefaultInstance());
+    assertEquals(0, welcome("c2").getRevision());
   }
 
   private void tellMoved(String coordinator, long version, String address) {

@@ -13,6 +13,11 @@ public final class MemoryLog implements ReplicatedLog {
   private final Map<String, MemoryFiles> files = new HashMap<>();
   private long index;
 
+  public long lastRestore;
+
+  /** What has yet to happen when someone catches up. */
+  public Runnable unapplied = () -> {};
+
   @Override
   public void register(StateMachine machine) {}
 
@@ -28,7 +33,14 @@ public final class MemoryLog implements ReplicatedLog {
   }
 
   @Override
-  public void catchUp(Duration timeout) {}
+  public void catchUp(Duration timeout) {
+    unapplied.run();
+  }
+
+  @Override
+  public long lastRestore() {
+    return lastRestore;
+  }
 
   @Override
   public long leaderTerm() {
