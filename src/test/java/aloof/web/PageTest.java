@@ -125,7 +125,7 @@ class PageTest {
     own = Cards.ordinary(1, ROWS);
     own.put("T-refunded", Cards.paying(9000));
     Path file = Files.writeString(folder.resolve("cards.csv"), "id\n");
-    browser.signIn(admin.issue("loader", "loader"), "loader");
+    browser.signIn(admin.issue("loader", "loader", "analyst"), "loader");
     assertFalse(browser.driver.getCurrentUrl().contains("aloof_"));
     browser.click("nav a", "Loads");
     browser.type("#file", file.toString());
