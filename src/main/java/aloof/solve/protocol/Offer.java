@@ -39,7 +39,7 @@ public record Offer(
    * id, of which the order of disclosures would otherwise tell.
    */
   public static double jitter(double[] point) {
-    return 1 - (Arrays.hashCode(point) * 0x9e3779b97f4a7c15L >>> 11) * 0x1p-56;
+    return 1 - ((Arrays.hashCode(point) * 0x9e3779b97f4a7c15L) >>> 11) * 0x1p-56;
   }
 
   /** A record of which nothing is known but its bound and these own-bank squares. */
