@@ -66,7 +66,12 @@ class BankLossTest {
   void anEmptiedBankStopsRunsUntilItsLossIsAcceptedAndKeepsItsSafeguards() {
     String admin = cluster.folder().token(BANK).orElseThrow();
     String issued =
-        ask("POST", "/v1/tokens", admin, "{\"name\": \"b\", \"roles\": [\"operator\"]}").body();
+        ask(
+                "POST",
+                "/v1/tokens",
+                admin,
+                "{\"name\": \"b\", \"roles\": [\"operator\", \"auditor\"]}")
+            .body();
     String other = JsonMapper.shared().readTree(issued).get("token").stringValue();
     String adminId =
         JsonMapper.shared()
