@@ -39,7 +39,13 @@ final class Dealer {
   private final Credit credit;
   private final Count lone = new Count();
   private final Count groups = new Count();
+  private final Count hinted = new Count();
+
+  // Candidates with a verdict or a hint, the groups among them, and those far under their bounds.
+  private int seen;
+  private int seenGroups;
   private int ordinaryGroups;
+
   private boolean groupsFirst;
 
   /** Whether records that left before a failover may still lack a verdict. */
@@ -97,6 +103,11 @@ final class Dealer {
     prediction.disclosed(pending);
     credit.disclosed(pending.candidate);
     count(pending).waiting++;
+    if (pending.hinted) {
+      // Its hint tells what its verdict will.
+      hinted.waiting++;
+      observe(pending, pending.counted);
+    }
   }
 
   void judged(Pending pending) {
@@ -109,7 +120,25 @@ final class Dealer {
     credit.judged(pending.candidate);
     count(pending).waiting--;
     count(pending).judged++;
-    ordinaryGroups += pending.candidate.group() && pending.bound < pending.homeBound / 2 ? 1 : 0;
+    if (pending.hinted) {
+      hinted.waiting--;
+    } else {
+      observe(pending, pending.bound);
+    }
+  }
+
+  private void observe(Pending pending, double verdict) {
+    seen++;
+    seenGroups += pending.candidate.group() ? 1 : 0;
+    ordinaryGroups += pending.candidate.group() && verdict < pending.homeBound / 2 ? 1 : 0;
+  }
+
+  /**
+   * Whether the last run's groups are being judged. Their verdicts will spare most searches at
+   * home.
+   */
+  boolean awaitsGroups() {
+    return groupsFirst && hinted.waiting > 0 && groups.waiting > 0;
   }
 
   private Count count(Pending pending) {
@@ -129,7 +158,7 @@ final class Dealer {
   void plan(double parked) {
     int top = question.getTop();
     int judged = lone.judged + groups.judged;
-    if (!groupsFirst && 2 * ordinaryGroups > groups.judged && FEW * ordinaryGroups > judged) {
+    if (!groupsFirst && 2 * ordinaryGroups > seenGroups && FEW * ordinaryGroups > seen) {
       groupsFirst = true;
       prediction.ignoreGroups();
     }

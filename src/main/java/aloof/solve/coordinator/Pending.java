@@ -57,6 +57,7 @@ final class Pending {
   /** Whether it is among the first of a run, which get exact scores so that there is a cut-off. */
   boolean founding;
 
+  boolean hinted;
   boolean judged;
 
   Pending(int place, CandidateLog.Candidate candidate, int banks, double square, double bound) {
@@ -75,6 +76,7 @@ final class Pending {
   }
 
   void follow(Hint hint) {
+    hinted = true;
     homeBound = hint.getBound();
     counted = hint.getVerdict();
     guess = (double) hint.getRadius() * hint.getRadius();

@@ -223,7 +223,8 @@ public final class RunSolver {
   }
 
   private void guide() {
-    boolean opening = hasPrecedent && phases.now().compareTo(Phase.SETTLING) < 0;
+    boolean opening =
+        hasPrecedent && (phases.now().compareTo(Phase.SETTLING) < 0 || dealer.awaitsGroups());
     exchange.guide(
         b -> dealer.guidance(banks.get(b)).setPrecedent(hasPrecedent).setOpening(opening));
   }
