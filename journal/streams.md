@@ -1,0 +1,71 @@
+# A run without barriers
+
+## The problem
+
+Release 0.2.0 ran in rounds: survey all banks, disclose, measure, and only then survey again. Every step waited for the slowest of all
+machines, and nodes were 18 to 41% busy on all data. Inside a round, beams and turns guessed how deep to work, since nobody knew the cut-off
+until the round had ended. Each new kind of data had brought one more such rule.
+
+## What was built
+
+The coordinator is one thread that reacts to replies, through four named phases. Banks work by themselves down to a floor. Offers, candidates
+and verdicts travel beside each other, and each kind of search has one batch under way, so batches grow by themselves when the banks are the limit.
+
+- **The credit** replaces the batch as the bound on what an outage can draw out. Gateways count it too, so a faulty coordinator can't overdraw it.
+- **The disclosure log is the queue.** The coordinator reads it from a cursor. A retry, a new gateway and a new coordinator are then the same case.
+- **A certificate rests on the gateway's own knowledge.** An empty queue at the coordinator proves nothing once messages overlap.
+
+## The hard part: when to stop disclosing
+
+Rounds had one virtue. A record left only after the verdicts of all better ones, so few left for nothing. Without rounds, a bank that works down
+to the cut-off of the moment discloses far too much, since that cut-off is 0 until `top` scores are in. So the final cut-off has to be predicted.
+Each bank reports a histogram of its open bounds, and the coordinator expects each to score the same share of its bound as the latest 128 of its kind did.
+
+One JVM, 14 banks of 3 nodes, 14 million `cards` records, cold:
+
+| Version | Disclosed |
+|---|---|
+| Rounds (0.2.0) | 2,022 |
+| Shares counted as the verdicts came | 2,295 to 2,427 |
+| Shares counted in the order of disclosure | 2,083 to 2,197 |
+
+The first version was biased, which we did not foresee. A poor candidate is dismissed by its first probe, and a good one needs an exact search. So early
+verdicts are the low ones, the prediction is too low, and too much leaves.
+
+Three more things went wrong, all first seen on a bank of 60 machines among banks of 3, with 495 million `niches` records:
+
+| Symptom | Cause | Cure |
+|---|---|---|
+| The floor crept down for 515 rounds, and the run took 334 s | One odd share, times the million members behind a kind's nominees, held the prediction high | Ordinary groups are left out of the prediction. The ranks that are worked for double whenever the work runs dry |
+| It crept again | Each small step brought a few more groups, which go first, so lone records never had their turn | While groups go first, the floor moves only by an eighth or more |
+| The floor fell to 33, with a final cut-off of 652 | Verdicts of groups say nothing of lower bounds, where the true outliers begin | The floor goes no lower than two thirds of the lowest bound that has had a verdict |
+
+With all three the same run took 310 s. Banks also offered the same groups at once, since each bank's members of a group have like bounds, and all but one
+bank's offers were then held back. A jitter of an eighth, from the values alone, spreads them.
+
+## What it cost
+
+The same machine and data, cold, with equal digests. Times are single runs beside other work.
+
+| Workload | 0.2.0: seconds, disclosed | Streams |
+|---|---|---|
+| `cards` | 3.5, 2,022 | 2.4, 2,083 to 2,197 |
+| `planted` | 6.3, 4,195 | 5.3, 4,409 to 4,581 |
+| `niches` | 8.3, 5,350 | 7.8, 5,447 to 5,551 |
+| `copies` | 11.0, 6,524 | 11.4, 5,145 to 5,312 |
+| `segments` | 3.0, 2,605 | 5.7, 2,743 to 3,035 |
+
+- **Disclosure is no longer repeatable,** though the list is. It depends on which reply comes first.
+- **The forecast became a matter of chance near its limit.** With a cap of 0.56 of the need, 0.2.0 happened to give up early on the test's seed. Streams gave up after
+  1,500 to 2,700 of 3,600 records. Doubling the sample to 6,000 helped on `uniform` and not on `timestamp`, so the test now asks for under half the need, as the manual does.
+- **Data in which nearly all offers lie near each other goes in tiny turns:** 129 rounds for `timestamp`, where 0.2.0 took 53. `segments` is slower for the same reason.
+- **The solver grew,** from 7,816 to about 9,800 lines, with as many constants as before. We expected the reverse. Beams and batches went, but the prediction,
+  the credit and the state of overlapping calls need more than they did.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A floor at the cut-off, with the credit as the only brake | Not built. Before `top` scores are in, the floor would be 0 and every record would be probed |
+| Several banks disclose groups at once | Not built. With 4,000 from each of two banks among 40,000 like bounds, about 5% would leave twice. The gateways' one core is the limit in that phase, so it would gain at most 1.4 times |
+| A nominee goes to one node a bank | Not built. It needs every bank to have gathered its groups first, and saves only two thirds in a bank of three. It is the next step for `niches`: each nominee still costs every node about 0.25 ms |
