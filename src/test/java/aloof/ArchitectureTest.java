@@ -29,6 +29,7 @@ class ArchitectureTest {
           "solve.node",
           "solve.gateway",
           "solve.coordinator",
+          "solve.local",
           "storage.catalog",
           "storage.load",
           "storage.replica",
