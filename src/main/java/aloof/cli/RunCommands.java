@@ -27,6 +27,7 @@ final class RunCommands {
           Results.class,
           AuditCommand.class,
           ScoreCommand.class,
+          BacktestCommand.class,
           Runs.class,
           Cancel.class,
           ScheduleCommand.class,

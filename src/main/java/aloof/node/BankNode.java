@@ -14,6 +14,7 @@ import aloof.proto.ShardRequest;
 import aloof.raft.ReplicatedLog;
 import aloof.rpc.Endpoint;
 import aloof.rpc.Network;
+import aloof.solve.local.PassingSolver;
 import aloof.solve.local.Rehearsal;
 import aloof.solve.node.Holdings;
 import aloof.solve.node.NodeSolver;
@@ -150,6 +151,7 @@ public final class BankNode {
           return nothing;
         });
     endpoint.serve(BankCalls.SCRUB, (_, _) -> repairer.scrubNow());
+    serveBacktests(endpoint);
 
     chores.add(new Chore("heartbeat", FIRST_HEARTBEATS, this::sendHeartbeats));
     chores.add(new Chore("repair", SECOND, () -> repairer.restore(pace::spend)));
@@ -165,6 +167,27 @@ public final class BankNode {
       standBy(true);
       takeSeat(log, endpoint);
     }
+  }
+
+  private void serveBacktests(Endpoint endpoint) {
+    var solver =
+        new PassingSolver(
+            () ->
+                new NodeSolver.Parts(
+                    name,
+                    holdings::readUnpinned,
+                    indexer.store().temporary(),
+                    (node, request) ->
+                        BankCalls.solve(
+                            network,
+                            follower.view().placement(),
+                            BankCalls.BACKTEST,
+                            node,
+                            request),
+                    MeasuredPlanner::new),
+            scheduler);
+    endpoint.serve(
+        BankCalls.BACKTEST, (_, request) -> pace.foreground(() -> solver.handle(request)));
   }
 
   /**

@@ -130,7 +130,7 @@ public final class ClusterFolder implements AutoCloseable {
 
   /** The gateways' addresses, for a caller that lives long and tries again. It never blocks. */
   public Supplier<List<String>> followGateways(String bank) {
-    return finder(known(bank))::follow;
+    return finder(layout.backup(bank).exist() ? bank : known(bank))::follow;
   }
 
   /** A client of the bank that follows its members, however long it lives. */

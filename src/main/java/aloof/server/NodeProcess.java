@@ -1,5 +1,6 @@
 package aloof.server;
 
+import aloof.gateway.BacktestDesk;
 import aloof.gateway.Gateway;
 import aloof.gateway.Incarnation;
 import aloof.gateway.RevokedTokens;
@@ -75,6 +76,10 @@ public final class NodeProcess {
     WebState state = new WebState(tenure.log, tenure.scheduler, config.getHttps());
     new TokenIssuer(state, tenure.scheduler).serve(guarded);
     Gateway gateway = newGateway(tenure, guarded, bank, incarnation, state);
+    BankClient storage =
+        new BankClient(context.seats::addresses, context.network, tenure.scheduler);
+    new BacktestDesk(context.self.bank(), bank, storage, state::judged, tenure.scheduler)
+        .serve(guarded);
     Gateways gateways = newGateways(tenure);
     StatusService.serveGateway(tenure, tenure.log, bank, gateway);
     WebKeeper web =

@@ -3,7 +3,9 @@ package aloof.web;
 import aloof.gateway.RevokedTokens;
 import aloof.proto.AccountsCommand;
 import aloof.proto.HttpsConfig;
+import aloof.proto.KnownRecords;
 import aloof.proto.StoredAccesses;
+import aloof.proto.StoredVerdict;
 import aloof.raft.FeatureLevel;
 import aloof.raft.ReplicatedLog;
 import aloof.raft.StateMachine;
@@ -13,6 +15,8 @@ import com.google.protobuf.Message;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * The tokens, sessions, verdicts and access log in a bank's log. A member makes this before its log
@@ -42,6 +46,20 @@ public final class WebState implements RevokedTokens {
     log.register(verdicts);
     log.register(sessions);
     log.register(accessLog);
+  }
+
+  /**
+   * The records that have a verdict, labelled with it, as far as this member has applied the log.
+   */
+  public List<KnownRecords> judged() {
+    Map<String, KnownRecords.Builder> byVerdict = new TreeMap<>();
+    for (StoredVerdict each : verdicts.all()) {
+      byVerdict
+          .computeIfAbsent(
+              each.getVerdict(), word -> KnownRecords.newBuilder().setLabel("verdict " + word))
+          .addIds(each.getId());
+    }
+    return byVerdict.values().stream().map(KnownRecords.Builder::build).toList();
   }
 
   void record(StoredAccesses accesses) {

@@ -33,6 +33,7 @@ public final class IndexStore {
   /** One at a time, so that each sees what the others have left of the heap. */
   private final SerialQueue builds;
 
+  private final boolean temporary;
   private long lastRun;
 
   /** Without a disk, all indexes are on the heap. With one, an {@link Indexer} should tend it. */
@@ -42,6 +43,25 @@ public final class IndexStore {
     this.scheduler = scheduler;
     builds = new SerialQueue(scheduler);
     hints = new HintShelf(folder, scheduler);
+    temporary = false;
+  }
+
+  private IndexStore(IndexStore lasting) {
+    folder = lasting.folder;
+    memory = lasting.memory;
+    scheduler = lasting.scheduler;
+    builds = lasting.builds;
+    hints = new HintShelf(null, scheduler);
+    temporary = true;
+  }
+
+  /**
+   * A store that shares this one's heap and disk, but neither reads nor changes what it keeps. Each
+   * of its indexes is built anew, and lives only as long as its user. Nobody claims their files, so
+   * the next sweep leaves just the mappings.
+   */
+  public IndexStore temporary() {
+    return new IndexStore(this);
   }
 
   public HintShelf hints() {
@@ -62,6 +82,9 @@ public final class IndexStore {
    * @param cold whether to use nothing that was made before that run began
    */
   public Index open(Shard shard, long run, boolean cold) {
+    if (temporary) {
+      return builds.take(() -> unswept(() -> passing(build(shard, null))));
+    }
     Slot slot = slot(shard.partitions());
     slot.openedAt = scheduler.nanos();
     return slot.turns.take(
@@ -122,17 +145,26 @@ public final class IndexStore {
     Findings earlier = cold ? null : findings(slot.kept(), shard);
     long builtIn = earlier == null ? lastRun() : 0;
     boolean replaces = makeRoom(slot, shard, cold);
+    Index index = build(shard, earlier);
+    if (!replaces) {
+      return passing(index);
+    }
+    slot.keep(new Slot.Kept(index, shard, builtIn));
+    return index;
+  }
+
+  private Index build(Shard shard, @Nullable Findings earlier) {
     memory.collect();
     try (Space space = workspace(1)) {
       Index index = Index.build(shard.schema().scales(), shard.pieces(), earlier, space, scheduler);
       prepare(index.base());
-      if (replaces) {
-        slot.keep(new Slot.Kept(index, shard, builtIn));
-      } else {
-        memory.retire(index.base());
-      }
       return index;
     }
+  }
+
+  private Index passing(Index index) {
+    memory.retire(index.base());
+    return index;
   }
 
   /**

@@ -21,28 +21,36 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.SetMultimap;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 
 /**
  * A run over one bank alone, whose coordinator is in the gateway's own process. No record leaves,
- * so none is logged and no limit holds.
+ * so none is logged and no policy holds.
  */
 public final class LocalRun implements Banks, RunKeeper {
+  /** Every node holds all candidates, and a poor schema could make one of each record. */
+  private static final int SPARE_CANDIDATES = 100_000;
+
   private final String bank;
   private final BankSolver gateway;
   private final BooleanSupplier stopped;
   private final Scheduler scheduler;
   private List<Entry> precedent = List.of();
+  private volatile long mostCandidates;
 
   /** Keeps only the tokens. No record is new to its own bank. */
-  private static final class Tokens implements DisclosureLog {
+  private final class Tokens implements DisclosureLog {
     private final SetMultimap<Long, RecordId> ids = LinkedHashMultimap.create();
 
     @Override
     public Room room(long run, long records) {
-      return new Room(Integer.MAX_VALUE, Integer.MAX_VALUE, "no limit");
+      return new Room(
+          mostCandidates - count(run),
+          mostCandidates,
+          String.format(Locale.ROOT, "its room for %,d candidates", mostCandidates));
     }
 
     @Override
@@ -67,8 +75,9 @@ public final class LocalRun implements Banks, RunKeeper {
 
     @Override
     public synchronized int record(long run, List<Candidate> batch, long records) {
-      ids.putAll(run, Lists.transform(batch, Candidate::id));
-      return batch.size();
+      int admitted = (int) Math.min(batch.size(), mostCandidates - count(run));
+      ids.putAll(run, Lists.transform(batch.subList(0, admitted), Candidate::id));
+      return admitted;
     }
 
     @Override
@@ -87,6 +96,7 @@ public final class LocalRun implements Banks, RunKeeper {
 
   /** Blocks until the run ends. A later one starts from this one's list. */
   public Outcome solve(Question question) {
+    mostCandidates = 2L * question.getTop() + SPARE_CANDIDATES;
     try {
       Outcome outcome =
           new RunSolver(question, this, this, new MeasuredPlanner(), scheduler).solve();

@@ -198,6 +198,11 @@ public final class Bank implements Machines {
     return BankCalls.solve(network, placement(), node, request);
   }
 
+  /** Like {@link #call}, to the node's solver for backtests. */
+  public CompletableFuture<ShardReply> callForBacktest(String node, ShardRequest request) {
+    return BankCalls.solve(network, placement(), BankCalls.BACKTEST, node, request);
+  }
+
   synchronized Placement placement() {
     placement = placement.update(catalog.head().getLayout());
     return placement;

@@ -135,6 +135,10 @@ public final class BankCalls {
           ShardReply.getDefaultInstance(),
           Set.of(Role.GATEWAY, Role.NODE));
 
+  /** The same steps, for a solver that shares no state with the runs'. */
+  public static final Method<ShardRequest, ShardReply> BACKTEST =
+      method("Backtest", SOLVE.request(), SOLVE.reply(), NODES);
+
   private static final Duration SOLVE_TIMEOUT = Duration.ofHours(6);
 
   private BankCalls() {}
@@ -142,12 +146,25 @@ public final class BankCalls {
   /** Calls the solver on one of a bank's machines. */
   public static CompletableFuture<ShardReply> solve(
       Network network, Placement placement, String node, ShardRequest request) {
+    return solve(network, placement, SOLVE, node, request);
+  }
+
+  /** The method is {@link #SOLVE} or {@link #BACKTEST}. */
+  public static CompletableFuture<ShardReply> solve(
+      Network network,
+      Placement placement,
+      Method<ShardRequest, ShardReply> method,
+      String node,
+      ShardRequest request) {
     return placement
         .machine(node)
         .map(
             machine ->
                 network.call(
-                    machine.getAddress(), SOLVE, BrokenInvariant.checkSize(request), SOLVE_TIMEOUT))
+                    machine.getAddress(),
+                    method,
+                    BrokenInvariant.checkSize(request),
+                    SOLVE_TIMEOUT))
         .orElseGet(
             () ->
                 CompletableFuture.failedFuture(

@@ -83,6 +83,18 @@ public final class NodeHoldings implements Holdings {
         });
   }
 
+  /** Like {@link #read}, for a position that no snapshot need have pinned. */
+  public List<LiveRows> readUnpinned(long position, List<Integer> partitions, Schema schema) {
+    partitions.forEach(partition -> lastReads.put(partition, scheduler.nanos()));
+    long history = follower.reaching(position, partitions).head().getHistory();
+    return readRecent(history, position, partitions)
+        .map(new SchemaFit(schema)::view)
+        .orElseThrow(
+            () ->
+                new Refusal(
+                    "The bank's records changed meanwhile. Try again, or name a snapshot."));
+  }
+
   /**
    * Also for a position that was the newest a moment ago, unless a compaction has merged past it.
    */

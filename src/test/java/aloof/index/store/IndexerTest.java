@@ -138,6 +138,27 @@ class IndexerTest {
     assertTrue(disk.image().get(file(".neighbors")).size() > 10 * Long.BYTES * RECORDS);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {ROOMY, TIGHT})
+  void aTemporaryIndexOutlivesItsFilesAndDisplacesNothing(long room) {
+    heap = room;
+    restart();
+    idle(30);
+    Map<String, ByteString> stored = Map.copyOf(disk.image());
+    Schema other = Schema.numbered(Generator.FEATURES, true);
+    Shard tried = new Shard(TestNode.SHARD, node.shard().position(), node.pieces, other);
+    Index index = perform(() -> indexer.store().temporary().open(tried, 1, false));
+    assertEquals(room == TIGHT, disk.names().size() > stored.size());
+    idle(1);
+    assertEquals(stored, disk.image());
+    perform(
+        () -> {
+          TestNode.check(index, tried, process);
+          return index;
+        });
+    assertEquals(0, run());
+  }
+
   @Test
   void theBackgroundWaitsForALoadButNotForever() {
     node.loading = true;
