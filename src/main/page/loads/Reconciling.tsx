@@ -83,7 +83,7 @@ export function StoredRecord() {
           {me().may('analyst') ? (
             <Table
               label="Values"
-              rows={Object.entries(data.features)}
+              rows={[...Object.entries(data.features), ...data.empty.map((name) => [name, undefined] as const)]}
               columns={[
                 ['Feature', ([name]) => <Typed>{name}</Typed>],
                 ['Value', ([, value]) => stored(value), 'number'],

@@ -16,7 +16,8 @@ export const score = (x: number) =>
   x >= 1 && x < 1e12 ? x.toLocaleString(LOCALE, { minimumFractionDigits: 2, maximumFractionDigits: 2 }) : number(x);
 
 /** A stored value, with the fewest digits that still name it: 0.1, not 0.10000000149011612. */
-export function stored(x: number) {
+export function stored(x: number | undefined) {
+  if (x === undefined) return 'empty';
   for (let digits = 1; digits <= 9 && Math.fround(x) === x && !Number.isInteger(x); digits++) {
     const short = Number(x.toPrecision(digits));
     if (Math.fround(short) === x) return String(short);

@@ -9,6 +9,7 @@ import aloof.ingest.SchemaFile;
 import aloof.ingest.table.ReadOptions;
 import aloof.model.Refusal;
 import aloof.model.Schema;
+import aloof.model.Transform;
 import aloof.synthetic.Generator;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -59,7 +60,14 @@ final class BenchFiles implements BenchData {
         files.stream().max(Comparator.comparingLong(file -> file.toFile().length())).orElseThrow();
     Schema draft = SchemaDraft.of(largest, ReadOptions.DEFAULT, System.err::println);
     return new Schema(
-        draft.features().stream().map(feature -> new Schema.Feature(feature.name(), 1)).toList(),
+        draft.features().stream()
+            .map(
+                feature ->
+                    new Schema.Feature(
+                        feature.name(),
+                        1,
+                        Transform.NONE.withMissing(feature.transform().missing())))
+            .toList(),
         draft.textIds());
   }
 

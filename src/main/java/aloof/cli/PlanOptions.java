@@ -18,7 +18,10 @@ final class PlanOptions {
       description = "Uses the unscaled features f0, f1, ... (default: 40).")
   private @Nullable Integer features;
 
-  @Option(names = "--schema", paramLabel = "FILE", description = "The features' names and scales.")
+  @Option(
+      names = "--schema",
+      paramLabel = "FILE",
+      description = "The features' names, transforms and scales.")
   private @Nullable Path schemaFile;
 
   @Option(names = "--ids", paramLabel = "integer|text", description = "The kind of id.")

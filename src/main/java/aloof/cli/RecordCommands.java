@@ -77,7 +77,7 @@ final class RecordCommands {
           records(client)
               .find(id)
               .orElseThrow(() -> new Refusal(bank + " holds no record with that id."));
-      if (found.features().isEmpty()) {
+      if (found.features().isEmpty() && found.empty().isEmpty()) {
         System.err.println("A loader's key gets no values. Use the site's own folder.");
       }
       if (json) {
@@ -87,6 +87,7 @@ final class RecordCommands {
       line("id", found.id());
       line("event time", Objects.toString(found.time(), "none"));
       found.features().forEach((name, value) -> line(name, value.toString()));
+      found.empty().forEach(name -> line(name, "empty"));
     }
 
     private static void line(String name, String value) {

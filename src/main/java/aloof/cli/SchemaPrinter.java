@@ -1,14 +1,18 @@
 package aloof.cli;
 
+import aloof.ingest.SchemaFile;
 import aloof.ledger.RunJson;
 import aloof.model.Schema;
 import aloof.proto.SchemaVersion;
 import aloof.proto.SchemaVersion.State;
+import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Ordering;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The schema's versions, for people and for programs. */
@@ -17,9 +21,16 @@ final class SchemaPrinter {
       int version,
       State status,
       @Nullable Instant since,
-      List<Schema.Feature> features,
+      List<SchemaFile.FeatureJson> features,
       List<String> toAgree,
       List<String> toLoad) {}
+
+  private static final ImmutableMap<String, Function<Schema.Feature, @Nullable Object>> SETTINGS =
+      ImmutableMap.of(
+          "missing", feature -> feature.transform().missing(),
+          "clip", feature -> feature.transform().clip(),
+          "log", feature -> feature.transform().log(),
+          "scale", Schema.Feature::scale);
 
   private SchemaPrinter() {}
 
@@ -34,7 +45,7 @@ final class SchemaPrinter {
                             each.getVersion(),
                             each.getState(),
                             each.getSince() == 0 ? null : Instant.ofEpochMilli(each.getSince()),
-                            Schema.from(each.getSchema()).features(),
+                            SchemaFile.FeatureJson.of(Schema.from(each.getSchema())),
                             each.getToAgreeList(),
                             each.getToLoadList()))
                 .toList()));
@@ -77,10 +88,15 @@ final class SchemaPrinter {
       int place = names.indexOf(feature.name());
       if (place >= 0) {
         places.add(place);
-        double scale = before.features().get(place).scale();
-        if (scale != feature.scale()) {
-          parts.add("scale of %s %s -> %s".formatted(feature.name(), scale, feature.scale()));
-        }
+        Schema.Feature old = before.features().get(place);
+        SETTINGS.forEach(
+            (setting, of) -> {
+              String was = Objects.toString(of.apply(old), "none");
+              String is = Objects.toString(of.apply(feature), "none");
+              if (!was.equals(is)) {
+                parts.add("%s of %s %s -> %s".formatted(setting, feature.name(), was, is));
+              }
+            });
       }
     }
     if (!Ordering.natural().isOrdered(places)) {

@@ -177,7 +177,8 @@ final class InboundLink implements Consumer<FromBank> {
                 version.getState() == SchemaVersion.State.IN_FORCE
                     || version.getState() == SchemaVersion.State.REPLACED)
         .noneMatch(version -> version.getSchema().equals(hello.getSchema()))) {
-      throw new Refusal("Its schema differs from the ledger's in names, order, scales or ids.");
+      throw new Refusal(
+          "Its schema differs from the ledger's in names, order, transforms, scales or ids.");
     }
     if (hello.getLedgerId() != 0 && hello.getLedgerId() != leader.lead.history.ledgerId()) {
       throw new Refusal("It holds the history of another ledger.");

@@ -10,9 +10,9 @@ import aloof.ingest.table.RowBlock;
 import aloof.ingest.table.Table;
 import aloof.ingest.table.Values;
 import aloof.model.Limits;
+import aloof.model.Schema;
 import aloof.storage.piece.Batch;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
@@ -34,10 +34,17 @@ final class Decoder {
       boolean textIds,
       boolean verbatimIds,
       boolean fromRejects,
-      double[] scales,
+      List<Schema.Feature> features,
       EventTimes times) {}
 
-  record Decoded(Batch batch, List<Reject> rejects, Profile profile, Doubts doubts, long work) {}
+  /** The {@code transformed} profile has no rows if the schema has no transforms. */
+  record Decoded(
+      Batch batch,
+      List<Reject> rejects,
+      Profile profile,
+      Profile transformed,
+      Doubts doubts,
+      long work) {}
 
   /** A bad row. Its cells are the id, the features and the time, as far as they could be read. */
   record Reject(String place, String column, String reason, String text, List<String> cells) {}
@@ -76,7 +83,7 @@ final class Decoder {
     this.plan = plan;
     this.block = block;
     ColumnMap layout = plan.layout();
-    width = plan.scales().length;
+    width = plan.features().size();
     idCells = block.cells(layout.id());
     featureCells = layout.features().stream().map(block::cells).toArray(Cells[]::new);
     listCells = layout.list() == ColumnMap.NONE ? null : block.cells(layout.list());
@@ -87,17 +94,28 @@ final class Decoder {
     floats = new float[block.rows() * width];
     tileRows = Math.max(32, TILE_VALUES / Math.max(1, width));
     tile = new double[tileRows * width];
-    safeSize = Limits.MAX_VALUE / 2 * Math.min(1, Arrays.stream(plan.scales()).min().orElse(1));
+    safeSize =
+        Limits.MAX_VALUE
+            / 2
+            * Math.min(
+                1, plan.features().stream().mapToDouble(Schema.Feature::scale).min().orElse(1));
   }
 
   static Decoded decode(Plan plan, RowBlock block) {
     var decoder = new Decoder(plan, block);
     var profile = new Profile(decoder.width);
+    var transformed = new Profile(decoder.width);
+    boolean transforms = plan.features().stream().anyMatch(Schema.Feature::isTransformed);
     for (int from = 0; from < block.rows(); from += decoder.tileRows) {
-      profile.add(
-          decoder.tile, decoder.readTile(from, Math.min(block.rows(), from + decoder.tileRows)));
+      int rows = decoder.readTile(from, Math.min(block.rows(), from + decoder.tileRows));
+      profile.add(decoder.tile, rows);
+      if (transforms) {
+        decoder.transformTile(rows);
+        transformed.add(decoder.tile, rows);
+      }
     }
-    return new Decoded(decoder.batch(), decoder.rejects, profile, decoder.doubts, block.work());
+    return new Decoded(
+        decoder.batch(), decoder.rejects, profile, transformed, decoder.doubts, block.work());
   }
 
   /** Leaves the good rows' values at the start of the tile, and returns their number. */
@@ -115,6 +133,15 @@ final class Decoder {
     }
     keep(first * width, (good - first) * width);
     return good - first;
+  }
+
+  private void transformTile(int rows) {
+    for (int f = 0; f < width; f++) {
+      Schema.Feature feature = plan.features().get(f);
+      for (int at = f, end = feature.isTransformed() ? rows * width : 0; at < end; at += width) {
+        tile[at] = feature.transform().apply(tile[at]);
+      }
+    }
   }
 
   private void fillTile(int from, int to) {
@@ -219,8 +246,15 @@ final class Decoder {
   }
 
   private double feature(@Nullable Object cell, NumberText spelling, int f) {
+    Schema.Feature feature = plan.features().get(f);
+    if (Values.isEmpty(cell)) {
+      if (feature.transform().allowsEmpty()) {
+        return Double.NaN;
+      }
+      throw new BadCell("is empty and the schema has no 'missing' value for it");
+    }
     double value = Values.number(cell, spelling);
-    if (!(Math.abs(value / plan.scales()[f]) <= Limits.MAX_VALUE)) {
+    if (Double.isNaN(value) || !feature.admits(value)) {
       throw new BadCell(
           Double.isFinite(value)
               ? "is past the limit of 1e30 after scaling"
@@ -242,13 +276,13 @@ final class Decoder {
     }
   }
 
-  /** Without a branch, so that the compiler can use vector instructions. */
+  /** Without a branch, so that the compiler can use vector instructions. NaN loses nothing. */
   private boolean narrow(int at, int count) {
     long lost = 0;
     for (int i = 0; i < count; i++) {
       float narrowed = (float) tile[i];
       floats[at + i] = narrowed;
-      lost |= Double.doubleToRawLongBits(narrowed - tile[i]);
+      lost |= Double.doubleToRawLongBits(narrowed) ^ Double.doubleToRawLongBits(tile[i]);
     }
     return lost == 0;
   }

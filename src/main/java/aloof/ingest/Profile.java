@@ -22,12 +22,14 @@ final class Profile {
   private final double[] squares;
   private final long[] nonzeros;
   private final long[] exponents;
+  private final long[] empties;
 
   Profile(int features) {
     means = new double[features];
     squares = new double[features];
     nonzeros = new long[features];
     exponents = new long[features];
+    empties = new long[features];
   }
 
   Profile(FeatureProfile stored) {
@@ -36,6 +38,7 @@ final class Profile {
     squares = Doubles.toArray(stored.getSquaresList());
     nonzeros = Longs.toArray(stored.getNonzerosList());
     exponents = Longs.toArray(stored.getExponentsList());
+    empties = Arrays.copyOf(Longs.toArray(stored.getEmptiesList()), means.length);
   }
 
   FeatureProfile toMessage() {
@@ -45,6 +48,7 @@ final class Profile {
         .addAllSquares(Doubles.asList(squares))
         .addAllNonzeros(Longs.asList(nonzeros))
         .addAllExponents(Longs.asList(exponents))
+        .addAllEmpties(Longs.asList(empties))
         .build();
   }
 
@@ -61,13 +65,21 @@ final class Profile {
 
   /** Sums are taken from the first value, so that a large mean doesn't drown the variance. */
   private void addColumn(double[] values, int count, int f) {
-    double origin = values[f];
+    int empty = 0;
+    while (empty < count && Double.isNaN(values[empty * means.length + f])) {
+      empty++;
+    }
+    double origin = empty < count ? values[empty * means.length + f] : 0;
     double sum = 0;
     double squared = 0;
     int nonzero = 0;
     long exponent = 0;
-    for (int row = 0; row < count; row++) {
+    for (int row = empty; row < count; row++) {
       double value = values[row * means.length + f];
+      if (Double.isNaN(value)) {
+        empty++;
+        continue;
+      }
       sum += value - origin;
       squared += (value - origin) * (value - origin);
       if (value != 0) {
@@ -75,14 +87,19 @@ final class Profile {
         exponent += Math.getExponent(value);
       }
     }
-    merge(f, count, origin + sum / count, Math.max(0, squared - sum * sum / count));
+    int present = count - empty;
+    if (present > 0) {
+      merge(f, present, origin + sum / present, Math.max(0, squared - sum * sum / present));
+    }
+    empties[f] += empty;
     nonzeros[f] += nonzero;
     exponents[f] += exponent;
   }
 
   void add(Profile other) {
     for (int f = 0; f < means.length; f++) {
-      merge(f, other.rows, other.means[f], other.squares[f]);
+      merge(f, other.present(f), other.means[f], other.squares[f]);
+      empties[f] += other.empties[f];
       nonzeros[f] += other.nonzeros[f];
       exponents[f] += other.exponents[f];
     }
@@ -90,24 +107,33 @@ final class Profile {
   }
 
   private void merge(int f, long count, double mean, double squared) {
-    double share = count / (double) Math.max(1, rows + count);
+    double share = count / (double) Math.max(1, present(f) + count);
     double gap = mean - means[f];
     means[f] += gap * share;
-    squares[f] += squared + gap * gap * rows * share;
+    squares[f] += squared + gap * gap * present(f) * share;
+  }
+
+  private long present(int f) {
+    return rows - empties[f];
   }
 
   private double deviation(int f) {
-    return Math.sqrt(squares[f] / rows);
+    return Math.sqrt(squares[f] / Math.max(1, present(f)));
   }
 
-  /** Compares these rows with each other and with the bank's {@code earlier} ones. */
-  List<String> warnings(Schema schema, Profile earlier) {
+  /**
+   * Compares these rows with each other and with the bank's {@code earlier} ones.
+   *
+   * @param transformed the same rows after the schema's transforms
+   */
+  List<String> warnings(Schema schema, Profile transformed, Profile earlier) {
     List<String> warnings = new ArrayList<>();
     if (rows < ENOUGH_ROWS) {
       return warnings;
     }
     double[] variances = new double[means.length];
-    Arrays.setAll(variances, f -> Math.pow(deviation(f) / schema.features().get(f).scale(), 2));
+    Arrays.setAll(
+        variances, f -> Math.pow(transformed.deviation(f) / schema.features().get(f).scale(), 2));
     double total = Arrays.stream(variances).sum();
     for (int f = 0; f < means.length; f++) {
       String name = schema.features().get(f).name();
@@ -120,7 +146,7 @@ final class Profile {
                 name,
                 100 * variances[f] / total));
       }
-      if (earlier.rows >= ENOUGH_ROWS) {
+      if (Math.min(present(f), earlier.present(f)) >= ENOUGH_ROWS) {
         compare(f, earlier)
             .ifPresent(
                 how ->

@@ -29,13 +29,14 @@ final class Scan implements AutoCloseable {
   private final ReadOptions options;
   private final Listener listener;
   private final List<String> features;
-  private final double[] scales;
+
   private final EventTimes times;
   private final @Nullable RejectsFile rejects;
   private final Set<String> noted = new HashSet<>();
   private final List<String> idWarnings = new ArrayList<>();
   private final Doubts doubts = new Doubts();
   private final Profile profile;
+  private final Profile transformed;
   private List<String> optional = List.of();
   private long accepted;
   private long rejected;
@@ -52,9 +53,10 @@ final class Scan implements AutoCloseable {
     this.options = options;
     this.listener = listener;
     features = idsOnly ? List.of() : schema.features().stream().map(Schema.Feature::name).toList();
-    scales = idsOnly ? new double[0] : schema.scales();
+
     times = new EventTimes(options.timeFormat(), options.zone());
     profile = new Profile(features.size());
+    transformed = new Profile(features.size());
     rejects =
         rejectsFile == null ? null : new RejectsFile(rejectsFile, columnNames(features, options));
   }
@@ -104,7 +106,7 @@ final class Scan implements AutoCloseable {
             schema.textIds(),
             options.verbatimIds(),
             RejectsFile.is(table),
-            scales,
+            features.isEmpty() ? List.of() : schema.features(),
             times);
     var seen = new Doubts();
     Parallel.map(table.read(layout.wanted()), block -> Decoder.decode(plan, block))
@@ -145,6 +147,7 @@ final class Scan implements AutoCloseable {
     }
     accepted += batch.rows();
     profile.add(decoded.profile());
+    transformed.add(decoded.transformed());
     listener.progress(decoded.work());
   }
 
@@ -169,7 +172,8 @@ final class Scan implements AutoCloseable {
 
   List<String> warnings(Profile earlier) {
     List<String> warnings = new ArrayList<>(idWarnings);
-    warnings.addAll(profile.warnings(schema, earlier));
+    warnings.addAll(
+        profile.warnings(schema, schema.hasTransforms() ? transformed : profile, earlier));
     warnings.addAll(doubts.judgeTimes());
     return warnings;
   }

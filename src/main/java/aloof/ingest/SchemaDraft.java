@@ -13,9 +13,6 @@ import aloof.ingest.table.Values;
 import aloof.model.Limits;
 import aloof.model.Refusal;
 import aloof.model.Schema;
-import com.google.common.math.StatsAccumulator;
-import java.math.BigDecimal;
-import java.math.MathContext;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -29,53 +26,22 @@ import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Drafts a schema from sample files: their numeric columns, each scaled by its deviation. */
+/**
+ * Drafts a schema from sample files: their numeric columns, each as its {@link ColumnDraft}
+ * suggests.
+ */
 public final class SchemaDraft {
   private static final int SAMPLE_ROWS = 200_000;
-  private static final MathContext SCALE_DIGITS = new MathContext(2);
+
+  /** The sample is held in memory, so a wide one has fewer rows. */
+  private static final long SAMPLE_VALUES = 20_000_000;
 
   /** What the row numbers of pandas and R are called once they have been saved and read again. */
   private static final Pattern ROW_NUMBERS =
       Pattern.compile("Unnamed: 0(\\.\\d+)?|index|level_0|_c0|\\.\\.\\.1");
 
-  /** One column, or one item of a list column. */
-  private static final class Candidate {
-    final String name;
-    final StatsAccumulator numbers = new StatsAccumulator();
-    long others;
-
-    Candidate(String name) {
-      this.name = name;
-    }
-
-    void add(@Nullable Object cell, NumberText spelling) {
-      try {
-        add(Values.number(cell, spelling));
-      } catch (BadCell _) {
-        others += cell == null ? 0 : 1;
-      }
-    }
-
-    void add(double value) {
-      if (Double.isFinite(value)) {
-        numbers.add(value);
-      }
-    }
-
-    boolean numeric() {
-      return numbers.count() > others && !ROW_NUMBERS.matcher(name).matches();
-    }
-
-    Schema.Feature feature() {
-      double deviation = numbers.populationStandardDeviation();
-      boolean varies = deviation > 0 && Double.isFinite(deviation);
-      return new Schema.Feature(
-          name, varies ? new BigDecimal(deviation, SCALE_DIGITS).doubleValue() : 1);
-    }
-  }
-
-  private final Map<String, Candidate> plain = new LinkedHashMap<>();
-  private final List<Candidate> listed = new ArrayList<>();
+  private final Map<String, ColumnDraft> plain = new LinkedHashMap<>();
+  private final List<ColumnDraft> listed = new ArrayList<>();
   private boolean textIds;
   private boolean fromList;
   private int rows;
@@ -85,28 +51,51 @@ public final class SchemaDraft {
   public static Schema of(Path sample, ReadOptions options, Listener listener) {
     var draft = new SchemaDraft();
     Iterator<Path> files = InputFiles.of(List.of(sample), listener::note).files().iterator();
-    while (draft.rows < SAMPLE_ROWS && files.hasNext()) {
+    while (draft.wantsMore() && files.hasNext()) {
       try (Table table = Formats.open(files.next(), List.of(options.idColumn()), options)) {
         draft.read(table, ColumnMap.match(table, List.of(), options));
       }
     }
-    Collection<Candidate> plain = draft.plain.values();
-    boolean fromList = draft.fromList || plain.stream().noneMatch(Candidate::numeric);
+    Collection<ColumnDraft> plain = draft.plain.values();
+    boolean fromList = draft.fromList || plain.stream().noneMatch(SchemaDraft::isFeature);
     List<Schema.Feature> features =
         (fromList ? draft.listed : plain)
-            .stream().filter(Candidate::numeric).map(Candidate::feature).toList();
+            .stream()
+                .filter(SchemaDraft::isFeature)
+                .map(
+                    column ->
+                        column.feature(
+                            finding -> listener.note("Note: '" + column.name + "' " + finding)))
+                .toList();
     if (features.isEmpty()) {
       throw new Refusal(sample + " has no rows, or no numeric column besides the id.");
     }
     List<String> leftOut =
         plain.stream()
-            .filter(column -> fromList || !column.numeric())
+            .filter(column -> fromList || !isFeature(column))
+            .filter(column -> !column.isAlwaysEmpty())
             .map(column -> column.name)
             .toList();
     if (!leftOut.isEmpty()) {
       listener.note("Note: leaving out " + ColumnMap.names(leftOut) + ".");
     }
+    List<String> empty =
+        plain.stream().filter(ColumnDraft::isAlwaysEmpty).map(column -> column.name).toList();
+    if (!empty.isEmpty()) {
+      listener.note(
+          "Note: leaving out "
+              + ColumnMap.names(empty)
+              + ", empty in every row. With a 'missing' value, such a column can be a feature.");
+    }
     return new Schema(features, draft.textIds);
+  }
+
+  private static boolean isFeature(ColumnDraft column) {
+    return column.isMostlyNumbers() && !ROW_NUMBERS.matcher(column.name).matches();
+  }
+
+  private boolean wantsMore() {
+    return rows < SAMPLE_ROWS && (long) rows * (plain.size() + listed.size()) < SAMPLE_VALUES;
   }
 
   private void read(Table table, ColumnMap layout) {
@@ -115,12 +104,12 @@ public final class SchemaDraft {
     fromList |=
         layout.list() != ColumnMap.NONE
             || (list != ColumnMap.NONE && ColumnMap.namesFeatures(table.columns().get(list)));
-    Map<Integer, Candidate> columns = new HashMap<>();
+    Map<Integer, ColumnDraft> columns = new HashMap<>();
     SortedSet<Integer> wanted = layout.wanted();
     for (int at = 0; at < table.columns().size(); at++) {
       Table.Column column = table.columns().get(at);
       if (!wanted.contains(at) && column.kind() == Table.Column.Kind.PLAIN) {
-        columns.put(at, plain.computeIfAbsent(column.name(), Candidate::new));
+        columns.put(at, plain.computeIfAbsent(column.name(), ColumnDraft::new));
       }
     }
     wanted.addAll(columns.keySet());
@@ -128,11 +117,11 @@ public final class SchemaDraft {
     wanted.remove(ColumnMap.NONE);
     table
         .read(wanted)
-        .takeWhile(_ -> rows < SAMPLE_ROWS)
+        .takeWhile(_ -> wantsMore())
         .forEachOrdered(block -> add(block, layout.id(), columns, list));
   }
 
-  private void add(RowBlock block, int id, Map<Integer, Candidate> columns, int list) {
+  private void add(RowBlock block, int id, Map<Integer, ColumnDraft> columns, int list) {
     int[] whole = IntStream.range(0, block.rows()).filter(row -> block.flaw(row) == null).toArray();
     double[] numbers = new double[block.rows()];
     columns.forEach(
@@ -161,7 +150,7 @@ public final class SchemaDraft {
     // One past the limit, so that the schema is refused for it.
     for (int f = 0; f < Math.min(items.size(), Limits.MAX_FEATURES + 1); f++) {
       if (f == listed.size()) {
-        listed.add(new Candidate("f" + f));
+        listed.add(new ColumnDraft("f" + f));
       }
       listed.get(f).add(items.get(f), NumberText.POINT_LIKELY);
     }

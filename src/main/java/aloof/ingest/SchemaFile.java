@@ -3,12 +3,17 @@ package aloof.ingest;
 import aloof.ingest.table.FileErrors;
 import aloof.model.Refusal;
 import aloof.model.Schema;
+import aloof.model.Transform;
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonPropertyDescription;
+import com.fasterxml.jackson.annotation.JsonTypeName;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.databind.JsonNode;
@@ -19,6 +24,27 @@ public final class SchemaFile {
   private static final int VERSION = 1;
   private static final JsonMapper JSON =
       JsonMapper.builder().enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION).build();
+
+  /** A feature as files and the API spell it. What it doesn't have is left out. */
+  @JsonTypeName("Feature")
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  public record FeatureJson(
+      String name,
+      @JsonPropertyDescription("Stands in for an empty value.") @Nullable Double missing,
+      @JsonPropertyDescription("Then the value is kept between these two.")
+          @Nullable List<Double> clip,
+      @JsonPropertyDescription("Then it becomes sign(x) ln(1 + |x|).") @Nullable Boolean log,
+      @JsonPropertyDescription("Last, it is divided by this.") double scale) {
+    public static List<FeatureJson> of(Schema schema) {
+      return schema.features().stream().map(FeatureJson::of).toList();
+    }
+
+    static FeatureJson of(Schema.Feature feature) {
+      Transform how = feature.transform();
+      return new FeatureJson(
+          feature.name(), how.missing(), how.clip(), how.log() ? true : null, feature.scale());
+    }
+  }
 
   private SchemaFile() {}
 
@@ -49,12 +75,28 @@ public final class SchemaFile {
         features.add(new Schema.Feature(feature.stringValue(), 1));
         continue;
       }
-      allowOnly(feature, List.of("name", "scale"));
+      allowOnly(feature, List.of("name", "missing", "clip", "log", "scale"));
       require(feature.path("name").isString(), "Each feature needs a 'name'.");
       double scale = feature.has("scale") ? feature.path("scale").doubleValue(Double.NaN) : 1;
-      features.add(new Schema.Feature(feature.path("name").stringValue(), scale));
+      features.add(
+          new Schema.Feature(feature.path("name").stringValue(), scale, transform(feature)));
     }
     return new Schema(features, textIds || ids.equals("text"));
+  }
+
+  /** What is no number becomes NaN, which the schema refuses with the feature's name. */
+  private static Transform transform(JsonNode feature) {
+    require(!feature.has("log") || feature.path("log").isBoolean(), "'log' must be true or false.");
+    JsonNode clip = feature.path("clip");
+    require(clip.isMissingNode() || clip.isArray(), "A 'clip' is a list such as [0, 100].");
+    return new Transform(
+        feature.has("missing") ? number(feature.path("missing")) : null,
+        clip.isArray() ? clip.valueStream().map(SchemaFile::number).toList() : null,
+        feature.path("log").booleanValue(false));
+  }
+
+  private static double number(JsonNode node) {
+    return node.doubleValue(Double.NaN);
   }
 
   // A misspelled "scale" would otherwise change every score without a word.
@@ -70,15 +112,22 @@ public final class SchemaFile {
     }
   }
 
+  private static String line(FeatureJson feature) {
+    return JSON.valueToTree(feature)
+        .propertyStream()
+        .map(
+            field ->
+                "\"%s\": %s"
+                    .formatted(
+                        field.getKey(),
+                        field.getValue().isArray() ? feature.clip() : field.getValue()))
+        .collect(Collectors.joining(", ", "    {", "}"));
+  }
+
   /** One feature a line, for editing. */
   public static String format(Schema schema) {
     String features =
-        schema.features().stream()
-            .map(
-                feature ->
-                    "    {\"name\": %s, \"scale\": %s}"
-                        .formatted(JSON.writeValueAsString(feature.name()), feature.scale()))
-            .collect(Collectors.joining(",\n"));
+        FeatureJson.of(schema).stream().map(SchemaFile::line).collect(Collectors.joining(",\n"));
     return """
     {
       "version": %s,

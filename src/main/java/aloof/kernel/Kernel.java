@@ -1,5 +1,7 @@
 package aloof.kernel;
 
+import aloof.model.Transform;
+
 /**
  * The inner loops. The float32 ones only filter, so the vector and plain forms may round
  * differently. They hold no state.
@@ -30,6 +32,12 @@ public interface Kernel {
       float[] unit,
       float[] rows,
       int at);
+
+  /**
+   * Applies a transform to each value, in place. Both forms give the very bits of its {@code
+   * apply}.
+   */
+  void transform(Transform transform, double[] values);
 
   /**
    * For the {@link #ROUTED} rows whose offsets are {@code offsets[at]} and on, writes to {@code

@@ -4,6 +4,7 @@ import static aloof.kernel.BlockLayout.LANES;
 import static aloof.kernel.BlockLayout.WIDTH;
 
 import aloof.model.Score;
+import aloof.model.Transform;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 
@@ -23,6 +24,13 @@ final class PlainKernel implements Kernel {
         rows[(at + r) * layout.stride() + f] =
             (raw[r * layout.features() + f] - origin[f]) * unit[f];
       }
+    }
+  }
+
+  @Override
+  public void transform(Transform transform, double[] values) {
+    for (int i = 0; i < values.length; i++) {
+      values[i] = transform.apply(values[i]);
     }
   }
 

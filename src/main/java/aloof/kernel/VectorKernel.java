@@ -18,6 +18,7 @@ import static aloof.kernel.Lanes.report;
 import static aloof.kernel.Lanes.scales;
 import static aloof.kernel.Lanes.total;
 
+import aloof.model.Transform;
 import java.util.stream.IntStream;
 import jdk.incubator.vector.DoubleVector;
 import jdk.incubator.vector.FloatVector;
@@ -53,6 +54,21 @@ final class VectorKernel implements Kernel {
             .mul(load(unit, f))
             .intoArray(rows, (at + r) * stride + f);
       }
+    }
+  }
+
+  @Override
+  public void transform(Transform transform, double[] values) {
+    int whole = D.loopBound(values.length);
+    if (transform.allowsEmpty() || transform.clip() != null) {
+      VectorTransforms.fillAndClip(
+          values, whole, transform.standIn(), transform.low(), transform.high());
+    }
+    if (transform.log()) {
+      VectorTransforms.signedLogs(values, whole);
+    }
+    for (int i = whole; i < values.length; i++) {
+      values[i] = transform.apply(values[i]);
     }
   }
 

@@ -4,8 +4,9 @@ import java.util.BitSet;
 import java.util.stream.IntStream;
 
 /**
- * The records of one immutable stored piece, with their values as given (not yet scaled). Safe for
- * many threads. Every read is checked against a checksum and throws {@link Unavailable} on damage.
+ * The records of one immutable stored piece, with their values not yet scaled. The solver sees them
+ * after the schema's {@link Transform}s, so none is empty. Safe for many threads. Every read is
+ * checked against a checksum and throws {@link Unavailable} on damage.
  */
 public interface Rows {
   /** Bulk reads are fastest when they start at a multiple of this and cover whole chunks. */
@@ -27,6 +28,11 @@ public interface Rows {
 
   /** Copies rows, one after another, to the start of {@code into}. Quick for a single row too. */
   void read(int from, int rows, double[] into);
+
+  /** The same rows before any transform. NaN is an empty value. */
+  default Rows given() {
+    return this;
+  }
 
   /** A record's values as the distance uses them. */
   default double[] scaled(int row, double[] scales) {

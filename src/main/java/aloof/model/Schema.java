@@ -1,19 +1,59 @@
 package aloof.model;
 
 import aloof.proto.SchemaMessage;
+import aloof.proto.TransformMessage;
 import com.google.common.hash.Hashing;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** The features' names, order and scales, and the kind of id, shared by all banks. */
+/** The features' names, order, transforms and scales, and the kind of id, shared by all banks. */
 public record Schema(List<Feature> features, boolean textIds) {
-  /** A feature's value in a distance is {@code x / scale}. */
-  public record Feature(String name, double scale) {}
+  /** One column of the records, and how a distance sees it. */
+  public record Feature(String name, double scale, Transform transform) {
+    public Feature(String name, double scale) {
+      this(name, scale, Transform.NONE);
+    }
+
+    /** A stored value as a distance uses it. */
+    public double prepare(double stored) {
+      return transform.apply(stored) / scale;
+    }
+
+    /** About the value that {@link #prepare} turns into this one. For people, not for scores. */
+    public double inOwnUnits(double prepared) {
+      double value = prepared * scale;
+      return transform.log()
+          ? Math.copySign(Math.min(Double.MAX_VALUE, Math.expm1(Math.abs(value))), value)
+          : value;
+    }
+
+    /** Whether a record may have this value, where NaN is an empty one. */
+    public boolean admits(double stored) {
+      return !Double.isInfinite(stored) && Math.abs(prepare(stored)) <= Limits.MAX_VALUE;
+    }
+
+    public boolean isTransformed() {
+      return !transform.equals(Transform.NONE);
+    }
+
+    private void check() {
+      if (!(scale > 0) || Double.isInfinite(scale)) {
+        throw new Refusal("The scale of '" + name + "' must be a positive number.");
+      }
+      transform.check(name);
+      if (!admits(0) || (transform.allowsEmpty() && !admits(Double.NaN))) {
+        throw new Refusal(
+            "The clip or stand-in of '" + name + "' is past the limit of 1e30 after scaling.");
+      }
+    }
+  }
 
   public Schema {
     features = List.copyOf(features);
@@ -23,9 +63,7 @@ public record Schema(List<Feature> features, boolean textIds) {
       if (feature.name().isBlank() || !names.add(feature.name().toLowerCase(Locale.ROOT))) {
         throw new Refusal("The feature name '" + feature.name() + "' is empty or used twice.");
       }
-      if (!(feature.scale() > 0) || Double.isInfinite(feature.scale())) {
-        throw new Refusal("The scale of '" + feature.name() + "' must be a positive number.");
-      }
+      feature.check();
     }
   }
 
@@ -56,15 +94,48 @@ public record Schema(List<Feature> features, boolean textIds) {
     return other.names().stream().filter(name -> !own.contains(name)).toList();
   }
 
-  /** These features, and then those that only the other has. */
+  /** The names of the features that may be empty here, and not in the other. */
+  public List<String> laxerThan(Schema other) {
+    Set<String> strict =
+        other.features.stream()
+            .filter(feature -> !feature.transform.allowsEmpty())
+            .map(Feature::name)
+            .collect(Collectors.toSet());
+    return features.stream()
+        .filter(feature -> feature.transform.allowsEmpty() && strict.contains(feature.name))
+        .map(Feature::name)
+        .toList();
+  }
+
+  /**
+   * These features, and then those that only the other has. One that both have may be empty only if
+   * both allow it.
+   */
   public Schema with(Schema other) {
     List<String> added = lacks(other);
+    List<String> lax = laxerThan(other);
     return new Schema(
         Stream.concat(
-                features.stream(),
+                features.stream()
+                    .map(
+                        own ->
+                            lax.contains(own.name)
+                                ? new Feature(own.name, own.scale, own.transform.withMissing(null))
+                                : own),
                 other.features.stream().filter(feature -> added.contains(feature.name())))
             .toList(),
         textIds);
+  }
+
+  public boolean hasTransforms() {
+    return features.stream().anyMatch(Feature::isTransformed);
+  }
+
+  /** A record's stored values as a distance uses them. */
+  public double[] prepare(double[] stored) {
+    return IntStream.range(0, size())
+        .mapToDouble(f -> features.get(f).prepare(stored[f]))
+        .toArray();
   }
 
   /** Differs between schemas that differ. */
@@ -96,14 +167,34 @@ public record Schema(List<Feature> features, boolean textIds) {
 
   public SchemaMessage toMessage() {
     var message = SchemaMessage.newBuilder().setTextIds(textIds);
-    features.forEach(feature -> message.addNames(feature.name()).addScales(feature.scale()));
+    for (int f = 0; f < size(); f++) {
+      Feature feature = features.get(f);
+      message.addNames(feature.name).addScales(feature.scale);
+      if (feature.isTransformed()) {
+        message.addTransforms(feature.transform.toMessage(f));
+      }
+    }
     return message.build();
   }
 
   public static Schema from(SchemaMessage message) {
+    Transform[] transforms = new Transform[message.getNamesCount()];
+    Arrays.fill(transforms, Transform.NONE);
+    int last = -1;
+    for (TransformMessage each : message.getTransformsList()) {
+      // One spelling for each schema, since messages are compared.
+      if (each.getFeature() <= last
+          || each.getFeature() >= transforms.length
+          || Transform.from(each).equals(Transform.NONE)) {
+        throw new Refusal(
+            "A schema's transforms must each do something to one of its features, in their order.");
+      }
+      last = each.getFeature();
+      transforms[last] = Transform.from(each);
+    }
     return new Schema(
         IntStream.range(0, message.getNamesCount())
-            .mapToObj(f -> new Feature(message.getNames(f), message.getScales(f)))
+            .mapToObj(f -> new Feature(message.getNames(f), message.getScales(f), transforms[f]))
             .toList(),
         message.getTextIds());
   }

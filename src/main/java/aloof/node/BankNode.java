@@ -1,5 +1,6 @@
 package aloof.node;
 
+import aloof.index.build.Transformer;
 import aloof.index.store.Indexer;
 import aloof.index.store.Memory;
 import aloof.model.Refusal;
@@ -41,6 +42,7 @@ import aloof.storage.replica.NodeHoldings;
 import aloof.storage.replica.PieceService;
 import aloof.storage.replica.RecordService;
 import aloof.storage.replica.Repairer;
+import aloof.storage.replica.SchemaFit;
 import aloof.storage.replica.SliceCache;
 import aloof.storage.replica.Sweeper;
 import aloof.storage.replica.Throttle;
@@ -233,11 +235,12 @@ public final class BankNode {
   /** Blocks until the node has warmed up on its own records, or a run has come first. */
   public void warmUp() {
     Schema schema = ready() ? BankSchemas.inForce(follower.view().head()) : config.schema();
-    // Pieces from before a change of schema may have another width.
+    // Pieces from before a change of schema may have another width, or other empty values.
     LongFunction<List<? extends Rows>> sample =
         records ->
             store.sample(records).stream()
-                .filter(piece -> piece.features() == schema.size())
+                .filter(piece -> SchemaFit.suits(piece, schema))
+                .map(new Transformer(schema)::view)
                 .toList();
     indexer.warmUp(
         schema.scales(),

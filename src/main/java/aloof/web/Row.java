@@ -30,8 +30,11 @@ record Row(
   @JsonTypeName("FeatureValue")
   record Feature(
       String name,
-      @JsonPropertyDescription("As loaded, not scaled.") double value,
-      @JsonPropertyDescription("The mean of the own-bank neighbors.") double typical,
+      @JsonPropertyDescription("As loaded, not transformed or scaled. Absent if it is empty.")
+          @Nullable Double value,
+      @JsonPropertyDescription(
+              "The mean of the own-bank neighbors after the transform, in the value's units.")
+          double typical,
       @JsonPropertyDescription("The feature's part of the squared distances to them.")
           double share) {}
 
@@ -70,7 +73,7 @@ record Row(
             f ->
                 new Feature(
                     schema.features().get(f).name(),
-                    explanation.getValues(f),
+                    Double.isNaN(explanation.getValues(f)) ? null : explanation.getValues(f),
                     explanation.getNeighborMeans(f),
                     explanation.getShares(f)))
         .toList();

@@ -1,6 +1,7 @@
 package aloof.web;
 
 import aloof.gateway.Gateway;
+import aloof.ingest.SchemaFile;
 import aloof.ledger.RunJson.Run;
 import aloof.ledger.Schemas;
 import aloof.ledger.StandingQuestions;
@@ -59,11 +60,13 @@ record StatusApi(Gateway gateway, Bank bank, Runs runs, Gateways gateways, Sched
     TEXT
   }
 
-  record SchemaView(int version, IdKind ids, List<Schema.Feature> features) {
+  record SchemaView(int version, IdKind ids, List<SchemaFile.FeatureJson> features) {
     static SchemaView of(SchemaVersion version) {
       Schema schema = Schema.from(version.getSchema());
       return new SchemaView(
-          version.getVersion(), schema.textIds() ? IdKind.TEXT : IdKind.INTEGER, schema.features());
+          version.getVersion(),
+          schema.textIds() ? IdKind.TEXT : IdKind.INTEGER,
+          SchemaFile.FeatureJson.of(schema));
     }
   }
 

@@ -9,6 +9,7 @@ import aloof.model.Entry;
 import aloof.model.RecordId;
 import aloof.model.Schema;
 import aloof.model.Schema.Feature;
+import aloof.model.Transform;
 import aloof.sim.Pool;
 import aloof.testing.Aloof;
 import aloof.testing.Eventually;
@@ -31,6 +32,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.LongPredicate;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
@@ -52,6 +56,9 @@ class SchemaChangeTest {
   @TempDir Path dir;
   private TestCluster cluster;
   private int files;
+
+  /** In loads from now on, the feature "a" is empty where this says. */
+  private LongPredicate gaps = _ -> false;
 
   @AfterEach
   void stop() {
@@ -95,11 +102,14 @@ class SchemaChangeTest {
     StringBuilder csv = new StringBuilder("id," + String.join(",", names) + "\n");
     Map<Long, Map<String, Double>> rows = new HashMap<>();
     for (long id = from; id < to; id++) {
-      Map<String, Double> values = Maps.toMap(names, _ -> (double) (float) random.nextGaussian());
+      boolean gap = gaps.test(id);
+      Map<String, Double> values =
+          Maps.toMap(
+              names, name -> gap && name.equals("a") ? Double.NaN : (float) random.nextGaussian());
       rows.put(id, values);
       csv.append(id).append(',').append(Joiner.on(',').join(values.values())).append('\n');
     }
-    Object[] ingest = {"ingest", "--bank", bank, write(".csv", csv.toString())};
+    Object[] ingest = {"ingest", "--bank", bank, write(".csv", csv.toString().replace("NaN", ""))};
     Result result = cluster.run(ObjectArrays.concat(ingest, options, Object.class));
     if (result.exit() == 0) {
       records.row(bank).putAll(rows);
@@ -118,7 +128,8 @@ class SchemaChangeTest {
       pool.put(
           cell.getRowKey(),
           RecordId.of(cell.getColumnKey()),
-          schema.names().stream().mapToDouble(cell.getValue()::get).toArray());
+          Pool.transform(
+              schema, schema.names().stream().mapToDouble(cell.getValue()::get).toArray()));
     }
     JsonNode run = run();
     assertEquals(Entry.digest(pool.list(20, 5)), run.get("digest").stringValue());
@@ -155,7 +166,7 @@ class SchemaChangeTest {
     assertEquals(schema.names(), features.findValuesAsString("name"));
     assertEquals(
         Lists.transform(schema.names(), records.get("bank-01", 399L)::get),
-        Lists.transform(features.findValues("value"), JsonNode::doubleValue));
+        features.valueStream().map(each -> each.path("value").doubleValue(Double.NaN)).toList());
   }
 
   @Test
@@ -198,6 +209,68 @@ class SchemaChangeTest {
     cluster.up();
     assertEquals(last.get("digest"), assertPooled(narrow).get("digest"));
     assertRerun(second);
+  }
+
+  private static Schema withA(Transform a, Transform b) {
+    return new Schema(
+        List.of(new Feature("a", 0.5, a), new Feature("b", 1, b), new Feature("c", 2)), false);
+  }
+
+  @Test
+  void transformsChangeWithoutAReloadAndEmptyValuesStayEmpty() throws IOException {
+    Schema first = withA(new Transform(3.0, null, false), Transform.NONE);
+    gaps = id -> id % 7 == 0;
+    start(first, "3,1");
+    JsonNode old = assertPooled(first);
+
+    Schema second =
+        withA(new Transform(-9.0, List.of(-2.0, 1.0), true), new Transform(null, null, true));
+    String changes = cluster.run("schema", "--set", file(second)).ok().out();
+    assertTrue(
+        changes.contains("missing of a 3.0 -> -9.0, clip of a none -> [-2.0, 1.0]"), changes);
+    JsonNode run = assertPooled(second);
+    assertTrue(run.get("newlyDisclosedRecords").intValue() >= 20, "other values leave anew");
+    assertEquals(0, run("--snapshot", run.get("snapshot")).get("newlyDisclosedRecords").intValue());
+    assertExplained(run, second);
+    assertRerun(old);
+    cluster.run("audit", "--run", run.get("run").stringValue()).ok();
+    assertEquals(
+        "{\"name\":\"b\",\"log\":true,\"scale\":1.0}",
+        get("/v1/schema").at("/features/1").toString());
+    cluster.run("compact", "--bank", "bank-01").ok();
+    assertEquals("[\"a\"]", get("/v1/record?id=399").get("empty").toString());
+
+    // Without a stand-in, the version waits for the last empty value, and no other may come.
+    Schema third = withA(Transform.NONE, Transform.NONE);
+    assertTrue(
+        cluster
+            .run("schema", "--set", file(third))
+            .ok()
+            .err()
+            .contains("58 records with an empty"));
+    assertTrue(load("bank-01", 0, 5, "abc").exits(2).err().contains("no 'missing' value"));
+    assertPooled(second);
+    gaps = _ -> false;
+    load("bank-01", 0, ROWS, "abc", "--key", "mended").ok();
+    load("bank-02", 0, 7, "abc").ok();
+    for (long id = 7; id < ROWS; id += 7) {
+      records.remove("bank-02", id);
+    }
+    String ids = LongStream.range(1, 58).mapToObj(i -> 7 * i + "\n").collect(Collectors.joining());
+    cluster.run("delete", "--bank", "bank-02", write(".csv", "id\n" + ids)).ok();
+    awaitInForce();
+    assertTrue(
+        cluster
+            .run("undo", "--bank", "bank-01", "--key", "mended")
+            .exits(2)
+            .err()
+            .contains("an empty 'a'"));
+    var before = HashBasedTable.create(records);
+    load("bank-02", 8, 12, "abc", "--key", "mistake").ok();
+    cluster.run("undo", "--bank", "bank-02", "--key", "mistake").ok();
+    records.putAll(before);
+    assertPooled(third);
+    assertRerun(run);
   }
 
   @Test

@@ -129,7 +129,7 @@ class ParquetTest {
         List.of(
             "the value is empty",
             "the value has 1 items where the schema has 2 features",
-            "item 2 is empty",
+            "item 2 is empty and the schema has no 'missing' value for it",
             "the value has 0 items where the schema has 2 features"),
         Files.readAllLines(rejects).stream().skip(1).map(line -> line.split(",", -1)[3]).toList());
   }

@@ -12,6 +12,10 @@ class ProfileTest {
   private static final Schema SCHEMA = Scanned.schema(false, "amount", "hour");
   private static final Profile NOTHING = new Profile(2);
 
+  private static List<String> warnings(Profile profile, Schema schema, Profile earlier) {
+    return profile.warnings(schema, profile, earlier);
+  }
+
   private static Profile amounts(long seed, double factor, double shift) {
     var random = new SplittableRandom(seed);
     var whole = new Profile(2);
@@ -29,27 +33,26 @@ class ProfileTest {
   @Test
   void likeDataDrawsNoWarning() {
     for (int seed = 1; seed < 50; seed++) {
-      assertEquals(List.of(), amounts(seed, 1, 0).warnings(SCHEMA, amounts(0, 1, 0)));
+      assertEquals(List.of(), warnings(amounts(seed, 1, 0), SCHEMA, amounts(0, 1, 0)));
     }
   }
 
   @Test
   void aFeatureRulesOnlyUntilItIsScaled() {
     assertTrue(
-        amounts(1, 100, 0).warnings(SCHEMA, NOTHING).getFirst().contains("'amount' makes 100%"));
+        warnings(amounts(1, 100, 0), SCHEMA, NOTHING).getFirst().contains("'amount' makes 100%"));
     var scaled =
         new Schema(
             List.of(new Schema.Feature("amount", 100), new Schema.Feature("hour", 1)), false);
-    assertEquals(List.of(), amounts(1, 100, 0).warnings(scaled, NOTHING));
+    assertEquals(List.of(), warnings(amounts(1, 100, 0), scaled, NOTHING));
   }
 
   @Test
   void anotherUnitOrOffsetIsFarFromEarlierData() {
     Profile earlier = amounts(0, 1, 0);
-    assertTrue(amounts(1, 100, 0).warnings(SCHEMA, earlier).getLast().contains("times larger"));
+    assertTrue(warnings(amounts(1, 100, 0), SCHEMA, earlier).getLast().contains("times larger"));
     assertTrue(
-        amounts(1, 1, 120)
-            .warnings(SCHEMA, amounts(0, 1, 100))
+        warnings(amounts(1, 1, 120), SCHEMA, amounts(0, 1, 100))
             .getLast()
             .contains("mean has moved"));
   }

@@ -1,16 +1,21 @@
 package aloof.ingest;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertLinesMatch;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import aloof.ingest.table.ReadOptions;
 import aloof.model.Refusal;
 import aloof.model.Schema;
+import aloof.model.Transform;
+import com.google.common.base.Joiner;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -28,12 +33,69 @@ class SchemaDraftTest {
     List<String> notes = new ArrayList<>();
     Schema draft = SchemaDraft.of(sample, ReadOptions.DEFAULT, notes::add);
     assertEquals(
-        new Schema(List.of(new Schema.Feature("a\"x", 120), new Schema.Feature("flat", 1)), true),
+        new Schema(
+            List.of(
+                new Schema.Feature("a\"x", 120, new Transform(122.5, null, false)),
+                new Schema.Feature("flat", 1)),
+            true),
         draft);
-    assertEquals(List.of("Note: leaving out 'shop'."), notes);
+    assertEquals("Note: leaving out 'shop'.", notes.getLast());
     assertEquals(
         draft,
         SchemaFile.read(Files.writeString(dir.resolve("s.json"), SchemaFile.format(draft)), false));
+  }
+
+  @Test
+  void aDraftNamesWhatIsOddAndProposesARemedy() throws IOException {
+    var random = new Random(1);
+    var csv = new StringBuilder("id,plain,gappy,flat,amount,ratio,flag,ticked,unused\n");
+    for (int id = 0; id < 5000; id++) {
+      csv.append(
+          Joiner.on(',')
+              .join(
+                  id,
+                  random.nextGaussian(),
+                  id % 4 == 0 ? "NULL" : id % 3,
+                  4,
+                  Math.exp(3 + 1.5 * random.nextGaussian()),
+                  Math.exp(1.5 * random.nextGaussian()) / 1e4,
+                  id % 500 == 0,
+                  id % 9 == 0 ? "1" : "",
+                  "\n"));
+    }
+    List<String> notes = new ArrayList<>();
+    Schema draft =
+        SchemaDraft.of(
+            Files.writeString(dir.resolve("s.csv"), csv), ReadOptions.DEFAULT, notes::add);
+    assertLinesMatch(
+        List.of(
+            "Note: 'gappy' is empty in 25% of the rows, so its median stands in.*",
+            "Note: 'flat' is constant.*",
+            "Note: 'amount' has a heavy tail, so it gets a 'log'.*",
+            "Note: 'ratio' has a heavy tail .* clipped.*",
+            "Note: 'flag' is a rare flag .0.2%.*",
+            "Note: 'ticked' is empty in 89% of the rows, so 0 stands in.*",
+            "Note: leaving out 'unused', empty in every row.*"),
+        notes);
+    String file = SchemaFile.format(draft);
+    assertTrue(file.contains("{\"name\": \"gappy\", \"missing\": 1.0, \"scale\": 0.82}"), file);
+    assertTrue(file.contains("{\"name\": \"amount\", \"log\": true, \"scale\": 1.4}"), file);
+    assertTrue(file.contains("{\"name\": \"flag\", \"scale\": 1.0}"), file);
+    assertEquals(draft, SchemaFile.read(Files.writeString(dir.resolve("s.json"), file), false));
+    assertEquals(List.of(), Scanned.of(draft, dir.resolve("s.csv")).warnings);
+  }
+
+  /**
+   * As release 0.2.0 computed it. Stored indexes and running banks know a schema by these bytes.
+   */
+  @Test
+  void aSchemaWithoutTransformsKeepsItsDigest() throws IOException {
+    String json =
+        "{'ids': 'text', 'features': [{'name': 'amount', 'scale': 120, 'log': false}, 'hour']}";
+    assertEquals(
+        "db0f580bff99905ca142a236951a7048b8d2d1443077defbc2760ee6383ebc60",
+        SchemaFile.read(Files.writeString(dir.resolve("s.json"), json.replace('\'', '"')), false)
+            .digest());
   }
 
   @ParameterizedTest
@@ -46,6 +108,16 @@ class SchemaDraftTest {
         "{'features': [{'name': 'a', 'scale': 0}]}",
         "{'features': [{'name': 'a', 'scale': '2'}]}",
         "{'features': [{'scale': 2}]}",
+        "{'features': [{'name': 'a', 'missing': null}]}",
+        "{'features': [{'name': 'a', 'missing': '0'}]}",
+        "{'features': [{'name': 'a', 'missing': 1e31}]}",
+        "{'features': [{'name': 'a', 'missing': 1e999}]}",
+        "{'features': [{'name': 'a', 'clip': 5}]}",
+        "{'features': [{'name': 'a', 'clip': []}]}",
+        "{'features': [{'name': 'a', 'clip': [5, 1]}]}",
+        "{'features': [{'name': 'a', 'clip': [0, null]}]}",
+        "{'features': [{'name': 'a', 'clip': [1e31, 1e32]}]}",
+        "{'features': [{'name': 'a', 'log': 1}]}",
         "{'features': ['a', 'A']}",
         "{'features': ['a'], 'ids': 'uuid'}",
         "{'features': ['a'], 'version': 2}"

@@ -2,6 +2,8 @@ package aloof.sim;
 
 import aloof.model.Entry;
 import aloof.model.RecordId;
+import aloof.model.Schema;
+import aloof.model.Transform;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -28,6 +30,20 @@ public final class Pool {
   /** Without scales, values count as given. */
   public Pool(double... scales) {
     this.scales = scales.clone();
+  }
+
+  /** Stored values after a schema's transforms, and not yet scaled. NaN is an empty one. */
+  public static double[] transform(Schema schema, double... stored) {
+    double[] values = stored.clone();
+    for (int f = 0; f < values.length; f++) {
+      Transform how = schema.features().get(f).transform();
+      double x = Double.isNaN(values[f]) ? how.missing() : values[f];
+      if (how.clip() != null) {
+        x = Math.max(how.clip().get(0), Math.min(how.clip().get(1), x));
+      }
+      values[f] = how.log() ? Math.copySign(StrictMath.log1p(Math.abs(x)), x) : x;
+    }
+    return values;
   }
 
   /** Adds or replaces a record. */

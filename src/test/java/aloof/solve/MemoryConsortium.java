@@ -1,5 +1,6 @@
 package aloof.solve;
 
+import aloof.index.build.Transformer;
 import aloof.index.store.IndexStore;
 import aloof.model.Entry;
 import aloof.model.Limits;
@@ -65,7 +66,9 @@ final class MemoryConsortium implements Banks {
   /** By bank, then by node. Changing it makes the next snapshot. */
   final List<List<List<LiveRows>>> data = new ArrayList<>();
 
-  final Schema schema;
+  /** That of the next snapshot. */
+  volatile Schema schema;
+
   final List<BankSolver> gateways = new ArrayList<>();
   long cap = -1;
 
@@ -136,7 +139,7 @@ final class MemoryConsortium implements Banks {
         var parts =
             new NodeSolver.Parts(
                 Integer.toString(n),
-                (_, partitions, _) -> List.copyOf(bank.get(partitions.getFirst())),
+                (_, partitions, asked) -> transformed(bank.get(partitions.getFirst()), asked),
                 IndexStore.inMemory(scheduler),
                 machines,
                 () -> planners.get());
@@ -144,8 +147,19 @@ final class MemoryConsortium implements Banks {
       }
       gateways.add(
           new BankSolver(
-              Generator.bankName(b), _ -> schema, machines, log(Generator.bankName(b)), scheduler));
+              Generator.bankName(b),
+              _ -> this.schema,
+              machines,
+              log(Generator.bankName(b)),
+              scheduler));
     }
+  }
+
+  private static List<LiveRows> transformed(List<LiveRows> pieces, Schema schema) {
+    var transformer = new Transformer(schema);
+    return pieces.stream()
+        .map(piece -> new LiveRows(transformer.view(piece.rows()), piece.dead()))
+        .toList();
   }
 
   private Machines machines(int bank, List<NodeSolver> solvers) {

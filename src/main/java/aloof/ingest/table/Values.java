@@ -36,6 +36,17 @@ public final class Values {
     };
   }
 
+  /** Whether a cell holds no value. pandas and NumPy write NaN for that. */
+  public static boolean isEmpty(@Nullable Object cell) {
+    return switch (cell) {
+      case null -> true;
+      case Number number -> Double.isNaN(number.doubleValue());
+      case String text ->
+          text.isEmpty() || meansNothing(text) || text.strip().equalsIgnoreCase("nan");
+      default -> false;
+    };
+  }
+
   /** The items of a list, also of one exported as text: {@code {1,2}}, [1, 2] or [1. 2.]. */
   public static List<?> list(@Nullable Object cell) {
     return switch (cell) {

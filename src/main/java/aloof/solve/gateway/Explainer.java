@@ -2,6 +2,7 @@ package aloof.solve.gateway;
 
 import aloof.index.search.Search;
 import aloof.model.RecordId;
+import aloof.model.Schema;
 import aloof.model.Score;
 import aloof.model.Squares;
 import aloof.proto.Explanation;
@@ -28,15 +29,15 @@ final class Explainer {
   private static final int PROBED_CELLS = 8;
 
   private final BankView view;
-  private final double[] scales;
+  private final Schema schema;
 
   Explainer(BankView view) {
     this.view = view;
-    scales = view.schema().scales();
+    schema = view.schema();
   }
 
   List<Explanation> explain(List<RecordId> ids) {
-    int batch = Math.max(1, Codec.batchLimit(scales.length, 0) / (view.k() + 1));
+    int batch = Math.max(1, Codec.batchLimit(schema.size(), 0) / (view.k() + 1));
     return Lists.partition(ids, batch).stream()
         .flatMap(part -> explainBatch(part).stream())
         .toList();
@@ -50,7 +51,9 @@ final class Explainer {
                 .setUnscaled(true));
     List<Search.Query> queries =
         records.stream()
-            .map(record -> new Search.Query(scaled(record.point()), Double.POSITIVE_INFINITY))
+            .map(
+                record ->
+                    new Search.Query(schema.prepare(record.point()), Double.POSITIVE_INFINITY))
             .toList();
     List<double[]> near = view.search().search(queries, view.search().probing(PROBED_CELLS));
     var search =
@@ -88,12 +91,8 @@ final class Explainer {
         .toList();
   }
 
-  private double[] scaled(double[] values) {
-    return IntStream.range(0, values.length).mapToDouble(f -> values[f] / scales[f]).toArray();
-  }
-
   private Explanation describe(Bounded record, List<Neighbor> neighbors) {
-    double[] point = scaled(record.point());
+    double[] point = schema.prepare(record.point());
     double[] squares = neighbors.stream().mapToDouble(Neighbor::square).toArray();
     double total = Arrays.stream(squares).sum();
     var explanation =
@@ -111,7 +110,10 @@ final class Explainer {
       explanation
           .addShares(total == 0 ? 0 : gaps / total)
           .addNeighborMeans(
-              neighbors.isEmpty() ? record.point()[f] : sum / neighbors.size() * scales[f]);
+              schema
+                  .features()
+                  .get(f)
+                  .inOwnUnits(neighbors.isEmpty() ? point[f] : sum / neighbors.size()));
     }
     return explanation.build();
   }

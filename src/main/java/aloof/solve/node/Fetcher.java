@@ -41,7 +41,7 @@ final class Fetcher {
         fetch.getUnscaled() ? Schema.numbered(schema.size(), false).scales() : schema.scales();
     List<Bounded> found = new ArrayList<>();
     for (LiveRows piece : pieces) {
-      Rows rows = piece.rows();
+      Rows rows = fetch.getUnscaled() ? piece.rows().given() : piece.rows();
       BitSet listable = listable(request.getQuestion(), piece);
       // Seeded by the piece, so that a stand-in draws the same rows.
       SplittableRandom random = new SplittableRandom(31 * fetch.getSeed() + rows.name().hashCode());

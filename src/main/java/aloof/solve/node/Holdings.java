@@ -11,7 +11,7 @@ public interface Holdings {
 
   /**
    * Every piece that the catalog lists for these partitions at this position, with the schema's
-   * features. It blocks while it fetches what the node lacks, and throws {@link
+   * features, transformed. It blocks while it fetches what the node lacks, and throws {@link
    * aloof.model.Unavailable} if it can't. A piece that a compaction replaces stays readable for
    * some minutes of a run, unless its space is needed. After that its reads throw {@code
    * Unavailable}, and the caller must come here again.

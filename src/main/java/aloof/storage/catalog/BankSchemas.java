@@ -128,7 +128,14 @@ public final class BankSchemas {
                   : "The schema has changed, and now needs '%s'. Nothing was stored: load again.")
               .formatted(missing.getFirst()));
     }
-    if (!columns.lacks(wanted(head)).isEmpty()) {
+    List<String> lax = columns.laxerThan(required(head));
+    // An undo brings back rows of any age, so its nodes have looked at the values themselves.
+    if (!lax.isEmpty() && commit.getReceipt().getUndoes() == 0) {
+      throw new Refusal(
+          "The schema has changed, and '%s' may no longer be empty. Nothing was stored: load again."
+              .formatted(lax.getFirst()));
+    }
+    if (!columns.lacks(wanted(head)).isEmpty() || !columns.laxerThan(wanted(head)).isEmpty()) {
       next.getSchemasBuilder().setLastLacking(head.getPosition() + 1);
     }
   }

@@ -28,7 +28,7 @@ final class RowRouter {
   private final Consumer<Draft> finished;
   private final SlabPool slabs;
   private final PieceBuilder[] buffers;
-  private final double[] scales;
+  private final int width;
 
   /** For each feature, a size up to which a value is surely within the limit after scaling. */
   private final float[] safeSizes;
@@ -43,10 +43,12 @@ final class RowRouter {
     this.slabs = new SlabPool(schema);
     this.buffers = new PieceBuilder[partitions];
     Arrays.setAll(buffers, _ -> new PieceBuilder(schema, deletion, slabs));
-    this.scales = schema.scales();
-    this.safeSizes = new float[scales.length];
-    for (int f = 0; f < scales.length; f++) {
-      safeSizes[f] = (float) Math.min(Float.MAX_VALUE, Limits.MAX_VALUE * scales[f] / 4);
+    this.width = schema.size();
+    this.safeSizes = new float[width];
+    for (int f = 0; f < width; f++) {
+      safeSizes[f] =
+          (float)
+              Math.min(Float.MAX_VALUE, Limits.MAX_VALUE * schema.features().get(f).scale() / 4);
     }
   }
 
@@ -78,7 +80,7 @@ final class RowRouter {
     bufferedBytes -= buffer.bytes();
     buffer.addId(key, text, deletion || batch.times() == null ? Batch.NO_TIME : batch.times()[row]);
     if (!deletion) {
-      addValues(batch, row * scales.length, buffer);
+      addValues(batch, row * width, buffer);
     }
     bufferedBytes += buffer.bytes();
     if (buffer.full()) {
@@ -92,14 +94,14 @@ final class RowRouter {
     float[] floats = batch.floats();
     double[] doubles = batch.doubles();
     if (floats != null) {
-      for (int f = 0; f < scales.length; f++) {
+      for (int f = 0; f < width; f++) {
         if (!(Math.abs(floats[from + f]) <= safeSizes[f])) {
           check(floats[from + f], f);
         }
       }
       buffer.addValues(floats, from);
     } else if (doubles != null) {
-      for (int f = 0; f < scales.length; f++) {
+      for (int f = 0; f < width; f++) {
         if (!(Math.abs(doubles[from + f]) <= safeSizes[f])) {
           check(doubles[from + f], f);
         }
@@ -109,7 +111,7 @@ final class RowRouter {
   }
 
   private void check(double value, int feature) {
-    if (!(Math.abs(value / scales[feature]) <= Limits.MAX_VALUE)) {
+    if (!schema.features().get(feature).admits(value)) {
       throw new Refusal(
           "The value of '"
               + schema.features().get(feature).name()

@@ -25,6 +25,7 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -53,12 +54,18 @@ public final class StoredRecords {
   /**
    * One record.
    *
-   * @param features those that it was loaded with, as given and not scaled. None for a loader
+   * @param features those that it was loaded with, as given, but for the empty ones. None for a
+   *     loader
+   * @param empty the names of those whose value is empty
    */
   public record Found(
-      long position, String id, @Nullable Instant time, Map<String, Double> features) {
+      long position,
+      String id,
+      @Nullable Instant time,
+      Map<String, Double> features,
+      List<String> empty) {
     public Found withoutValues() {
-      return new Found(position, id, time, Map.of());
+      return new Found(position, id, time, Map.of(), List.of());
     }
   }
 
@@ -142,6 +149,7 @@ public final class StoredRecords {
             Misfits.newBuilder()
                 .setLacking(parts.stream().mapToLong(Misfits::getLacking).sum())
                 .setTooLarge(parts.stream().mapToLong(Misfits::getTooLarge).sum())
+                .setEmpty(parts.stream().mapToLong(Misfits::getEmpty).sum())
                 .build());
       }
     }
@@ -186,12 +194,18 @@ public final class StoredRecords {
 
   private static Found found(long position, Schema schema, RecordId id, RecordReply reply) {
     Map<String, Double> values = new LinkedHashMap<>();
+    List<String> empty = new ArrayList<>();
     for (int f = 0; f < reply.getValuesCount(); f++) {
-      values.put(schema.features().get(f).name(), reply.getValues(f));
+      String name = schema.features().get(f).name();
+      if (Double.isNaN(reply.getValues(f))) {
+        empty.add(name);
+      } else {
+        values.put(name, reply.getValues(f));
+      }
     }
     Instant time =
         reply.getTimeMillis() == Rows.NO_TIME ? null : Instant.ofEpochMilli(reply.getTimeMillis());
-    return new Found(position, schema.format(id), time, values);
+    return new Found(position, schema.format(id), time, values, empty);
   }
 
   private CatalogUpdate state() {

@@ -38,7 +38,7 @@ public final class Piece implements Rows {
   private final long rowChecksAt;
 
   private volatile @Nullable KeyFilter filter;
-  private volatile double @Nullable [] largest;
+  private volatile @Nullable Extent extent;
   private volatile boolean resident = true;
 
   /** Checks only the header. */
@@ -84,24 +84,52 @@ public final class Piece implements Rows {
     return shape.features();
   }
 
-  /** The size of each column's largest value. The first call reads them all. */
-  public double[] largest() {
-    double[] known = largest;
+  /** What the columns hold, dead rows included. */
+  public static final class Extent {
+    private final double[] largest;
+    private final boolean[] empty;
+
+    private Extent(int columns) {
+      largest = new double[columns];
+      empty = new boolean[columns];
+    }
+
+    /** The size of the column's largest value. */
+    public double largest(int column) {
+      return largest[column];
+    }
+
+    public boolean hasEmpty(int column) {
+      return empty[column];
+    }
+
+    private void add(double[] values, int from) {
+      for (int f = 0; f < largest.length; f++) {
+        double size = Math.abs(values[from + f]);
+        empty[f] |= Double.isNaN(size);
+        if (size > largest[f]) {
+          largest[f] = size;
+        }
+      }
+    }
+  }
+
+  /** The first call reads all values. */
+  public Extent extent() {
+    Extent known = extent;
     if (known == null) {
-      known = new double[features()];
-      double[] values = new double[CHUNK * known.length];
+      known = new Extent(features());
+      double[] values = new double[CHUNK * features()];
       for (int from = 0; from < count(); from += CHUNK) {
         int rows = Math.min(CHUNK, count() - from);
         read(from, rows, values);
         for (int row = 0; row < rows; row++) {
-          for (int f = 0; f < known.length; f++) {
-            known[f] = Math.max(known[f], Math.abs(values[row * known.length + f]));
-          }
+          known.add(values, row * features());
         }
       }
-      largest = known;
+      extent = known;
     }
-    return known.clone();
+    return known;
   }
 
   public boolean tombstones() {

@@ -127,7 +127,7 @@ public final class PieceBuilder {
       boolean exact = true;
       for (int f = 0; f < features; f++) {
         slab[at + f] = (float) values[from + f];
-        exact &= slab[at + f] == values[from + f];
+        exact &= slab[at + f] == values[from + f] || Double.isNaN(values[from + f]);
       }
       if (exact) {
         return;

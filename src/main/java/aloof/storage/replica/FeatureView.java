@@ -1,21 +1,16 @@
 package aloof.storage.replica;
 
-import aloof.model.RecordId;
 import aloof.model.Rows;
-import java.util.BitSet;
+import aloof.model.RowsView;
 
-/**
- * A piece's rows with some of its columns, in another order. It has the piece's name, so whatever
- * is derived from it must be kept with its schema.
- */
-final class FeatureView implements Rows {
-  private final Rows piece;
+/** A piece's rows with some of its columns, in another order. */
+final class FeatureView extends RowsView {
   private final int width;
   private final int[] columns;
 
   /** Of a piece with {@code width} columns, those at these places. */
   FeatureView(Rows piece, int width, int[] columns) {
-    this.piece = piece;
+    super(piece);
     this.width = width;
     this.columns = columns;
   }
@@ -46,55 +41,5 @@ final class FeatureView implements Rows {
         }
       }
     }
-  }
-
-  @Override
-  public String name() {
-    return piece.name();
-  }
-
-  @Override
-  public int count() {
-    return piece.count();
-  }
-
-  @Override
-  public boolean wide() {
-    return piece.wide();
-  }
-
-  @Override
-  public void expect(int row) {
-    piece.expect(row);
-  }
-
-  @Override
-  public void expectIds() {
-    piece.expectIds();
-  }
-
-  @Override
-  public RecordId id(int row) {
-    return piece.id(row);
-  }
-
-  @Override
-  public int find(RecordId id) {
-    return piece.find(id);
-  }
-
-  @Override
-  public long time(int row) {
-    return piece.time(row);
-  }
-
-  @Override
-  public BitSet between(long sinceMillis, long untilMillis) {
-    return piece.between(sinceMillis, untilMillis);
-  }
-
-  @Override
-  public long[] times() {
-    return piece.times();
   }
 }

@@ -1,37 +1,48 @@
 package aloof.storage.replica;
 
-import aloof.model.Limits;
+import aloof.index.build.Transformer;
 import aloof.model.LiveRows;
 import aloof.model.Refusal;
+import aloof.model.Rows;
 import aloof.model.Schema;
+import aloof.model.Schema.Feature;
+import aloof.model.Transform;
 import aloof.proto.Misfits;
 import aloof.proto.SchemaMessage;
 import aloof.solve.node.Holdings;
 import aloof.storage.piece.Piece;
 import com.google.common.primitives.Ints;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 
 /** Reads pieces under one schema, whichever columns they were loaded with. For one thread. */
-final class SchemaFit {
+public final class SchemaFit {
   /** A piece at some position, and its columns, with their {@link PieceRef#getColumns number}. */
   record Stored(LiveRows live, Piece piece, int number, SchemaMessage columns) {}
 
   /**
    * @param places for each feature its column, or -1
-   * @param checked whether the load has checked the values against scales that were no larger
+   * @param unchecked the features for which the load may have admitted a value that these don't
    */
-  private record Mapping(int width, int[] places, boolean whole, boolean same, boolean checked) {}
+  private record Mapping(int width, int[] places, boolean whole, boolean same, int[] unchecked) {}
 
   private final Schema schema;
-  private final double[] scales;
+  private final Transformer transformer;
   private final Map<Integer, Mapping> mappings = new HashMap<>();
 
   SchemaFit(Schema schema) {
     this.schema = schema;
-    scales = schema.scales();
+    transformer = new Transformer(schema);
+  }
+
+  /** Whether a piece of unknown columns can pass for one of this schema. It reads all values. */
+  public static boolean suits(Piece piece, Schema schema) {
+    return piece.features() == schema.size()
+        && IntStream.range(0, schema.size())
+            .allMatch(f -> admitsAll(schema.features().get(f), piece.extent(), f));
   }
 
   /** Refuses unless all live rows fit. */
@@ -48,33 +59,75 @@ final class SchemaFit {
 
   private LiveRows view(Stored stored) {
     Mapping mapping = mapping(stored);
-    return mapping.same
-        ? stored.live
-        : new LiveRows(
-            new FeatureView(stored.piece, mapping.width, mapping.places), stored.live.dead());
+    Rows given =
+        mapping.same
+            ? stored.live.rows()
+            : new FeatureView(stored.piece, mapping.width, mapping.places);
+    return new LiveRows(transformer.view(given), stored.live.dead());
   }
 
   Misfits misfits(List<Stored> pieces) {
-    long lacking = 0;
-    long tooLarge = 0;
+    Misfits.Builder misfits = Misfits.newBuilder();
     for (Stored stored : pieces) {
       Mapping mapping = mapping(stored);
       if (!mapping.whole) {
-        lacking += stored.live.count();
-      } else if (!mapping.checked && isTooLarge(stored.piece.largest(), mapping)) {
-        double[] values = new double[mapping.width];
-        for (int row = 0; row < stored.piece.count(); row++) {
-          stored.piece.read(row, 1, values);
-          tooLarge += !stored.live.dead().get(row) && isTooLarge(values, mapping) ? 1 : 0;
+        misfits.setLacking(misfits.getLacking() + stored.live.count());
+        continue;
+      }
+      int[] doubtful =
+          Arrays.stream(mapping.unchecked)
+              .filter(
+                  f ->
+                      !admitsAll(
+                          schema.features().get(f), stored.piece.extent(), mapping.places[f]))
+              .toArray();
+      if (doubtful.length > 0) {
+        count(stored, mapping, doubtful, misfits);
+      }
+    }
+    return misfits.build();
+  }
+
+  private static boolean admitsAll(Feature feature, Piece.Extent extent, int column) {
+    return admitsUpTo(feature, extent.largest(column))
+        && (feature.transform().allowsEmpty() || !extent.hasEmpty(column));
+  }
+
+  private static boolean admitsUpTo(Feature feature, double size) {
+    return feature.admits(size) && feature.admits(-size);
+  }
+
+  /** Counts each live row once, by the first of these features that refuses its value. */
+  private void count(Stored stored, Mapping mapping, int[] features, Misfits.Builder misfits) {
+    double[] values = new double[Rows.CHUNK * mapping.width];
+    for (int row = 0; row < stored.piece.count(); row++) {
+      if (row % Rows.CHUNK == 0) {
+        stored.piece.read(row, Math.min(Rows.CHUNK, stored.piece.count() - row), values);
+      }
+      boolean open = !stored.live.dead().get(row);
+      for (int i = 0; open && i < features.length; i++) {
+        double value = values[row % Rows.CHUNK * mapping.width + mapping.places[features[i]]];
+        open = schema.features().get(features[i]).admits(value);
+        if (!open && Double.isNaN(value)) {
+          misfits.setEmpty(misfits.getEmpty() + 1);
+        } else if (!open) {
+          misfits.setTooLarge(misfits.getTooLarge() + 1);
         }
       }
     }
-    return Misfits.newBuilder().setLacking(lacking).setTooLarge(tooLarge).build();
   }
 
-  private boolean isTooLarge(double[] values, Mapping mapping) {
-    return IntStream.range(0, scales.length)
-        .anyMatch(f -> Math.abs(values[mapping.places[f]] / scales[f]) > Limits.MAX_VALUE);
+  /** Whether it surely admits every value that a load has checked against {@code loaded}. */
+  private static boolean covers(Feature feature, Feature loaded) {
+    Transform now = feature.transform();
+    Transform then = loaded.transform();
+    // No transform makes a value larger than it was, or than the clip's end, which is admitted.
+    boolean noLarger =
+        loaded.scale() <= feature.scale()
+            && (now.log() || !then.log())
+            && (then.clip() == null || then.clip().equals(now.clip()));
+    return (now.allowsEmpty() || !then.allowsEmpty())
+        && (noLarger || admitsUpTo(feature, Double.MAX_VALUE));
   }
 
   private Mapping mapping(Stored stored) {
@@ -84,15 +137,18 @@ final class SchemaFit {
           Schema columns = Schema.from(stored.columns);
           List<String> names = columns.names();
           int[] places = schema.names().stream().mapToInt(names::indexOf).toArray();
-          boolean whole = !Ints.contains(places, -1);
           return new Mapping(
               names.size(),
               places,
-              whole,
+              !Ints.contains(places, -1),
               names.equals(schema.names()),
-              whole
-                  && IntStream.range(0, scales.length)
-                      .allMatch(f -> columns.features().get(places[f]).scale() <= scales[f]));
+              IntStream.range(0, places.length)
+                  .filter(
+                      f ->
+                          places[f] >= 0
+                              && !covers(
+                                  schema.features().get(f), columns.features().get(places[f])))
+                  .toArray());
         });
   }
 }

@@ -1,11 +1,15 @@
 package aloof.storage.replica;
 
+import aloof.model.Refusal;
+import aloof.model.Schema;
+import aloof.proto.CatalogHead;
 import aloof.proto.PieceRef;
 import aloof.proto.UndoReply;
 import aloof.proto.UndoRequest;
 import aloof.rpc.Endpoint;
 import aloof.storage.catalog.BankCaller;
 import aloof.storage.catalog.BankCalls;
+import aloof.storage.catalog.BankSchemas;
 import aloof.storage.catalog.Catalog;
 import aloof.storage.catalog.CatalogView;
 import aloof.storage.load.Uploader;
@@ -15,7 +19,9 @@ import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
@@ -53,6 +59,7 @@ public final class Undoer {
       throw Catalog.tooLateToUndo();
     }
     var reply = UndoReply.newBuilder();
+    var gaps = new Gaps(view.head());
     var uploader = new Uploader(request.getTicket(), false, follower::target, peers, scheduler);
     List<PieceRef> written = new ArrayList<>();
     for (int partition : request.getPartitionsList()) {
@@ -71,12 +78,11 @@ public final class Undoer {
         if (request.getTicket() != 0) {
           for (int row : untouched[piece].stream().toArray()) {
             Versions.Place place = new Versions.Place(piece, row);
-            takeBack(
-                lives.row(place),
-                before.row(request.getExpiry() ? place : versions.previous(place)),
-                rows,
-                tombstones,
-                reply);
+            LiveRow earlier = before.row(request.getExpiry() ? place : versions.previous(place));
+            if (earlier != null) {
+              gaps.check(earlier);
+            }
+            takeBack(lives.row(place), earlier, rows, tombstones, reply);
           }
         }
       }
@@ -145,6 +151,36 @@ public final class Undoer {
 
     void addTo(PieceWriter writer) {
       writer.add(piece, row, time, PieceWriter.NO_ORIGIN);
+    }
+  }
+
+  /** Refuses rows with an empty value that a load could no longer have. */
+  private static final class Gaps {
+    private final CatalogHead head;
+
+    /** By the number of a piece's columns, the places of those that were allowed to be empty. */
+    private final Map<Integer, int[]> lax = new HashMap<>();
+
+    Gaps(CatalogHead head) {
+      this.head = head;
+    }
+
+    void check(LiveRow row) {
+      int number = row.piece.ref().getColumns();
+      for (int column : lax.computeIfAbsent(number, this::laxColumns)) {
+        if (Double.isNaN(row.values()[column])) {
+          throw new Refusal(
+              "The undo would bring back records with an empty '%s', for which the schema now has no stand-in."
+                  .formatted(BankSchemas.stored(head, number).getNames(column)));
+        }
+      }
+    }
+
+    private int[] laxColumns(int number) {
+      Schema columns = BankSchemas.columns(head, number);
+      return columns.laxerThan(BankSchemas.required(head)).stream()
+          .mapToInt(columns.names()::indexOf)
+          .toArray();
     }
   }
 

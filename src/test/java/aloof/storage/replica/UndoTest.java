@@ -354,7 +354,8 @@ class UndoTest {
         List.of(day("1970-01-01", 1), day("2027-03-28", 2)),
         first.countByDay(ZoneId.of("Europe/Berlin")).days());
     assertEquals(
-        Optional.of(new Found(2, "1", Instant.ofEpochMilli(late), Map.of("f0", 0.1, "f1", 2.0))),
+        Optional.of(
+            new Found(2, "1", Instant.ofEpochMilli(late), Map.of("f0", 0.1, "f1", 2.0), List.of())),
         newest.find("1"));
     assertEquals(Optional.empty(), newest.find("4"));
     assertTrue(first.find("4").isPresent());

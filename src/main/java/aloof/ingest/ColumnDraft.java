@@ -1,0 +1,150 @@
+package aloof.ingest;
+
+import aloof.ingest.table.BadCell;
+import aloof.ingest.table.NumberText;
+import aloof.ingest.table.Values;
+import aloof.model.Schema;
+import aloof.model.Transform;
+import com.google.common.math.Stats;
+import com.google.common.primitives.ImmutableDoubleArray;
+import java.math.BigDecimal;
+import java.math.MathContext;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A sample of one column, or of one item of a list column, and the feature that it suggests. */
+final class ColumnDraft {
+  private static final MathContext SCALE_DIGITS = new MathContext(2);
+  private static final MathContext VALUE_DIGITS = new MathContext(7);
+
+  /** Scaled by its deviation, a flag this rare would be over four deviations wide. */
+  private static final double RARE_SHARE = 0.05;
+
+  /** A tail is heavy past this ratio. It is 2 for normal values, and 4 for exponential ones. */
+  private static final double HEAVY_TAIL = 6;
+
+  private static final int LEAST_FOR_A_TAIL = 100;
+
+  final String name;
+  private final ImmutableDoubleArray.Builder numbers = ImmutableDoubleArray.builder();
+  private long count;
+  private long empties;
+  private long others;
+
+  ColumnDraft(String name) {
+    this.name = name;
+  }
+
+  void add(@Nullable Object cell, NumberText spelling) {
+    if (Values.isEmpty(cell)) {
+      empties++;
+      return;
+    }
+    try {
+      add(Values.number(cell, spelling));
+    } catch (BadCell _) {
+      others++;
+    }
+  }
+
+  void add(double value) {
+    if (Double.isFinite(value)) {
+      numbers.add(value);
+      count++;
+    }
+  }
+
+  boolean isMostlyNumbers() {
+    return count > others;
+  }
+
+  boolean isAlwaysEmpty() {
+    return count + others == 0;
+  }
+
+  /** Tells {@code findings} what is odd about the column, and what is proposed. */
+  Schema.Feature feature(Consumer<String> findings) {
+    double[] sorted = numbers.build().toArray();
+    Arrays.sort(sorted);
+    double least = sorted[0];
+    double most = sorted[sorted.length - 1];
+    Double missing = null;
+    if (empties > 0) {
+      // One value or none is a flag that is only filled in when it is set.
+      missing = least == most ? 0 : round(quantile(sorted, 0.5), VALUE_DIGITS);
+      findings.accept(
+          "is empty in %s of the rows, so %s stands in. Choose another 'missing' value if a gap should stand out."
+              .formatted(
+                  percent(empties / (double) (count + empties + others)),
+                  least == most ? "0" : "its median"));
+    }
+    Transform plain = Transform.NONE.withMissing(missing);
+    if (least == most && (empties == 0 || least == 0)) {
+      findings.accept(
+          "is constant, so it sets no record apart. Remove it, unless it varies in other data.");
+      return new Schema.Feature(name, 1, plain);
+    }
+    if (least == most) {
+      return new Schema.Feature(name, scale(Math.abs(least)), plain);
+    }
+    long lows = Arrays.stream(sorted).filter(value -> value == least).count();
+    long highs = Arrays.stream(sorted).filter(value -> value == most).count();
+    double rarer = Math.min(lows, highs) / (double) count;
+    if (lows + highs == count && rarer < RARE_SHARE) {
+      findings.accept(
+          "is a rare flag (%s), so its scale is its step. Scaled by its deviation, it could fill the list alone."
+              .formatted(percent(rarer)));
+      return new Schema.Feature(name, scale(most - least), plain);
+    }
+    Transform transform = hasHeavyTail(sorted) ? tame(sorted, missing, findings) : plain;
+    double deviation =
+        Stats.of(Arrays.stream(sorted).map(transform::apply)).populationStandardDeviation();
+    return new Schema.Feature(name, scale(deviation), transform);
+  }
+
+  /** The logarithm keeps the order of large values, but does little for those under 1. */
+  private static Transform tame(
+      double[] sorted, @Nullable Double missing, Consumer<String> findings) {
+    double low = round(quantile(sorted, 0.01), VALUE_DIGITS);
+    double high = round(quantile(sorted, 0.99), VALUE_DIGITS);
+    if (low < high && hasHeavyTail(Arrays.stream(sorted).map(Transform::signedLog).toArray())) {
+      findings.accept(
+          "has a heavy tail that a logarithm doesn't mend, so the outer 1% at each end are clipped. Widen the 'clip' if they are what you look for.");
+      return new Transform(missing, List.of(low, high), false);
+    }
+    findings.accept(
+        "has a heavy tail, so it gets a 'log'. Without it, its largest values could fill the list.");
+    return new Transform(missing, null, true);
+  }
+
+  /** By how much farther from the median the last thousandth lies than the last tenth. */
+  private static boolean hasHeavyTail(double[] sorted) {
+    double median = quantile(sorted, 0.5);
+    double[] gaps =
+        Arrays.stream(sorted)
+            .map(value -> Math.abs(value - median))
+            .filter(gap -> gap > 0)
+            .sorted()
+            .toArray();
+    return gaps.length >= LEAST_FOR_A_TAIL
+        && quantile(gaps, 0.999) > HEAVY_TAIL * quantile(gaps, 0.9);
+  }
+
+  private static double quantile(double[] sorted, double share) {
+    return sorted[(int) (sorted.length * share)];
+  }
+
+  private static double scale(double size) {
+    return size > 0 && Double.isFinite(size) ? round(size, SCALE_DIGITS) : 1;
+  }
+
+  private static double round(double value, MathContext digits) {
+    return new BigDecimal(value, digits).doubleValue();
+  }
+
+  private static String percent(double share) {
+    return new BigDecimal(100 * share, SCALE_DIGITS).stripTrailingZeros().toPlainString() + "%";
+  }
+}
