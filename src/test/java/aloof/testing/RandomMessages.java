@@ -19,24 +19,35 @@ public final class RandomMessages {
   private static final List<String> TEXTS =
       List.of("", "a", "a", "b", "b", "c", "operator", "é".repeat(300));
 
+  /** Some types hold messages of their own kind. */
+  private static final int MAX_DEPTH = 8;
+
   private RandomMessages() {}
 
   public static <B extends Message.Builder> B fill(B builder, Random random) {
+    return fill(builder, random, MAX_DEPTH);
+  }
+
+  private static <B extends Message.Builder> B fill(B builder, Random random, int depth) {
+    if (depth == 0) {
+      return builder;
+    }
     List<FieldDescriptor> fields = new ArrayList<>(builder.getDescriptorForType().getFields());
     Collections.shuffle(fields, random);
     for (FieldDescriptor field : fields) {
       if (field.isRepeated()) {
         for (int count = random.nextInt(3); count > 0; count--) {
-          builder.addRepeatedField(field, value(builder, field, random));
+          builder.addRepeatedField(field, value(builder, field, random, depth));
         }
       } else if (random.nextInt(4) > 0) {
-        builder.setField(field, value(builder, field, random));
+        builder.setField(field, value(builder, field, random, depth));
       }
     }
     return builder;
   }
 
-  private static Object value(Message.Builder parent, FieldDescriptor field, Random random) {
+  private static Object value(
+      Message.Builder parent, FieldDescriptor field, Random random, int depth) {
     long number = NUMBERS.get(random.nextInt(NUMBERS.size()));
     return switch (field.getJavaType()) {
       case INT -> Ints.saturatedCast(number);
@@ -52,7 +63,7 @@ public final class RandomMessages {
               .getEnumType()
               .findValueByNumberCreatingIfUnknown(
                   random.nextInt(field.getEnumType().getValues().size() + 1));
-      case MESSAGE -> fill(parent.newBuilderForField(field), random).build();
+      case MESSAGE -> fill(parent.newBuilderForField(field), random, depth - 1).build();
     };
   }
 }
