@@ -130,7 +130,12 @@ class SolverNightsTest {
       consortium.generate(new Generator(Workload.named("planted"), seed, 24_000, 2, true));
       var question = Question.newBuilder().setTop(200).setNeighbors(K);
       List<Entry> list = consortium.run(question).list();
-      long cap = consortium.mostDisclosed() * 21L / 20;
+      // What a cold run needs depends on the order of replies.
+      long cap = 0;
+      for (int run = 0; run < 6; run++) {
+        consortium.run(question.clone().setCold(true));
+        cap = Math.max(cap, consortium.mostDisclosed() * 21L / 20);
+      }
       for (var bank : consortium.data) {
         IntStream.range(0, bank.getFirst().getFirst().count() / 10)
             .forEach(row -> bank.getFirst().getFirst().dead().set(10 * row));

@@ -37,6 +37,7 @@ final class Dealer {
   private final Standings standings;
   private final Prediction prediction;
   private final Credit credit;
+  private final double guess;
   private final Count lone = new Count();
   private final Count groups = new Count();
   private final Count hinted = new Count();
@@ -76,6 +77,7 @@ final class Dealer {
     this.standings = standings;
     prediction = new Prediction(banks.size());
     credit = new Credit(question);
+    this.guess = guess;
     limit = guess;
     slack = handful();
     floor = guess;
@@ -177,6 +179,9 @@ final class Dealer {
     slack *= through && highest < floor && judged >= top ? 2 : 1;
     level = isLadder() ? Math.max(standings.score(), prediction.level(top + slack)) : 0;
     double next = Math.max(limit, through ? Math.min(level, highest) : level);
+    // Working down to a committed list's floor is an ordinary night. Stopping short of it only adds
+    // passes.
+    next = guess > 0 ? Math.min(next, guess) : next;
     // Each small step down would bring a few more groups, and lone records would never get their
     // turn.
     boolean holds = groupsFirst && highest >= floor && next < floor && FEW * (floor - next) < floor;
