@@ -134,7 +134,8 @@ final class Passes {
   /** Whether a pass would find what the last one did. */
   private boolean isIdle(Nominator.Standing last, Guidance next) {
     // Nothing opens again, and records between the cut-off and the floor only wait.
-    return last.highest() < 0
+    // A pass during which the cut-off rose may leave nothing open and not rest: the next one does.
+    return (last.resting() && last.highest() < 0)
         || (last.resting()
             && last.highest() >= view.cutoff().score()
             && last.highest() < next.getFloor())
