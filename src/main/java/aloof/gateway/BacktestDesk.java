@@ -140,6 +140,10 @@ public final class BacktestDesk {
               ? "lack one of the schema's features"
               : "were loaded without '" + String.join("' or '", added) + "'");
     }
+    if (misfits.getEmpty() > 0) {
+      throw misfit(
+          misfits.getEmpty(), "have an empty value for which the schema has no 'missing' value");
+    }
     if (misfits.getTooLarge() > 0) {
       throw misfit(misfits.getTooLarge(), "have a value that the schema would put past 1e30");
     }

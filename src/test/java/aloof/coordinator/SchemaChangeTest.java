@@ -249,6 +249,12 @@ class SchemaChangeTest {
             .err()
             .contains("58 records with an empty"));
     assertTrue(load("bank-01", 0, 5, "abc").exits(2).err().contains("no 'missing' value"));
+    assertTrue(
+        cluster
+            .run("backtest", "--bank", "bank-01", "--schema", file(third))
+            .exits(2)
+            .err()
+            .contains("an empty value"));
     assertPooled(second);
     gaps = _ -> false;
     load("bank-01", 0, ROWS, "abc", "--key", "mended").ok();

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertNotNull;
 import aloof.ingest.table.ReadOptions;
 import aloof.model.Schema;
 import aloof.model.Transform;
+import com.google.common.io.Resources;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,7 +18,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class EmptyValuesTest {
-  private static final Schema GAPS =
+  static final Schema GAPS =
       new Schema(
           List.of(
               new Schema.Feature("a", 1, new Transform(0.0, null, true)),
@@ -46,6 +47,19 @@ class EmptyValuesTest {
     assertEquals(
         List.of("1:[NaN, 2.0]"),
         Scanned.of(GAPS, file, Scanned.options("listColumn", "features")).rows);
+  }
+
+  @Test
+  void soDoParquetsNullsAndNaNs() throws IOException {
+    Transform zero = Transform.NONE.withMissing(0.0);
+    var both =
+        new Schema(
+            List.of(new Schema.Feature("a", 1, zero), new Schema.Feature("b", 1, zero)), false);
+    Path file = dir.resolve("gaps.parquet");
+    Files.write(file, Resources.toByteArray(Resources.getResource(getClass(), "gaps.parquet")));
+    assertEquals(
+        List.of("1:[1.0, 1.0]", "3:[NaN, 1.0]", "4:[NaN, 1.0]", "5:[5.0, 5.0]"),
+        Scanned.of(both, file, ReadOptions.DEFAULT, dir.resolve("rejects.csv")).rows);
   }
 
   @Test

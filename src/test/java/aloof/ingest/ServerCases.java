@@ -60,6 +60,13 @@ abstract class ServerCases extends WatermarkCases {
   }
 
   @Test
+  void aNullStaysEmptyWhereTheSchemaHasAStandIn() {
+    String sql = "SELECT 1 AS id, NULLIF(2, 2) AS a, 3 AS b";
+    assertEquals(
+        List.of("1:[NaN, 3.0]"), inBerlin(sql, EmptyValuesTest.GAPS, ReadOptions.DEFAULT).rows);
+  }
+
+  @Test
   void aLateRowIsFoundWithoutFetchingTheTable() throws Exception {
     table("int");
     insert("SELECT g, g FROM " + series(10 * MANY));
