@@ -49,7 +49,8 @@ class BacktestTest {
       List.of("bank-01-node-01", "bank-01-node-02", "bank-01-node-03");
   private static final String TRIED =
       """
-      {"features": [{"name": "f2", "scale": 0.3}, {"name": "f0", "scale": 7}]}
+      {"features": [{"name": "f2", "log": true, "scale": 0.3},
+                    {"name": "f0", "missing": -25, "clip": [-30, 40], "scale": 7}]}
       """;
 
   private record Line(long id, double score) {}
@@ -62,7 +63,9 @@ class BacktestTest {
 
   @BeforeAll
   static void start() throws IOException {
-    cluster = TestCluster.start(dir, 2, 3, "--features", 3, "--record-traffic");
+    Path schema =
+        file("schema.json", "{\"features\": [{\"name\": \"f0\", \"missing\": 0}, \"f1\", \"f2\"]}");
+    cluster = TestCluster.start(dir, 2, 3, "--schema", schema, "--record-traffic");
     load(BANK, records, 0, RECORDS);
     load("bank-02", new TreeMap<>(), 100, RECORDS);
     inSnapshot = Map.copyOf(records);
@@ -82,8 +85,9 @@ class BacktestTest {
     StringBuilder csv = new StringBuilder("id,f0,f1,f2\n");
     for (long id = first; id < first + count; id++) {
       double[] values = random.doubles(3).map(share -> Math.tan(3.1 * (share - 0.5))).toArray();
+      values[0] = id % 100 == 0 ? Double.NaN : values[0];
       into.put(id, values);
-      csv.append(id).append(',').append(Doubles.join(",", values)).append('\n');
+      csv.append(id).append(',').append(Doubles.join(",", values).replace("NaN", "")).append('\n');
     }
     cluster.run("ingest", "--bank", bank, file(bank + first + ".csv", csv.toString())).ok();
   }
@@ -99,7 +103,14 @@ class BacktestTest {
   }
 
   private static double[] tried(double[] values) {
-    return new double[] {values[2] / 0.3, values[0] / 7};
+    double log = Math.copySign(StrictMath.log1p(Math.abs(values[2])), values[2]);
+    return new double[] {
+      log / 0.3, Math.clamp(Double.isNaN(values[0]) ? -25 : values[0], -30, 40) / 7
+    };
+  }
+
+  private static double[] inForce(double[] values) {
+    return new double[] {Double.isNaN(values[0]) ? 0 : values[0], values[1], values[2]};
   }
 
   private static List<Line> bruteForce(
@@ -147,7 +158,7 @@ class BacktestTest {
     assertEquals(expected, list(report));
     assertEquals(records.size(), report.get("records").intValue());
     assertEquals(
-        bruteForce(inSnapshot, values -> values, 50),
+        bruteForce(inSnapshot, BacktestTest::inForce, 50),
         list(backtest("--snapshot", night.get("snapshot"), "--json").ok().json()));
 
     cluster.kill(NODES.getFirst());
@@ -157,7 +168,7 @@ class BacktestTest {
 
   @Test
   void itCountsKnownFraudsAndVerdicts() throws IOException {
-    List<Long> listed = Lists.transform(bruteForce(records, values -> values, 50), Line::id);
+    List<Long> listed = Lists.transform(bruteForce(records, BacktestTest::inForce, 50), Line::id);
     long unlisted =
         records.keySet().stream().filter(id -> !listed.contains(id)).findFirst().orElseThrow();
     String token =
@@ -235,13 +246,17 @@ class BacktestTest {
   @Test
   void badInputIsRefused() throws IOException {
     assertRefused(
-        "loaded without 'age'", "--schema", file("new.json", "{\"features\": [\"f0\", \"age\"]}"));
+        "loaded without 'age'", "--schema", file("new.json", "{\"features\": [\"f1\", \"age\"]}"));
     assertRefused(
         "past 1e30",
         "--schema",
-        file("tiny.json", "{\"features\": [{\"name\": \"f0\", \"scale\": 1e-30}]}"));
+        file("tiny.json", "{\"features\": [{\"name\": \"f1\", \"scale\": 1e-30}]}"));
     assertRefused(
         "kind of id", "--schema", file("text.json", "{\"ids\": \"text\", \"features\": [\"f0\"]}"));
+    assertRefused(
+        "62 of the bank's records have an empty value",
+        "--schema",
+        file("strict.json", "{\"features\": [\"f0\"]}"));
     assertRefused("line 3", "--frauds", file("words.csv", "id\n1\nseven\n"));
     assertRefused("99", "--snapshot", 99);
     assertRefused("1,000", "--neighbors", 1001);
