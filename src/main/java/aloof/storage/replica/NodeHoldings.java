@@ -75,7 +75,10 @@ public final class NodeHoldings implements Holdings {
     return follower.withView(
         position,
         partitions,
-        view -> {
+        known -> {
+          // A view from before a restore has passed the position too, and lacks its pin.
+          CatalogView view =
+              known.nextReadable(position) == position ? known : follower.latest(partitions);
           if (view.nextReadable(position) != position) {
             throw new Refusal("The snapshot at position " + position + " is unknown or retired.");
           }

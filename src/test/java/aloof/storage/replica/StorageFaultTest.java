@@ -94,6 +94,20 @@ class StorageFaultTest {
   }
 
   @Test
+  void aNodeWithAViewOfAnotherHistoryDoesNotCallASnapshotRetired() {
+    SimBank bank = bank(1, 5, SCHEMA);
+    String late = bank.name(4);
+    bank.load(bank.rows(0, 50, 1));
+    bank.assertReads(bank.rows(0, 50, 2), late, bank.load(bank.rows(0, 50, 2)).getPosition());
+    bank.process(late).pause();
+    bank.emptyMembers();
+    bank.load(bank.rows(0, 50, 3));
+    long pinned = bank.pin();
+    bank.process(late).resume();
+    bank.assertReads(bank.rows(0, 50, 3), late, pinned);
+  }
+
+  @Test
   void fullDisksFailALoadCleanly() {
     SimBank bank = bank(2, 3, SCHEMA);
     bank.load(bank.rows(0, 50, 1));
