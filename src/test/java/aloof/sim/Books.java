@@ -287,12 +287,16 @@ final class Books {
         .toList();
   }
 
-  boolean canUndo(String key) {
-    return canUndo(receipts.get(key).getPosition());
+  /** Whether an undo was possible at this position and at every later one. */
+  boolean couldUndoSince(String key, long position) {
+    long load = receipts.get(key).getPosition();
+    return steps.stream()
+        .filter(step -> step.position >= position)
+        .allMatch(step -> canUndo(load, step.position));
   }
 
-  private boolean canUndo(long load) {
-    var standing = new TreeMap<>(touched.tailMap(load, false));
+  private boolean canUndo(long load, long at) {
+    var standing = new TreeMap<>(touched.subMap(load, false, at, true));
     for (LoadReceipt undo : newest(receipts.size())) {
       if (undo.getUndoes() > load && standing.remove(undo.getPosition()) != null) {
         standing.remove(undo.getUndoes());
@@ -300,7 +304,7 @@ final class Books {
     }
     return load >= undoableFrom
         && receipts.values().stream()
-            .noneMatch(undo -> undo.getUndoes() == load && touched.containsKey(undo.getPosition()))
+            .noneMatch(undo -> undo.getUndoes() == load && undo.getPosition() <= at)
         && standing.values().stream()
             .allMatch(later -> Collections.disjoint(later, touched.get(load)));
   }
@@ -308,7 +312,8 @@ final class Books {
   private void undo(LoadReceipt receipt) {
     long load = receipt.getUndoes();
     sim.mark("undo");
-    sim.check(canUndo(load), "%s undid position %d, which it had to refuse", site.name, load);
+    sim.check(
+        canUndo(load, position()), "%s undid position %d, which it had to refuse", site.name, load);
     Map<RecordId, Row> now = rowsAt(position());
     Map<RecordId, Row> before = rowsAt(load - 1);
     expiries

@@ -204,6 +204,7 @@ final class Loader {
 
   /** Says whether the undo was acknowledged. */
   boolean tryToUndo(String key, Duration life) {
+    long asked = books.position();
     try {
       Optional<BankClient.Undone> undone = attempt(life, client -> client.undo(key));
       undone.ifPresent(
@@ -213,9 +214,9 @@ final class Loader {
           });
       return undone.isPresent();
     } catch (Refusal e) {
-      // An earlier attempt's abort may arrive late.
+      // The load in its way may have been undone since, and an earlier abort may arrive late.
       sim.check(
-          !books.canUndo(key)
+          !books.couldUndoSince(key, asked)
               || e.getMessage().contains("aborted")
               || e.getMessage().contains("now needs"),
           "The undo of %s was refused: %s",
