@@ -9,11 +9,14 @@ import aloof.model.Refusal;
 import aloof.model.Unavailable;
 import aloof.proto.BankPolicy;
 import aloof.proto.ChangeSettings;
+import aloof.proto.DisclosureCommand;
 import aloof.proto.PolicyEdit;
 import aloof.proto.Question;
 import aloof.proto.RunRecord;
 import aloof.proto.SnapshotRecord;
 import aloof.sim.World.Site;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -29,6 +32,8 @@ import java.util.function.Supplier;
 final class Analyst {
   /** Longer than any storm and the calm after it. */
   static final Duration LONG_DEADLINE = Duration.ofHours(2);
+
+  private static final String AUDITOR = "auditor";
 
   private final Simulation sim;
   private final World world;
@@ -53,6 +58,22 @@ final class Analyst {
     this.process = sim.process("operator");
     this.client = world.operator(process);
     this.membership = new Membership(world, referee, this);
+    world.sites.forEach(this::followRecoveries);
+  }
+
+  private void followRecoveries(Site site) {
+    site.group.observe(
+        (machine, command, _) -> {
+          if (machine.equals("disclosures")) {
+            PolicyEdit edit = DisclosureCommand.parseFrom(command).getEdit();
+            if (edit.getSet().hasMemberRuns() && !edit.getBy().equals(AUDITOR)) {
+              sim.check(referee.books(site).rolledBack, "%s lost no policy: %s", site.name, edit);
+              sim.mark("opt-in overruled after a loss");
+              site.optInsOverruled++;
+              site.joinsAny = false;
+            }
+          }
+        });
   }
 
   SimProcess process() {
@@ -140,7 +161,9 @@ final class Analyst {
     if (sim.chance(0.5)) {
       world.sites.forEach(this::joinAnyRun);
     }
-    List<Site> joining = world.sites.stream().filter(site -> site.joinsAny).toList();
+    Map<Site, Integer> joining =
+        Maps.toMap(
+            Iterables.filter(world.sites, site -> site.joinsAny), site -> site.optInsOverruled);
     String key = client.newKey();
     Map<String, Long> acknowledged = referee.acknowledged();
     atAGateway(
@@ -160,23 +183,27 @@ final class Analyst {
             .setSet(BankPolicy.newBuilder().setMemberRuns(BankPolicy.MemberRuns.ANY))
             .build();
     site.mayJoinAny = true;
-    site.joinsAny |=
+    int overruled = site.optInsOverruled;
+    boolean acknowledged =
         atAGateway(
                 site,
                 gateway -> {
-                  gateway.privacy().edit(edit, "auditor");
+                  gateway.privacy().edit(edit, AUDITOR);
                   return true;
                 })
             .isPresent();
+    site.joinsAny |= acknowledged && site.optInsOverruled == overruled;
   }
 
   /** A member's classic run needs every bank's consent, and a declined run takes nothing. */
-  private void checkAdmission(RunResult result, List<Site> joining) {
+  private void checkAdmission(RunResult result, Map<Site, Integer> joining) {
     RunRecord run = result.run();
     if (declined(run)) {
       sim.mark("run declined");
       sim.check(
-          joining.stream().noneMatch(site -> run.getReason().startsWith(site.name)),
+          joining.keySet().stream()
+              .filter(site -> joining.get(site) == site.optInsOverruled)
+              .noneMatch(site -> run.getReason().startsWith(site.name)),
           "Declined against the policy: %s",
           run);
     }

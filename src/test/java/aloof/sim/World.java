@@ -71,6 +71,9 @@ final class World {
 
     boolean joinsAny;
 
+    /** How often a lost policy came back, over what the bank had set before it linked again. */
+    int optInsOverruled;
+
     /** Empty, or what sets a copy's processes and addresses apart. */
     private final String prefix;
 
