@@ -5,6 +5,7 @@ import aloof.model.RecordId;
 import aloof.model.Schema;
 import aloof.proto.BankReply;
 import aloof.proto.FromBank;
+import aloof.proto.Hint;
 import aloof.proto.LedgerCommand;
 import aloof.proto.News;
 import aloof.proto.Question;
@@ -211,6 +212,13 @@ final class BorderWatch implements World.Tap {
       sim.check(
           IntStream.range(0, scales.length).allMatch(f -> sent[f] == values[f] / scales[f]),
           "%s sent another record than it logged",
+          site.name);
+    }
+    for (Hint hint : reply.getDisclose().getHintsList()) {
+      // Inside the bank, its name is the record's id.
+      sim.check(
+          reply.getDisclose().getTokensList().contains(hint.getName()),
+          "A hint left %s under another name than its candidate's token",
           site.name);
     }
     int before = run.fresh.size();

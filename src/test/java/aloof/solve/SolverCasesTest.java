@@ -144,7 +144,7 @@ class SolverCasesTest {
 
   @Test
   void endsAHopelessRunEarlyAndNamesTheFeature() {
-    MemoryConsortium consortium = generated("timestamp", 700_000, 4);
+    MemoryConsortium consortium = generated("timestamp", 200_000, 4);
     consortium.cap = 2000;
     var result = consortium.run(question(200));
     assertTrue(

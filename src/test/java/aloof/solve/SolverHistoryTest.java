@@ -53,18 +53,20 @@ class SolverHistoryTest {
       if (nodes > 1 && random.nextInt(5) == 0) {
         consortium.down.add(Integer.toString(random.nextInt(nodes)));
       }
-      watchCredit(consortium, top);
+      AtomicLong fresh = watchCredit(consortium, top);
       List<Entry> all = SolverPropertiesTest.pooled(consortium, consortium.schema, k);
-      assertEquals(
-          all.subList(0, top),
-          consortium.run(Question.newBuilder().setTop(top).setNeighbors(k)).list(),
-          "night " + night + " of seed " + seed);
+      var result = consortium.run(Question.newBuilder().setTop(top).setNeighbors(k));
+      assertEquals(all.subList(0, top), result.list(), "night " + night + " of seed " + seed);
+      assertTrue(night > 0 || fresh.get() == result.disclosed(), "At first every record is new");
       history.change(all.subList(0, 2 * top), k);
     }
   }
 
-  /** New records without a verdict stay within 1.25 top, or half of those that have one. */
-  private static void watchCredit(MemoryConsortium consortium, int top) {
+  /**
+   * New records without a verdict stay within 1.25 top, or half of those that have one. Counts the
+   * new ones.
+   */
+  private static AtomicLong watchCredit(MemoryConsortium consortium, int top) {
     Set<Integer> fresh = ConcurrentHashMap.newKeySet();
     Set<Integer> judged = ConcurrentHashMap.newKeySet();
     AtomicLong left = new AtomicLong();
@@ -85,6 +87,7 @@ class SolverHistoryTest {
               left.addAndGet(Collections.frequency(reply.getDisclose().getFreshList(), true));
           assertTrue(all - judged.size() <= Math.max(top * 5 / 4, judged.size() / 2));
         };
+    return left;
   }
 
   /** A consortium's data and all its earlier snapshots. */

@@ -8,6 +8,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import aloof.index.search.Index;
 import aloof.model.Schema;
 import aloof.model.Unavailable;
+import aloof.proto.Hint;
+import aloof.proto.Hints;
 import aloof.sim.FixedMemory;
 import aloof.sim.SimDisk;
 import aloof.sim.SimProcess;
@@ -295,6 +297,30 @@ class IndexerTest {
       idle(3700);
       restart();
       assertEquals(0, run(), "it has been mended");
+    }
+  }
+
+  @Test
+  void hintsOutlastARestartAndDamagedOrMissingOnesAreNone() {
+    Hints hints =
+        Hints.newBuilder().setKind("nightly").addHints(Hint.newBuilder().setVerdict(7)).build();
+    for (int trial = 0; trial < 12; trial++) {
+      perform(
+          () -> {
+            indexer.store().hints().keep(hints);
+            return true;
+          });
+      idle(3700);
+      restart();
+      assertEquals(hints, perform(() -> indexer.store().hints().recall("nightly")));
+      if (trial % 4 == 3) {
+        disk.lose("hints.kept");
+      } else {
+        disk.flipBit("hints.kept");
+      }
+      restart();
+      assertEquals(
+          Hints.getDefaultInstance(), perform(() -> indexer.store().hints().recall("nightly")));
     }
   }
 

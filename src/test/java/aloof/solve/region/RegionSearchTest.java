@@ -55,12 +55,16 @@ class RegionSearchTest {
     List<double[]> nominees = centers(5000);
     NearPoints points = new NearPoints();
     nominees.forEach(points::add);
+    int missed = 0;
     for (int place = 0; place < nominees.size(); place++) {
       double[] member = near(nominees.get(place), 0.5);
       assertEquals(
           new NearPoints.Found(place, Score.squaredDistance(member, nominees.get(place))),
           points.nearest(member, 20));
+      missed += points.nearest(member, 6) == null ? 1 : 0;
     }
+    // The search is approximate, and misses a few at the reach that keeps strangers out.
+    assertTrue(missed <= 5, missed + " missed");
     centers(50).forEach(stranger -> assertNull(points.nearest(stranger, 6)));
   }
 }
