@@ -68,7 +68,7 @@ class ForecastTest {
   void givesUpBeforeHalfTheCapHasLeft(String workload) {
     MemoryConsortium consortium = generated(workload, 60_000, false);
     // Under half of what a bank needs, 1,070 or 1,190: nearer to that, the forecast may go on.
-    consortium.cap = 500;
+    consortium.cap = 400;
     var result = run(consortium);
     assertTrue(reason(result).contains("can't settle them"), reason(result));
     assertTrue(result.disclosed() < BANKS * consortium.cap / 2, "disclosed " + result.disclosed());

@@ -192,6 +192,11 @@ final class MemoryConsortium implements Banks {
         if (!isUp(node)) {
           return CompletableFuture.failedFuture(new Unavailable("The node is down."));
         }
+        if (request.hasKeep()) {
+          // No gateway waits for this, but a test's next run follows within microseconds.
+          return CompletableFuture.completedFuture(
+              solvers.get(Integer.parseInt(node)).handle(request));
+        }
         openCalls.incrementAndGet();
         return scheduler.fork(
             "node",

@@ -61,6 +61,9 @@ final class Dealer {
    */
   private double slack;
 
+  /** The further ranks by which the floor overshoots when it moves. */
+  private double stride;
+
   private double level;
   private double floor;
 
@@ -178,7 +181,7 @@ final class Dealer {
     }
     slack *= through && highest < floor && judged >= top ? 2 : 1;
     level = isLadder() ? Math.max(standings.score(), prediction.level(top + slack)) : 0;
-    double next = Math.max(limit, through ? Math.min(level, highest) : level);
+    double next = Math.max(limit, through ? Math.min(stepped(), highest) : stepped());
     // Working down to a committed list's floor is an ordinary night. Stopping short of it only adds
     // passes.
     next = guess > 0 ? Math.min(next, guess) : next;
@@ -186,6 +189,22 @@ final class Dealer {
     // turn.
     boolean holds = groupsFirst && highest >= floor && next < floor && FEW * (floor - next) < floor;
     floor = Math.max(standings.score(), holds ? floor : next);
+  }
+
+  /**
+   * A floor for the level. Verdicts that stop at the floor are too high, so the level tends to sink
+   * little by little, and each step costs every bank a pass. So the floor overshoots, and twice as
+   * far each time that the banks were waiting for it.
+   */
+  private double stepped() {
+    if (!isLadder() || groupsFirst) {
+      return level;
+    }
+    if (level < floor && banks.stream().allMatch(bank -> bank.survey.getResting())) {
+      stride = Math.clamp(2 * stride, handful(), 4.0 * question.getTop() + handful());
+    }
+    double low = Math.max(standings.score(), prediction.level(question.getTop() + slack + stride));
+    return low <= floor && floor <= level ? floor : low;
   }
 
   /** Whether all that has left has its verdict. */
