@@ -94,7 +94,7 @@ public final class CsvTable implements Table {
     CsvHeader found = CsvHeader.find(start, expectedNames);
     if (found == null) {
       throw new Refusal(
-          "%s is not Parquet, nor CSV with a header that names %s between commas, semicolons, tabs or bars."
+          "%s is not Parquet, nor CSV with a header that names %s between commas, semicolons, tabs or bars. If the ids are in another column, name it with --id-column."
               .formatted(file, ColumnMap.names(expectedNames)));
     }
     int row = found.rowAbove(start);
