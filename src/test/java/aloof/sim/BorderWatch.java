@@ -235,7 +235,7 @@ final class BorderWatch implements World.Tap {
     long distinct =
         limits
             .computeIfAbsent(site.name, _ -> new LimitWatch(world, site.name))
-            .leave(question, ids);
+            .leave(question, ids, id -> wasLogged(site, id, question.getRun()));
     if (distinct > left.size() && world.plan.cap().isPresent()) {
       sim.mark("cap held over several runs");
     }

@@ -1,5 +1,7 @@
 package aloof.sim;
 
+import java.util.function.Predicate;
+
 import aloof.model.Limits;
 import aloof.model.RecordId;
 import aloof.proto.Question;
@@ -30,15 +32,19 @@ final class LimitWatch {
     this.bank = bank;
   }
 
-  /** Returns how many distinct records have left in all. */
-  int leave(Question question, List<RecordId> ids) {
+  /** Returns how many distinct records have left in all. {@code logged} knows those of other runs. */
+  int leave(Question question, List<RecordId> ids, Predicate<RecordId> logged) {
     long cap = world.plan.cap().orElse(Limits.defaultDisclosureCap(0));
     List<RecordId> first = ids.stream().filter(all::add).toList();
     if (!isAgreed(question) && question.getMethod() != Question.Method.SCORE) {
       firstInOtherRuns += first.size();
       world.sim.check(firstInOtherRuns <= ALLOWANCE, "%s passed its allowance", bank);
     }
-    if (!first.isEmpty() && all.size() > cap) {
+    if (all.size() > cap && !isAgreed(question) && first.stream().allMatch(logged)) {
+      // A run with a turn has paid for them, and ended before it sent them.
+      pastTheCap.addAll(first);
+      world.sim.check(pastTheCap.size() <= cap, "%s passed its cap with a turn's records", bank);
+    } else if (!first.isEmpty() && all.size() > cap) {
       // Only a run that has a turn doesn't count what the others have taken.
       turnsPastTheCap.add(new Turn(question.getSnapshot(), question.getWindow()));
       pastTheCap.addAll(ids);

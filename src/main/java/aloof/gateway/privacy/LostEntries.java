@@ -54,8 +54,30 @@ record LostEntries(String bank, History history, DisclosureArchive archive) {
             .mapToLong(lost -> Math.max(lost.getRecordsInDay(), lost.getDisclosedRecords()))
             .max()
             .orElse(0);
-    return since(start, counts.and(scheduled))
+    long tallied = since(start, counts.and(scheduled))
         + Math.min(distinct, others.stream().mapToLong(BankTally::getDisclosedRecords).sum());
+    return tallied == 0 ? 0 : Math.max(tallied, beforeTheLog(start, counts));
+  }
+
+  /**
+   * The most records in a day that any run has reported, of those that are older than all that the
+   * log has since a time. A run that ends with a batch under way lacks it in its tally, and only the
+   * next run's count shows it.
+   */
+  private long beforeTheLog(long afterMillis, Predicate<RunRecord> runs) {
+    List<Long> counts = new ArrayList<>();
+    history.walkRuns(
+        run -> {
+          if (run.getEndedAt() > afterMillis && archive.count(run.getQuestion().getRun()) > 0) {
+            counts.clear();
+          } else if (run.getEndedAt() > afterMillis && runs.test(run)) {
+            run.getTally().getBanksList().stream()
+                .filter(tally -> tally.getBank().equals(bank))
+                .forEach(tally -> counts.add(tally.getRecordsInDay()));
+          }
+          return run.getRequestedAt() > afterMillis - RUN_LENGTH.toMillis();
+        });
+    return counts.stream().max(Long::compare).orElse(0L);
   }
 
   /** The new records that lost entries have taken from the allowance since a time. */
