@@ -1,7 +1,5 @@
 package aloof.sim;
 
-import java.util.function.Predicate;
-
 import aloof.model.Limits;
 import aloof.model.RecordId;
 import aloof.proto.Question;
@@ -10,6 +8,7 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * Holds what leaves one bank against its cap and its allowance. No trial lasts 12 hours, so they
@@ -32,7 +31,9 @@ final class LimitWatch {
     this.bank = bank;
   }
 
-  /** Returns how many distinct records have left in all. {@code logged} knows those of other runs. */
+  /**
+   * Returns how many distinct records have left in all. {@code logged} knows those of other runs.
+   */
   int leave(Question question, List<RecordId> ids, Predicate<RecordId> logged) {
     long cap = world.plan.cap().orElse(Limits.defaultDisclosureCap(0));
     List<RecordId> first = ids.stream().filter(all::add).toList();

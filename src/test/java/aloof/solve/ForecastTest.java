@@ -66,9 +66,9 @@ class ForecastTest {
   @ParameterizedTest
   @ValueSource(strings = {"uniform", "timestamp"})
   void givesUpBeforeHalfTheCapHasLeft(String workload) {
-    MemoryConsortium consortium = generated(workload, 60_000, false);
-    // Under half of what a bank needs, 1,070 or 1,190: nearer to that, the forecast may go on.
-    consortium.cap = 400;
+    MemoryConsortium consortium = generated(workload, 120_000, false);
+    // Under half of what a bank needs: nearer to that, the forecast may go on.
+    consortium.cap = 700;
     var result = run(consortium);
     assertTrue(reason(result).contains("can't settle them"), reason(result));
     assertTrue(result.disclosed() < BANKS * consortium.cap / 2, "disclosed " + result.disclosed());
@@ -102,7 +102,7 @@ class ForecastTest {
 
   @Test
   void givesUpWhenTheTimeCannotSuffice() {
-    MemoryConsortium consortium = generated("timestamp", 24_000, false);
+    MemoryConsortium consortium = generated("timestamp", 60_000, false);
     consortium.cap = 3999;
     consortium.allowed = Duration.ZERO;
     String reason = reason(run(consortium));

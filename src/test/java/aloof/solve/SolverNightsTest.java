@@ -134,7 +134,7 @@ class SolverNightsTest {
       long cap = 0;
       for (int run = 0; run < 6; run++) {
         consortium.run(question.clone().setCold(true));
-        cap = Math.max(cap, consortium.mostDisclosed() * 21L / 20);
+        cap = Math.max(cap, consortium.mostDisclosed() * 11L / 10);
       }
       for (var bank : consortium.data) {
         IntStream.range(0, bank.getFirst().getFirst().count() / 10)

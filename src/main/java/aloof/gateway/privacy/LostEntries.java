@@ -54,15 +54,16 @@ record LostEntries(String bank, History history, DisclosureArchive archive) {
             .mapToLong(lost -> Math.max(lost.getRecordsInDay(), lost.getDisclosedRecords()))
             .max()
             .orElse(0);
-    long tallied = since(start, counts.and(scheduled))
-        + Math.min(distinct, others.stream().mapToLong(BankTally::getDisclosedRecords).sum());
+    long tallied =
+        since(start, counts.and(scheduled))
+            + Math.min(distinct, others.stream().mapToLong(BankTally::getDisclosedRecords).sum());
     return tallied == 0 ? 0 : Math.max(tallied, beforeTheLog(start, counts));
   }
 
   /**
    * The most records in a day that any run has reported, of those that are older than all that the
-   * log has since a time. A run that ends with a batch under way lacks it in its tally, and only the
-   * next run's count shows it.
+   * log has since a time. A run that ends with a batch under way lacks it in its tally, and only
+   * the next run's count shows it.
    */
   private long beforeTheLog(long afterMillis, Predicate<RunRecord> runs) {
     List<Long> counts = new ArrayList<>();

@@ -1,7 +1,6 @@
 package aloof.solve.gateway;
 
 import aloof.model.Limits;
-import aloof.model.RecordId;
 import aloof.model.Schema;
 import aloof.solve.protocol.Offer;
 import aloof.solve.region.OpenRecord;
@@ -12,15 +11,12 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -152,16 +148,13 @@ final class Forecast {
     }
   }
 
-  /** Puts the records of a spot check, if one is under way, ahead of a survey's offers. */
+  /**
+   * A spot check's records take the place of the offers, which would leave for nothing if it
+   * confirms.
+   */
   List<Offer> withSpotCheck(List<Offer> offers, int wanted) {
-    if (spotCheck == null) {
-      return offers;
-    }
-    Set<RecordId> seen = new HashSet<>();
-    return Stream.concat(spotCheck.nominees().stream(), offers.stream())
-        .filter(nominee -> seen.add(nominee.id()))
-        .limit(wanted)
-        .toList();
+    List<Offer> nominees = spotCheck == null ? List.of() : spotCheck.nominees();
+    return nominees.isEmpty() ? offers : nominees.stream().limit(wanted).toList();
   }
 
   /**
