@@ -54,3 +54,9 @@ bank for a day, so each run's tally also carries the distinct records of its las
 
 A ledger that is itself put back from older folders refuses banks that are ahead of it, but only until its own revision
 has passed theirs. `aloof restore` doesn't have that fault ([backups.md](backups.md)).
+
+## A batch that no tally holds
+
+Once runs had no rounds, a run often ended on one bank's limit while another's batch was under way. That run's tally lacks the batch. One simulated seed in 10,000 then lost the second bank's data:
+it had sent 19 records, recovered a count of 11 from the ledger, and passed its cap of 19. Later runs had reported the 19, but were passed over because they had sent nothing themselves.
+They now count too, if they are older than all that the log has of that day. Newer ones report the estimate itself, and would feed it back. So a backup from the same day can still miss such a batch.
