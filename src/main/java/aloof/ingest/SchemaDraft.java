@@ -34,7 +34,7 @@ public final class SchemaDraft {
   private static final int SAMPLE_ROWS = 200_000;
 
   /** The sample is held in memory, so a wide one has fewer rows. */
-  private static final long SAMPLE_VALUES = 20_000_000;
+  private static final long SAMPLE_VALUES = 4_000_000;
 
   /** What the row numbers of pandas and R are called once they have been saved and read again. */
   private static final Pattern ROW_NUMBERS =

@@ -63,7 +63,10 @@ public final class SchemaFit {
         mapping.same
             ? stored.live.rows()
             : new FeatureView(stored.piece, mapping.width, mapping.places);
-    return new LiveRows(transformer.view(given), stored.live.dead());
+    Rows viewed = transformer.view(given);
+    return viewed.equals(stored.live.rows())
+        ? stored.live
+        : new LiveRows(viewed, stored.live.dead());
   }
 
   Misfits misfits(List<Stored> pieces) {
