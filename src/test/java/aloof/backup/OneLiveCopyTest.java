@@ -105,7 +105,15 @@ class OneLiveCopyTest {
               .statusCode());
       assertEquals(first.get("digest"), new Line(cluster).run().get("digest"));
 
-      cluster.run("banks", "--take-over", BANK).ok();
+      // For ten seconds, the drill as it was before its restore may count as a second copy.
+      Eventually.holds(
+          "the takeover",
+          () -> {
+            var result = cluster.run("banks", "--take-over", BANK);
+            boolean early = result.err().contains("repeat this after ten seconds");
+            result.exits(early ? 2 : 0);
+            return !early;
+          });
       awaitStatus(cluster, "bank-02 +CLOSED +This copy of bank-02 is shut out for good");
       drill.run("wait").ok();
       new Line(drill).put(1, 0, _ -> 1000, 101);
