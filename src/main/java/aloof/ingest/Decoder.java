@@ -1,7 +1,7 @@
 package aloof.ingest;
 
 import aloof.ingest.table.BadCell;
-import aloof.ingest.table.Cells;
+import aloof.ingest.table.ColumnCells;
 import aloof.ingest.table.ColumnMap;
 import aloof.ingest.table.EventTimes;
 import aloof.ingest.table.Ids;
@@ -43,7 +43,7 @@ final class Decoder {
       List<Reject> rejects,
       Profile profile,
       Profile transformed,
-      Doubts doubts,
+      ColumnWarnings columnWarnings,
       long work) {}
 
   /** A bad row. Its cells are the id, the features and the time, as far as they could be read. */
@@ -52,10 +52,10 @@ final class Decoder {
   private final Plan plan;
   private final RowBlock block;
   private final int width;
-  private final Cells idCells;
-  private final Cells[] featureCells;
-  private final @Nullable Cells listCells;
-  private final @Nullable Cells timeCells;
+  private final ColumnCells idCells;
+  private final ColumnCells[] featureCells;
+  private final @Nullable ColumnCells listCells;
+  private final @Nullable ColumnCells timeCells;
   private final long[] ids;
   private final byte[][] textIds;
   private final long[] times;
@@ -66,7 +66,7 @@ final class Decoder {
   private final double safeSize;
 
   private final List<Reject> rejects = new ArrayList<>();
-  private final Doubts doubts = new Doubts();
+  private final ColumnWarnings columnWarnings = new ColumnWarnings();
 
   /** The good rows' values, until one is no exact float32 and {@link #doubles} takes over. */
   private final float[] floats;
@@ -85,7 +85,7 @@ final class Decoder {
     ColumnMap layout = plan.layout();
     width = plan.features().size();
     idCells = block.cells(layout.id());
-    featureCells = layout.features().stream().map(block::cells).toArray(Cells[]::new);
+    featureCells = layout.features().stream().map(block::cells).toArray(ColumnCells[]::new);
     listCells = layout.list() == ColumnMap.NONE ? null : block.cells(layout.list());
     timeCells = layout.time() == ColumnMap.NONE ? null : block.cells(layout.time());
     ids = new long[block.rows()];
@@ -115,7 +115,12 @@ final class Decoder {
       }
     }
     return new Decoded(
-        decoder.batch(), decoder.rejects, profile, transformed, decoder.doubts, block.work());
+        decoder.batch(),
+        decoder.rejects,
+        profile,
+        transformed,
+        decoder.columnWarnings,
+        block.work());
   }
 
   /** Leaves the good rows' values at the start of the tile, and returns their number. */
@@ -189,7 +194,7 @@ final class Decoder {
       String id = Ids.text(id(row), plan.verbatimIds());
       textIds[good] = Ids.bytes(id);
       if (!plan.verbatimIds()) {
-        doubts.addTextId(id);
+        columnWarnings.addTextId(id);
       }
     } else {
       ids[good] = Ids.integer(id(row), idCells.spelling());
@@ -198,7 +203,7 @@ final class Decoder {
       column = plan.layout().time();
       Object time = timeCells.get(row);
       times[good] = plan.times().millis(time);
-      doubts.addTime(time, times[good]);
+      columnWarnings.addTime(time, times[good]);
     }
   }
 
@@ -228,7 +233,7 @@ final class Decoder {
         tile[at + f] = feature(cell, featureCells[f].spelling(), f);
         String currency = Values.currency(cell);
         if (currency != null) {
-          doubts.addCurrency(plan.columns().get(column).name(), currency);
+          columnWarnings.addCurrency(plan.columns().get(column).name(), currency);
         }
       }
     }
@@ -300,7 +305,7 @@ final class Decoder {
   private List<String> texts(int row) {
     List<String> texts = new ArrayList<>();
     texts.add(idText(id(row)));
-    for (Cells cells : featureCells) {
+    for (ColumnCells cells : featureCells) {
       texts.add(featureText(cells.get(row), cells.spelling()));
     }
     if (listCells != null) {

@@ -2,7 +2,7 @@ package aloof.ingest;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import aloof.ingest.table.Cells;
+import aloof.ingest.table.ColumnCells;
 import aloof.ingest.table.ColumnMap;
 import aloof.ingest.table.NumberText;
 import aloof.ingest.table.RowBlock;
@@ -27,7 +27,7 @@ final class FolderColumns implements Table {
   private final Table table;
   private final int own;
   private final List<Column> columns;
-  private final List<Cells> constants = new ArrayList<>();
+  private final List<ColumnCells> constants = new ArrayList<>();
 
   private FolderColumns(Table table) {
     this.table = table;
@@ -56,10 +56,10 @@ final class FolderColumns implements Table {
     }
   }
 
-  private static Cells constant(@Nullable String text) {
+  private static ColumnCells constant(@Nullable String text) {
     double number =
         text == null ? Double.NaN : NumberText.POINT.quick(text.toCharArray(), 0, text.length());
-    return new Cells() {
+    return new ColumnCells() {
       @Override
       public @Nullable Object get(int row) {
         return text;
@@ -106,7 +106,7 @@ final class FolderColumns implements Table {
     }
 
     @Override
-    public Cells cells(int column) {
+    public ColumnCells cells(int column) {
       return column < own ? block.cells(column) : constants.get(column - own);
     }
 

@@ -34,7 +34,7 @@ final class Scan implements AutoCloseable {
   private final @Nullable RejectsFile rejects;
   private final Set<String> noted = new HashSet<>();
   private final List<String> idWarnings = new ArrayList<>();
-  private final Doubts doubts = new Doubts();
+  private final ColumnWarnings columnWarnings = new ColumnWarnings();
   private final Profile profile;
   private final Profile transformed;
   private List<String> optional = List.of();
@@ -108,15 +108,15 @@ final class Scan implements AutoCloseable {
             RejectsFile.is(table),
             features.isEmpty() ? List.of() : schema.features(),
             times);
-    var seen = new Doubts();
+    var seen = new ColumnWarnings();
     Parallel.map(table.read(layout.wanted()), block -> Decoder.decode(plan, block))
         .forEachOrdered(
             decoded -> {
               take(table.name(), decoded, sink);
-              seen.add(decoded.doubts());
+              seen.add(decoded.columnWarnings());
             });
     idWarnings.addAll(seen.judgeIds(table.name()));
-    doubts.add(seen);
+    columnWarnings.add(seen);
     if (seen.sawInstants() && !options.zone().equals(ZoneOffset.UTC)) {
       note("--time-zone is not used for times whose type fixes their zone");
     }
@@ -174,7 +174,7 @@ final class Scan implements AutoCloseable {
     List<String> warnings = new ArrayList<>(idWarnings);
     warnings.addAll(
         profile.warnings(schema, schema.hasTransforms() ? transformed : profile, earlier));
-    warnings.addAll(doubts.judgeTimes());
+    warnings.addAll(columnWarnings.judgeTimes());
     return warnings;
   }
 

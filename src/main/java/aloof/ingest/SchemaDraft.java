@@ -1,7 +1,7 @@
 package aloof.ingest;
 
 import aloof.ingest.table.BadCell;
-import aloof.ingest.table.Cells;
+import aloof.ingest.table.ColumnCells;
 import aloof.ingest.table.ColumnMap;
 import aloof.ingest.table.Ids;
 import aloof.ingest.table.Listener;
@@ -126,7 +126,7 @@ public final class SchemaDraft {
     double[] numbers = new double[block.rows()];
     columns.forEach(
         (column, candidate) -> {
-          Cells cells = block.cells(column);
+          ColumnCells cells = block.cells(column);
           cells.numbers(0, numbers.length, numbers, 0, 1);
           for (int row : whole) {
             if (Double.isNaN(numbers[row])) {
@@ -136,7 +136,7 @@ public final class SchemaDraft {
             }
           }
         });
-    Cells ids = block.cells(id);
+    ColumnCells ids = block.cells(id);
     for (int row : whole) {
       textIds |= needsText(ids.get(row), ids.spelling());
       if (list != ColumnMap.NONE) {

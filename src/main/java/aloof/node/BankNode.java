@@ -35,10 +35,10 @@ import aloof.storage.piece.Disk;
 import aloof.storage.piece.PieceStore;
 import aloof.storage.replica.CatalogCache;
 import aloof.storage.replica.Compactor;
-import aloof.storage.replica.Copies;
 import aloof.storage.replica.IndexFeed;
 import aloof.storage.replica.LoadChecker;
 import aloof.storage.replica.NodeHoldings;
+import aloof.storage.replica.PieceFetcher;
 import aloof.storage.replica.PieceService;
 import aloof.storage.replica.RecordService;
 import aloof.storage.replica.Repairer;
@@ -113,12 +113,12 @@ public final class BankNode {
     pace = new Throttle(scheduler);
     follower = new CatalogCache(config.schema(), peers, scheduler);
     var slices = new SliceCache(store, follower, peers, scheduler);
-    var copies = new Copies(name, store, slices, follower, peers);
-    holdings = new NodeHoldings(name, follower, copies, pace, scheduler);
-    repairer = new Repairer(name, store, follower, copies, pace, scheduler);
+    var fetcher = new PieceFetcher(name, store, slices, follower, peers);
+    holdings = new NodeHoldings(name, follower, fetcher, pace, scheduler);
+    repairer = new Repairer(name, store, follower, fetcher, pace, scheduler);
     var sweeper = new Sweeper(name, store, follower, holdings, peers, pace, scheduler);
-    var compactor = new Compactor(name, follower, copies, peers, pace, scheduler);
-    var feed = new IndexFeed(name, store, slices, follower, copies, holdings, pace, scheduler);
+    var compactor = new Compactor(name, follower, fetcher, peers, pace, scheduler);
+    var feed = new IndexFeed(name, store, slices, follower, fetcher, holdings, pace, scheduler);
     indexer = new Indexer(indexDisk, memory, feed, scheduler);
     var solver =
         new NodeSolver(
@@ -132,10 +132,10 @@ public final class BankNode {
             scheduler);
 
     new RecordService(holdings).serve(endpoint);
-    new Undoer(follower, copies, peers, scheduler).serve(endpoint);
+    new Undoer(follower, fetcher, peers, scheduler).serve(endpoint);
     slices.serve(endpoint);
     new PieceService(store, follower, sweeper, peers, scheduler).serve(endpoint);
-    new LoadChecker(config.schema(), store, follower, copies, slices, peers, scheduler)
+    new LoadChecker(config.schema(), store, follower, fetcher, slices, peers, scheduler)
         .serve(endpoint);
     endpoint.serve(
         BankCalls.SOLVE,

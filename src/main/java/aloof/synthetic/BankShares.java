@@ -27,7 +27,7 @@ public record BankShares(List<Integer> weights) {
   }
 
   private static void checkBanks(int banks) {
-    if (banks < 1 || banks > Groups.COUNT) {
+    if (banks < 1 || banks > CustomerGroups.COUNT) {
       throw new Refusal("The number of banks must be between 1 and 300, not " + banks + ".");
     }
   }

@@ -34,7 +34,7 @@ final class Copies implements SmallGroups {
   private final int groups;
   private final int tied;
   private final int leaders;
-  private final Roster roster;
+  private final SmallGroupRows groupRows;
 
   Copies(long seed, long[] bankSizes) {
     this.seed = seed;
@@ -46,10 +46,10 @@ final class Copies implements SmallGroups {
     int banks = bankSizes.length;
     var shares = new Weights(banks, bank -> (double) bankSizes[bank]);
     var dice = new SplitMix(seed, -1);
-    // To the roster, a satellite is a group of one.
+    // Here a satellite is a group of one.
     int entries = groups + tied + leaders;
-    roster =
-        new Roster(
+    groupRows =
+        new SmallGroupRows(
             bankSizes,
             entries,
             Math.max(1, entries),
@@ -64,7 +64,7 @@ final class Copies implements SmallGroups {
 
   @Override
   public boolean draw(int bank, long seat, SplitMix dice, float[] into) {
-    int entry = (int) roster.groupAt(bank, seat);
+    int entry = (int) groupRows.groupAt(bank, seat);
     if (entry < 0) {
       return false;
     }

@@ -29,7 +29,7 @@ final class CrowdedTies implements SmallGroups {
   private final long seed;
   private final int groups;
   private final Shuffle places;
-  private final Roster roster;
+  private final SmallGroupRows groupRows;
 
   CrowdedTies(long seed, long[] bankSizes) {
     this.seed = seed;
@@ -39,10 +39,10 @@ final class CrowdedTies implements SmallGroups {
     var dice = new SplitMix(seed, -1);
     places = new Shuffle(MOST_GROUPS, dice);
     var deck = IntStream.iterate(0, bank -> (bank + 1) % bankSizes.length).iterator();
-    // To the roster, a single record is a group of one.
+    // Here a single record is a group of one.
     int entries = groups * (1 + SINGLES_A_GROUP);
-    roster =
-        new Roster(
+    groupRows =
+        new SmallGroupRows(
             bankSizes,
             entries,
             Math.max(1, entries),
@@ -55,7 +55,7 @@ final class CrowdedTies implements SmallGroups {
 
   @Override
   public boolean draw(int bank, long seat, SplitMix dice, float[] into) {
-    int entry = (int) roster.groupAt(bank, seat);
+    int entry = (int) groupRows.groupAt(bank, seat);
     if (entry < 0) {
       return false;
     }

@@ -45,8 +45,8 @@ final class Distribution {
             .mapToObj(
                 bank ->
                     workload == Workload.SEGMENTS
-                        ? new Weights(Groups.COUNT, group -> group % banks == bank ? 1 : 0)
-                        : Groups.weights(bank))
+                        ? new Weights(CustomerGroups.COUNT, group -> group % banks == bank ? 1 : 0)
+                        : CustomerGroups.weights(bank))
             .toArray(Weights[]::new);
     plants =
         StratifiedMarks.of(~seed, workload == Workload.DUPLICATES ? TIED_RECORDS : PLANTS, records);
@@ -84,13 +84,13 @@ final class Distribution {
       case GAUSS -> {
         Arrays.fill(into, 0);
         dice.jitter(1, into);
-        Groups.drift(day, into);
+        CustomerGroups.drift(day, into);
       }
       case UNIFORM -> {
         for (int f = 0; f < FEATURES; f++) {
           into[f] = dice.nextFloat();
         }
-        Groups.drift(day, into);
+        CustomerGroups.drift(day, into);
       }
       case DUPLICATES -> duplicate(bank, position, day, dice, into);
       case PLANS -> plans.draw(dice, into);
@@ -101,7 +101,7 @@ final class Distribution {
       }
       case SEGMENTS -> {
         boolean visitor = visitors.markAt(position) >= 0;
-        int group = visitor ? dice.nextInt(Groups.COUNT) : groups[bank].draw(dice);
+        int group = visitor ? dice.nextInt(CustomerGroups.COUNT) : groups[bank].draw(dice);
         // Plants lie nearer their group than visitors lie to any group of their own bank.
         plant(group, position, day, 0.7, dice, into);
       }
@@ -111,7 +111,7 @@ final class Distribution {
   /** Heavy tails, with 6 flags and 8 counts. */
   private void card(int bank, int day, SplitMix dice, float[] into) {
     int group = groups[bank].draw(dice);
-    Groups.draw(group, day, (float) StrictMath.exp(0.35 * dice.nextGaussian()), dice, into);
+    CustomerGroups.draw(group, day, (float) StrictMath.exp(0.35 * dice.nextGaussian()), dice, into);
     for (int f = 0; f < 6; f++) {
       into[f] = into[f] > 0.8f ? 2 : 0;
     }
@@ -122,7 +122,7 @@ final class Distribution {
 
   private void plant(
       int group, long position, int day, double spread, SplitMix dice, float[] into) {
-    Groups.draw(group, day, 1, dice, into);
+    CustomerGroups.draw(group, day, 1, dice, into);
     if (plants.markAt(position) >= 0) {
       dice.jitter(spread, into);
     }
@@ -138,12 +138,12 @@ final class Distribution {
     } else if (kind < 0.5) {
       boolean exact = kind < 0.3;
       int burst = BURST_SIZES.draw(dice) + (exact ? 0 : BURSTS);
-      Groups.draw(burst, 0, 1, new SplitMix(seed, -1L - TIED_GROUPS - burst), into);
+      CustomerGroups.draw(burst, 0, 1, new SplitMix(seed, -1L - TIED_GROUPS - burst), into);
       if (!exact) {
         dice.jitter(1e-3, into);
       }
     } else {
-      Groups.draw(groups[bank].draw(dice), day, 1, dice, into);
+      CustomerGroups.draw(groups[bank].draw(dice), day, 1, dice, into);
     }
   }
 

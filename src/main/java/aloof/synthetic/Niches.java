@@ -19,7 +19,7 @@ final class Niches implements SmallGroups {
 
   private final long seed;
   private final float[][] axes = new float[LATENT][FEATURES];
-  private final Roster roster;
+  private final SmallGroupRows groupRows;
 
   Niches(long seed, long[] bankSizes) {
     this.seed = seed;
@@ -28,7 +28,8 @@ final class Niches implements SmallGroups {
       dice.jitter(CENTER_SPREAD / Math.sqrt(LATENT), axis);
     }
     long count = LongStream.of(bankSizes).sum() / RECORDS_A_NICHE;
-    roster = new Roster(bankSizes, count, PERIOD, _ -> banksOfMembers(bankSizes, dice), dice);
+    groupRows =
+        new SmallGroupRows(bankSizes, count, PERIOD, _ -> banksOfMembers(bankSizes, dice), dice);
   }
 
   /** A niche reaches one bank, three neighboring ones or all. A larger bank gets more of it. */
@@ -48,7 +49,7 @@ final class Niches implements SmallGroups {
 
   @Override
   public boolean draw(int bank, long seat, SplitMix dice, float[] into) {
-    long niche = roster.groupAt(bank, seat);
+    long niche = groupRows.groupAt(bank, seat);
     if (niche < 0) {
       return false;
     }
@@ -61,11 +62,11 @@ final class Niches implements SmallGroups {
 
   @Override
   public long count() {
-    return roster.groups();
+    return groupRows.groups();
   }
 
   long thin() {
-    return roster.thinGroups();
+    return groupRows.thinGroups();
   }
 
   @Override

@@ -124,7 +124,7 @@ public final class PlantedBugs {
           new Variant(
               "an old disk that answers",
               new Edit(
-                  "storage/replica/Copies.java",
+                  "storage/replica/PieceFetcher.java",
                   "List<Piece> pieces = open(view, refs);",
 """
 refs = refs.stream().filter(ref -> store.holds(PieceName.of(ref))).toList();
@@ -133,7 +133,9 @@ List<Piece> pieces = open(view, refs);
           new Variant(
               "a slice that is not at hand is left out",
               new Edit(
-                  "storage/replica/Copies.java", "slices.ensure(view, partitions, position);", ""),
+                  "storage/replica/PieceFetcher.java",
+                  "slices.ensure(view, partitions, position);",
+                  ""),
               new Edit(
                   "storage/replica/SliceCache.java",
                   "if (entry == null) {",
@@ -231,7 +233,7 @@ List<Piece> pieces = open(view, refs);
           new Variant(
               "a stale ball: records that arrived since are left out",
               new Edit(
-                  "index/search/Revisits.java",
+                  "index/search/CachedSearch.java",
                   "index.beyond(seen, scheduler)",
                   "index.beyond(index.live, scheduler)")),
           new Variant(
@@ -242,7 +244,8 @@ List<Piece> pieces = open(view, refs);
                   "false")),
           new Variant(
               "a stale ball: it answers beyond its edge",
-              new Edit("index/search/Revisits.java", "queries.get(q).square() < edges[q]", "true")),
+              new Edit(
+                  "index/search/CachedSearch.java", "queries.get(q).square() < edges[q]", "true")),
           new Variant(
               "a guess taken on trust: a radius that holds too few neighbors",
               new Edit(

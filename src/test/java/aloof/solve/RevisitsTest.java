@@ -4,8 +4,8 @@ import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import aloof.index.search.CachedSearch;
 import aloof.index.search.Index;
-import aloof.index.search.Revisits;
 import aloof.index.search.Search;
 import aloof.model.LiveRows;
 import aloof.model.Schema;
@@ -85,7 +85,7 @@ class RevisitsTest {
       truths.add(Squares.within(all, radius, k));
       queries.add(new Search.Query(point, radius, 7));
     }
-    var probed = new Revisits(index, queries, k, SCHEDULER).probe(1 + random.nextInt(3));
+    var probed = new CachedSearch(index, queries, k, SCHEDULER).probe(1 + random.nextInt(3));
     for (int q = 0; q < queries.size(); q++) {
       double[] squares = Search.Neighbor.squares(probed.get(q));
       assertTrue(squares.length <= truths.get(q).length);
@@ -94,7 +94,7 @@ class RevisitsTest {
       }
     }
     if (random.nextInt(4) > 0) {
-      var exact = new Revisits(index, queries, k, SCHEDULER).exact();
+      var exact = new CachedSearch(index, queries, k, SCHEDULER).exact();
       for (int q = 0; q < queries.size(); q++) {
         assertArrayEquals(truths.get(q), Search.Neighbor.squares(exact.get(q)));
         assertEquals(
@@ -135,8 +135,8 @@ class RevisitsTest {
     }
   }
 
-  private static Revisits revisit(Index index, double[] point, long salt) {
-    return new Revisits(
+  private static CachedSearch revisit(Index index, double[] point, long salt) {
+    return new CachedSearch(
         index, List.of(new Search.Query(point, Double.POSITIVE_INFINITY, salt)), 50, SCHEDULER);
   }
 }

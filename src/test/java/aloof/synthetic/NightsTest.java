@@ -82,8 +82,8 @@ class NightsTest {
   private static double moved(int group, int from, int to) {
     float[] before = new float[FEATURES];
     float[] after = new float[FEATURES];
-    Groups.draw(group, from, 1, new SplitMix(1, 1), before);
-    Groups.draw(group, to, 1, new SplitMix(1, 1), after);
+    CustomerGroups.draw(group, from, 1, new SplitMix(1, 1), before);
+    CustomerGroups.draw(group, to, 1, new SplitMix(1, 1), after);
     return Math.sqrt(GeneratorTest.squaredDistance(before, after, 0));
   }
 
@@ -91,12 +91,12 @@ class NightsTest {
   void eachDayOneGroupIsReplacedAndTheOthersMoveALittle() {
     for (int day : new int[] {1, 2, 30, 300, 301, 4999}) {
       double[] moves =
-          IntStream.range(0, Groups.COUNT)
+          IntStream.range(0, CustomerGroups.COUNT)
               .mapToDouble(g -> moved(g, day - 1, day))
               .sorted()
               .toArray();
-      assertTrue(moves[0] > 0.01 && moves[Groups.COUNT - 2] < 0.06);
-      assertTrue(moves[Groups.COUNT - 1] > 5);
+      assertTrue(moves[0] > 0.01 && moves[CustomerGroups.COUNT - 2] < 0.06);
+      assertTrue(moves[CustomerGroups.COUNT - 1] > 5);
     }
   }
 

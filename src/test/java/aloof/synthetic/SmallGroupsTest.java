@@ -166,7 +166,7 @@ class SmallGroupsTest {
   @Test
   void aRosterRepeatsItsPeriodAndPassesOnWhatABankCannotHold() {
     long[] sizes = {7, 1000};
-    var roster = new Roster(sizes, 10, 4, group -> new int[group + 1], new SplitMix(1, 1));
+    var roster = new SmallGroupRows(sizes, 10, 4, group -> new int[group + 1], new SplitMix(1, 1));
     int[] members = new int[10];
     for (int bank = 0; bank < sizes.length; bank++) {
       for (long row = 0; row < sizes[bank]; row++) {

@@ -17,7 +17,7 @@ final class Saver {
 
   private final IndexFolder folder;
   private final Scheduler scheduler;
-  private final Rest rest;
+  private final DutyCycle dutyCycle;
   private long scrubAt;
   private long savedNeighbors = -1;
 
@@ -26,7 +26,7 @@ final class Saver {
 
     this.folder = folder;
     this.scheduler = scheduler;
-    rest = new Rest(scheduler);
+    dutyCycle = new DutyCycle(scheduler);
     scrubAt = scheduler.nanos();
   }
 
@@ -57,11 +57,11 @@ final class Saver {
       return;
     }
     if (!slot.isStored(kept.base())) {
-      if (pressing || rest.isOver()) {
-        rest.afterFailure(() -> save(kept, background));
+      if (pressing || dutyCycle.isOver()) {
+        dutyCycle.afterFailure(() -> save(kept, background));
       }
-    } else if (kept.base().neighborChanges() != savedNeighbors && rest.isOver()) {
-      rest.after(this::saveNeighbors);
+    } else if (kept.base().neighborChanges() != savedNeighbors && dutyCycle.isOver()) {
+      dutyCycle.after(this::saveNeighbors);
     }
   }
 

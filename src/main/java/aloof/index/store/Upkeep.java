@@ -41,7 +41,7 @@ final class Upkeep {
   private final IndexedNode node;
   private final Scheduler scheduler;
   private final Saver saver;
-  private final Rest rest;
+  private final DutyCycle dutyCycle;
 
   // When each of these was last so.
   private long changedAt;
@@ -65,7 +65,7 @@ final class Upkeep {
     this.saver = saver;
     this.scheduler = scheduler;
     slot = store.slot(partitions);
-    rest = new Rest(scheduler);
+    dutyCycle = new DutyCycle(scheduler);
     changedAt = scheduler.nanos();
     heldAllAt = changedAt;
     freeOfLoadsAt = changedAt;
@@ -84,8 +84,8 @@ final class Upkeep {
         if (slot.describesOtherThan(pieces)) {
           refresh(true, new Yielding(scheduler, this::isInRun));
         }
-      } else if (mayRefresh(own) && rest.isOver()) {
-        rest.after(
+      } else if (mayRefresh(own) && dutyCycle.isOver()) {
+        dutyCycle.after(
             () ->
                 refresh(
                     hasWaited(heldAllAt, ERASURE_DELAY),

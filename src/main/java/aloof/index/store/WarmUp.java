@@ -2,10 +2,10 @@ package aloof.index.store;
 
 import aloof.index.build.Workspace;
 import aloof.index.search.Base;
+import aloof.index.search.CachedSearch;
 import aloof.index.search.Climber;
 import aloof.index.search.Index;
 import aloof.index.search.Ranked;
-import aloof.index.search.Revisits;
 import aloof.index.search.Search;
 import aloof.model.LiveRows;
 import aloof.model.Rows;
@@ -127,7 +127,7 @@ final class WarmUp {
         Lists.transform(
             queries, query -> new Search.Query(query.point(), Double.POSITIVE_INFINITY));
     search.probe(unbounded, K + 1, new Search.Probe(8, true, true));
-    new Revisits(index, queries, K + 1, scheduler).probe(8);
-    search.remember(queries, K + 1, new Revisits(index, queries, K + 1, scheduler).exact());
+    new CachedSearch(index, queries, K + 1, scheduler).probe(8);
+    search.remember(queries, K + 1, new CachedSearch(index, queries, K + 1, scheduler).exact());
   }
 }

@@ -1,6 +1,6 @@
 package aloof.ingest.csv;
 
-import aloof.ingest.table.Cells;
+import aloof.ingest.table.ColumnCells;
 import aloof.ingest.table.NumberText;
 import aloof.ingest.table.RowBlock;
 import com.google.common.base.Strings;
@@ -15,8 +15,8 @@ record CsvBlock(
   record Shape(List<String> header, char separator, int usualWidth, NumberText spelling) {}
 
   @Override
-  public Cells cells(int column) {
-    return new Cells() {
+  public ColumnCells cells(int column) {
+    return new ColumnCells() {
       @Override
       public @Nullable Object get(int row) {
         return Strings.emptyToNull(chunk.text(first + row, column));

@@ -34,7 +34,7 @@ final class Dictionary {
 
   PageValues decode(ByteBuffer data) {
     int bits = data.get();
-    var runs = new Runs(data, bits);
+    var runs = new RleDecoder(data, bits);
     return (out, at, count) -> {
       for (int done = 0; done < count; done += CODES_AT_ONCE) {
         int step = Math.min(CODES_AT_ONCE, count - done);

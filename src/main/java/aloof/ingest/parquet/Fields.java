@@ -1,6 +1,6 @@
 package aloof.ingest.parquet;
 
-import aloof.ingest.table.Cells;
+import aloof.ingest.table.ColumnCells;
 import aloof.ingest.table.ColumnMap;
 import aloof.ingest.table.Table.Column;
 import aloof.model.Refusal;
@@ -22,7 +22,7 @@ import tools.jackson.databind.json.JsonMapper;
 final class Fields {
   /** Makes a block's cells from its leaves' cells and the number of rows before it. */
   interface Assembly {
-    Cells cells(List<Cells> leaves, long rowsBefore);
+    ColumnCells cells(List<ColumnCells> leaves, long rowsBefore);
   }
 
   record Field(Column column, List<Leaf> leaves, Assembly assembly) {}

@@ -33,8 +33,8 @@ final class LeafReader {
   private @Nullable Dictionary dictionary;
 
   private int pageEntries;
-  private Runs repetitions = new Runs(EMPTY, 0);
-  private Runs definitions = new Runs(EMPTY, 0);
+  private RleDecoder repetitions = new RleDecoder(EMPTY, 0);
+  private RleDecoder definitions = new RleDecoder(EMPTY, 0);
   private PageValues values = (_, _, _) -> {};
 
   LeafReader(Leaf leaf, MemorySegment file, PageMemory memory) {
@@ -177,14 +177,14 @@ final class LeafReader {
             leaf, encoding, page.slice().order(ByteOrder.LITTLE_ENDIAN), entries, dictionary);
   }
 
-  private static Runs prefixedLevels(ByteBuffer page, int highest, Encoding encoding) {
+  private static RleDecoder prefixedLevels(ByteBuffer page, int highest, Encoding encoding) {
     checkState(highest == 0 || encoding == Encoding.RLE, "its levels have an obsolete encoding");
     return levels(page, highest == 0 ? 0 : page.getInt(), highest);
   }
 
-  private static Runs levels(ByteBuffer page, int bytes, int highest) {
+  private static RleDecoder levels(ByteBuffer page, int bytes, int highest) {
     var runs =
-        new Runs(
+        new RleDecoder(
             page.slice(page.position(), bytes),
             Integer.SIZE - Integer.numberOfLeadingZeros(highest));
     page.position(page.position() + bytes);

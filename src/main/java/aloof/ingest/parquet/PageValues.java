@@ -72,7 +72,7 @@ interface PageValues {
 
   private static PageValues flags(Encoding encoding, ByteBuffer page) {
     if (encoding == Encoding.RLE) {
-      var runs = new Runs(page.position(Integer.BYTES), 1);
+      var runs = new RleDecoder(page.position(Integer.BYTES), 1);
       return each((out, slot) -> out.fixed.put(slot, (byte) runs.next()));
     }
     int[] bit = {0};

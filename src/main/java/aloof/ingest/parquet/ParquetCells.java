@@ -3,7 +3,7 @@ package aloof.ingest.parquet;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import aloof.ingest.parquet.LeafType.Meaning;
-import aloof.ingest.table.Cells;
+import aloof.ingest.table.ColumnCells;
 import aloof.ingest.table.Values;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -21,7 +21,7 @@ import org.apache.parquet.format.Type;
 import org.jspecify.annotations.Nullable;
 
 /** A leaf's slots in one block, with their logical type applied. */
-record ParquetCells(LeafValues values, LeafType type) implements Cells {
+record ParquetCells(LeafValues values, LeafType type) implements ColumnCells {
   private static final long JULIAN_DAY_OF_EPOCH = 2_440_588;
 
   /** 10^22 is the last power of ten that a float64 holds exactly. */
@@ -125,9 +125,9 @@ record ParquetCells(LeafValues values, LeafType type) implements Cells {
   }
 
   /** These slots as the items of lists, one list a row. */
-  Cells lists() {
+  ColumnCells lists() {
     int[] starts = values.starts;
-    return new Cells() {
+    return new ColumnCells() {
       @Override
       public @Nullable Object get(int row) {
         return values.nullLists.get(row)
@@ -142,7 +142,7 @@ record ParquetCells(LeafValues values, LeafType type) implements Cells {
         if (starts[row + 1] - starts[row] == count) {
           ParquetCells.this.numbers(starts[row], starts[row + 1], out, at, 1);
         } else {
-          Cells.super.items(row, count, out, at);
+          ColumnCells.super.items(row, count, out, at);
         }
       }
     };

@@ -1,7 +1,7 @@
 package aloof.ingest.parquet;
 
 import aloof.ingest.parquet.Fields.Field;
-import aloof.ingest.table.Cells;
+import aloof.ingest.table.ColumnCells;
 import aloof.ingest.table.FileErrors;
 import aloof.ingest.table.Parallel;
 import aloof.ingest.table.RowBlock;
@@ -43,10 +43,10 @@ public final class ParquetTable implements Table {
   private long groupRowsLeft;
   private long rowsRead;
 
-  private record ParquetBlock(int rows, Map<Integer, Cells> columns, long rowsBefore, long work)
-      implements RowBlock {
+  private record ParquetBlock(
+      int rows, Map<Integer, ColumnCells> columns, long rowsBefore, long work) implements RowBlock {
     @Override
-    public Cells cells(int column) {
+    public ColumnCells cells(int column) {
       return Objects.requireNonNull(columns.get(column));
     }
 
@@ -128,11 +128,11 @@ public final class ParquetTable implements Table {
       }
       groupRowsLeft -= rows;
       rowsRead += rows;
-      Map<Integer, Cells> leaves = decode(sources, rows);
-      Map<Integer, Cells> columns = new HashMap<>();
+      Map<Integer, ColumnCells> leaves = decode(sources, rows);
+      Map<Integer, ColumnCells> columns = new HashMap<>();
       for (int column : wanted) {
         Field field = fields.get(column);
-        List<Cells> parts =
+        List<ColumnCells> parts =
             field.leaves().stream()
                 .map(leaf -> Objects.requireNonNull(leaves.get(leaf.index())))
                 .toList();
@@ -145,8 +145,8 @@ public final class ParquetTable implements Table {
   }
 
   /** Throws only once every leaf is done, since a codec must not run while the file is unmapped. */
-  private Map<Integer, Cells> decode(List<Source> sources, int rows) {
-    Map<Integer, Cells> leaves = new ConcurrentHashMap<>();
+  private Map<Integer, ColumnCells> decode(List<Source> sources, int rows) {
+    Map<Integer, ColumnCells> leaves = new ConcurrentHashMap<>();
     var error = new AtomicReference<@Nullable Throwable>();
     (Parallel.SEVERAL ? sources.parallelStream() : sources.stream())
         .forEach(

@@ -1,6 +1,6 @@
 package aloof.ingest.parquet;
 
-import aloof.ingest.table.Cells;
+import aloof.ingest.table.ColumnCells;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Spark's vectors, as lists. It stores each row whole or as its nonzero items, whichever is less.
  */
-record SparkVectors(Cells kinds, Cells sizes, Cells indices, Cells values) implements Cells {
+record SparkVectors(ColumnCells kinds, ColumnCells sizes, ColumnCells indices, ColumnCells values)
+    implements ColumnCells {
   static final List<String> FIELDS = List.of("type", "size", "indices", "values");
   private static final Long DENSE = 1L;
   private static final int MAX_SIZE = 100_000;
@@ -42,7 +43,7 @@ record SparkVectors(Cells kinds, Cells sizes, Cells indices, Cells values) imple
     if (DENSE.equals(kinds.get(row))) {
       values.items(row, count, out, at);
     } else {
-      Cells.super.items(row, count, out, at);
+      ColumnCells.super.items(row, count, out, at);
     }
   }
 }

@@ -1,6 +1,6 @@
 package aloof.ingest.sql;
 
-import aloof.ingest.table.Cells;
+import aloof.ingest.table.ColumnCells;
 import aloof.ingest.table.ColumnMap;
 import aloof.ingest.table.RowBlock;
 import aloof.ingest.table.Table;
@@ -149,9 +149,9 @@ public final class SqlTable implements Table {
     }
 
     @Override
-    public Cells cells(int column) {
+    public ColumnCells cells(int column) {
       int at = selected.indexOf(column);
-      return new Cells() {
+      return new ColumnCells() {
         @Override
         public @Nullable Object get(int row) {
           return cells.get(row).get(at);

@@ -9,7 +9,7 @@ public interface RowBlock {
 
   int rows();
 
-  Cells cells(int column);
+  ColumnCells cells(int column);
 
   /** Where the row is, such as "row 12 (line 13)". */
   String place(int row);

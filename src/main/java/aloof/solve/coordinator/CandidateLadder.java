@@ -1,6 +1,6 @@
 package aloof.solve.coordinator;
 
-import aloof.index.search.Revisits;
+import aloof.index.search.CachedSearch;
 import aloof.model.Score;
 import aloof.model.Squares;
 import aloof.proto.Invariant;
@@ -230,7 +230,7 @@ final class CandidateLadder {
     if (!isOpen(pending)) {
       // The nodes' notes reach just as far as the guess, so it stands while it has some room left.
       if (!pending.guessed() || pending.square * LEAST_ROOM > pending.guess) {
-        pending.guess = pending.square * Revisits.SPARE_SQUARE;
+        pending.guess = pending.square * CachedSearch.SPARE_SQUARE;
       }
       finished.add(pending);
       return;

@@ -1,7 +1,7 @@
 package aloof.solve.node;
 
+import aloof.index.search.CachedSearch;
 import aloof.index.search.Index;
-import aloof.index.search.Revisits;
 import aloof.index.search.Search;
 import aloof.model.Unavailable;
 import aloof.proto.SearchKind;
@@ -96,7 +96,7 @@ final class ShardSearches {
     }
     List<List<Search.Neighbor>> found;
     if (kind.getOwn() || of.noted) {
-      Revisits revisits = new Revisits(index, queries, k, scheduler);
+      CachedSearch revisits = new CachedSearch(index, queries, k, scheduler);
       found = kind.getCells() > 0 ? revisits.probe(kind.getCells()) : revisits.exact();
     } else {
       found = search.exact(queries, k);

@@ -62,7 +62,7 @@ public final class Compactor {
   private final String self;
 
   private final CatalogCache follower;
-  private final Copies copies;
+  private final PieceFetcher fetcher;
   private final BankCaller peers;
   private final Throttle pace;
   private final Scheduler scheduler;
@@ -79,14 +79,14 @@ public final class Compactor {
   public Compactor(
       String self,
       CatalogCache follower,
-      Copies copies,
+      PieceFetcher fetcher,
       BankCaller peers,
       Throttle pace,
       Scheduler scheduler) {
     this.self = self;
 
     this.follower = follower;
-    this.copies = copies;
+    this.fetcher = fetcher;
     this.peers = peers;
     this.pace = pace;
     this.scheduler = scheduler;
@@ -130,11 +130,11 @@ public final class Compactor {
     boolean urgent = refs.size() >= CROWDED || (spread && need == Need.URGENT);
     if ((pace.inRun() && now - idleAt < WAIT_FOR_RUNS.toNanos() && !urgent)
         || (basis.equals(settled.get(partition)) && !thorough && !spread)
-        || !copies.missing(refs).isEmpty()) {
+        || !fetcher.missing(refs).isEmpty()) {
       return Optional.empty();
     }
     pace.spend(urgent ? 0 : PLAN_BYTES_PER_ROW * refs.stream().mapToLong(PieceRef::getRows).sum());
-    CompactionPlan plan = new CompactionPlan(view, copies.all(view, partition));
+    CompactionPlan plan = new CompactionPlan(view, fetcher.all(view, partition));
     if (plan.hasWaste()) {
       wasteSince.putIfAbsent(partition, now);
     } else {
@@ -171,7 +171,7 @@ public final class Compactor {
     CatalogView view = follower.latest(partitions);
     List<Job> jobs = new ArrayList<>();
     for (int partition : partitions) {
-      new CompactionPlan(view, copies.all(view, partition))
+      new CompactionPlan(view, fetcher.all(view, partition))
           .nextJob(true, true)
           .ifPresent(inputs -> jobs.add(new Job(view, partition, inputs)));
     }

@@ -28,7 +28,7 @@ public final class IndexFeed implements IndexedNode {
   private final PieceStore store;
   private final SliceCache slices;
   private final CatalogCache follower;
-  private final Copies copies;
+  private final PieceFetcher fetcher;
   private final NodeHoldings holdings;
   private final Throttle pace;
   private final Scheduler scheduler;
@@ -41,7 +41,7 @@ public final class IndexFeed implements IndexedNode {
       PieceStore store,
       SliceCache slices,
       CatalogCache follower,
-      Copies copies,
+      PieceFetcher fetcher,
       NodeHoldings holdings,
       Throttle pace,
       Scheduler scheduler) {
@@ -50,7 +50,7 @@ public final class IndexFeed implements IndexedNode {
     this.store = store;
     this.slices = slices;
     this.follower = follower;
-    this.copies = copies;
+    this.fetcher = fetcher;
     this.holdings = holdings;
     this.pace = pace;
     this.scheduler = scheduler;
@@ -92,7 +92,7 @@ public final class IndexFeed implements IndexedNode {
   public Optional<Shard> newest(List<Integer> partitions) {
     CatalogView view = follower.current(partitions);
     long position = view.head().getPosition();
-    if (partitions.stream().anyMatch(p -> !copies.missing(view.pieces(p, position)).isEmpty())) {
+    if (partitions.stream().anyMatch(p -> !fetcher.missing(view.pieces(p, position)).isEmpty())) {
       return Optional.empty();
     }
     // So many are about to be spread, which brings their rows here anyway.

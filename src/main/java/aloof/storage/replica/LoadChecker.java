@@ -44,7 +44,7 @@ public final class LoadChecker {
   private final Schema schema;
   private final PieceStore store;
   private final CatalogCache follower;
-  private final Copies copies;
+  private final PieceFetcher fetcher;
   private final SliceCache slices;
   private final Fanout fanout;
   private final Scheduler scheduler;
@@ -53,14 +53,14 @@ public final class LoadChecker {
       Schema schema,
       PieceStore store,
       CatalogCache follower,
-      Copies copies,
+      PieceFetcher fetcher,
       SliceCache slices,
       BankCaller peers,
       Scheduler scheduler) {
     this.schema = schema;
     this.store = store;
     this.follower = follower;
-    this.copies = copies;
+    this.fetcher = fetcher;
     this.slices = slices;
     this.fanout =
         new Fanout(follower::target, name -> follower.down().contains(name), peers, scheduler);
@@ -92,13 +92,13 @@ public final class LoadChecker {
               requireQuick(view, request.getPiecesList(), plain.keySet(), request.getPatient());
               PieceLists.byPartition(request.getPiecesList())
                   .values()
-                  .forEach(refs -> copies.ensure(view, refs));
+                  .forEach(refs -> fetcher.ensure(view, refs));
               compared.stream()
                   .filter(PieceRef::getBundle)
                   .forEach(bundle -> bundled.addAll(cut(bundle)));
               return compare(
                   view,
-                  new TreeMap<>(Maps.transformValues(plain, refs -> copies.open(view, refs))));
+                  new TreeMap<>(Maps.transformValues(plain, refs -> fetcher.open(view, refs))));
             });
     return LoadReview.sum(Stream.concat(Stream.of(own), haveCompared(bundled, request)));
   }
@@ -149,7 +149,7 @@ public final class LoadChecker {
       CatalogView view, List<PieceRef> fresh, Set<Integer> compared, boolean patient) {
     List<PieceRef> needed = new ArrayList<>(fresh);
     compared.forEach(partition -> needed.addAll(view.pieces(partition, Long.MAX_VALUE)));
-    if (!patient && PieceLists.bytes(copies.missing(needed)) > MAX_QUICK_FETCH_BYTES) {
+    if (!patient && PieceLists.bytes(fetcher.missing(needed)) > MAX_QUICK_FETCH_BYTES) {
       throw new Unavailable("The machines are still catching up.");
     }
   }
@@ -157,7 +157,7 @@ public final class LoadChecker {
   private LoadCheckReply compare(CatalogView view, SortedMap<Integer, List<Piece>> fresh) {
     List<List<Piece>> own = List.copyOf(fresh.values());
     List<List<ListedPiece>> stored =
-        copies.visible(view, List.copyOf(fresh.keySet()), view.head().getPosition());
+        fetcher.visible(view, List.copyOf(fresh.keySet()), view.head().getPosition());
     LoadCheckReply[] counts = new LoadCheckReply[own.size()];
     scheduler.parallel(counts.length, i -> counts[i] = compare(view, own.get(i), stored.get(i)));
     return LoadReview.sum(Arrays.stream(counts));

@@ -42,7 +42,7 @@ public final class NodeHoldings implements Holdings {
 
   private final String self;
   private final CatalogCache follower;
-  private final Copies copies;
+  private final PieceFetcher fetcher;
   private final Throttle pace;
   private final Scheduler scheduler;
 
@@ -59,10 +59,14 @@ public final class NodeHoldings implements Holdings {
   private long preparedAt;
 
   public NodeHoldings(
-      String self, CatalogCache follower, Copies copies, Throttle pace, Scheduler scheduler) {
+      String self,
+      CatalogCache follower,
+      PieceFetcher fetcher,
+      Throttle pace,
+      Scheduler scheduler) {
     this.self = self;
     this.follower = follower;
-    this.copies = copies;
+    this.fetcher = fetcher;
     this.pace = pace;
     this.scheduler = scheduler;
     this.joins = new SerialQueue(scheduler);
@@ -130,7 +134,7 @@ public final class NodeHoldings implements Holdings {
       // Fetching pieces is left to the repair, which keeps to its pace.
       List<Integer> whole =
           partitions.stream()
-              .filter(p -> copies.missing(view.pieces(p, Long.MAX_VALUE)).isEmpty())
+              .filter(p -> fetcher.missing(view.pieces(p, Long.MAX_VALUE)).isEmpty())
               .toList();
       read(view, view.head().getPosition(), whole);
       preparedAt = scheduler.nanos();
@@ -139,7 +143,7 @@ public final class NodeHoldings implements Holdings {
   }
 
   List<Stored> read(CatalogView view, long position, List<Integer> partitions) {
-    List<List<ListedPiece>> listed = copies.visible(view, partitions, position);
+    List<List<ListedPiece>> listed = fetcher.visible(view, partitions, position);
     return joins.take(
         () -> {
           var rows = new AtomicReferenceArray<List<Stored>>(partitions.size());

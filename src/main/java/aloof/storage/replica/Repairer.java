@@ -25,7 +25,7 @@ public final class Repairer {
   private final String self;
   private final PieceStore store;
   private final CatalogCache follower;
-  private final Copies copies;
+  private final PieceFetcher fetcher;
   private final Throttle pace;
   private final Scheduler scheduler;
 
@@ -33,13 +33,13 @@ public final class Repairer {
       String self,
       PieceStore store,
       CatalogCache follower,
-      Copies copies,
+      PieceFetcher fetcher,
       Throttle pace,
       Scheduler scheduler) {
     this.self = self;
     this.store = store;
     this.follower = follower;
-    this.copies = copies;
+    this.fetcher = fetcher;
     this.pace = pace;
     this.scheduler = scheduler;
   }
@@ -51,11 +51,11 @@ public final class Repairer {
     for (int partition : own) {
       CatalogView view = follower.current(own);
       // Oldest first, because a run that needs the same partition fetches from the other end.
-      List<PieceRef> missing = copies.missing(view.partition(partition).getPiecesList());
+      List<PieceRef> missing = fetcher.missing(view.partition(partition).getPiecesList());
       for (List<PieceRef> batch : PieceLists.batches(missing)) {
         pacing.accept(PieceLists.bytes(batch));
         try {
-          copies.fetch(view, batch);
+          fetcher.fetch(view, batch);
         } catch (Unavailable e) {
           failure = e;
         }
@@ -76,7 +76,7 @@ public final class Repairer {
     for (PieceName name : store.damagedNames()) {
       if (!view.ended(name.ticket()) && name.partition() < view.placement().partitions()) {
         try {
-          copies.fetch(view, List.of(name.toRef()));
+          fetcher.fetch(view, List.of(name.toRef()));
         } catch (Unavailable _) {
           // No acknowledged record is at stake, so a scrub doesn't fail for it.
         }
@@ -122,7 +122,7 @@ public final class Repairer {
     SortedSet<Integer> stored = store.partitions();
     for (PartitionPieces partition : view.partitions().values()) {
       List<PieceRef> all = partition.getPiecesList();
-      List<PieceRef> missing = copies.missing(all);
+      List<PieceRef> missing = fetcher.missing(all);
       report
           .setPieces(report.getPieces() + all.size() - missing.size())
           .setBytes(report.getBytes() + PieceLists.bytes(all) - PieceLists.bytes(missing));

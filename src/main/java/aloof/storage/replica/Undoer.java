@@ -31,14 +31,15 @@ import org.jspecify.annotations.Nullable;
 public final class Undoer {
 
   private final CatalogCache follower;
-  private final Copies copies;
+  private final PieceFetcher fetcher;
   private final BankCaller peers;
   private final Scheduler scheduler;
 
-  public Undoer(CatalogCache follower, Copies copies, BankCaller peers, Scheduler scheduler) {
+  public Undoer(
+      CatalogCache follower, PieceFetcher fetcher, BankCaller peers, Scheduler scheduler) {
 
     this.follower = follower;
-    this.copies = copies;
+    this.fetcher = fetcher;
     this.peers = peers;
     this.scheduler = scheduler;
   }
@@ -63,7 +64,7 @@ public final class Undoer {
     var uploader = new Uploader(request.getTicket(), false, follower::target, peers, scheduler);
     List<PieceRef> written = new ArrayList<>();
     for (int partition : request.getPartitionsList()) {
-      List<ListedPiece> pieces = copies.all(view, partition);
+      List<ListedPiece> pieces = fetcher.all(view, partition);
       Versions versions = new Versions(pieces, request.getLoad(), (_, _, _, _) -> {});
       var rows = new PieceWriter(view.head(), Kind.ROWS, partition, uploader);
       var tombstones = new PieceWriter(view.head(), Kind.TOMBSTONES, partition, uploader);

@@ -2,9 +2,9 @@ package aloof.index.store;
 
 import aloof.index.build.ArrayReader;
 import aloof.index.build.ArrayWriter;
+import aloof.index.search.CachedSearch;
 import aloof.index.search.Climber;
 import aloof.index.search.Index;
-import aloof.index.search.Revisits;
 import aloof.index.search.Search;
 import aloof.model.LiveRows;
 import aloof.model.Rows;
@@ -180,8 +180,8 @@ public final class NightProfile implements IndexedNode {
             "first climb",
             () -> climb(new Climber(index, K, Climber.Plan.EVERY_PROBE, scheduler), 0, 1));
     for (List<Search.Query> batch : Lists.partition(queries, CANDIDATES / 2)) {
-      time("probes", () -> new Revisits(index, batch, K + 1, scheduler).probe(8));
-      time("exact", () -> new Revisits(index, batch, K + 1, scheduler).exact());
+      time("probes", () -> new CachedSearch(index, batch, K + 1, scheduler).probe(8));
+      time("exact", () -> new CachedSearch(index, batch, K + 1, scheduler).exact());
     }
     time("last climb", () -> climb(climber, cutoff, Integer.MAX_VALUE));
   }

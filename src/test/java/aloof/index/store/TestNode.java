@@ -5,10 +5,10 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import aloof.index.search.CachedSearch;
 import aloof.index.search.Climber;
 import aloof.index.search.Index;
 import aloof.index.search.Ranked;
-import aloof.index.search.Revisits;
 import aloof.index.search.Search;
 import aloof.model.LiveRows;
 import aloof.model.RecordId;
@@ -155,7 +155,7 @@ final class TestNode implements IndexedNode {
         some.stream()
             .map(id -> new Search.Query(live.get(id), Double.POSITIVE_INFINITY, 7))
             .toList();
-    var found = new Revisits(index, queries, K, scheduler).exact();
+    var found = new CachedSearch(index, queries, K, scheduler).exact();
     for (int q = 0; q < some.size(); q++) {
       double[] point = queries.get(q).point();
       var nearest = new Squares.Smallest(K, Squares.NONE);

@@ -14,7 +14,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** What no single cell shows to be wrong, but a whole column may. */
-final class Doubts {
+final class ColumnWarnings {
   private static final Pattern TOTALS = Pattern.compile("(?i)((grand )?totals?|sum):?");
   private static final long JANUARY_1970 = Duration.ofDays(31).toMillis();
 
@@ -44,7 +44,7 @@ final class Doubts {
     }
   }
 
-  void add(Doubts later) {
+  void add(ColumnWarnings later) {
     later.currencies.forEach(this::addCurrency);
     textIds += later.textIds;
     changedIds += later.changedIds;

@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One column of a block. */
 @FunctionalInterface
-public interface Cells {
+public interface ColumnCells {
   /**
    * Null if empty, else a number, boolean, string, byte array, java.time value, UUID, or a list of
    * those.

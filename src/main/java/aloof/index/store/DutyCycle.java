@@ -5,14 +5,14 @@ import aloof.task.Scheduler;
 import java.time.Duration;
 
 /** Keeps work that small changes can cause again and again to a tenth of a core. */
-final class Rest {
+final class DutyCycle {
   private static final int TIMES = 9;
   private static final Duration AFTER_FAILURE = Duration.ofSeconds(10);
 
   private final Scheduler scheduler;
   private long until;
 
-  Rest(Scheduler scheduler) {
+  DutyCycle(Scheduler scheduler) {
     this.scheduler = scheduler;
     until = scheduler.nanos();
   }

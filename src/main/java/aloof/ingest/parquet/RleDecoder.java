@@ -7,7 +7,7 @@ import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /** Parquet's hybrid of repeated and bit-packed integers, for levels and dictionary codes. */
-final class Runs {
+final class RleDecoder {
   private final ByteBuffer in;
   private final int bits;
   private long left;
@@ -15,7 +15,7 @@ final class Runs {
   private int repeated;
   private long bitAt;
 
-  Runs(ByteBuffer in, int bits) {
+  RleDecoder(ByteBuffer in, int bits) {
     checkState(bits >= 0 && bits <= Integer.SIZE, "a page has codes of over 32 bits");
     this.in = in.slice().order(ByteOrder.LITTLE_ENDIAN);
     this.bits = bits;

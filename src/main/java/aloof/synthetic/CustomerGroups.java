@@ -11,7 +11,7 @@ import java.util.SplittableRandom;
  * <p>After the first night they drift. Every group's mean moves steadily, and each day one group
  * stops getting records and a new one, elsewhere, takes its share.
  */
-final class Groups {
+final class CustomerGroups {
   static final int COUNT = 300;
   private static final int LATENT = 10;
 
@@ -45,7 +45,7 @@ final class Groups {
     }
   }
 
-  private Groups() {}
+  private CustomerGroups() {}
 
   /** How a bank's customers spread over the groups. */
   static Weights weights(int bank) {

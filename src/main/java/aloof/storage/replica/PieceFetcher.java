@@ -16,7 +16,7 @@ import java.util.Comparator;
 import java.util.List;
 
 /** Gets a node the pieces it needs, from its own disk or else from the bank's other machines. */
-public final class Copies {
+public final class PieceFetcher {
 
   private final String self;
   private final PieceStore store;
@@ -24,7 +24,7 @@ public final class Copies {
   private final CatalogCache follower;
   private final BankCaller peers;
 
-  public Copies(
+  public PieceFetcher(
       String self, PieceStore store, SliceCache slices, CatalogCache follower, BankCaller peers) {
     this.slices = slices;
     this.self = self;

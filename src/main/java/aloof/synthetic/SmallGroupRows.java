@@ -11,7 +11,7 @@ import java.util.stream.IntStream;
  * <p>Group {@code g} has the size and the banks of group {@code g % period}. That keeps the tables
  * small however many groups there are.
  */
-final class Roster {
+final class SmallGroupRows {
   /** A member has 50 neighbors at home only if its bank holds this many of the group. */
   private static final int ENOUGH_AT_HOME = 51;
 
@@ -26,7 +26,7 @@ final class Roster {
   private final long thinGroups;
 
   /** {@code banksOfMembers} is asked once for each group of the first period, in order. */
-  Roster(
+  SmallGroupRows(
       long[] bankSizes, long groups, int period, IntFunction<int[]> banksOfMembers, SplitMix dice) {
     this.groups = groups;
     this.period = period;

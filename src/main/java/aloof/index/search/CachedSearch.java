@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * only those and the records that have arrived since. Every distance in an answer is computed
  * afresh.
  */
-public final class Revisits {
+public final class CachedSearch {
   /** A first exact search looks this much farther, so that a later radius may be a little wider. */
   public static final double SPARE_SQUARE = 1.03;
 
@@ -39,7 +39,7 @@ public final class Revisits {
   /** For each query, no live record that {@link #near} lacks has a smaller square than this. */
   private final double[] edges;
 
-  public Revisits(Index index, List<Query> queries, int k, Scheduler scheduler) {
+  public CachedSearch(Index index, List<Query> queries, int k, Scheduler scheduler) {
     this.index = index;
     this.scheduler = scheduler;
     this.queries = queries;
