@@ -66,7 +66,7 @@ final class AuditCommand extends OperatorCommand {
         RunCommands.follow(client, client.startAudit(audited, sample, named, deadline));
     if (!json && audit.run().getStatus() == RunRecord.Status.PASSED) {
       System.out.println(
-          RunPrinter.format(
+          Text.format(
               "The audit passed. A plain scan confirms the %,d entries of run %d, and none is missing"
                   + " among %,d named records and a sample of about %,d at each bank.",
               audited.list().size(), audited.run().getQuestion().getRun(), named.size(), sample));

@@ -91,13 +91,13 @@ final class BacktestCommand implements Callable<Integer> {
       long start = folder.scheduler().nanos();
       BacktestReply reply = client.run(request);
       if (!reply.getOutOfReach().isEmpty()) {
-        System.err.println(RunPrinter.printable(reply.getOutOfReach()));
+        System.err.println(Text.printable(reply.getOutOfReach()));
         if (json) {
           System.out.println(
               RunJson.text(
                   ImmutableMap.of("status", "incomplete", "reason", reply.getOutOfReach())));
         }
-        return Main.INCOMPLETE;
+        return ExitCodes.INCOMPLETE;
       }
       Report report = report(reply, folder.schema(), folder.scheduler().nanos() - start);
       System.out.println(json ? RunJson.text(report) : describe(report));
@@ -158,15 +158,15 @@ final class BacktestCommand implements Callable<Integer> {
       text.append(
           "There is nothing to count: the bank has no verdicts, and --frauds was not given.\n");
     } else {
-      text.append(RunPrinter.format("%-18s %9s %9s %9s%n", "", "given", "stored", "listed"));
+      text.append(Text.format("%-18s %9s %9s %9s%n", "", "given", "stored", "listed"));
     }
     for (Known known : report.known) {
       text.append(
-          RunPrinter.format(
+          Text.format(
               "%-18s %,9d %,9d %,9d%n", known.label, known.given, known.stored, known.listed));
     }
     return text
-        + RunPrinter.format(
+        + Text.format(
             "The top %,d of %,d records at position %d, with %d neighbors, took %.2f s. Nothing left %s.",
             report.outliers.size(),
             report.records,

@@ -220,13 +220,13 @@ final class Bench {
         continue;
       }
       if (run.getStatus() == RunRecord.Status.INCOMPLETE) {
-        exit = Main.INCOMPLETE;
+        exit = ExitCodes.INCOMPLETE;
       } else if (run.getStatus() != RunRecord.Status.COMMITTED) {
-        return Main.FAILED;
+        return ExitCodes.FAILED;
       } else if (!run.getDigest()
           .equals(digests.computeIfAbsent(timed.night(), _ -> run.getDigest()))) {
         System.err.println("The lists of night " + timed.night() + " differ.");
-        return Main.FAILED;
+        return ExitCodes.FAILED;
       }
     }
     return exit;

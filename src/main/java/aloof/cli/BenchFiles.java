@@ -83,12 +83,12 @@ final class BenchFiles implements BenchData {
   @Override
   public List<String> heading(String cluster) {
     List<String> lines = new ArrayList<>();
-    lines.add(RunPrinter.format("%s: %d features, %s", folder, schema.size(), cluster));
+    lines.add(Text.format("%s: %d features, %s", folder, schema.size(), cluster));
     int bank = 0;
     for (String name : banks.keySet()) {
       String given = Generator.bankName(bank++);
       if (!name.equals(given)) {
-        lines.add(given + " is " + RunPrinter.printable(name));
+        lines.add(given + " is " + Text.printable(name));
       }
     }
     return lines;

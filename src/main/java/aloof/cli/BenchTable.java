@@ -49,6 +49,6 @@ final class BenchTable {
   }
 
   private static String decimal(double value) {
-    return RunPrinter.format("%.2f", value);
+    return Text.format("%.2f", value);
   }
 }

@@ -24,7 +24,7 @@ record BenchWorkload(Workload workload, long seed, Generator data) implements Be
   @Override
   public List<String> heading(String cluster) {
     String title =
-        RunPrinter.format("%s: %,d records, %s, seed %d", workload, data.records(), cluster, seed);
+        Text.format("%s: %,d records, %s, seed %d", workload, data.records(), cluster, seed);
     return Stream.concat(Stream.of(title), data.summary().stream()).toList();
   }
 

@@ -99,14 +99,14 @@ final class DemoCommand implements Callable<Integer> {
 
     Set<RecordId> known = before.list().stream().map(Entry::id).collect(Collectors.toSet());
     print(
-        RunPrinter.format(
+        Text.format(
             "full: the most isolated of all %,d payments. %d of its %d are new tonight.",
             records.size(),
             full.list().stream().filter(entry -> !known.contains(entry.id())).count(),
             full.list().size()),
         full);
     print(
-        RunPrinter.format(
+        Text.format(
             "yesterday: the most isolated of its %,d, against all banks' history.",
             BANKS * ROWS_A_DAY),
         yesterday);
@@ -162,23 +162,23 @@ final class DemoCommand implements Callable<Integer> {
             "\n"
                 + title
                 + "\n"
-                + RunPrinter.format(
+                + Text.format(
                     row, "rank", "bank", "id", "score", "largest feature, known to its bank"));
     for (int i = 0; i < LINES; i++) {
       Entry entry = result.list().get(i);
       text.append(
-          RunPrinter.format(
+          Text.format(
               row,
               i + 1,
               entry.bank(),
               result.id(entry),
-              RunPrinter.format("%.1f", entry.score()),
+              Text.format("%.1f", entry.score()),
               largest(records.get((int) entry.id().asLong()))));
     }
     RunRecord run = result.run();
     System.out.print(
         text
-            + RunPrinter.format(
+            + Text.format(
                 "Run %d is committed, and equals the list of the pooled data.%n%,d records left their bank, and %,d bytes crossed between sites.%n",
                 run.getQuestion().getRun(),
                 RunResult.disclosedRecords(run),
@@ -192,7 +192,7 @@ final class DemoCommand implements Callable<Integer> {
             .boxed()
             .max(Comparator.comparingDouble(f -> record[f] / NamedCards.FEATURES.get(f).scale()))
             .orElseThrow();
-    return RunPrinter.format(
+    return Text.format(
         "%s %s",
         NamedCards.FEATURES.get(feature).name(),
         NumberFormat.getInstance(Locale.US).format(record[feature]));

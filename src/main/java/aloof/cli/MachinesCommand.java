@@ -65,12 +65,11 @@ final class MachinesCommand extends BankCommand {
     }
     String row = "%-20s %-22s %-22s %8s %16s %16s %8s";
     System.out.println(
-        RunPrinter.format(
-            row, "machine", "address", "state", "pieces", "bytes", "free", "missing"));
+        Text.format(row, "machine", "address", "state", "pieces", "bytes", "free", "missing"));
     for (MachineHealth machine : health.getMachinesList()) {
       NodeReport report = machine.getReport();
       System.out.println(
-          RunPrinter.format(
+          Text.format(
               row,
               machine.getName(),
               machine.getAddress(),
@@ -78,8 +77,8 @@ final class MachinesCommand extends BankCommand {
                   + (machine.getMember() ? ", catalog" : "")
                   + (machine.getRetired() ? ", retired" : ""),
               report.getPieces(),
-              RunPrinter.format("%,d", report.getBytes()),
-              RunPrinter.format("%,d", report.getFreeBytes()),
+              Text.format("%,d", report.getBytes()),
+              Text.format("%,d", report.getFreeBytes()),
               report.getMissing()));
     }
     System.out.println(health.getSummary());

@@ -17,10 +17,6 @@ import picocli.CommandLine.Command;
     scope = CommandLine.ScopeType.INHERIT,
     description = "Finds the most isolated records over banks that may not pool their data.")
 public final class Main {
-  static final int FAILED = 1;
-  static final int BAD_INPUT = 2;
-  static final int INCOMPLETE = 3;
-
   private Main() {}
 
   public static void main(String[] args) {
@@ -53,13 +49,13 @@ public final class Main {
           }
           if (error instanceof UncheckedIOException files) {
             command.getErr().println(files.getMessage() + " (" + files.getCause() + ").");
-            return FAILED;
+            return ExitCodes.FAILED;
           }
           if (!(error instanceof Refusal || error instanceof Unavailable)) {
             throw error;
           }
           command.getErr().println(error.getMessage());
-          return error instanceof Refusal ? BAD_INPUT : FAILED;
+          return error instanceof Refusal ? ExitCodes.BAD_INPUT : ExitCodes.FAILED;
         });
     try {
       return line.execute(args);
@@ -70,6 +66,6 @@ public final class Main {
 
   private static int outOfMemory() {
     System.err.println("Out of memory. Allow more with, say, ALOOF_JAVA_OPTS=-Xmx3g.");
-    return FAILED;
+    return ExitCodes.FAILED;
   }
 }

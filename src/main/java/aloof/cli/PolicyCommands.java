@@ -94,14 +94,14 @@ final class PolicyCommands {
       Long cap = status.policy().cap();
       System.out.println(
           (cap != null
-                  ? RunPrinter.format("At most %,d records", cap)
+                  ? Text.format("At most %,d records", cap)
                   : "A tenth of the records, but at least 5,000 and at most 100,000,")
               + " may leave "
               + bank
               + " in any 24 hours."
               + (status.defaultCap() == null
                   ? ""
-                  : RunPrinter.format(" That is %,d now.", status.defaultCap())));
+                  : Text.format(" That is %,d now.", status.defaultCap())));
     }
   }
 
@@ -207,24 +207,24 @@ final class PolicyCommands {
       Map<String, String> notes =
           Map.of(
               "cap",
-              (status.defaultCap() == null ? "" : RunPrinter.format("%,d ", status.defaultCap()))
-                  + RunPrinter.format(
+              (status.defaultCap() == null ? "" : Text.format("%,d ", status.defaultCap()))
+                  + Text.format(
                       "distinct records in any 24 hours; %,d used", status.recordsIn24Hours()),
               "agreed",
               "may each draw on the cap for one snapshot and window in 12 hours",
               "allowance",
-              RunPrinter.format(
+              Text.format(
                   "new records for all other runs in any 24 hours; %,d used, and %,d%s in 30 days",
                   status.allowanceUsedIn24Hours(),
                   status.allowanceUsedIn30Days(),
-                  daily == null ? "" : RunPrinter.format(" of %,d", Policy.inMonth(daily))),
+                  daily == null ? "" : Text.format(" of %,d", Policy.inMonth(daily))),
               "budget",
               "distinct records in any 30 days"
                   + (status.recordsIn30Days() == null
                       ? ""
-                      : RunPrinter.format("; %,d used", status.recordsIn30Days())),
+                      : Text.format("; %,d used", status.recordsIn30Days())),
               "points",
-              RunPrinter.format(
+              Text.format(
                   "other banks' points answered in any 24 hours; %,d used",
                   status.pointsIn24Hours()),
               "scores",
@@ -254,7 +254,7 @@ final class PolicyCommands {
                                 after.getKey(), before.get(after.getKey()), after.getValue()))
                 .toList();
         lines.add(
-            RunPrinter.printable(
+            Text.printable(
                 "%-24s  %s: %s"
                     .formatted(
                         Objects.toString(change.at(), "before the upgrade"),

@@ -98,7 +98,7 @@ final class PrivacyCommands {
         if (!json && report.getLostEntries() > 0) {
           (period == null ? System.out : System.err)
               .println(
-                  RunPrinter.format(
+                  Text.format(
                       "%s has lost %,d entries of this log with its data, so more may have left.",
                       bank, report.getLostEntries()));
         }
@@ -144,7 +144,7 @@ final class PrivacyCommands {
           ? RunJson.text(
               new Totals(report.getDistinctRecords(), DisclosureReports.lostEntries(report), runs))
           : table(
-              RunPrinter.format(
+              Text.format(
                   "%,d distinct records have left %s in all.", report.getDistinctRecords(), bank),
               "records",
               runs.stream()
@@ -174,7 +174,7 @@ final class PrivacyCommands {
       }
       return table(
           run != null
-              ? RunPrinter.format("%,d records left %s in run %d.", rows.size(), bank, run)
+              ? Text.format("%,d records left %s in run %d.", rows.size(), bank, run)
               : verdict(report),
           "id",
           rows.stream()
@@ -204,7 +204,7 @@ final class PrivacyCommands {
         lines.add(LINE.formatted("run", "snapshot", "at", "asked by", lastColumn));
       }
       lines.addAll(rows);
-      return String.join("\n", lines.stream().map(RunPrinter::printable).toList());
+      return String.join("\n", lines.stream().map(Text::printable).toList());
     }
   }
 }

@@ -45,15 +45,13 @@ final class RecordCommands {
         return;
       }
       String row = "%-12s %,15d";
-      System.out.println(RunPrinter.format("%-12s %15s", "day", "records"));
-      counts
-          .days()
-          .forEach(day -> System.out.println(RunPrinter.format(row, day.day(), day.records())));
+      System.out.println(Text.format("%-12s %15s", "day", "records"));
+      counts.days().forEach(day -> System.out.println(Text.format(row, day.day(), day.records())));
       if (counts.withoutTime() > 0) {
-        System.out.println(RunPrinter.format(row, "no time", counts.withoutTime()));
+        System.out.println(Text.format(row, "no time", counts.withoutTime()));
       }
       System.out.println(
-          RunPrinter.format(
+          Text.format(
               "%,d records at position %d, by days in %s.",
               counts.records(), counts.position(), zone));
     }
@@ -91,8 +89,7 @@ final class RecordCommands {
     }
 
     private static void line(String name, String value) {
-      System.out.println(
-          RunPrinter.format("%-24s %s", RunPrinter.printable(name), RunPrinter.printable(value)));
+      System.out.println(Text.format("%-24s %s", Text.printable(name), Text.printable(value)));
     }
   }
 }

@@ -81,7 +81,7 @@ final class RevokeCommand implements Runnable {
   }
 
   private static String describe(TrustNote note) {
-    return RunPrinter.time(note.getAt())
+    return Text.time(note.getAt())
         + "  "
         + note.getRevokedList().stream()
             .map(RevokeCommand::describe)

@@ -1,5 +1,9 @@
 package aloof.cli;
 
+import static aloof.cli.Text.format;
+import static aloof.cli.Text.printable;
+import static aloof.cli.Text.time;
+
 import aloof.ledger.RunJson;
 import aloof.ledger.RunResult;
 import aloof.model.Entry;
@@ -9,12 +13,8 @@ import aloof.proto.BankTally;
 import aloof.proto.Question;
 import aloof.proto.RunRecord;
 import aloof.proto.RunRecord.Status;
-import com.google.common.base.CharMatcher;
 import com.google.common.collect.ImmutableMap;
-import com.google.errorprone.annotations.FormatMethod;
-import java.time.Instant;
 import java.util.List;
-import java.util.Locale;
 import java.util.function.IntSupplier;
 
 /** Runs as text for people. */
@@ -34,9 +34,9 @@ final class RunPrinter {
     }
     return switch (run.getStatus()) {
       case COMMITTED, PASSED, SCORED -> 0;
-      case REFUSED -> Main.BAD_INPUT;
-      case RUNNING, INCOMPLETE, CANCELLED -> Main.INCOMPLETE;
-      case FAILED, UNRECOGNIZED -> Main.FAILED;
+      case REFUSED -> ExitCodes.BAD_INPUT;
+      case RUNNING, INCOMPLETE, CANCELLED -> ExitCodes.INCOMPLETE;
+      case FAILED, UNRECOGNIZED -> ExitCodes.FAILED;
     };
   }
 
@@ -79,11 +79,6 @@ final class RunPrinter {
       text.append(format("... and %,d more%n", result.list().size() - lines));
     }
     return text.append('\n').toString();
-  }
-
-  /** Another bank's id must not be able to drive this terminal. */
-  static String printable(String id) {
-    return CharMatcher.javaIsoControl().replaceFrom(id, '?');
   }
 
   private static String row(String rank, String bank, String id, String score) {
@@ -206,14 +201,5 @@ final class RunPrinter {
     return run.getReason().isEmpty() && run.getQuestion().hasWindow()
         ? "Event times " + TimeWindows.words(run.getQuestion().getWindow()) + "."
         : printable(run.getReason());
-  }
-
-  static Instant time(long millis) {
-    return Instant.ofEpochSecond(millis / 1000);
-  }
-
-  @FormatMethod
-  static String format(String format, Object... values) {
-    return String.format(Locale.ROOT, format, values);
   }
 }

@@ -118,7 +118,7 @@ final class ScheduleCommand extends OperatorCommand {
     List<StandingQuestion> named = schedule.getQuestionsList();
     List<String> lines = new ArrayList<>();
     lines.add(
-        RunPrinter.format(
+        Text.format(
             "Every day at %s %s: %s, %s, deadline %s. The next run is at %s.",
             schedule.getTime(),
             schedule.getZone(),
@@ -127,12 +127,12 @@ final class ScheduleCommand extends OperatorCommand {
                 : named.size() + (named.size() == 1 ? " question" : " questions"),
             RunJson.word(schedule.getQuestion().getMethod()),
             Span.format(schedule.getDeadlineMillis()),
-            RunPrinter.time(schedule.getNextAt())));
+            Text.time(schedule.getNextAt())));
     named.forEach(question -> lines.add("  " + question.getName() + ": " + describe(question)));
     if (overview.hasFeeds()) {
       Feeds feeds = overview.getFeeds();
       lines.add(
-          RunPrinter.format(
+          Text.format(
               "It waits until %s for the feeds of %s. %s",
               schedule.getWaitUntil(),
               feeds.getDay(),
@@ -144,7 +144,7 @@ final class ScheduleCommand extends OperatorCommand {
   }
 
   private static String describe(StandingQuestion question) {
-    return RunPrinter.format("top %d, %d neighbors", question.getTop(), question.getNeighbors())
+    return Text.format("top %d, %d neighbors", question.getTop(), question.getNeighbors())
         + (question.hasLastMillis() ? ", of the last " + Span.format(question.getLastMillis()) : "")
         + (!question.hasDays()
             ? ""

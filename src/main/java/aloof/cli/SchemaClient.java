@@ -122,19 +122,19 @@ record SchemaClient(ClusterFolder folder, Consumer<String> notes) {
     }
     if (report.getMisfits().getLacking() > 0) {
       notes.accept(
-          RunPrinter.format(
+          Text.format(
               "%s has %,d records that lack a feature of version %d: load them again with it, or delete them.",
               bank, report.getMisfits().getLacking(), newest));
     }
     if (report.getMisfits().getEmpty() > 0) {
       notes.accept(
-          RunPrinter.format(
+          Text.format(
               "%s has %,d records with an empty value for which version %d has no stand-in: replace or delete them.",
               bank, report.getMisfits().getEmpty(), newest));
     }
     if (report.getMisfits().getTooLarge() > 0) {
       notes.accept(
-          RunPrinter.format(
+          Text.format(
               "%s has %,d records with a value over 1e30 in size under the scales of version %d.",
               bank, report.getMisfits().getTooLarge(), newest));
     }

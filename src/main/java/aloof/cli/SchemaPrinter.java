@@ -62,10 +62,10 @@ final class SchemaPrinter {
           format.formatted(
               each.getVersion(),
               RunJson.word(each.getState()).replace('_', ' '),
-              each.getSince() == 0 ? "" : RunPrinter.time(each.getSince()),
+              each.getSince() == 0 ? "" : Text.time(each.getSince()),
               before == null
                   ? schema.size() + " features"
-                  : RunPrinter.printable(change(before, schema))));
+                  : Text.printable(change(before, schema))));
       before = each.getState() == State.WITHDRAWN ? before : schema;
     }
     SchemaVersion newest = versions.getLast();

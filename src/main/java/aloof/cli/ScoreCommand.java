@@ -77,10 +77,10 @@ final class ScoreCommand implements Callable<Integer> {
   }
 
   private static String describe(RunJson.SingleScore score) {
-    return RunPrinter.format(
+    return Text.format(
         "Record %s of %s scores %s with %d neighbors, among the %,d records of snapshot %d.%n"
             + "Its values left the bank in run %s, which took %.2f s.",
-        RunPrinter.printable(score.id()),
+        Text.printable(score.id()),
         score.bank(),
         score.score(),
         score.neighbors(),

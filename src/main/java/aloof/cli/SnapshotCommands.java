@@ -37,7 +37,7 @@ final class SnapshotCommands {
                 : "No snapshot was cut: the deadline passed without "
                     + String.join(", ", snapshot.getWaitingForList())
                     + ".");
-        return Main.INCOMPLETE;
+        return ExitCodes.INCOMPLETE;
       }
       System.out.println(snapshot.getVersion());
       return 0;
@@ -66,7 +66,7 @@ final class SnapshotCommands {
             "%8s  %-10s %-20s %s%n",
             snapshot.getVersion(),
             RunJson.word(snapshot.getState()),
-            RunPrinter.time(snapshot.getRequestedAt()),
+            Text.time(snapshot.getRequestedAt()),
             Schemas.versionOf(snapshot));
       }
       return 0;

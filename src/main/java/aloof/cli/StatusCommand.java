@@ -92,13 +92,13 @@ final class StatusCommand implements Runnable {
         run.getWaitingForList().stream()
             .map(bank -> bank + (linked(status, bank).orElse(true) ? " (busy)" : " (unreachable)"))
             .toList();
-    return RunPrinter.format(
+    return Text.format(
         "Run %d is in round %d after %.0f s, %s. Its deadline is %s.",
         run.getQuestion().getRun(),
         progress.getRound(),
         RunResult.seconds(run),
         awaited.isEmpty() ? "waiting for no bank" : "waiting for " + String.join(", ", awaited),
-        RunPrinter.time(run.getDeadline()));
+        Text.time(run.getDeadline()));
   }
 
   private static void describe(

@@ -70,19 +70,19 @@ final class StoreCommands {
       for (LoadReceipt receipt : receipts) {
 
         System.out.println(
-            RunPrinter.format(
+            Text.format(
                 "%8d  %-21s %,12d %,12d %,12d %,12d  %s",
                 receipt.getPosition(),
-                RunPrinter.time(receipt.getTimeMillis()),
+                Text.time(receipt.getTimeMillis()),
                 receipt.getRows(),
                 receipt.getAdded(),
                 receipt.getDeletion() ? 0 : receipt.getReplaced(),
                 deleted(receipt),
-                RunPrinter.printable(
+                Text.printable(
                     String.join("  ", receipt.getKey(), receipt.getSource(), receipt.getBy())
                         .strip())));
       }
-      open.forEach(key -> System.out.println("Unfinished: " + RunPrinter.printable(key)));
+      open.forEach(key -> System.out.println("Unfinished: " + Text.printable(key)));
     }
 
     private static long deleted(LoadReceipt receipt) {
@@ -178,7 +178,7 @@ final class StoreCommands {
       if (before != null) {
         LoadReceipt receipt = client.expire(TimeWindows.parse(before));
         System.out.println(
-            RunPrinter.format(
+            Text.format(
                 "Expired %,d records from %s at position %d, key %s. For a day, aloof undo brings them back.",
                 receipt.getRows(), receipt.getSource(), receipt.getPosition(), receipt.getKey()));
         return;
@@ -192,7 +192,7 @@ final class StoreCommands {
               ? "Records don't expire by themselves."
               : "Each snapshot first expires records older than "
                   + Span.format(age.toMillis())
-                  + RunPrinter.format(
+                  + Text.format(
                       ", for good. That is %,d records now.",
                       client
                           .records(OptionalLong.empty())
@@ -226,7 +226,7 @@ final class StoreCommands {
       }
       BankHealth health = client.health();
       System.out.println(
-          RunPrinter.format(
+          Text.format(
               "%s has %,d pieces of %,d bytes.", bank, health.getPieces(), health.getBytes()));
       MachinesCommand.warnOfDown(health);
     }

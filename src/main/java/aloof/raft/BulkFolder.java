@@ -94,8 +94,8 @@ final class BulkFolder {
       sync(digest);
     }
     if (!due.isEmpty()) {
-      SnapshotFiles.sync(folder);
-      SnapshotFiles.sync(folder.resolve(".."));
+      FileSync.sync(folder);
+      FileSync.sync(folder.resolve(".."));
       synced(due);
     }
   }
@@ -115,7 +115,7 @@ final class BulkFolder {
       unwritten.remove(digest);
     }
     if (Files.exists(file(digest))) {
-      SnapshotFiles.sync(file(digest));
+      FileSync.sync(file(digest));
     }
   }
 

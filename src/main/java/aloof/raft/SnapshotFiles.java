@@ -3,7 +3,6 @@ package aloof.raft;
 import aloof.proto.RaftSnapshot;
 import com.google.common.io.MoreFiles;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -62,9 +61,9 @@ final class SnapshotFiles implements StateMachineStorage {
     Path file =
         folder.resolve(SimpleStateMachineStorage.getSnapshotFileName(place.term(), place.index()));
     Path partial = Files.write(folder.resolve("partial"), Checksummed.seal(snapshot.toByteArray()));
-    sync(partial);
+    FileSync.sync(partial);
     Files.move(partial, file, StandardCopyOption.ATOMIC_MOVE);
-    sync(folder);
+    FileSync.sync(folder);
     findLatest();
     machines.files().dropUnused(snapshot.getFiles());
     return describe(file);
@@ -74,9 +73,9 @@ final class SnapshotFiles implements StateMachineStorage {
   synchronized void adoptReceived() throws IOException {
     SingleFileSnapshotInfo snapshot = findLatest();
     if (snapshot != null) {
-      sync(snapshot.getFile().getPath());
-      sync(folder);
-      sync(folder.resolve(".."));
+      FileSync.sync(snapshot.getFile().getPath());
+      FileSync.sync(folder);
+      FileSync.sync(folder.resolve(".."));
     }
   }
 
@@ -109,12 +108,6 @@ final class SnapshotFiles implements StateMachineStorage {
     return new SingleFileSnapshotInfo(
         new FileInfo(file, null),
         SimpleStateMachineStorage.getTermIndexFromSnapshotFile(file.toFile()));
-  }
-
-  static void sync(Path path) throws IOException {
-    try (FileChannel channel = FileChannel.open(path)) {
-      channel.force(true);
-    }
   }
 
   @Override
