@@ -7,7 +7,7 @@ Tuning a schema took one run for each attempt, and each run disclosed real recor
 None of the alternatives was built.
 
 - **The leading gateway is its own coordinator** (`LocalRun`), and the nodes do the work. Fetching the records to the command
-  would not fit a large bank. `BacktestDesk` is given neither the link nor the disclosure log, so it can't send or log.
+  would not fit a large bank. `BacktestService` is given neither the link nor the disclosure log, so it can't send or log.
 - **Nodes have a second solver, behind a call of its own.** Sharing the runs' solver would need a flag on every path that keeps
   something: the index, remembered neighbors, hints, and the run numbers by which `--cold` and idle sessions are judged.
 - **The index is always temporary,** also under the schema in force. The stored one would answer in about a second, but a backtest's

@@ -43,7 +43,7 @@ included. The window is now five minutes for a bank with a spare node, where it 
 Every node has a gateway's key and its own HTTPS certificate. A key that is fetched at the takeover would need the
 authority online. The cost is that any node's stolen key can speak for the bank until it is revoked.
 
-The parts start and stop inside the running process (`Tenure`), because a local cluster has no supervisor that would
+The parts start and stop inside the running process (`HeldSeat`), because a local cluster has no supervisor that would
 restart it, and the node may be searching. The web server was first stopped by an interrupt. In the first run of
 `TakeoverTest`, a wiped first member that lost its seat just after its start kept its port open. We took the cause to be
 an interrupt lost during the server's start, and it now waits for a flag.

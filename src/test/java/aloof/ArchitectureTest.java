@@ -3,7 +3,7 @@ package aloof;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 
-import aloof.server.Launcher;
+import aloof.server.local.Launcher;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import java.util.List;
@@ -21,6 +21,9 @@ class ArchitectureTest {
           "index.search",
           "rpc",
           "raft",
+          "raft.membership",
+          "raft.bulk",
+          "raft.ratis",
           "storage.piece",
           "index.store",
           "solve.protocol",
@@ -44,9 +47,28 @@ class ArchitectureTest {
           "synthetic",
           "ingest.sql",
           "ingest",
+          "web.state",
+          "web.http",
+          "web.signin",
+          "web.audit",
+          "web.load",
+          "web.run",
+          "web.review",
           "web",
+          "server.process",
+          "server.setup",
+          "server.monitoring",
+          "server.succession",
+          "server.local",
           "server",
           "backup",
+          "cli.common",
+          "cli.load",
+          "cli.store",
+          "cli.privacy",
+          "cli.run",
+          "cli.cluster",
+          "cli.bench",
           "cli");
 
   private static final JavaClasses PRODUCT =
@@ -81,8 +103,8 @@ class ArchitectureTest {
   }
 
   @Test
-  void onlyTheRaftPackageUsesRatis() {
-    onlyIn("raft", "org.apache.ratis..");
+  void onlyTheAdapterUsesRatis() {
+    onlyIn("raft.ratis", "org.apache.ratis..");
   }
 
   private static void onlyIn(String owner, String library) {

@@ -5,7 +5,7 @@ import aloof.model.Unavailable;
 import aloof.proto.BackupManifest;
 import aloof.proto.BackupPart;
 import aloof.proto.PieceRef;
-import aloof.server.ClusterFolder;
+import aloof.server.setup.ClusterFolder;
 import aloof.storage.catalog.Placement;
 import aloof.storage.load.PieceCopier;
 import aloof.storage.piece.PieceName;

@@ -2,7 +2,7 @@ package aloof.backup;
 
 import aloof.model.Refusal;
 import aloof.proto.BackupManifest;
-import aloof.server.ClusterFolder;
+import aloof.server.setup.ClusterFolder;
 import aloof.storage.catalog.PieceLists;
 import aloof.storage.load.Uploader;
 import com.google.protobuf.ByteString;

@@ -10,7 +10,7 @@ import aloof.proto.PieceRef;
 import aloof.proto.RaftFiles;
 import aloof.proto.RaftSnapshot;
 import aloof.proto.SavedCatalog;
-import aloof.raft.BackupService;
+import aloof.raft.ratis.BackupService;
 import aloof.storage.catalog.Catalog;
 import com.google.protobuf.ByteString;
 import java.util.LinkedHashMap;

@@ -1,5 +1,12 @@
 package aloof.cli;
 
+import aloof.cli.bench.BenchCommands;
+import aloof.cli.cluster.ClusterCommands;
+import aloof.cli.common.ExitCodes;
+import aloof.cli.load.IngestCommands;
+import aloof.cli.privacy.WebCommands;
+import aloof.cli.run.RunCommands;
+import aloof.cli.store.StoreCommands;
 import aloof.model.Refusal;
 import aloof.model.Unavailable;
 import com.google.common.base.Throwables;

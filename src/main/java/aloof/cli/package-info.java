@@ -1,2 +1,2 @@
-/** The commands. */
+/** The {@code aloof} command. Its subcommands are in the packages below. */
 package aloof.cli;

@@ -130,18 +130,18 @@ public final class Gateway {
     solver = new BankSolver(config.bank(), schemas::of, bank, privacy.limits(), scheduler);
     consortium =
         new ConsortiumClient(new LeaderFinder(network, RELAY, config.members(), scheduler));
-    ScoreDesk desk = new ScoreDesk(config, log, consortium);
-    endpoint.serve(ScoreClient.SCORE, (_, request) -> desk.score(request));
+    RecordScorer scorer = new RecordScorer(config, log, consortium);
+    endpoint.serve(ScoreClient.SCORE, (_, request) -> scorer.score(request));
     scores = new ScoreClient(network, config.members(), scheduler);
-    host = new RunHost(log, copy, bank, solver, desk, privacy, changed, scheduler);
+    host = new RunHost(log, copy, bank, solver, scorer, privacy, changed, scheduler);
     RunAccounts accounts = new RunAccounts(history, privacy);
 
     feed = new Feed(log, endpoint, scheduler);
     log.register(feed);
     Reporter reporter = new Reporter(log, bank, privacy, revoked, feed);
-    CoordinatorBook coordinators = new CoordinatorBook(log, config.coordinators());
+    CoordinatorAddresses coordinators = new CoordinatorAddresses(log, config.coordinators());
     log.register(coordinators);
-    endpoint.serve(CoordinatorBook.READ, (_, _) -> coordinators.told());
+    endpoint.serve(CoordinatorAddresses.READ, (_, _) -> coordinators.told());
     uplink =
         new Uplink(
             config,

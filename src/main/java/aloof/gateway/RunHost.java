@@ -48,7 +48,7 @@ final class RunHost {
   private final History history;
   private final Bank bank;
   private final BankSolver solver;
-  private final ScoreDesk scores;
+  private final RecordScorer scores;
   private final Privacy privacy;
   private final Signal changed;
   private final Scheduler scheduler;
@@ -67,7 +67,7 @@ final class RunHost {
       HistoryCopy copy,
       Bank bank,
       BankSolver solver,
-      ScoreDesk scores,
+      RecordScorer scores,
       Privacy privacy,
       Signal changed,
       Scheduler scheduler) {

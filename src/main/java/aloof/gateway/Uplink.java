@@ -44,7 +44,7 @@ final class Uplink {
   private static final Duration REDIAL_AFTER_REFUSAL = Duration.ofSeconds(3);
 
   private final Gateway.Config config;
-  private final CoordinatorBook coordinators;
+  private final CoordinatorAddresses coordinators;
   private final ReplicatedLog log;
   private final History history;
   private final RunHost host;
@@ -64,7 +64,7 @@ final class Uplink {
 
   Uplink(
       Gateway.Config config,
-      CoordinatorBook coordinators,
+      CoordinatorAddresses coordinators,
       ReplicatedLog log,
       History history,
       RunHost host,

@@ -28,20 +28,20 @@ public final class FeatureLevel implements StateMachine {
   private final int supported;
   private volatile int level = FIRST;
 
-  FeatureLevel(int supported) {
+  public FeatureLevel(int supported) {
     this.supported = supported;
   }
 
-  int current() {
+  public int current() {
     return level;
   }
 
-  int supported() {
+  public int supported() {
     return supported;
   }
 
   /** A command that raises the level, and also the saved state. */
-  static ByteString encode(int level) {
+  public static ByteString encode(int level) {
     return ByteString.copyFrom(Ints.toByteArray(level));
   }
 

@@ -1,12 +1,18 @@
 package aloof.server;
 
 import aloof.coordinator.Coordinator;
-import aloof.raft.BackupService;
-import aloof.raft.RatisLog;
+import aloof.raft.ratis.BackupService;
+import aloof.raft.ratis.RatisLog;
 import aloof.rpc.Authority;
 import aloof.rpc.Dialer;
 import aloof.rpc.Pem;
 import aloof.rpc.Role;
+import aloof.server.monitoring.Monitor;
+import aloof.server.monitoring.StatusService;
+import aloof.server.process.ProcessContext;
+import aloof.server.succession.CoordinatorMove;
+import aloof.server.succession.HeldSeat;
+import aloof.server.succession.SeatKeeper;
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;
 import java.util.List;
@@ -23,35 +29,35 @@ public final class CoordinatorProcess {
   public static void start(Path configFile, @Nullable Path data) {
     ProcessContext context = new ProcessContext(configFile, data, List.of(Role.COORDINATOR));
     context.require(context.config.getBanksCount() > 0, "banks");
-    SeatKeeper seat = new SeatKeeper(context, tenure -> duties(context, tenure));
+    SeatKeeper keeper = new SeatKeeper(context, seat -> duties(context, seat));
     Monitor.start(
         context,
         () ->
-            seat.isSeated()
-                ? seat.lacking()
+            keeper.isSeated()
+                ? keeper.lacking()
                 : Optional.of("The coordinator of this name has moved to another address."),
-        seat::addTo);
+        keeper::addTo);
     context.listen();
-    seat.start();
+    keeper.start();
   }
 
-  private static SeatKeeper.Duties duties(ProcessContext context, Tenure tenure) {
-    RatisLog log = tenure.log;
+  private static SeatKeeper.Duties duties(ProcessContext context, HeldSeat seat) {
+    RatisLog log = seat.log;
     Coordinator coordinator =
         new Coordinator(
             new Coordinator.Config(context.self.name(), context.schema, configuredBanks(context)),
             log,
             context.trust.keepIn(log),
-            tenure,
-            tenure.scheduler);
-    tenure.accept(Dialer.LINK, coordinator::accept);
-    BackupService backups = BackupService.serve(tenure, log);
-    StatusService.serveCoordinator(tenure, log, coordinator.ledger());
-    CoordinatorMove.serve(tenure);
+            seat,
+            seat.scheduler);
+    seat.accept(Dialer.LINK, coordinator::accept);
+    BackupService backups = BackupService.serve(seat, log);
+    StatusService.serveCoordinator(seat, log, coordinator.ledger());
+    CoordinatorMove.serve(seat);
     return new SeatKeeper.Duties(
         () -> {
           coordinator.start();
-          tenure.scheduler.start(
+          seat.scheduler.start(
               "trust the members",
               () -> coordinator.followAuthorities(context.credentials::trustBanks));
         },

@@ -1,6 +1,6 @@
 package aloof.server;
 
-import aloof.gateway.BacktestDesk;
+import aloof.gateway.BacktestService;
 import aloof.gateway.Gateway;
 import aloof.gateway.Incarnation;
 import aloof.gateway.RevokedTokens;
@@ -10,19 +10,26 @@ import aloof.node.BankNode;
 import aloof.proto.BankHealth;
 import aloof.proto.HttpsConfig;
 import aloof.proto.ProcessConfig;
-import aloof.raft.BackupService;
+import aloof.raft.ratis.BackupService;
 import aloof.rpc.Dialer;
 import aloof.rpc.Endpoint;
 import aloof.rpc.Role;
+import aloof.server.monitoring.Monitor;
+import aloof.server.monitoring.StatusService;
+import aloof.server.process.Configs;
+import aloof.server.process.ProcessContext;
+import aloof.server.succession.HeldSeat;
+import aloof.server.succession.SeatKeeper;
+import aloof.server.succession.Succession;
 import aloof.storage.catalog.Bank;
 import aloof.storage.catalog.BankConfig;
 import aloof.storage.load.BankClient;
 import aloof.storage.piece.FileDisk;
-import aloof.web.Gateways;
-import aloof.web.TokenIssuer;
 import aloof.web.Web;
-import aloof.web.WebConfig;
-import aloof.web.WebState;
+import aloof.web.http.WebConfig;
+import aloof.web.run.Gateways;
+import aloof.web.signin.TokenIssuer;
+import aloof.web.state.WebState;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -53,43 +60,42 @@ public final class NodeProcess {
       context.require(config.getDisclosureCap() >= 0, "a disclosure_cap of 0 or more");
       node.standBy(config.hasHttps());
     }
-    SeatKeeper seat = new SeatKeeper(context, this::gatewayDuties);
+    SeatKeeper keeper = new SeatKeeper(context, this::gatewayDuties);
     Monitor.start(
         context,
-        () -> seat.lacking().or(() -> lacking(node)),
+        () -> keeper.lacking().or(() -> lacking(node)),
         metrics -> {
           metrics.node(node.report());
-          seat.addTo(metrics);
+          keeper.addTo(metrics);
         });
     context.listen();
-    seat.start();
+    keeper.start();
     node.start();
   }
 
-  private SeatKeeper.Duties gatewayDuties(Tenure tenure) {
-    Incarnation incarnation = new Incarnation(context.self.bank(), tenure.log, tenure.scheduler);
-    Endpoint guarded = incarnation.guard(tenure);
-    BackupService backups = BackupService.serve(guarded, tenure.log);
-    node.takeSeat(tenure.log, guarded);
-    tenure.atEnd(node::leaveSeat);
+  private SeatKeeper.Duties gatewayDuties(HeldSeat seat) {
+    Incarnation incarnation = new Incarnation(context.self.bank(), seat.log, seat.scheduler);
+    Endpoint guarded = incarnation.guard(seat);
+    BackupService backups = BackupService.serve(guarded, seat.log);
+    node.takeSeat(seat.log, guarded);
+    seat.atEnd(node::leaveSeat);
     Bank bank = node.bank();
-    WebState state = new WebState(tenure.log, tenure.scheduler, config.getHttps());
-    new TokenIssuer(state, tenure.scheduler).serve(guarded);
-    Gateway gateway = newGateway(tenure, guarded, bank, incarnation, state);
-    BankClient storage =
-        new BankClient(context.seats::addresses, context.network, tenure.scheduler);
-    new BacktestDesk(context.self.bank(), bank, storage, state::judged, tenure.scheduler)
+    WebState state = new WebState(seat.log, seat.scheduler, config.getHttps());
+    new TokenIssuer(state, seat.scheduler).serve(guarded);
+    Gateway gateway = newGateway(seat, guarded, bank, incarnation, state);
+    BankClient storage = new BankClient(context.seats::addresses, context.network, seat.scheduler);
+    new BacktestService(context.self.bank(), bank, storage, state::judged, seat.scheduler)
         .serve(guarded);
-    Gateways gateways = newGateways(tenure);
-    StatusService.serveGateway(tenure, tenure.log, bank, gateway);
+    Gateways gateways = newGateways(seat);
+    StatusService.serveGateway(seat, seat.log, bank, gateway);
     WebKeeper web =
-        new WebKeeper(context.files, () -> newWeb(tenure, state, gateway, bank, gateways));
-    tenure.atEnd(web::stop);
+        new WebKeeper(context.files, () -> newWeb(seat, state, gateway, bank, gateways));
+    seat.atEnd(web::stop);
     return new SeatKeeper.Duties(
         () -> {
           gateway.start();
           context.scheduler.start("https", () -> web.serve(context.scheduler));
-          tenure.scheduler.start("succession", new Succession(context, tenure, bank)::runForever);
+          seat.scheduler.start("succession", new Succession(context, seat, bank)::runForever);
         },
         () ->
             gateway
@@ -100,7 +106,7 @@ public final class NodeProcess {
         metrics -> metrics.gateway(gateway, bank.health(), backups));
   }
 
-  private Web newWeb(Tenure tenure, WebState state, Gateway gateway, Bank bank, Gateways gateways) {
+  private Web newWeb(HeldSeat seat, WebState state, Gateway gateway, Bank bank, Gateways gateways) {
     return Web.create(
         new WebConfig(
             config.getListenHost(),
@@ -119,21 +125,21 @@ public final class NodeProcess {
         state,
         gateway,
         bank,
-        new BankClient(context.seats::addresses, context.network, tenure.scheduler),
+        new BankClient(context.seats::addresses, context.network, seat.scheduler),
         gateways,
-        tenure.scheduler);
+        seat.scheduler);
   }
 
-  private Gateways newGateways(Tenure tenure) {
+  private Gateways newGateways(HeldSeat seat) {
     return new Gateways(
         Configs.origin(config),
         () ->
             context.seats.addresses().stream()
                 .filter(member -> !member.equals(config.getAddress()))
                 .toList(),
-        tenure,
+        seat,
         context.network,
-        tenure.scheduler);
+        seat.scheduler);
   }
 
   private BankNode newNode() {
@@ -157,7 +163,7 @@ public final class NodeProcess {
   }
 
   private Gateway newGateway(
-      Tenure tenure, Endpoint endpoint, Bank bank, Incarnation incarnation, RevokedTokens revoked) {
+      HeldSeat seat, Endpoint endpoint, Bank bank, Incarnation incarnation, RevokedTokens revoked) {
     return new Gateway(
         new Gateway.Config(
             context.self.bank(),
@@ -167,15 +173,15 @@ public final class NodeProcess {
             Configs.disclosureCap(config),
             config.getTrial(),
             context.data.resolve("disclosure-index")),
-        tenure.log,
+        seat.log,
         bank,
         incarnation,
         revoked,
-        (address, receiver) -> tenure.own(context.network.open(address, Dialer.LINK, receiver)),
+        (address, receiver) -> seat.own(context.network.open(address, Dialer.LINK, receiver)),
         context.network,
         endpoint,
-        tenure.scheduler,
-        context.trust.keepIn(tenure.log),
+        seat.scheduler,
+        context.trust.keepIn(seat.log),
         config.getRecordTraffic().isEmpty()
             ? _ -> {}
             : new TrafficRecord(context.path(config.getRecordTraffic())));

@@ -1,6 +1,9 @@
 package aloof.server;
 
 import aloof.proto.HttpsConfig;
+import aloof.server.process.ProcessContext;
+import aloof.server.process.ProcessFiles;
+import aloof.server.process.WatchedFiles;
 import aloof.task.Scheduler;
 import aloof.web.Web;
 import com.google.common.base.Suppliers;

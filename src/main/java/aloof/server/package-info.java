@@ -1,2 +1,2 @@
-/** Processes and their surroundings: config files, keys, folders, metrics and local clusters. */
+/** The two kinds of process, wired to real sockets, disks and threads. */
 package aloof.server;

@@ -1,5 +1,6 @@
 package aloof.web;
 
+import aloof.web.http.Reply;
 import com.google.common.base.Suppliers;
 import com.google.common.io.Files;
 import com.google.common.io.Resources;

@@ -5,6 +5,36 @@ import aloof.model.Unavailable;
 import aloof.storage.catalog.Bank;
 import aloof.storage.load.BankClient;
 import aloof.task.Scheduler;
+import aloof.web.audit.AccessLogApi;
+import aloof.web.audit.AccessRecorder;
+import aloof.web.audit.PrivacyApi;
+import aloof.web.http.Authenticator;
+import aloof.web.http.Dispatcher;
+import aloof.web.http.HttpLimits;
+import aloof.web.http.OpenApi;
+import aloof.web.http.Route;
+import aloof.web.http.UnreadBodies;
+import aloof.web.http.WebConfig;
+import aloof.web.load.FeedApi;
+import aloof.web.load.LoadApi;
+import aloof.web.load.RecordApi;
+import aloof.web.load.Uploads;
+import aloof.web.review.Explanations;
+import aloof.web.review.OutcomeApi;
+import aloof.web.review.PresenceApi;
+import aloof.web.review.ReviewApi;
+import aloof.web.review.Reviews;
+import aloof.web.review.VerdictApi;
+import aloof.web.run.Gateways;
+import aloof.web.run.ResultApi;
+import aloof.web.run.RunApi;
+import aloof.web.run.RunFinder;
+import aloof.web.run.ScoreApi;
+import aloof.web.run.StatusApi;
+import aloof.web.signin.LoginApi;
+import aloof.web.signin.OpenIdProvider;
+import aloof.web.signin.TokenApi;
+import aloof.web.state.WebState;
 import io.helidon.common.configurable.Resource;
 import io.helidon.common.pki.Keys;
 import io.helidon.common.tls.Tls;
@@ -39,7 +69,7 @@ public final class Web {
       Gateways gateways,
       Scheduler scheduler) {
     Authenticator authenticator = new Authenticator(state, scheduler);
-    Runs runs = new Runs(gateway, state.freshness, scheduler);
+    RunFinder runs = new RunFinder(gateway, state.freshness, scheduler);
     Reviews reviews =
         new Reviews(gateway, runs, state.verdicts, new Explanations(gateway::explain, scheduler));
     OpenIdProvider provider =

@@ -1,2 +1,2 @@
-/** On a bank's catalog members: the HTTP API and the analysts' pages. */
+/** On a bank's catalog members: the server of the HTTP API and the analysts' pages. */
 package aloof.web;

@@ -5,7 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import aloof.coordinator.Line;
 import aloof.proto.ProcessConfig;
-import aloof.server.Configs;
+import aloof.server.process.Configs;
 import aloof.testing.Aloof;
 import aloof.testing.Result;
 import aloof.testing.TestCluster;

@@ -1,8 +1,8 @@
 package aloof.backup;
 
 import aloof.proto.ProcessEntry;
-import aloof.server.FolderPaths;
-import aloof.server.TestPorts;
+import aloof.server.setup.FolderPaths;
+import aloof.server.setup.TestPorts;
 import aloof.testing.Aloof;
 import aloof.testing.TestCluster;
 import com.google.common.net.HostAndPort;

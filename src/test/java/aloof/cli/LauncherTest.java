@@ -4,7 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assertions.fail;
 
-import aloof.server.Launcher;
+import aloof.server.local.Launcher;
 import aloof.testing.Aloof;
 import aloof.testing.Result;
 import java.io.IOException;

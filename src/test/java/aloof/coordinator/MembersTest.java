@@ -3,9 +3,9 @@ package aloof.coordinator;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import aloof.server.ClusterFolder;
-import aloof.server.FolderPaths;
-import aloof.server.KeyIssuer;
+import aloof.server.setup.ClusterFolder;
+import aloof.server.setup.FolderPaths;
+import aloof.server.setup.KeyIssuer;
 import aloof.testing.Aloof;
 import aloof.testing.Eventually;
 import aloof.testing.Https;

@@ -56,8 +56,8 @@ class PrivacyPageTest {
                     "aloof.node",
                     "aloof.gateway",
                     "aloof.solve..",
-                    "aloof.web",
-                    "aloof.server")
+                    "aloof.web..",
+                    "aloof.server..")
                 .stream()
                 .flatMap(type -> type.getCodeUnitAccessesFromSelf().stream())
                 .filter(call -> call.getTargetOwner().isAssignableTo(Link.class))

@@ -1,6 +1,6 @@
 package aloof.history;
 
-import aloof.server.Launcher;
+import aloof.server.local.Launcher;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,8 +1,8 @@
 package aloof.history;
 
 import aloof.model.Schema;
-import aloof.server.ClusterFolder;
-import aloof.server.ConsortiumPlan;
+import aloof.server.setup.ClusterFolder;
+import aloof.server.setup.ConsortiumPlan;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -4,7 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import aloof.model.Schema;
-import aloof.server.ConsortiumPlan;
+import aloof.server.setup.ConsortiumPlan;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.OptionalLong;

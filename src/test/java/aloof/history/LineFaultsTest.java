@@ -6,7 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import aloof.model.Schema;
-import aloof.server.ConsortiumPlan;
+import aloof.server.setup.ConsortiumPlan;
 import aloof.testing.Result;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,6 +1,6 @@
 package aloof.history;
 
-import aloof.server.ConsortiumPlan;
+import aloof.server.setup.ConsortiumPlan;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;

@@ -6,7 +6,7 @@ import aloof.ledger.RunResult;
 import aloof.model.Refusal;
 import aloof.model.Unavailable;
 import aloof.proto.SnapshotRecord;
-import aloof.server.ClusterFolder;
+import aloof.server.setup.ClusterFolder;
 import aloof.storage.load.BankClient;
 import java.util.List;
 import java.util.Map;

@@ -8,7 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import aloof.ingest.table.Listener;
 import aloof.ingest.table.ReadOptions;
 import aloof.model.Refusal;
-import aloof.server.Launcher;
+import aloof.server.local.Launcher;
 import aloof.storage.load.BankClient;
 import aloof.testing.Aloof;
 import aloof.testing.Result;

@@ -6,7 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import aloof.ingest.sql.Database;
 import aloof.model.Schema;
-import aloof.server.Launcher;
+import aloof.server.local.Launcher;
 import aloof.storage.piece.Batch;
 import aloof.testing.Aloof;
 import aloof.testing.TestCluster;

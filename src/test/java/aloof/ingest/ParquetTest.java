@@ -13,7 +13,7 @@ import aloof.ingest.table.Listener;
 import aloof.ingest.table.ReadOptions;
 import aloof.model.Refusal;
 import aloof.model.Schema;
-import aloof.server.Launcher;
+import aloof.server.local.Launcher;
 import aloof.storage.piece.Batch;
 import aloof.synthetic.GeneratedFiles;
 import aloof.synthetic.Generator;

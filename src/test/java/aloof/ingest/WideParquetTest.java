@@ -2,7 +2,7 @@ package aloof.ingest;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import aloof.server.Launcher;
+import aloof.server.local.Launcher;
 import aloof.testing.Aloof;
 import io.airlift.compress.zstd.ZstdOutputStream;
 import java.io.ByteArrayOutputStream;

@@ -4,13 +4,13 @@ import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
 
 /** A state machine that has only bulk files. A command is a name, a space and the bytes, if any. */
-record Drawer(BulkFiles files) implements StateMachine {
+public record Drawer(BulkFiles files) implements StateMachine {
   @Override
   public String name() {
     return "drawer";
   }
 
-  static ByteString put(String name, ByteString bytes) {
+  public static ByteString put(String name, ByteString bytes) {
     return ByteString.copyFromUtf8(name + " ").concat(bytes);
   }
 

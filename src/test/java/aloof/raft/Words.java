@@ -8,18 +8,18 @@ import java.util.List;
 import java.util.Set;
 
 /** A state machine that keeps each command's first word, once, in order. */
-final class Words implements StateMachine {
+public final class Words implements StateMachine {
   /** A word at which it throws. */
-  volatile String failing = "";
+  public volatile String failing = "";
 
   private final String name;
   private final Set<String> words = new LinkedHashSet<>();
 
-  Words(String name) {
+  public Words(String name) {
     this.name = name;
   }
 
-  synchronized List<String> all() {
+  public synchronized List<String> all() {
     return List.copyOf(words);
   }
 

@@ -1,6 +1,6 @@
 package aloof.server;
 
-import static aloof.server.Monitors.get;
+import static aloof.server.monitoring.Monitors.get;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;

@@ -1,5 +1,6 @@
 package aloof.server;
 
+import aloof.server.monitoring.ClusterStatus;
 import aloof.testing.Aloof;
 import aloof.testing.Eventually;
 import aloof.testing.TestCluster;

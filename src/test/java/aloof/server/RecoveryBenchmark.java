@@ -6,6 +6,9 @@ import aloof.model.Unavailable;
 import aloof.proto.ProcessEntry;
 import aloof.proto.Question;
 import aloof.proto.RunRecord;
+import aloof.server.monitoring.ClusterStatus;
+import aloof.server.monitoring.RaftGroupStatus;
+import aloof.server.setup.ClusterFolder;
 import aloof.storage.load.BankClient;
 import aloof.storage.load.Load;
 import aloof.storage.piece.Batch;
@@ -200,7 +203,7 @@ final class RecoveryBenchmark {
     Eventually.holds(
         "three copies",
         () -> {
-          GroupStatus bank = status().banks().get(BANK);
+          RaftGroupStatus bank = status().banks().get(BANK);
           return bank.survivable() && bank.bank().orElseThrow().getPartitionsShort() == 0;
         });
   }
@@ -209,9 +212,9 @@ final class RecoveryBenchmark {
     return ClusterStatus.ask(cluster.folder());
   }
 
-  private static String leader(GroupStatus group) {
+  private static String leader(RaftGroupStatus group) {
     return group.members().stream()
-        .filter(seat -> seat.state() == GroupStatus.State.LEADER)
+        .filter(seat -> seat.state() == RaftGroupStatus.State.LEADER)
         .findFirst()
         .orElseThrow()
         .name();

@@ -1,6 +1,6 @@
 package aloof.testing;
 
-import aloof.server.Launcher;
+import aloof.server.local.Launcher;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;

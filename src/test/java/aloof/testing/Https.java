@@ -1,6 +1,6 @@
 package aloof.testing;
 
-import aloof.web.ApiClient;
+import aloof.web.http.ApiClient;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;

@@ -5,10 +5,10 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import aloof.proto.MemberReport;
 import aloof.proto.ProcessConfig;
 import aloof.proto.ProcessEntry;
-import aloof.server.ClusterStatus;
-import aloof.server.Configs;
-import aloof.server.GroupStatus;
-import aloof.server.TestPorts;
+import aloof.server.monitoring.ClusterStatus;
+import aloof.server.monitoring.RaftGroupStatus;
+import aloof.server.process.Configs;
+import aloof.server.setup.TestPorts;
 import java.nio.file.Path;
 import java.util.List;
 
@@ -30,10 +30,10 @@ public record Takeovers(TestCluster cluster) {
     return voters(ClusterStatus.ask(cluster.folder()).banks().get(bank));
   }
 
-  private static List<String> voters(GroupStatus group) {
+  private static List<String> voters(RaftGroupStatus group) {
     return group.members().stream()
         .filter(seat -> seat.report().filter(MemberReport::getVoting).isPresent())
-        .map(GroupStatus.Seat::name)
+        .map(RaftGroupStatus.Seat::name)
         .toList();
   }
 

@@ -1,9 +1,9 @@
 package aloof.testing;
 
-import aloof.server.ClusterFolder;
-import aloof.server.FolderPaths;
-import aloof.server.LocalCluster;
-import aloof.server.PortClaims;
+import aloof.server.local.LocalCluster;
+import aloof.server.setup.ClusterFolder;
+import aloof.server.setup.FolderPaths;
+import aloof.server.setup.PortClaims;
 import com.google.common.collect.ObjectArrays;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;

@@ -26,13 +26,13 @@ import org.openqa.selenium.support.ui.Select;
 import org.openqa.selenium.support.ui.WebDriverWait;
 
 /** Debian's Chromium, headless. Every step waits for the page, which redraws as answers arrive. */
-final class Browser implements AutoCloseable {
+public final class Browser implements AutoCloseable {
   private static final Path SCREENSHOTS = Path.of("target", "screenshots");
 
-  final ChromeDriver driver;
+  public final ChromeDriver driver;
   private final Path downloads;
 
-  Browser(Path folder) throws IOException {
+  public Browser(Path folder) throws IOException {
     downloads = Files.createDirectories(folder.resolve("downloads"));
     var options =
         new ChromeOptions()
@@ -58,14 +58,14 @@ final class Browser implements AutoCloseable {
     resize(1440, 1000);
   }
 
-  void resize(int width, int height) {
+  public void resize(int width, int height) {
     driver.executeCdpCommand(
         "Emulation.setDeviceMetricsOverride",
         Map.of("width", width, "height", height, "deviceScaleFactor", 1, "mobile", false));
   }
 
   /** Adds this much to every request. */
-  void delay(Duration latency) {
+  public void delay(Duration latency) {
     driver.executeCdpCommand("Network.enable", Map.of());
     driver.executeCdpCommand(
         "Network.emulateNetworkConditions",
@@ -101,20 +101,20 @@ final class Browser implements AutoCloseable {
   }
 
   /** Whether the page would have the browser ask before its tab closes. */
-  boolean asksBeforeClosing() {
+  public boolean asksBeforeClosing() {
     return driver
         .executeScript("return dispatchEvent(new Event('beforeunload', {cancelable: true}))")
         .equals(false);
   }
 
   /** Fails the requests whose addresses match, in place of those blocked before. */
-  void block(String... patterns) {
+  public void block(String... patterns) {
     driver.executeCdpCommand("Network.enable", Map.of());
     driver.executeCdpCommand("Network.setBlockedURLs", Map.of("urls", List.of(patterns)));
   }
 
   /** The next change is carried out, and the page never hears of it. */
-  void loseNextAnswer() {
+  public void loseNextAnswer() {
     driver.executeScript(
         """
       const open = XMLHttpRequest.prototype.open;
@@ -141,12 +141,12 @@ final class Browser implements AutoCloseable {
   }
 
   /** Sends keys to whatever has the focus. */
-  void press(CharSequence... keys) {
+  public void press(CharSequence... keys) {
     new Actions(driver).sendKeys(keys).perform();
   }
 
   /** Waits until all of an element is on the screen, and nothing covers it. */
-  void sees(String css) {
+  public void sees(String css) {
     String script =
         """
       const box = arguments[0].getBoundingClientRect();
@@ -158,11 +158,11 @@ final class Browser implements AutoCloseable {
         found -> !found.isEmpty() && driver.executeScript(script, found.getFirst()).equals(true));
   }
 
-  void holds(String css, String value) {
+  public void holds(String css, String value) {
     until(css, found -> !found.isEmpty() && value.equals(found.getFirst().getDomProperty("value")));
   }
 
-  void confirm() {
+  public void confirm() {
     driver.switchTo().alert().accept();
   }
 
@@ -173,7 +173,7 @@ final class Browser implements AutoCloseable {
   }
 
   /** Opens a person's login link. */
-  void signIn(Http person, String name) {
+  public void signIn(Http person, String name) {
     driver.get(person.origin() + "/#token=" + person.token());
     shows("#who", name);
   }
@@ -187,7 +187,7 @@ final class Browser implements AutoCloseable {
   }
 
   /** Waits until an element holds all of these texts. */
-  void shows(String css, String... texts) {
+  public void shows(String css, String... texts) {
     until(
         css,
         found ->
@@ -197,7 +197,7 @@ final class Browser implements AutoCloseable {
   }
 
   /** Waits until the matching elements hold exactly these texts. */
-  void lists(String css, List<String> expected) {
+  public void lists(String css, List<String> expected) {
     until(css, _ -> texts(css).equals(expected));
   }
 
@@ -206,11 +206,11 @@ final class Browser implements AutoCloseable {
     return ((List<?>) driver.executeScript(script, css)).stream().map(String::valueOf).toList();
   }
 
-  void click(String css) {
+  public void click(String css) {
     click(css, "");
   }
 
-  void click(String css, String text) {
+  public void click(String css, String text) {
     until(
         css,
         found -> {
@@ -220,14 +220,14 @@ final class Browser implements AutoCloseable {
         });
   }
 
-  void type(String css, CharSequence... keys) {
+  public void type(String css, CharSequence... keys) {
     until(css, found -> !found.isEmpty());
     WebElement input = driver.findElement(By.cssSelector(css));
     input.clear();
     input.sendKeys(keys);
   }
 
-  void choose(String css, String value) {
+  public void choose(String css, String value) {
     until(
         css,
         found -> {
@@ -236,7 +236,7 @@ final class Browser implements AutoCloseable {
         });
   }
 
-  String downloaded(String name) throws IOException {
+  public String downloaded(String name) throws IOException {
     Path file = downloads.resolve(name);
     until("body", _ -> file.toFile().length() > 0);
     return Files.readString(file);
@@ -262,7 +262,7 @@ final class Browser implements AutoCloseable {
       """);
   }
 
-  void checkSound() throws IOException {
+  public void checkSound() throws IOException {
     assertEquals(List.of(), errors());
     assertEquals(List.of(), texts("main img, main script, main b"), "text became markup");
     assertEquals(List.of(), barriers());
@@ -272,7 +272,7 @@ final class Browser implements AutoCloseable {
         "the page scrolls sideways");
   }
 
-  void screenshot(String name) {
+  public void screenshot(String name) {
     try {
 
       Files.write(

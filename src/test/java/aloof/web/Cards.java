@@ -3,12 +3,13 @@ package aloof.web;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import aloof.model.Schema;
-import aloof.server.ClusterFolder;
+import aloof.server.setup.ClusterFolder;
 import aloof.storage.load.BankClient;
 import aloof.storage.load.Load;
 import aloof.storage.piece.Batch;
 import aloof.synthetic.NamedCards;
 import aloof.testing.TestCluster;
+import aloof.web.http.Json;
 import de.siegmar.fastcsv.writer.CsvWriter;
 import java.io.IOException;
 import java.io.StringWriter;
@@ -26,7 +27,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Made-up card transactions with named features and text ids. */
-final class Cards {
+public final class Cards {
   static final List<String> NAMES = NamedCards.FEATURES.stream().map(Schema.Feature::name).toList();
   static final double[] SCALES =
       NamedCards.FEATURES.stream().mapToDouble(Schema.Feature::scale).toArray();
@@ -36,11 +37,11 @@ final class Cards {
 
   static final String FORMULA = "=1+2";
   static final String LONG = "9007199254740993";
-  static final String AWKWARD = "a/../[%41] b+c,\"d\"&é";
+  public static final String AWKWARD = "a/../[%41] b+c,\"d\"&é";
 
   private Cards() {}
 
-  static Path schemaFile(Path folder) throws IOException {
+  public static Path schemaFile(Path folder) throws IOException {
     var features =
         IntStream.range(0, NAMES.size())
             .mapToObj(f -> Map.of("name", NAMES.get(f), "scale", SCALES[f]))
@@ -50,7 +51,7 @@ final class Cards {
         Json.MAPPER.writeValueAsString(Map.of("features", features, "ids", "text")));
   }
 
-  static Map<String, double[]> ordinary(long seed, int rows) {
+  public static Map<String, double[]> ordinary(long seed, int rows) {
     Random random = new Random(seed);
     Map<String, double[]> cards = new LinkedHashMap<>();
     while (cards.size() < rows) {
@@ -60,11 +61,11 @@ final class Cards {
   }
 
   /** A transaction that only its amount sets apart. */
-  static double[] paying(double amount) {
+  public static double[] paying(double amount) {
     return new double[] {amount, 14, 12, 2, 0.1, 900};
   }
 
-  static String csv(Map<String, double[]> cards) {
+  public static String csv(Map<String, double[]> cards) {
     List<List<String>> lines = new ArrayList<>();
     lines.add(Stream.concat(Stream.of("id"), NAMES.stream()).toList());
     cards.forEach(
@@ -82,7 +83,7 @@ final class Cards {
   }
 
   /** Loads as a bank's own program would, which is quicker than an upload. */
-  static void load(TestCluster cluster, String bank, Map<String, double[]> cards) {
+  public static void load(TestCluster cluster, String bank, Map<String, double[]> cards) {
     ClusterFolder folder = cluster.folder();
     var client = new BankClient(folder.gateways(bank), folder.bank(bank), folder.scheduler());
     byte[][] ids = cards.keySet().stream().map(id -> id.getBytes(UTF_8)).toArray(byte[][]::new);
@@ -94,7 +95,7 @@ final class Cards {
   }
 
   /** The contract's score of one record among these, by brute force. */
-  static double score(String id, Map<String, double[]> cards, int neighbors) {
+  public static double score(String id, Map<String, double[]> cards, int neighbors) {
     double[] own = cards.get(id);
     return cards.keySet().stream()
         .filter(other -> !other.equals(id))

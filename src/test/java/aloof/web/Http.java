@@ -3,6 +3,8 @@ package aloof.web;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import aloof.testing.TestCluster;
+import aloof.web.http.ApiClient;
+import aloof.web.http.Json;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
@@ -19,22 +21,22 @@ import java.util.Map;
 import tools.jackson.databind.JsonNode;
 
 /** One person's view of one member's API. Every answer is checked against its OpenAPI document. */
-record Http(HttpClient client, String origin, String token, Described described) {
-  record Answer(int status, String text, HttpResponse<String> response) {
-    Answer is(int expected) {
+public record Http(HttpClient client, String origin, String token, Described described) {
+  public record Answer(int status, String text, HttpResponse<String> response) {
+    public Answer is(int expected) {
       assertEquals(expected, status, () -> response.request() + " gave " + text);
       return this;
     }
 
-    JsonNode json() {
+    public JsonNode json() {
       return Json.MAPPER.readTree(text);
     }
 
-    JsonNode ok() {
+    public JsonNode ok() {
       return is(200).json();
     }
 
-    String error(int expected) {
+    public String error(int expected) {
       return is(expected).json().path("error").asString();
     }
 
@@ -44,7 +46,7 @@ record Http(HttpClient client, String origin, String token, Described described)
   }
 
   /** The holder of a bank's first token, at its first member. */
-  static Http admin(TestCluster cluster, String bank) {
+  public static Http admin(TestCluster cluster, String bank) {
     HttpClient client = ApiClient.trusting(cluster.folder().caCertificate());
     String origin = cluster.folder().apis(bank).getFirst();
     JsonNode document = new Http(client, origin, "", null).get("/openapi.json").ok();
@@ -52,31 +54,31 @@ record Http(HttpClient client, String origin, String token, Described described)
         client, origin, cluster.folder().token(bank).orElseThrow(), new Described(document));
   }
 
-  Http as(String other) {
+  public Http as(String other) {
     return new Http(client, origin, other, described);
   }
 
-  Http at(String other) {
+  public Http at(String other) {
     return new Http(client, other, token, described);
   }
 
   /** Issues a token and returns its holder. */
-  Http issue(String name, String... roles) {
+  public Http issue(String name, String... roles) {
     JsonNode issued =
         send("POST", "/v1/tokens", Map.of("name", name, "roles", List.of(roles))).is(201).json();
     return as(issued.path("token").asString());
   }
 
-  void joinAnyRun() {
+  public void joinAnyRun() {
     send("PATCH", "/v1/policy", Map.of("memberRuns", "any")).ok();
   }
 
-  Answer get(String path) {
+  public Answer get(String path) {
     return send("GET", path, "");
   }
 
   /** A string is sent as it is, and anything else but a publisher as JSON. */
-  Answer send(String method, String path, Object body) {
+  public Answer send(String method, String path, Object body) {
     BodyPublisher publisher =
         switch (body) {
           case BodyPublisher given -> given;
@@ -105,7 +107,7 @@ record Http(HttpClient client, String origin, String token, Described described)
     }
   }
 
-  static String id(String id) {
+  public static String id(String id) {
     return "?id=" + URLEncoder.encode(id, StandardCharsets.UTF_8);
   }
 }

@@ -12,13 +12,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 
 /** The npm packages that check the pages. */
-final class NodeTools {
+public final class NodeTools {
   private static final Path FOLDER = Path.of("src", "test", "page").toAbsolutePath();
 
   private NodeTools() {}
 
   /** Their folder, after installing them if the lock file is newer than what is there. */
-  static synchronized Path folder() throws IOException {
+  public static synchronized Path folder() throws IOException {
     // Tests in other JVMs may be here too.
     try (var file =
             FileChannel.open(

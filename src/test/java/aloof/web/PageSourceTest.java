@@ -3,7 +3,7 @@ package aloof.web;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 
-import aloof.server.Launcher;
+import aloof.server.local.Launcher;
 import aloof.testing.Result;
 import aloof.testing.TestCluster;
 import java.io.IOException;

@@ -9,6 +9,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import aloof.testing.Eventually;
 import aloof.testing.TestCluster;
+import aloof.web.http.Json;
+import aloof.web.state.Tokens;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -3,6 +3,7 @@ package aloof.web;
 import aloof.rpc.Credentials;
 import aloof.testing.TestCluster;
 import aloof.testing.TestKeys;
+import aloof.web.http.ApiClient;
 import com.google.common.net.HostAndPort;
 import java.io.IOException;
 import java.net.SocketException;

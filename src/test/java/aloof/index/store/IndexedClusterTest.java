@@ -3,7 +3,7 @@ package aloof.index.store;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import aloof.server.Launcher;
+import aloof.server.local.Launcher;
 import aloof.testing.Aloof;
 import aloof.testing.Eventually;
 import aloof.testing.Result;

@@ -6,7 +6,7 @@ import aloof.model.Rows;
 import aloof.model.Schema;
 import aloof.proto.CatalogCommand;
 import aloof.proto.CatalogResult;
-import aloof.server.ClusterFolder;
+import aloof.server.setup.ClusterFolder;
 import aloof.storage.catalog.Catalog;
 import aloof.storage.load.BankClient;
 import aloof.storage.load.Load;

@@ -1,0 +1,60 @@
+package aloof.cli.bench;
+
+import aloof.model.Refusal;
+import aloof.proto.Question;
+import aloof.synthetic.Timeline;
+import java.util.Collections;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** One timed step of a benchmark. A batch of 0 is the method's own. */
+record BenchStep(String name, Kind kind, int batch) {
+  enum Kind {
+    COLD,
+    WARM,
+    CLASSIC,
+    NEXT,
+    AUDIT,
+    RESTART
+  }
+
+  private static final Pattern FORM =
+      Pattern.compile("cold|warm|audit|restart|(?:classic|next)(?::([1-9][0-9]{0,4}))?");
+
+  static List<BenchStep> parse(List<String> names) {
+    List<BenchStep> steps = names.stream().flatMap(name -> parse(name).stream()).toList();
+    if (steps.stream()
+        .filter(step -> step.kind != Kind.RESTART)
+        .findFirst()
+        .filter(step -> step.kind != Kind.AUDIT)
+        .isEmpty()) {
+      throw new Refusal("The first run must compute a list.");
+    }
+    Timeline.checkNight(1 + steps.stream().filter(step -> step.kind == Kind.NEXT).count());
+    return steps;
+  }
+
+  private static List<BenchStep> parse(String name) {
+    Matcher parts = FORM.matcher(name);
+    if (!parts.matches()) {
+      throw new Refusal(
+          "A step is cold, warm, classic, classic:BATCH, next, next:NIGHTS, audit or restart, not '"
+              + name
+              + "'.");
+    }
+    Kind kind = Kind.valueOf(name.split(":", -1)[0].toUpperCase(Locale.ROOT));
+    int number = parts.group(1) == null ? 0 : Integer.parseInt(parts.group(1));
+    return kind == Kind.NEXT
+        ? Collections.nCopies(Math.max(1, number), new BenchStep("next", kind, 0))
+        : List.of(new BenchStep(name, kind, number));
+  }
+
+  Question.Builder question() {
+    return Question.newBuilder()
+        .setMethod(kind == Kind.CLASSIC ? Question.Method.CLASSIC : Question.Method.LADDER)
+        .setCold(kind == Kind.CLASSIC || kind == Kind.COLD)
+        .setBatch(batch);
+  }
+}

@@ -1,0 +1,94 @@
+package aloof.cli.cluster;
+
+import aloof.backup.Backup;
+import aloof.backup.Restore;
+import aloof.backup.Summary;
+import aloof.cli.common.ClusterOption;
+import aloof.rpc.Subject;
+import aloof.server.setup.ClusterFolder;
+import java.nio.file.Path;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The commands that save a site to a folder and put it back. */
+final class BackupCommands {
+  private BackupCommands() {}
+
+  abstract static class SiteCommand implements Callable<Integer> {
+    @Mixin ClusterOption cluster = new ClusterOption();
+
+    @ArgGroup(multiplicity = "1")
+    Which which = new Which();
+
+    static final class Which {
+      @Option(names = "--bank", paramLabel = "NAME", description = "A bank.")
+      String bank = "";
+
+      @Option(names = "--ledger", description = "The coordinators' ledger.")
+      boolean ledger;
+    }
+
+    abstract void call(ClusterFolder folder, String site);
+
+    @Override
+    public Integer call() {
+      try (ClusterFolder folder = cluster.open()) {
+        call(folder, which.ledger ? "" : Subject.checkName(which.bank));
+      }
+      return 0;
+    }
+
+    void print(String done, Summary backup) {
+      System.out.printf(
+          Locale.ROOT,
+          "%s %s as of %s, at %s %d: %,d files, %,d bytes copied.%n",
+          done,
+          backup.site(),
+          backup.takenAt(),
+          which.ledger ? "revision" : "position",
+          backup.position(),
+          backup.files(),
+          backup.copiedBytes());
+    }
+  }
+
+  @Command(
+      name = "backup",
+      description =
+          "Saves all that a running bank or the ledger stores. It copies only what is new.")
+  static final class Save extends SiteCommand {
+    @Option(
+        names = "--to",
+        required = true,
+        paramLabel = "FOLDER",
+        description = "A new folder, or that of the last backup, which this one replaces.")
+    Path to = Path.of("");
+
+    @Override
+    void call(ClusterFolder folder, String site) {
+      print("Backed up", Backup.take(folder, site, to));
+    }
+  }
+
+  @Command(name = "restore", description = "Puts a backup on emptied, running machines.")
+  static final class PutBack extends SiteCommand {
+    @Option(names = "--from", required = true, paramLabel = "FOLDER", description = "The backup.")
+    Path from = Path.of("");
+
+    @Override
+    void call(ClusterFolder folder, String site) {
+      Summary backup = Restore.run(folder, site, from, System.err::println);
+      print("Restored", backup);
+      if (which.ledger) {
+        System.out.println(
+            "Its members are "
+                + String.join(", ", backup.members())
+                + ". Repeat any later change of members, schema or schedule.");
+      }
+    }
+  }
+}

@@ -1,0 +1,201 @@
+package aloof.cli.cluster;
+
+import aloof.cli.common.Text;
+import aloof.gateway.ConsortiumClient;
+import aloof.ledger.RunResult;
+import aloof.ledger.StandingQuestions;
+import aloof.model.Entry;
+import aloof.model.RecordId;
+import aloof.model.Schema;
+import aloof.model.Unavailable;
+import aloof.proto.ChangeSettings;
+import aloof.proto.NightlySchedule;
+import aloof.proto.Question;
+import aloof.proto.RunRecord;
+import aloof.proto.StandingQuestion;
+import aloof.server.local.LocalCluster;
+import aloof.server.setup.ClusterFolder;
+import aloof.server.setup.ConsortiumPlan;
+import aloof.storage.load.Load;
+import aloof.storage.piece.Batch;
+import aloof.synthetic.Generator;
+import aloof.synthetic.NamedCards;
+import com.google.common.primitives.Doubles;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.text.NumberFormat;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.OptionalLong;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "demo",
+    description = "Starts a small consortium, goes through two nights, prints the lists and stops.")
+final class DemoCommand implements Callable<Integer> {
+  private static final int BANKS = 3;
+  private static final int DAYS = 25;
+  private static final int ROWS_A_DAY = 2000;
+  private static final int LINES = 5;
+  private static final long DAY_MILLIS = Duration.ofDays(1).toMillis();
+  private static final Duration DEADLINE = Duration.ofHours(1);
+  private static final Schema SCHEMA = new Schema(NamedCards.FEATURES, false);
+
+  /** Each node is a JVM to start, so a small machine gets small banks. */
+  private static final int NODES = Runtime.getRuntime().availableProcessors() >= 8 ? 3 : 1;
+
+  @Option(names = "--stay", description = "Stays up until Ctrl-C, and prints each page's login.")
+  private boolean stay;
+
+  /** All banks' records, by id. Only a demo can hold them in one place. */
+  private final List<double[]> records = new ArrayList<>();
+
+  private final Random random = new Random(1);
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    LocalCluster cluster =
+        ScratchCluster.create(
+            "aloof-demo-", ConsortiumPlan.local(SCHEMA, BANKS, NODES, OptionalLong.empty(), false));
+
+    Path dir = cluster.layout().dir();
+    System.err.printf(
+        "Starting 3 coordinators and %d nodes in %d banks...%n", BANKS * NODES, BANKS);
+    cluster.up();
+    try (ClusterFolder folder = ClusterFolder.open(dir)) {
+      twoNights(folder);
+    }
+    if (stay) {
+      System.out.print(System.lineSeparator() + LocalStatus.logins(LocalStatus.report(cluster)));
+      System.out.println("Other commands reach it with --cluster " + dir + ". Ctrl-C stops it.");
+      Thread.currentThread().join();
+    }
+    return 0;
+  }
+
+  private void twoNights(ClusterFolder folder) {
+    var client = folder.consortium();
+    List<StandingQuestion> questions = schedule(client);
+    long midnight = questions.getLast().getWindow().getUntil();
+
+    System.err.printf("Night 1: loading and ranking %d days of card payments...%n", DAYS - 1);
+    load(folder, midnight - DAYS * DAY_MILLIS, DAYS - 1);
+    RunResult before = run(client, questions.getFirst(), 0);
+    System.err.println("Night 2: adding yesterday's, and asking two questions...");
+    load(folder, midnight - DAY_MILLIS, 1);
+    RunResult full = run(client, questions.getFirst(), 0);
+    RunResult yesterday = run(client, questions.getLast(), full.run().getQuestion().getSnapshot());
+
+    Set<RecordId> known = before.list().stream().map(Entry::id).collect(Collectors.toSet());
+    print(
+        Text.format(
+            "full: the most isolated of all %,d payments. %d of its %d are new tonight.",
+            records.size(),
+            full.list().stream().filter(entry -> !known.contains(entry.id())).count(),
+            full.list().size()),
+        full);
+    print(
+        Text.format(
+            "yesterday: the most isolated of its %,d, against all banks' history.",
+            BANKS * ROWS_A_DAY),
+        yesterday);
+  }
+
+  private static List<StandingQuestion> schedule(ConsortiumClient client) {
+    ChangeSettings.Builder change = ChangeSettings.newBuilder();
+    NightlySchedule.Builder schedule =
+        change
+            .getScheduleBuilder()
+            .setTime("02:00")
+            .setZone("UTC")
+            .setDeadlineMillis(DEADLINE.toMillis());
+    schedule.getQuestionBuilder().setTop(100).setNeighbors(50);
+    StandingQuestion.Builder question = StandingQuestions.of(schedule.getQuestion()).toBuilder();
+    schedule.addQuestions(question.setName("full"));
+    schedule.addQuestions(question.setName("yesterday").setDays(1));
+    return client.change(change.build()).getStatus().getStandingList();
+  }
+
+  private void load(ClusterFolder folder, long since, int days) {
+    for (int bank = 0; bank < BANKS; bank++) {
+      int rows = days * ROWS_A_DAY;
+      int first = records.size();
+      Stream.generate(() -> NamedCards.draw(random)).limit(rows).forEach(records::add);
+      long[] ids = LongStream.range(first, first + rows).toArray();
+      long[] times =
+          LongStream.range(0, rows).map(row -> since + row * DAY_MILLIS / ROWS_A_DAY).toArray();
+      double[] values =
+          Doubles.concat(records.subList(first, first + rows).toArray(double[][]::new));
+      String name = Generator.bankName(bank);
+      var client = folder.client(name);
+      try (Load load = client.load("since-" + Instant.ofEpochMilli(since))) {
+        load.add(new Batch(rows, ids, null, null, values, times));
+        load.commit();
+      }
+    }
+  }
+
+  private static RunResult run(ConsortiumClient client, StandingQuestion question, long snapshot) {
+    Question how = Question.newBuilder().setSnapshot(snapshot).build();
+    RunResult result = client.run(StandingQuestions.ask(question, how), DEADLINE);
+    if (!result.committed()) {
+      throw new Unavailable("The demo's run gave no list. " + result.run().getReason());
+    }
+    return result;
+  }
+
+  private void print(String title, RunResult result) {
+    String row = "%4s  %-8s %7s %8s  %s%n";
+    var text =
+        new StringBuilder(
+            "\n"
+                + title
+                + "\n"
+                + Text.format(
+                    row, "rank", "bank", "id", "score", "largest feature, known to its bank"));
+    for (int i = 0; i < LINES; i++) {
+      Entry entry = result.list().get(i);
+      text.append(
+          Text.format(
+              row,
+              i + 1,
+              entry.bank(),
+              result.id(entry),
+              Text.format("%.1f", entry.score()),
+              largest(records.get((int) entry.id().asLong()))));
+    }
+    RunRecord run = result.run();
+    System.out.print(
+        text
+            + Text.format(
+                "Run %d is committed, and equals the list of the pooled data.%n%,d records left their bank, and %,d bytes crossed between sites.%n",
+                run.getQuestion().getRun(),
+                RunResult.disclosedRecords(run),
+                RunResult.crossSiteBytes(run)));
+  }
+
+  /** The feature with the largest scaled value, and that value as it was given. */
+  private static String largest(double[] record) {
+    int feature =
+        IntStream.range(0, record.length)
+            .boxed()
+            .max(Comparator.comparingDouble(f -> record[f] / NamedCards.FEATURES.get(f).scale()))
+            .orElseThrow();
+    return Text.format(
+        "%s %s",
+        NamedCards.FEATURES.get(feature).name(),
+        NumberFormat.getInstance(Locale.US).format(record[feature]));
+  }
+}

@@ -1,0 +1,2 @@
+/** Options, formats and exit codes that commands share. */
+package aloof.cli.common;

@@ -1,0 +1,117 @@
+package aloof.cli.load;
+
+import aloof.cli.common.ClusterOption;
+import aloof.gateway.Feed;
+import aloof.ingest.InputFiles;
+import aloof.ingest.LoadKeys;
+import aloof.ingest.LoadOptions;
+import aloof.ingest.Loader;
+import aloof.ingest.Receipt;
+import aloof.ingest.sql.SqlSource;
+import aloof.model.Refusal;
+import aloof.server.setup.ClusterFolder;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tools.jackson.databind.json.JsonMapper;
+
+/** What {@code ingest} and {@code delete} share. */
+abstract class LoadCommand implements Runnable {
+  /** In the cluster folder: what a loader remembers between commands. */
+  private static final String LOADS = "loads";
+
+  @Mixin ClusterOption cluster = new ClusterOption();
+  @Mixin ReadFlags read = new ReadFlags();
+
+  @Option(names = "--bank", required = true, paramLabel = "NAME")
+  String bank = "";
+
+  @Parameters(
+      paramLabel = "FILE",
+      arity = "0..*",
+      description = "Parquet or CSV files, or folders of them.")
+  @Nullable List<Path> files;
+
+  @Option(names = "--dry-run", description = "Check everything and change nothing.")
+  boolean dryRun;
+
+  @Option(
+      names = "--rejects",
+      paramLabel = "FILE",
+      description = "Write bad rows to this CSV file and go on with the rest.")
+  @Nullable Path rejects;
+
+  @Option(
+      names = "--key",
+      paramLabel = "KEY",
+      description =
+          "Name this load. A repeat with the same key changes nothing and gets the first receipt.")
+  @Nullable String key;
+
+  @Option(
+      names = "--completes",
+      paramLabel = "DAY",
+      description = "After the load, call the feed of this day complete.")
+  @Nullable String completes;
+
+  @Option(names = "--json", description = "Print the receipt as JSON.")
+  boolean json;
+
+  @ArgGroup(exclusive = false, heading = "%nFrom a SQL database:%n")
+  @Nullable SqlFlags sql;
+
+  void loadSource(LoadOptions options) {
+    if (files != null && sql == null) {
+      InputFiles input = InputFiles.of(files, System.err::println);
+      load(
+          input.name(),
+          LoadProgress.ofBytes(bank, input.bytes()),
+          loader -> List.of(loader.files(input, options)));
+    } else if (sql != null && files == null) {
+      SqlSource source = sql.source();
+      Path marks = cluster.dir().resolve(LOADS).resolve(bank);
+      // Drivers take secrets among an address's settings.
+      load(
+          source.database().url().replaceFirst("[?;].*", ""),
+          LoadProgress.ofRows(bank, -1),
+          loader -> List.of(loader.query(source, marks, options)));
+    } else {
+      throw new Refusal("Name either files to read or a database with --jdbc.");
+    }
+  }
+
+  void load(String source, LoadProgress progress, Function<Loader, List<Receipt>> work) {
+    String day = completes == null ? "" : Feed.check(completes, Instant.now());
+    List<Receipt> receipts;
+    try (progress;
+        ClusterFolder folder = cluster.open()) {
+      var client = folder.client(bank).from(source);
+      LoadKeys keys =
+          key != null
+              ? LoadKeys.given(key)
+              : sql != null
+                  ? LoadKeys.random()
+                  : LoadKeys.keptIn(folder.dir().resolve(LOADS), bank, progress);
+      receipts = work.apply(new Loader(client, keys, progress, !day.isEmpty()));
+    }
+    for (Receipt receipt : receipts) {
+      receipt.warnings().forEach(warning -> System.err.println("Warning: " + warning));
+      System.out.println(
+          json ? JsonMapper.shared().writeValueAsString(receipt.json()) : receipt.sentence());
+    }
+    if (!dryRun) {
+      if (!day.isEmpty()) {
+        try (ClusterFolder folder = cluster.open()) {
+          System.err.println(FeedCommand.sentence(bank, FeedCommand.tell(folder, bank, day)));
+        }
+      }
+      ClassArchive.saveIfAsked();
+    }
+  }
+}

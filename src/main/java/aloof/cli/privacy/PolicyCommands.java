@@ -1,0 +1,288 @@
+package aloof.cli.privacy;
+
+import aloof.cli.common.Span;
+import aloof.cli.common.Text;
+import aloof.gateway.privacy.Agreed;
+import aloof.gateway.privacy.DisclosureService;
+import aloof.gateway.privacy.Policy;
+import aloof.ledger.RunJson;
+import aloof.model.Limits;
+import aloof.model.Refusal;
+import aloof.proto.PolicyReport;
+import aloof.proto.PolicyRequest;
+import aloof.server.setup.ClusterFolder;
+import com.google.common.base.Preconditions;
+import com.google.common.base.Splitter;
+import com.google.common.collect.Lists;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.TypeConversionException;
+
+/** A bank's policy, which any of its keys can read and only an auditor's can change. */
+public final class PolicyCommands {
+  private PolicyCommands() {}
+
+  public static PolicyReport ask(ClusterFolder folder, String bank, PolicyRequest.Builder request) {
+    return folder.askMembers(bank, folder.auditor(bank), DisclosureService.POLICY, request.build());
+  }
+
+  /** An agreed question on the command line, such as top=5000,window=7d. */
+  static final class AgreedText implements ITypeConverter<Agreed> {
+    @Override
+    public Agreed convert(String text) {
+      try {
+        Map<String, String> given = Splitter.on(',').withKeyValueSeparator('=').split(text);
+        Preconditions.checkArgument(
+            Set.of("top", "neighbors", "window", "method").containsAll(given.keySet()));
+        Duration window =
+            given.containsKey("window") ? new Span().convert(given.get("window")) : null;
+        Preconditions.checkArgument(
+            window == null || window.equals(window.truncatedTo(ChronoUnit.HOURS)));
+        return new Agreed(
+            Integer.parseInt(given.getOrDefault("top", "" + Agreed.USUAL_TOP)),
+            Integer.parseInt(given.getOrDefault("neighbors", "" + Limits.USUAL_NEIGHBORS)),
+            window == null ? null : (int) window.toHours(),
+            given.get("method"));
+      } catch (IllegalArgumentException _) {
+        throw new TypeConversionException(
+            "'"
+                + text
+                + "' is not a question such as top=5000,window=7d. Its settings are top, neighbors, method, and a window of whole hours");
+      }
+    }
+  }
+
+  abstract static class Editing extends PrivacyCommands.AtBank {
+    /** Makes the edit, if there is one, and returns the policy after it. */
+    PolicyReport policy(Policy.@Nullable Edit edit) {
+      try (ClusterFolder folder = cluster.open()) {
+        PolicyRequest.Builder request = PolicyRequest.newBuilder();
+        if (edit != null) {
+          request.setEdit(edit.toMessage(folder.scheduler().randomLong()));
+        }
+        return ask(folder, bank, request);
+      }
+    }
+  }
+
+  @Command(
+      name = "cap",
+      description = "Shows or sets how many records may leave a bank in any 24 hours.")
+  public static final class Cap extends Editing {
+    @Parameters(arity = "0..1", paramLabel = "RECORDS", description = "The new cap.")
+    @Nullable Long records;
+
+    @Option(names = "--reset", description = "Return to the configured cap, or the default rule.")
+    boolean reset;
+
+    @Override
+    public void run() {
+      if (reset && records != null) {
+        throw new Refusal("Give a number or --reset, not both.");
+      }
+      PolicyReport report = policy(reset || records != null ? Policy.Edit.ofCap(records) : null);
+      Policy.Status status = Policy.Status.of(report);
+      Long cap = status.policy().cap();
+      System.out.println(
+          (cap != null
+                  ? Text.format("At most %,d records", cap)
+                  : "A tenth of the records, but at least 5,000 and at most 100,000,")
+              + " may leave "
+              + bank
+              + " in any 24 hours."
+              + (status.defaultCap() == null
+                  ? ""
+                  : Text.format(" That is %,d now.", status.defaultCap())));
+    }
+  }
+
+  @Command(
+      name = "policy",
+      description = "Shows a bank's policy, or changes it with an auditor's key.")
+  public static final class Rules extends Editing {
+    @Option(
+        names = "--cap",
+        paramLabel = "RECORDS",
+        description = "Distinct records that may leave in any 24 hours.")
+    @Nullable Long cap;
+
+    @Option(names = "--budget", paramLabel = "RECORDS", description = "The same for any 30 days.")
+    @Nullable Long budget;
+
+    @Option(
+        names = "--agree",
+        paramLabel = "QUESTION",
+        converter = AgreedText.class,
+        description =
+            "Lets a question draw on the cap, such as top=5000 or neighbors=20,window=7d.")
+    @Nullable List<Agreed> agree;
+
+    @Option(
+        names = "--withdraw",
+        paramLabel = "QUESTION",
+        converter = AgreedText.class,
+        description = "Takes back an agreed question.")
+    @Nullable List<Agreed> withdraw;
+
+    @Option(
+        names = "--allowance",
+        paramLabel = "RECORDS",
+        description =
+            "New records for all other runs in any 24 hours. 30 days get five times as many.")
+    @Nullable Long allowance;
+
+    @Option(
+        names = "--points",
+        paramLabel = "N",
+        description = "Other banks' points to answer in any 24 hours.")
+    @Nullable Long points;
+
+    @Option(
+        names = "--scores",
+        paramLabel = "N",
+        description = "Single scores that each member may ask for in any 24 hours.")
+    @Nullable Long scores;
+
+    @Option(
+        names = "--member-runs",
+        paramLabel = "none|standing|any",
+        description = "Which runs to join besides the operator's and the schedule's.")
+    @Nullable String memberRuns;
+
+    @Option(
+        names = "--any-schema",
+        arity = "1",
+        paramLabel = "true|false",
+        description = "Whether to agree to every announced schema without a command.")
+    @Nullable Boolean anySchema;
+
+    @Option(
+        names = "--reset",
+        paramLabel = "SETTING",
+        split = ",",
+        description = "Return settings to their defaults, such as budget,member-runs.")
+    @Nullable List<String> reset;
+
+    @Option(names = "--changes", description = "List every change, newest first.")
+    boolean changes;
+
+    @Option(names = "--json", description = "Print JSON.")
+    boolean json;
+
+    @Override
+    public void run() {
+      var edit =
+          new Policy.Edit(
+              cap,
+              agree,
+              withdraw,
+              allowance,
+              budget,
+              points,
+              scores,
+              memberRuns,
+              anySchema,
+              reset);
+      PolicyReport report = policy(RunJson.fields(edit).isEmpty() ? null : edit);
+      if (changes) {
+        List<Policy.Change> all = Policy.Change.allOf(report);
+        System.out.println(json ? RunJson.text(Map.of("changes", all)) : describe(all));
+      } else {
+        Policy.Status status = Policy.Status.of(report);
+        System.out.println(json ? RunJson.text(status) : describe(status));
+      }
+    }
+
+    private static String describe(Policy.Status status) {
+      Long daily = status.policy().allowance();
+      Map<String, String> notes =
+          Map.of(
+              "cap",
+              (status.defaultCap() == null ? "" : Text.format("%,d ", status.defaultCap()))
+                  + Text.format(
+                      "distinct records in any 24 hours; %,d used", status.recordsIn24Hours()),
+              "agreed",
+              "may each draw on the cap for one snapshot and window in 12 hours",
+              "allowance",
+              Text.format(
+                  "new records for all other runs in any 24 hours; %,d used, and %,d%s in 30 days",
+                  status.allowanceUsedIn24Hours(),
+                  status.allowanceUsedIn30Days(),
+                  daily == null ? "" : Text.format(" of %,d", Policy.inMonth(daily))),
+              "budget",
+              "distinct records in any 30 days"
+                  + (status.recordsIn30Days() == null
+                      ? ""
+                      : Text.format("; %,d used", status.recordsIn30Days())),
+              "points",
+              Text.format(
+                  "other banks' points answered in any 24 hours; %,d used",
+                  status.pointsIn24Hours()),
+              "scores",
+              "single scores for each member in any 24 hours",
+              "member-runs",
+              "the runs of members that the bank joins",
+              "any-schema",
+              "whether it agrees to every announced schema");
+      List<String> lines = new ArrayList<>();
+      settings(status.policy())
+          .forEach(
+              (name, value) -> lines.add("%-12s %10s  %s".formatted(name, value, notes.get(name))));
+      return String.join("\n", lines);
+    }
+
+    private String describe(List<Policy.Change> all) {
+      List<String> lines = new ArrayList<>();
+      for (Policy.Change change : all) {
+        Map<String, String> before = settings(change.before());
+        List<String> moved =
+            settings(change.after()).entrySet().stream()
+                .filter(after -> !after.getValue().equals(before.get(after.getKey())))
+                .map(
+                    after ->
+                        "%s %s -> %s"
+                            .formatted(
+                                after.getKey(), before.get(after.getKey()), after.getValue()))
+                .toList();
+        lines.add(
+            Text.printable(
+                "%-24s  %s: %s"
+                    .formatted(
+                        Objects.toString(change.at(), "before the upgrade"),
+                        Objects.toString(change.by(), "unknown"),
+                        moved.isEmpty() ? "the same values" : String.join(", ", moved))));
+      }
+      return all.isEmpty()
+          ? "The policy of " + bank + " has never changed."
+          : String.join("\n", lines);
+    }
+
+    private static Map<String, String> settings(Policy policy) {
+      Map<String, String> settings = new LinkedHashMap<>();
+      settings.put("cap", Objects.toString(policy.cap(), "default"));
+      settings.put("allowance", Objects.toString(policy.allowance(), "the cap"));
+      settings.put("budget", Objects.toString(policy.budget(), "none"));
+      settings.put("points", Objects.toString(policy.points(), "none"));
+      settings.put("scores", "" + policy.scores());
+      settings.put("member-runs", policy.memberRuns());
+      settings.put("any-schema", "" + policy.anySchema());
+      settings.put(
+          "agreed",
+          policy.agreed().isEmpty()
+              ? "none"
+              : String.join(" and ", Lists.transform(policy.agreed(), Agreed::settings)));
+      return settings;
+    }
+  }
+}

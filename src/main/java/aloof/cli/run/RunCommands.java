@@ -1,0 +1,209 @@
+package aloof.cli.run;
+
+import aloof.cli.privacy.PolicyCommands;
+import aloof.cli.privacy.PrivacyCommands;
+import aloof.cli.privacy.TrafficCommand;
+import aloof.gateway.ConsortiumClient;
+import aloof.ledger.RunJson;
+import aloof.ledger.RunResult;
+import aloof.ledger.StandingQuestions;
+import aloof.model.Refusal;
+import aloof.model.TimeWindows;
+import aloof.model.Unavailable;
+import aloof.proto.Question;
+import aloof.proto.RunRecord;
+import aloof.proto.StandingQuestion;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Starting, following and cancelling runs. */
+public final class RunCommands {
+  public static final List<Class<?>> ALL =
+      List.of(
+          SnapshotCommands.Cut.class,
+          Run.class,
+          Results.class,
+          AuditCommand.class,
+          ScoreCommand.class,
+          BacktestCommand.class,
+          Runs.class,
+          Cancel.class,
+          ScheduleCommand.class,
+          MemberCommands.Banks.class,
+          MemberCommands.AcceptLoss.class,
+          SnapshotCommands.Listing.class,
+          SnapshotCommands.Retention.class,
+          SnapshotCommands.Retire.class,
+          PrivacyCommands.Listing.class,
+          PolicyCommands.Cap.class,
+          PolicyCommands.Rules.class,
+          TrafficCommand.class);
+
+  private RunCommands() {}
+
+  @Command(name = "run", description = "Computes the list and waits until it is committed.")
+  static final class Run extends OperatorCommand {
+    @Mixin QuestionOptions asked = new QuestionOptions();
+
+    @Option(
+        names = "--question",
+        paramLabel = "NAME",
+        description = "Ask this question of the schedule, with the window of its last night.")
+    @Nullable String name;
+
+    @Option(names = "--snapshot", paramLabel = "V", description = "Default: cut a new one.")
+    @Nullable Long snapshot;
+
+    @Option(
+        names = "--since",
+        paramLabel = "TIME",
+        description =
+            "List only records with an event time at or after this, such as 2027-01-05 (UTC) or 2027-01-05T06:00:00+01:00. All records are still neighbors.")
+    @Nullable String since;
+
+    @Option(
+        names = "--until",
+        paramLabel = "TIME",
+        description = "List only records with an event time before this.")
+    @Nullable String until;
+
+    @Option(
+        names = "--key",
+        paramLabel = "TEXT",
+        description = "Repeating a key follows the run that it started, and starts no other.")
+    @Nullable String key;
+
+    @Option(names = "--detach", description = "Print the run's number and don't wait.")
+    boolean detach;
+
+    @Option(names = "--json", description = "Print the run as JSON.")
+    boolean json;
+
+    @Override
+    public Integer call() {
+      return RunPrinter.starting(json, super::call);
+    }
+
+    @Override
+    void check() {
+      TimeWindows.set(asked.question(), since, until);
+      QuestionOptions usual = new QuestionOptions();
+      if (name != null
+          && (asked.top != usual.top
+              || asked.neighbors != usual.neighbors
+              || since != null
+              || until != null)) {
+        throw new Refusal("A named question has its own top, neighbors and window.");
+      }
+      if (snapshot != null && snapshot < 1) {
+        throw new Refusal("There is no snapshot " + snapshot + ".");
+      }
+    }
+
+    @Override
+    int call(ConsortiumClient client) {
+      Question question =
+          TimeWindows.set(asked.question(), since, until)
+              .setSnapshot(snapshot == null ? 0 : snapshot)
+              .build();
+      if (name != null) {
+        question = StandingQuestions.ask(standing(client, name), question);
+      }
+      RunRecord started =
+          client.start(key == null ? client.newKey() : key, question, asked.deadline);
+      if (detach) {
+        System.out.println(
+            json ? RunJson.text(RunJson.summary(started)) : started.getQuestion().getRun());
+        return 0;
+      }
+      return RunPrinter.print(follow(client, started), json);
+    }
+  }
+
+  private static StandingQuestion standing(ConsortiumClient client, @Nullable String name) {
+    List<StandingQuestion> all = client.overview().getStatus().getStandingList();
+    return name == null ? StandingQuestions.main(all) : StandingQuestions.named(all, name);
+  }
+
+  private static RunResult latest(ConsortiumClient client, @Nullable String name) {
+    return (name == null ? client.latest() : client.latest(name))
+        .orElseThrow(() -> new Unavailable(StandingQuestions.noList(standing(client, name))));
+  }
+
+  public static RunResult follow(ConsortiumClient client, RunRecord run) {
+    try (RunBar bar = new RunBar()) {
+      return client.await(run, bar);
+    }
+  }
+
+  @Command(name = "results", description = "Prints the latest list, or one run's.")
+  static final class Results extends OperatorCommand {
+    @Option(names = "--run", paramLabel = "ID", description = "The run's number.")
+    @Nullable Long run;
+
+    @Option(
+        names = "--question",
+        paramLabel = "NAME",
+        description = "The latest list of this question of the schedule.")
+    @Nullable String question;
+
+    @Option(names = "--wait", description = "If that run is running, wait for its end.")
+    boolean waits;
+
+    @Option(names = "--json", description = "Print the run as JSON.")
+    boolean json;
+
+    @Override
+    void check() {
+      if (run != null && question != null) {
+        throw new Refusal("Give --run or --question, not both.");
+      }
+    }
+
+    @Override
+    int call(ConsortiumClient client) {
+      RunResult result = run == null ? latest(client, question) : client.result(run);
+      return RunPrinter.print(waits ? follow(client, result.run()) : result, json);
+    }
+  }
+
+  @Command(name = "runs", description = "Lists the newest runs.")
+  static final class Runs extends OperatorCommand {
+    @Option(names = "--limit", paramLabel = "N", description = "Default: 20.")
+    int limit = 20;
+
+    @Option(names = "--json", description = "Print the runs as JSON, without their lists.")
+    boolean json;
+
+    @Override
+    int call(ConsortiumClient client) {
+      List<RunRecord> runs = client.runs(limit);
+      System.out.println(
+          json
+              ? RunJson.text(Map.of("runs", runs.stream().map(RunJson::summary).toList()))
+              : RunPrinter.table(runs));
+      return 0;
+    }
+  }
+
+  @Command(name = "cancel", description = "Ends a running run without a list.")
+  static final class Cancel extends OperatorCommand {
+    @Parameters(paramLabel = "RUN", description = "The run's number.")
+    long run;
+
+    @Override
+    int call(ConsortiumClient client) {
+      RunRecord.Status status = client.cancel(run).getStatus();
+      if (status != RunRecord.Status.CANCELLED) {
+        throw new Refusal("Run " + run + " has already ended as " + RunJson.word(status) + ".");
+      }
+      System.out.println("Run " + run + " is cancelled.");
+      return 0;
+    }
+  }
+}

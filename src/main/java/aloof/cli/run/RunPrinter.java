@@ -1,0 +1,206 @@
+package aloof.cli.run;
+
+import static aloof.cli.common.Text.format;
+import static aloof.cli.common.Text.printable;
+import static aloof.cli.common.Text.time;
+
+import aloof.cli.common.ExitCodes;
+import aloof.ledger.RunJson;
+import aloof.ledger.RunResult;
+import aloof.model.Entry;
+import aloof.model.Refusal;
+import aloof.model.TimeWindows;
+import aloof.proto.BankTally;
+import aloof.proto.Question;
+import aloof.proto.RunRecord;
+import aloof.proto.RunRecord.Status;
+import com.google.common.collect.ImmutableMap;
+import java.util.List;
+import java.util.function.IntSupplier;
+
+/** Runs as text for people. */
+final class RunPrinter {
+  private RunPrinter() {}
+
+  /** Prints a run, says on standard error why it has no list, and returns its exit code. */
+  static int print(RunResult result, boolean json) {
+    RunRecord run = result.run();
+    if (json) {
+      System.out.println(RunJson.text(RunJson.of(result)));
+    } else if (run.getStatus() != Status.REFUSED) {
+      System.out.print(list(result, Integer.MAX_VALUE) + traffic(run));
+    }
+    if (!run.getReason().isEmpty()) {
+      System.err.println(printable(run.getReason()));
+    }
+    return switch (run.getStatus()) {
+      case COMMITTED, PASSED, SCORED -> 0;
+      case REFUSED -> ExitCodes.BAD_INPUT;
+      case RUNNING, INCOMPLETE, CANCELLED -> ExitCodes.INCOMPLETE;
+      case FAILED, UNRECOGNIZED -> ExitCodes.FAILED;
+    };
+  }
+
+  /**
+   * Does a command that starts a run. Asked for JSON, it also prints a refusal to start as JSON.
+   */
+  static int starting(boolean json, IntSupplier command) {
+    try {
+      return command.getAsInt();
+    } catch (Refusal e) {
+      if (json) {
+        System.out.println(
+            RunJson.text(
+                ImmutableMap.of(
+                    "status",
+                    RunJson.word(Status.REFUSED),
+                    "reason",
+                    String.valueOf(e.getMessage()))));
+      }
+      throw e;
+    }
+  }
+
+  /** The first lines of the list, followed by a blank line. Empty unless the run is committed. */
+  static String list(RunResult result, int lines) {
+    if (!result.committed()) {
+      return "";
+    }
+    StringBuilder text = new StringBuilder(row("rank", "bank", "id", "score"));
+    for (int i = 0; i < Math.min(lines, result.list().size()); i++) {
+      Entry entry = result.list().get(i);
+      text.append(
+          row(
+              Integer.toString(i + 1),
+              entry.bank(),
+              printable(result.id(entry)),
+              Double.toString(entry.score())));
+    }
+    if (lines < result.list().size()) {
+      text.append(format("... and %,d more%n", result.list().size() - lines));
+    }
+    return text.append('\n').toString();
+  }
+
+  private static String row(String rank, String bank, String id, String score) {
+    return format("%6s  %-12s %20s  %s%n", rank, bank, id, score);
+  }
+
+  /** The run's outcome and what each bank sent. */
+  static String traffic(RunRecord run) {
+    Question question = run.getQuestion();
+    StringBuilder text = new StringBuilder();
+    text.append(
+        format(
+            "Run %d %s %s: snapshot %d, %,d records, %s, %d rounds, %.2f s.%n",
+            question.getRun(),
+            run.getStatus() == Status.PASSED || run.getStatus() == Status.FAILED ? "has" : "is",
+            RunJson.word(run.getStatus()),
+            question.getSnapshot(),
+            RunResult.records(run),
+            RunJson.word(question.getMethod()),
+            run.getTally().getProgress().getRound(),
+            RunResult.seconds(run)));
+    if (question.hasWindow()) {
+      text.append(window(run)).append('\n');
+    }
+    if (run.hasStanding()) {
+      text.append(format("Question: %s%n", run.getStanding().getName()));
+    }
+    for (BankTally bank : RunResult.shrunk(run)) {
+      text.append(
+          format(
+              "Warning: %s has %,d records, and had %,d in the list before.%n",
+              bank.getBank(), bank.getRecords(), bank.getRecordsBefore()));
+    }
+    if (run.getFeeds().getLateCount() > 0) {
+      text.append(
+          format(
+              "Late with the feed of %s: %s%n",
+              run.getFeeds().getDay(), String.join(", ", run.getFeeds().getLateList())));
+    }
+    if (run.getStatus() == Status.COMMITTED) {
+      text.append(format("Digest: %s%n", run.getDigest()));
+    } else if (run.getWaitingForCount() > 0) {
+      text.append(format("Waiting for: %s%n", String.join(", ", run.getWaitingForList())));
+    }
+    text.append(
+        format(
+            "%,d records left their bank. %,d bytes crossed between sites, %,d of them between"
+                + " coordinators.%n%n%-12s %15s %15s %15s %10s%n",
+            RunResult.disclosedRecords(run),
+            RunResult.crossSiteBytes(run),
+            run.getTally().getReplicationBytes(),
+            "bank",
+            "records",
+            "bytes sent",
+            "bytes received",
+            "disclosed"));
+    for (BankTally bank : run.getTally().getBanksList()) {
+      text.append(
+          format(
+              "%-12s %,15d %,15d %,15d %,10d%n",
+              bank.getBank(),
+              bank.getRecords(),
+              bank.getBytesSent(),
+              bank.getBytesReceived(),
+              bank.getDisclosedRecords()));
+    }
+    return text.toString();
+  }
+
+  private static String window(RunRecord run) {
+    String window = "Window: event times " + TimeWindows.words(run.getQuestion().getWindow());
+    long records = RunResult.recordsInWindow(run);
+    if (run.getStatus() != Status.COMMITTED) {
+      return window + ".";
+    }
+    return window
+        + (records > 0
+            ? format(", with %,d records.", records)
+            : ". It holds no record. Records loaded without --time-column are in no window.");
+  }
+
+  static String table(List<RunRecord> runs) {
+    String line = "%6s  %-10s %8s  %-20s  %-12s %9s %10s %14s  %s";
+    StringBuilder text = new StringBuilder();
+    text.append(
+        format(
+            line,
+            "run",
+            "status",
+            "snapshot",
+            "requested",
+            "by",
+            "seconds",
+            "disclosed",
+            "bytes",
+            "note"));
+    for (RunRecord run : runs) {
+      boolean awaits = run.getStatus() == Status.RUNNING && run.getWaitingForCount() > 0;
+      text.append('\n')
+          .append(
+              format(
+                      line,
+                      run.getQuestion().getRun(),
+                      RunJson.word(run.getStatus()),
+                      run.getQuestion().getSnapshot(),
+                      time(run.getRequestedAt()),
+                      run.getRequestedBy(),
+                      format("%.1f", RunResult.seconds(run)),
+                      format("%,d", RunResult.disclosedRecords(run)),
+                      format("%,d", RunResult.crossSiteBytes(run)),
+                      awaits
+                          ? "Waiting for " + String.join(", ", run.getWaitingForList()) + "."
+                          : note(run))
+                  .stripTrailing());
+    }
+    return text.toString();
+  }
+
+  private static String note(RunRecord run) {
+    return run.getReason().isEmpty() && run.getQuestion().hasWindow()
+        ? "Event times " + TimeWindows.words(run.getQuestion().getWindow()) + "."
+        : printable(run.getReason());
+  }
+}

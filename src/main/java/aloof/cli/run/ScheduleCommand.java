@@ -1,0 +1,157 @@
+package aloof.cli.run;
+
+import aloof.cli.common.Span;
+import aloof.cli.common.Text;
+import aloof.gateway.ConsortiumClient;
+import aloof.ledger.RunJson;
+import aloof.ledger.StandingQuestions;
+import aloof.model.Refusal;
+import aloof.proto.ChangeSettings;
+import aloof.proto.ConsortiumOverview;
+import aloof.proto.Feeds;
+import aloof.proto.NightlySchedule;
+import aloof.proto.StandingQuestion;
+import com.google.common.base.Preconditions;
+import com.google.common.base.Splitter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.TypeConversionException;
+
+@Command(name = "schedule", description = "Shows, sets or removes the nightly runs.")
+final class ScheduleCommand extends OperatorCommand {
+  @Option(names = "--at", paramLabel = "HH:MM", description = "The local time. Needs --zone.")
+  @Nullable String time;
+
+  @Option(names = "--zone", paramLabel = "ZONE", description = "Such as Europe/Berlin or UTC.")
+  @Nullable String zone;
+
+  @Option(
+      names = "--wait-until",
+      paramLabel = "HH:MM",
+      description = "Wait for every bank's feed to be complete, but no longer than this.")
+  String waitUntil = "";
+
+  @Option(
+      names = "--question",
+      paramLabel = "NAME[:SETTINGS]",
+      description =
+          "One of several lists on each night's snapshot, such as full, recent:last=24h or yesterday:days=1,top=100,neighbors=20.")
+  List<String> questions = new ArrayList<>();
+
+  @Option(names = "--off", description = "Remove the schedule.")
+  boolean off;
+
+  @Mixin QuestionOptions asked = new QuestionOptions();
+
+  @Override
+  void check() {
+    QuestionOptions defaults = new QuestionOptions();
+    boolean asks =
+        !asked.question().build().equals(defaults.question().build())
+            || !asked.deadline.equals(defaults.deadline)
+            || !waitUntil.isEmpty()
+            || !questions.isEmpty();
+    if ((time != null || zone != null || asks) && (time == null || zone == null || off)) {
+      throw new Refusal("To set the schedule give both --at and --zone; --off stands alone.");
+    }
+  }
+
+  @Override
+  int call(ConsortiumClient client) {
+    ChangeSettings.Builder change = ChangeSettings.newBuilder();
+    if (time != null && zone != null) {
+      change
+          .getScheduleBuilder()
+          .setTime(time)
+          .setZone(zone)
+          .setWaitUntil(waitUntil)
+          .setDeadlineMillis(asked.deadline.toMillis())
+          .setQuestion(asked.question())
+          .addAllQuestions(questions.stream().map(this::parse).toList());
+    } else if (off) {
+      change.setNoSchedule(true);
+    }
+    ConsortiumOverview overview =
+        time != null || off ? client.change(change.build()) : client.overview();
+    System.out.println(
+        overview.getSettings().hasSchedule() ? describe(overview) : "No run is scheduled.");
+    return 0;
+  }
+
+  private StandingQuestion parse(String text) {
+    List<String> parts = Splitter.on(':').limit(2).splitToList(text);
+    var question =
+        StandingQuestion.newBuilder()
+            .setName(parts.getFirst())
+            .setTop(asked.top)
+            .setNeighbors(asked.neighbors);
+    try {
+      Map<String, String> settings =
+          parts.size() == 1
+              ? Map.of()
+              : Splitter.on(',').withKeyValueSeparator('=').split(parts.getLast());
+      Preconditions.checkArgument(!settings.keySet().containsAll(List.of("last", "days")));
+      settings.forEach(
+          (name, value) -> {
+            switch (name) {
+              case "top" -> question.setTop(Integer.parseInt(value));
+              case "neighbors" -> question.setNeighbors(Integer.parseInt(value));
+              case "last" -> question.setLastMillis(new Span().convert(value).toMillis());
+              case "days" -> question.setDays(Integer.parseInt(value));
+              default -> throw new IllegalArgumentException(name);
+            }
+          });
+    } catch (IllegalArgumentException | TypeConversionException _) {
+      throw new Refusal(
+          "'"
+              + text
+              + "' is not a question such as recent:last=24h,top=100. Its settings are top, neighbors, and last or days.");
+    }
+    return question.build();
+  }
+
+  private static String describe(ConsortiumOverview overview) {
+    NightlySchedule schedule = overview.getSettings().getSchedule();
+    List<StandingQuestion> named = schedule.getQuestionsList();
+    List<String> lines = new ArrayList<>();
+    lines.add(
+        Text.format(
+            "Every day at %s %s: %s, %s, deadline %s. The next run is at %s.",
+            schedule.getTime(),
+            schedule.getZone(),
+            named.isEmpty()
+                ? describe(StandingQuestions.of(schedule.getQuestion()))
+                : named.size() + (named.size() == 1 ? " question" : " questions"),
+            RunJson.word(schedule.getQuestion().getMethod()),
+            Span.format(schedule.getDeadlineMillis()),
+            Text.time(schedule.getNextAt())));
+    named.forEach(question -> lines.add("  " + question.getName() + ": " + describe(question)));
+    if (overview.hasFeeds()) {
+      Feeds feeds = overview.getFeeds();
+      lines.add(
+          Text.format(
+              "It waits until %s for the feeds of %s. %s",
+              schedule.getWaitUntil(),
+              feeds.getDay(),
+              feeds.getLateCount() == 0
+                  ? "All are complete."
+                  : "Not yet complete: " + String.join(", ", feeds.getLateList()) + "."));
+    }
+    return String.join("\n", lines);
+  }
+
+  private static String describe(StandingQuestion question) {
+    return Text.format("top %d, %d neighbors", question.getTop(), question.getNeighbors())
+        + (question.hasLastMillis() ? ", of the last " + Span.format(question.getLastMillis()) : "")
+        + (!question.hasDays()
+            ? ""
+            : question.getDays() == 1
+                ? ", of the day before"
+                : ", of the " + question.getDays() + " days before");
+  }
+}

@@ -1,0 +1,249 @@
+package aloof.cli.store;
+
+import aloof.cli.common.Span;
+import aloof.cli.common.Text;
+import aloof.cli.load.FeedCommand;
+import aloof.ingest.Receipt;
+import aloof.ledger.RunJson;
+import aloof.model.Refusal;
+import aloof.model.TimeWindows;
+import aloof.proto.BankHealth;
+import aloof.proto.LoadReceipt;
+import aloof.storage.load.BankClient;
+import com.google.common.collect.ImmutableMap;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Looking after one bank's stored records. */
+public final class StoreCommands {
+  public static final List<Class<?>> ALL =
+      List.of(
+          Loads.class,
+          FeedCommand.class,
+          Undo.class,
+          RecordCommands.Counts.class,
+          RecordCommands.Fetch.class,
+          Expire.class,
+          Compact.class,
+          Scrub.class,
+          MachinesCommand.class);
+
+  private StoreCommands() {}
+
+  @Command(name = "loads", description = "Lists a bank's newest acknowledged loads.")
+  static final class Loads extends BankCommand {
+    @Option(names = "--limit", paramLabel = "N", description = "Default: 20.")
+    int limit = 20;
+
+    @Option(names = "--json", description = "Print the receipts as JSON.")
+    boolean json;
+
+    @Option(
+        names = "--abort",
+        paramLabel = "KEY",
+        description = "Give up an unfinished load and free its space.")
+    @Nullable String abort;
+
+    @Override
+    void call(BankClient client) {
+      if (abort != null) {
+        if (!client.openLoads().contains(abort)) {
+          throw new Refusal("No unfinished load has that key.");
+        }
+        client.load(abort).abort();
+      }
+      List<String> open = client.openLoads();
+      List<LoadReceipt> receipts = client.loads(limit);
+      if (json) {
+        System.out.println(
+            RunJson.text(
+                ImmutableMap.of(
+                    "loads", receipts.stream().map(Loads::json).toList(), "unfinished", open)));
+        return;
+      }
+      System.out.println(
+          "position  time                          rows          new     replaced      deleted  key, source and author");
+      for (LoadReceipt receipt : receipts) {
+
+        System.out.println(
+            Text.format(
+                "%8d  %-21s %,12d %,12d %,12d %,12d  %s",
+                receipt.getPosition(),
+                Text.time(receipt.getTimeMillis()),
+                receipt.getRows(),
+                receipt.getAdded(),
+                receipt.getDeletion() ? 0 : receipt.getReplaced(),
+                deleted(receipt),
+                Text.printable(
+                    String.join("  ", receipt.getKey(), receipt.getSource(), receipt.getBy())
+                        .strip())));
+      }
+      open.forEach(key -> System.out.println("Unfinished: " + Text.printable(key)));
+    }
+
+    private static long deleted(LoadReceipt receipt) {
+      return receipt.getDeletion() ? receipt.getReplaced() : receipt.getRemoved();
+    }
+
+    private static Map<String, Object> json(LoadReceipt receipt) {
+      return ImmutableMap.of(
+          "key",
+          receipt.getKey(),
+          "position",
+          receipt.getPosition(),
+          "time",
+          Instant.ofEpochMilli(receipt.getTimeMillis()).toString(),
+          "rows",
+          receipt.getRows(),
+          "new",
+          receipt.getAdded(),
+          "replaced",
+          receipt.getDeletion() ? 0 : receipt.getReplaced(),
+          "deleted",
+          deleted(receipt),
+          "digest",
+          receipt.getDigest(),
+          "source",
+          receipt.getSource(),
+          "by",
+          receipt.getBy());
+    }
+  }
+
+  @Command(
+      name = "undo",
+      description = {
+        "Takes a load, a deletion or an expiry back, restoring the rows that it replaced or deleted.",
+        "Works for a day, unless a later load has touched the same ids. No snapshot changes."
+      })
+  static final class Undo extends BankCommand {
+    @Option(
+        names = "--key",
+        required = true,
+        paramLabel = "KEY",
+        description = "The load's key, as in its receipt and in 'aloof loads'.")
+    String key = "";
+
+    @Option(names = "--json", description = "Print the undo's receipt as JSON.")
+    boolean json;
+
+    @Override
+    void call(BankClient client) {
+      Receipt receipt = Receipt.of(client.undo(key));
+      receipt.warnings().forEach(warning -> System.err.println("Warning: " + warning));
+      System.out.println(
+          json ? JsonMapper.shared().writeValueAsString(receipt.json()) : receipt.sentence());
+    }
+  }
+
+  @Command(
+      name = "expire",
+      description = {
+        "Removes records by their event time from later snapshots. Records without one stay.",
+        "With no option, shows the standing rule."
+      })
+  static final class Expire extends BankCommand {
+    @Option(
+        names = "--before",
+        paramLabel = "TIME",
+        description = "Once, now: a date in UTC, or a time such as 2027-01-05T06:00:00+01:00.")
+    @Nullable String before;
+
+    @Option(
+        names = "--keep",
+        paramLabel = "AGE",
+        converter = Span.class,
+        description = "As a standing rule: each snapshot first expires what is older, such as 90d.")
+    @Nullable Duration keep;
+
+    @Option(names = "--off", description = "End the standing rule.")
+    boolean off;
+
+    @Override
+    void check() {
+      if ((before != null ? 1 : 0) + (keep != null ? 1 : 0) + (off ? 1 : 0) > 1) {
+        throw new Refusal("Give only one of --before, --keep and --off.");
+      }
+      if (before != null && TimeWindows.parse(before).isAfter(Instant.now())) {
+        throw new Refusal("The time " + before + " is in the future.");
+      }
+    }
+
+    @Override
+    void call(BankClient client) {
+      if (before != null) {
+        LoadReceipt receipt = client.expire(TimeWindows.parse(before));
+        System.out.println(
+            Text.format(
+                "Expired %,d records from %s at position %d, key %s. For a day, aloof undo brings them back.",
+                receipt.getRows(), receipt.getSource(), receipt.getPosition(), receipt.getKey()));
+        return;
+      }
+      if (keep != null || off) {
+        client.keepFor(keep == null ? Duration.ZERO : keep);
+      }
+      Duration age = client.keptFor();
+      System.out.println(
+          age.isZero()
+              ? "Records don't expire by themselves."
+              : "Each snapshot first expires records older than "
+                  + Span.format(age.toMillis())
+                  + Text.format(
+                      ", for good. That is %,d records now.",
+                      client
+                          .records(OptionalLong.empty())
+                          .countBefore(Instant.now().minus(age).toEpochMilli())));
+    }
+  }
+
+  @Command(
+      name = "compact",
+      description =
+          "Merges small pieces and erases rows that no snapshot holds and no undo needs, now.")
+  static final class Compact extends BankCommand {
+    @Option(
+        names = "--end-undo",
+        description =
+            "Also erase what an undo would need. No load so far can be undone afterwards.")
+    boolean endUndo;
+
+    @Override
+    void call(BankClient client) {
+      if (endUndo) {
+        client.endUndo();
+      }
+      client.compact();
+      long undoableFrom = client.undoableFrom();
+      if (client.loads(1).stream().anyMatch(load -> load.getPosition() >= undoableFrom)) {
+        System.err.println(
+            "The loads from position "
+                + undoableFrom
+                + " on can still be undone, so their ids and the rows that they replaced or deleted are kept. To erase those now, add --end-undo.");
+      }
+      BankHealth health = client.health();
+      System.out.println(
+          Text.format(
+              "%s has %,d pieces of %,d bytes.", bank, health.getPieces(), health.getBytes()));
+      MachinesCommand.warnOfDown(health);
+    }
+  }
+
+  @Command(
+      name = "scrub",
+      description = "Verifies every stored copy now, and replaces damaged ones.")
+  static final class Scrub extends BankCommand {
+    @Override
+    void call(BankClient client) {
+      long repaired = client.scrub();
+      System.out.println("The running machines' copies are sound. Repaired: " + repaired + ".");
+      MachinesCommand.warnOfDown(client.health());
+    }
+  }
+}

@@ -1,0 +1,119 @@
+package aloof.gateway;
+
+import aloof.ledger.Stored;
+import aloof.model.Refusal;
+import aloof.proto.SeatHolder;
+import aloof.proto.Seating;
+import aloof.raft.FeatureLevel;
+import aloof.raft.ReplicatedLog;
+import aloof.raft.StateMachine;
+import aloof.rpc.Method;
+import aloof.rpc.Role;
+import com.google.common.net.HostAndPort;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Empty;
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/**
+ * Where the coordinators have moved to, as the bank's link last said. It is replicated, so that it
+ * outlasts restarts and reaches a node that takes over.
+ */
+public final class CoordinatorAddresses implements StateMachine {
+  public static final Method<Empty, Seating> READ =
+      new Method<>(
+          "gateway.Coordinators",
+          Empty.getDefaultInstance(),
+          Seating.getDefaultInstance(),
+          Set.of(Role.GATEWAY));
+
+  private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(10);
+  private static final int MOST_COORDINATORS = 3;
+  private static final Pattern ADDRESS =
+      Pattern.compile("([A-Za-z0-9.-]{1,253}|\\[[0-9A-Fa-f:.]{2,45}]):[0-9]{1,5}");
+
+  private final ReplicatedLog log;
+  private final List<String> configured;
+  private volatile Seating told = Seating.getDefaultInstance();
+
+  CoordinatorAddresses(ReplicatedLog log, List<String> configured) {
+    this.log = log;
+    this.configured = configured;
+  }
+
+  Seating told() {
+    return told;
+  }
+
+  /**
+   * Those that have moved. For the rest a bank's config may have other addresses, as behind NAT.
+   */
+  public static List<SeatHolder> moved(Seating seating) {
+    return seating.getHoldersList().stream().filter(holder -> holder.getSince() > 0).toList();
+  }
+
+  /**
+   * The config's addresses always count, so that editing it helps a bank that missed every move.
+   */
+  List<String> addresses() {
+    return Stream.concat(moved(told).stream().map(SeatHolder::getAddress), configured.stream())
+        .distinct()
+        .toList();
+  }
+
+  /**
+   * @param fromLeader whether to take it whatever its version, since a restored ledger counts anew
+   */
+  void note(Seating seating, boolean fromLeader) {
+    if (seating.getHoldersCount() > MOST_COORDINATORS
+        || !moved(seating).stream()
+            .map(SeatHolder::getAddress)
+            .allMatch(CoordinatorAddresses::isAddress)) {
+      throw new Refusal("The coordinators sent addresses that can't be dialed.");
+    }
+    if (fromLeader ? !seating.equals(told) : seating.getVersion() > told.getVersion()) {
+      log.submit(this, FeatureLevel.SECOND, seating.toByteString(), WRITE_TIMEOUT);
+    }
+  }
+
+  private static boolean isAddress(String text) {
+    try {
+      return ADDRESS.matcher(text).matches()
+          && URI.create("//" + HostAndPort.fromString(text)).getHost() != null;
+    } catch (IllegalArgumentException _) {
+      return false;
+    }
+  }
+
+  @Override
+  public String name() {
+    return "coordinators";
+  }
+
+  @Override
+  public ByteString apply(long index, ByteString command) {
+    restore(command);
+    return ByteString.EMPTY;
+  }
+
+  @Override
+  public ByteString save() {
+    return told.toByteString();
+  }
+
+  @Override
+  public ByteString merge(ByteString backup) {
+    return Stored.parse(Seating.parser(), backup).getVersion() > told.getVersion()
+        ? backup
+        : save();
+  }
+
+  @Override
+  public void restore(ByteString saved) {
+    told = Stored.parse(Seating.parser(), saved);
+  }
+}

@@ -1,4 +1,0 @@
-package aloof.raft;
-
-/** A member of a group: the name in its certificate, and where its process is called. */
-public record Member(String name, String address) {}

@@ -1,0 +1,2 @@
+/** Replicated state that stays on disk: storing its files, and copying them between members. */
+package aloof.raft.bulk;

@@ -1,0 +1,68 @@
+package aloof.raft.membership;
+
+import aloof.model.Refusal;
+import aloof.proto.Seating;
+import aloof.raft.StateMachine;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+
+/** The group's seating as replicated state. Of two proposals for one version, the first wins. */
+public final class Handovers implements StateMachine {
+  private final Seats seats;
+
+  /** The process may know a later one, which must not sway what a command does. */
+  private Seating applied = Seating.getDefaultInstance();
+
+  public Handovers(Seats seats) {
+    this.seats = seats;
+  }
+
+  /** The seating that follows when a seat goes to another process. */
+  public static Seating next(Seating current, int seat, Member successor) {
+    var next = current.toBuilder().setVersion(current.getVersion() + 1);
+    next.getHoldersBuilder(seat)
+        .setName(successor.name())
+        .setAddress(successor.address())
+        .setSince(next.getVersion());
+    return next.build();
+  }
+
+  @Override
+  public String name() {
+    return "seats";
+  }
+
+  @Override
+  public ByteString apply(long index, ByteString command) {
+    if (parse(command).getVersion() <= applied.getVersion() && !parse(command).equals(applied)) {
+      throw new Refusal("Another change of members came first.");
+    }
+    restore(command);
+    return ByteString.EMPTY;
+  }
+
+  @Override
+  public ByteString save() {
+    return applied.toByteString();
+  }
+
+  /** A restore changes no seat: the backup's machines may be gone. */
+  @Override
+  public ByteString merge(ByteString backup) {
+    return save();
+  }
+
+  @Override
+  public void restore(ByteString saved) {
+    applied = parse(saved);
+    seats.learn(applied);
+  }
+
+  private static Seating parse(ByteString bytes) {
+    try {
+      return Seating.parseFrom(bytes);
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+}

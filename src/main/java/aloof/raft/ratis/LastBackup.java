@@ -1,0 +1,39 @@
+package aloof.raft.ratis;
+
+import aloof.raft.StateMachine;
+import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
+
+/** When the group's newest finished backup was taken, so that an old one can raise an alert. */
+final class LastBackup implements StateMachine {
+  private volatile long millis;
+
+  long millis() {
+    return millis;
+  }
+
+  static ByteString encode(long millis) {
+    return ByteString.copyFrom(Longs.toByteArray(millis));
+  }
+
+  @Override
+  public String name() {
+    return "backup";
+  }
+
+  @Override
+  public ByteString apply(long index, ByteString command) {
+    restore(command);
+    return ByteString.EMPTY;
+  }
+
+  @Override
+  public ByteString save() {
+    return encode(millis);
+  }
+
+  @Override
+  public void restore(ByteString saved) {
+    millis = Longs.fromByteArray(saved.toByteArray());
+  }
+}

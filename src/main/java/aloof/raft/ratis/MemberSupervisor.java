@@ -1,0 +1,207 @@
+package aloof.raft.ratis;
+
+import static java.lang.System.Logger.Level.DEBUG;
+import static java.lang.System.Logger.Level.ERROR;
+import static java.lang.System.Logger.Level.WARNING;
+
+import aloof.model.Refusal;
+import aloof.model.Unavailable;
+import aloof.proto.RaftStanding;
+import aloof.raft.membership.MemberCalls;
+import aloof.raft.membership.RaftConfig;
+import aloof.task.Scheduler;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a member in its group: opens its {@link Replica}, compares logs with the others, looks for
+ * damage now and then, and starts over when the replica has failed, as it does on a full disk.
+ */
+final class MemberSupervisor implements AutoCloseable {
+  private static final System.Logger LOG = System.getLogger("aloof.raft");
+  private static final Duration ASK = Duration.ofSeconds(2);
+  private static final Duration JOIN_PAUSE = Duration.ofMillis(100);
+  private static final Duration WATCH_PAUSE = Duration.ofSeconds(1);
+  private static final Duration COMPLAINT_PAUSE = Duration.ofSeconds(10);
+
+  private final RaftConfig config;
+  private final StateMachines machines;
+  private final MemberCalls peers;
+  private final Scheduler scheduler;
+  private final Duration scrubPause;
+  private final LogFolder folder;
+  private final CompletableFuture<Void> closed = new CompletableFuture<>();
+  private volatile @Nullable Replica replica;
+
+  MemberSupervisor(
+      RaftConfig config,
+      StateMachines machines,
+      MemberCalls peers,
+      Scheduler scheduler,
+      Duration scrubPause)
+      throws IOException {
+    this.config = config;
+    this.machines = machines;
+    this.peers = peers;
+    this.scheduler = scheduler;
+    this.scrubPause = scrubPause;
+    folder = new LogFolder(config.folder(), config.size());
+  }
+
+  void start() throws IOException {
+    scheduler.await(machines.reaching(open().replay()), Duration.ofMinutes(1));
+    scheduler.start("raft keeper", this::keep);
+  }
+
+  /** The open replica, if it works. */
+  @Nullable Replica replica() {
+    Replica open = replica;
+    return open != null && !machines.stopped() && open.isAlive() ? open : null;
+  }
+
+  private synchronized Replica open() throws IOException {
+    if (closed.isDone() || machines.stopped()) {
+      throw new CancellationException("stopping");
+    }
+    Replica opened = new Replica(config, folder, machines, peers);
+    if (peers.others().isEmpty() && !opened.last().reaches(folder.mark().place())) {
+      opened.close();
+      throw new Refusal(
+          config.folder() + " has lost committed entries, and no other member has a copy.");
+    }
+    replica = opened;
+    return opened;
+  }
+
+  private synchronized void shut() throws IOException {
+    Replica open = replica;
+    replica = null;
+    if (open != null) {
+      open.close();
+    }
+  }
+
+  private void keep() {
+    do {
+      try {
+        Replica open = replica;
+        if (open == null) {
+          open = open();
+        }
+        join(open);
+        watch(open);
+      } catch (CancellationException _) {
+        return;
+      } catch (IOException | RuntimeException e) {
+        LOG.log(closed.isDone() ? DEBUG : ERROR, "Raft failed and will be opened again: " + e);
+      }
+      try {
+        shut();
+      } catch (IOException e) {
+        LOG.log(WARNING, "Raft did not close cleanly: " + e);
+      }
+    } while (!scheduler.await(closed, WATCH_PAUSE));
+  }
+
+  /** Compares logs until this member votes and has seen a leader. */
+  private void join(Replica open) throws IOException {
+    long complainAt = scheduler.nanos() + COMPLAINT_PAUSE.toNanos();
+    boolean stood = false;
+    while (open.isAlive() && !(open.standing().getVoting() && open.leaderSeat().isPresent())) {
+      String trouble;
+      try {
+        List<RaftStanding> everyone = askEveryone(open);
+        VoteFloor floor = VoteFloor.of(everyone);
+        open.compared(floor);
+        int best =
+            IntStream.range(0, everyone.size())
+                .filter(seat -> LogPosition.of(everyone.get(seat).getLast()).reaches(floor.log()))
+                .findFirst()
+                .orElse(-1);
+        if (!stood && best == config.seat() && othersAwaitLeader(everyone)) {
+          stood = true;
+          open.stand();
+        }
+        trouble = best < 0 ? "every member has lost committed entries" : "it is catching up";
+      } catch (Unavailable e) {
+        trouble = "it must hear from every member, and can't from " + e.getMessage();
+      }
+      if (scheduler.nanos() > complainAt) {
+        LOG.log(WARNING, config.self() + " has not joined its Raft group: " + trouble);
+        complainAt += COMPLAINT_PAUSE.toNanos();
+      }
+      pause(JOIN_PAUSE);
+    }
+  }
+
+  private boolean othersAwaitLeader(List<RaftStanding> everyone) {
+    return everyone.stream().noneMatch(RaftStanding::getKnowsLeader)
+        && peers.others().stream().allMatch(seat -> everyone.get(seat).getCompared());
+  }
+
+  /** Returns when the replica must be opened again. */
+  private void watch(Replica open) throws IOException {
+    long scrubAt = scheduler.nanos() + scrubPause.toNanos();
+    while (open.isAlive()) {
+      pause(WATCH_PAUSE);
+      if (scheduler.nanos() > scrubAt) {
+        scrubAt = scheduler.nanos() + scrubPause.toNanos();
+        machines.files().scrub();
+        if (looksSound()) {
+          folder.dropDamaged();
+        } else if (everyoneVotes(open)) {
+          // Memory is intact, so nothing applied is lost when the damaged files are set aside.
+          LOG.log(WARNING, config.folder() + " is damaged and will be written again.");
+          folder.snapshots().write(machines);
+          return;
+        }
+      }
+    }
+    throw new IOException("its server has stopped");
+  }
+
+  /** Looks twice, because a segment may be rolled or purged during one look. */
+  private boolean looksSound() throws IOException {
+    if (folder.isSound()) {
+      return true;
+    }
+    pause(WATCH_PAUSE);
+    return folder.isSound();
+  }
+
+  private boolean everyoneVotes(Replica open) {
+    try {
+      return askEveryone(open).stream().allMatch(RaftStanding::getVoting);
+    } catch (Unavailable _) {
+      return false;
+    }
+  }
+
+  /** All members' standings, by seat. */
+  private List<RaftStanding> askEveryone(Replica open) {
+    var asked = peers.others().stream().map(seat -> peers.standing(seat, ASK)).toList();
+    List<RaftStanding> everyone = new ArrayList<>(asked.stream().map(scheduler::join).toList());
+    everyone.add(config.seat(), open.standing());
+    return everyone;
+  }
+
+  private void pause(Duration time) {
+    if (scheduler.await(closed, time)) {
+      throw new CancellationException("stopping");
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    closed.complete(null);
+    try (folder) {
+      shut();
+    }
+  }
+}

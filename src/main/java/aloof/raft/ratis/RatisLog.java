@@ -1,0 +1,401 @@
+package aloof.raft.ratis;
+
+import aloof.model.Refusal;
+import aloof.model.Unavailable;
+import aloof.proto.RaftCall;
+import aloof.proto.RaftCommand;
+import aloof.proto.RaftResult;
+import aloof.proto.RaftStanding;
+import aloof.proto.RaftSubmission;
+import aloof.proto.Seating;
+import aloof.raft.BulkFiles;
+import aloof.raft.FeatureLevel;
+import aloof.raft.MemberHealth;
+import aloof.raft.ReplicatedLog;
+import aloof.raft.StateMachine;
+import aloof.raft.bulk.BulkFolder;
+import aloof.raft.bulk.BulkStore;
+import aloof.raft.bulk.BulkTransfer;
+import aloof.raft.membership.Handovers;
+import aloof.raft.membership.Member;
+import aloof.raft.membership.MemberCalls;
+import aloof.raft.membership.RaftConfig;
+import aloof.rpc.Endpoint;
+import aloof.rpc.Network;
+import aloof.task.Failover;
+import aloof.task.Scheduler;
+import com.google.common.base.Preconditions;
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.apache.ratis.protocol.ClientId;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A {@link ReplicatedLog} on Apache Ratis. A member is started the same way whatever its folder
+ * holds: nothing, an old copy, damaged files or a current log. {@link VoteFloor} says why that is
+ * safe.
+ */
+public final class RatisLog implements ReplicatedLog, AutoCloseable {
+  private static final Duration RETRY_PAUSE = Duration.ofMillis(20);
+
+  private static final Duration ATTEMPT = Duration.ofSeconds(3);
+  private static final Duration LEVEL_PAUSE = Duration.ofSeconds(1);
+  private static final Duration SCRUB_PAUSE = Duration.ofMinutes(1);
+
+  private final RaftConfig config;
+  private final Scheduler scheduler;
+  private final LongSupplier socketBytes;
+  private final MemberCalls peers;
+  private final StateMachines machines;
+  private final FeatureLevel level;
+  private final Handovers handovers;
+  private final CompletableFuture<Void> closed = new CompletableFuture<>();
+  private final ByteString client =
+      ByteString.copyFrom(ClientId.randomId().toByteString().toByteArray());
+  private final AtomicLong calls = new AtomicLong();
+  private volatile @Nullable MemberSupervisor keeper;
+
+  /**
+   * Serves the group's calls on the endpoint. They fail until {@link #start}.
+   *
+   * @param socketBytes counts the bytes exchanged with the other members
+   * @param stop is told why this member can't go on, and ends the process
+   */
+  public RatisLog(
+      RaftConfig config,
+      Network network,
+      Endpoint endpoint,
+      Scheduler scheduler,
+      LongSupplier socketBytes,
+      Consumer<String> stop) {
+    this.config = config;
+    this.scheduler = scheduler;
+    this.socketBytes = socketBytes;
+    peers = new MemberCalls(config, network);
+    BulkFolder bulk = new BulkFolder(config.folder().resolve("files"));
+    BulkTransfer transfer = new BulkTransfer(bulk, peers, scheduler);
+    transfer.serve(endpoint);
+    machines = new StateMachines(new BulkStore(bulk, transfer), stop);
+    level = new FeatureLevel(config.supportedLevel());
+    machines.register(level);
+    handovers = new Handovers(config.seats());
+    machines.register(handovers);
+    Transport.serve(peers, endpoint, () -> replica().gate());
+    peers.serve(
+        endpoint,
+        MemberCalls.STANDING,
+        _ -> replica().standing().toBuilder().setSupportedLevel(level.supported()).build());
+    peers.serve(endpoint, MemberCalls.READ, _ -> readPoint());
+    peers.serve(
+        endpoint,
+        MemberCalls.SUBMIT,
+        call -> scheduler.join(replica().submit(call.getSubmission())));
+  }
+
+  @Override
+  public void register(StateMachine machine) {
+    Preconditions.checkState(keeper == null, "already started");
+    machines.register(machine);
+  }
+
+  @Override
+  public BulkFiles files(String machine) {
+    return machines.files().of(machine);
+  }
+
+  StateMachines machines() {
+    return machines;
+  }
+
+  @Override
+  public long lastRestore() {
+    return machines.restorer().key();
+  }
+
+  /** Applies what the folder shows to be committed, then joins the group in the background. */
+  public void start() {
+    start(SCRUB_PAUSE);
+  }
+
+  void start(Duration scrubPause) {
+    try {
+      MemberSupervisor started =
+          new MemberSupervisor(config, machines, peers, scheduler, scrubPause);
+      keeper = started;
+      started.start();
+      scheduler.start("raise the level", this::raiseLevel);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Raises the group's level as far as all members have said that they support, up to its own. */
+  private void raiseLevel() {
+    while (level.current() < level.supported() && !scheduler.await(closed, LEVEL_PAUSE)) {
+      peers.others().forEach(seat -> scheduler.await(peers.standing(seat, ATTEMPT), ATTEMPT));
+      try {
+        raiseLevel(scheduler.nanos() + ATTEMPT.toNanos());
+      } catch (Unavailable _) {
+        // There is no quorum yet.
+      }
+    }
+  }
+
+  private void raiseLevel(long deadline) {
+    int common =
+        peers.others().stream().map(peers::supportedLevel).reduce(level.supported(), Math::min);
+    if (common > level.current()) {
+      commit(level, FeatureLevel.encode(common), deadline);
+    }
+  }
+
+  private void awaitLevel(int needed, long deadline) {
+    while (level.current() < needed) {
+      raiseLevel(deadline);
+      if (level.current() >= needed) {
+        return;
+      }
+      if (scheduler.nanos() > deadline) {
+        List<String> behind =
+            peers.others().stream()
+                .filter(seat -> peers.supportedLevel(seat) < needed)
+                .map(peers::name)
+                .toList();
+        throw new Unavailable(
+            "This needs feature level %d, and waits for %s to be running and upgraded."
+                .formatted(needed, String.join(" and ", behind)));
+      }
+      scheduler.sleep(RETRY_PAUSE);
+    }
+  }
+
+  @Override
+  public ByteString submit(StateMachine machine, int needed, ByteString command, Duration timeout) {
+    if (command.size() > RatisSettings.COMMAND_LIMIT_BYTES) {
+      throw new Refusal(
+          "A change to the %s is limited to %d MiB."
+              .formatted(machine.name(), RatisSettings.COMMAND_LIMIT_BYTES >> 20));
+    }
+    long deadline = scheduler.nanos() + timeout.toNanos();
+    awaitLevel(needed, deadline);
+    return commit(machine, command, deadline);
+  }
+
+  /**
+   * Gives a member's seat to another process, or to the same one at another address. Those who stay
+   * must all vote, since the successor gets its floor and its log from them.
+   */
+  public void handOver(String member, Member successor) {
+    Seating current = config.seats().current();
+    int seat = RaftConfig.seatOf(current, member);
+    if (peers.others().isEmpty()) {
+      throw new Refusal(member + " is the only member, so no other could pass on its data.");
+    }
+    Seating next = Handovers.next(current, seat, successor);
+    // Refuses a successor that has another seat.
+    RaftConfig.seatOf(next, successor.name());
+    for (int other = 0; other < config.size(); other++) {
+      if (other != seat && !votes(other)) {
+        throw new Unavailable(
+            "%s can be replaced only while %s votes.".formatted(member, peers.name(other)));
+      }
+    }
+    submit(handovers, FeatureLevel.SECOND, next.toByteString(), ATTEMPT.multipliedBy(2));
+  }
+
+  private boolean votes(int seat) {
+    try {
+      return seat == config.seat()
+          ? voting()
+          : scheduler.join(peers.standing(seat, ATTEMPT)).getVoting();
+    } catch (Unavailable _) {
+      return false;
+    }
+  }
+
+  private ByteString commit(StateMachine machine, ByteString command, long deadline) {
+    RaftSubmission submission =
+        RaftSubmission.newBuilder()
+            .setClient(client)
+            .setCall(calls.incrementAndGet())
+            .setCommand(
+                RaftCommand.newBuilder()
+                    .setMachine(machine.name())
+                    .setCommand(command)
+                    .setLevel(level.current()))
+            .build();
+    // A large command needs longer: allow for 1 MB a second.
+    Duration attempt = ATTEMPT.plusMillis(command.size() / 1000);
+    RaftResult result =
+        askLeader(
+            deadline,
+            seat ->
+                seat == config.seat()
+                    ? replica().submit(submission)
+                    : peers.call(
+                        seat,
+                        MemberCalls.SUBMIT,
+                        RaftCall.newBuilder().setSubmission(submission),
+                        attempt));
+    awaitApplied(result.getIndex(), deadline);
+    if (result.hasRefusal()) {
+      throw new Refusal(result.getRefusal());
+    }
+    return result.getValue();
+  }
+
+  /**
+   * Finds a leader whose term a majority still holds, and waits for what it had committed. Ratis's
+   * own linearizable read skips that check while nothing new is committed, so a deposed leader
+   * would pass it.
+   */
+  @Override
+  public void catchUp(Duration timeout) {
+    long deadline = scheduler.nanos() + timeout.toNanos();
+    RaftStanding leader =
+        askLeader(deadline, seat -> seat == config.seat() ? confirmOwnLead() : confirmLead(seat));
+    awaitApplied(leader.getCommitted().getIndex(), deadline);
+  }
+
+  /** This member's standing as leader, with all that any member may have applied. */
+  private RaftStanding readPoint() {
+    Replica replica = replica();
+    long committed = replica.committedIndex();
+    RaftStanding standing = replica.standing();
+    if (!standing.getLeads()) {
+      throw new Unavailable(config.self() + " does not lead.");
+    }
+    return standing.toBuilder()
+        .setCommitted(
+            LogPosition.of(standing.getCommitted())
+                .max(new LogPosition(standing.getTerm(), committed))
+                .toProto())
+        .build();
+  }
+
+  /** The leader and this member are a majority. */
+  private CompletableFuture<RaftStanding> confirmLead(int seat) {
+    RaftStanding own = replica().standing();
+    return peers
+        .call(seat, MemberCalls.READ, RaftCall.newBuilder(), ATTEMPT)
+        .thenApply(leader -> confirmed(leader, own));
+  }
+
+  private CompletableFuture<RaftStanding> confirmOwnLead() {
+    RaftStanding own = readPoint();
+    if (peers.others().isEmpty()) {
+      return CompletableFuture.completedFuture(own);
+    }
+    CompletableFuture<RaftStanding> first = new CompletableFuture<>();
+    CompletableFuture<?>[] asked =
+        peers.others().stream()
+            .map(seat -> peers.standing(seat, ATTEMPT).thenApply(peer -> confirmed(own, peer)))
+            .map(confirmation -> confirmation.thenAccept(first::complete))
+            .toArray(CompletableFuture<?>[]::new);
+    var _ =
+        CompletableFuture.allOf(asked)
+            .whenComplete(
+                (_, _) -> first.completeExceptionally(new Unavailable("No member confirmed.")));
+    return first;
+  }
+
+  private static RaftStanding confirmed(RaftStanding leader, RaftStanding witness) {
+    if (!witness.getCompared() || witness.getTerm() > leader.getTerm()) {
+      throw new Unavailable("The leader may have been deposed.");
+    }
+    return leader;
+  }
+
+  /** Tries whoever leads until it works, and gives up on an attempt when the leader changes. */
+  private <T> T askLeader(long deadline, IntFunction<CompletableFuture<T>> attempt) {
+    Supplier<List<Integer>> leader =
+        () -> openReplica().stream().flatMap(open -> open.leaderSeat().stream().boxed()).toList();
+    return new Failover<>(scheduler, leader, Duration.ZERO, RETRY_PAUSE)
+        .ask(
+            attempt::apply,
+            failure -> {
+              if (scheduler.nanos() > deadline) {
+                throw new Unavailable(config.self() + " has no working Raft quorum.", failure);
+              }
+            });
+  }
+
+  private void awaitApplied(long index, long deadline) {
+    Duration left = Duration.ofNanos(Math.max(0, deadline - scheduler.nanos()));
+    if (!scheduler.await(machines.reaching(index), left)) {
+      throw new Unavailable(config.self() + " is still catching up with its Raft group.");
+    }
+  }
+
+  @Override
+  public long leaderTerm() {
+    return openReplica().map(Replica::leaderTerm).orElse(0L);
+  }
+
+  @Override
+  public Optional<String> leader() {
+    return openReplica().stream()
+        .flatMap(replica -> replica.leaderSeat().stream().mapToObj(peers::name))
+        .findFirst();
+  }
+
+  @Override
+  public long replicationBytes() {
+    return socketBytes.getAsLong();
+  }
+
+  @Override
+  public Seating seating() {
+    return config.seats().committed();
+  }
+
+  @Override
+  public boolean voting() {
+    return health().voting();
+  }
+
+  /** How this member is, without asking any other. */
+  public MemberHealth health() {
+    RaftStanding standing =
+        openReplica()
+            .map(Replica::standing)
+            .orElse(RaftStanding.newBuilder().setCommitted(LogPosition.NONE.toProto()).build());
+    return new MemberHealth(
+        config.self(),
+        standing.getVoting(),
+        standing.getLeads(),
+        standing.getCommitted().getIndex());
+  }
+
+  private Optional<Replica> openReplica() {
+    return Optional.ofNullable(keeper).map(MemberSupervisor::replica);
+  }
+
+  private Replica replica() {
+    return openReplica()
+        .orElseThrow(() -> new Unavailable("Raft is not running on " + config.self() + "."));
+  }
+
+  @Override
+  public void close() {
+    closed.complete(null);
+    MemberSupervisor started = keeper;
+    try {
+      if (started != null) {
+        started.close();
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

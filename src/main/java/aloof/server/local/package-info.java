@@ -1,0 +1,2 @@
+/** A whole consortium on one machine. */
+package aloof.server.local;

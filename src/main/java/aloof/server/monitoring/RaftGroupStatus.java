@@ -1,0 +1,123 @@
+package aloof.server.monitoring;
+
+import aloof.proto.BankHealth;
+import aloof.proto.MemberReport;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+
+/** How the ledger or one bank is, judged from what its Raft members said. */
+public record RaftGroupStatus(List<Seat> members) {
+  public enum State {
+    LEADER,
+    VOTING,
+    /** It has started, and must hear from all the others and catch up before it votes. */
+    JOINING,
+    DOWN
+  }
+
+  /** A member, and its report if it answered. */
+  public record Seat(String name, Optional<MemberReport> report) {
+    public State state() {
+      return report
+          .map(r -> r.getLeader() ? State.LEADER : r.getVoting() ? State.VOTING : State.JOINING)
+          .orElse(State.DOWN);
+    }
+  }
+
+  public long voting() {
+    return count(State.LEADER) + count(State.VOTING);
+  }
+
+  public boolean answered() {
+    return count(State.DOWN) < members.size();
+  }
+
+  /** A bank's health, from its best-placed member. The ledger has none. */
+  public Optional<BankHealth> bank() {
+    return members.stream()
+        .sorted(Comparator.comparing(Seat::state))
+        .flatMap(seat -> seat.report().stream())
+        .filter(MemberReport::hasBank)
+        .map(MemberReport::getBank)
+        .findFirst();
+  }
+
+  /** Whether it can work now. */
+  public boolean ready() {
+    return closed().isEmpty()
+        && spare() >= 0
+        && count(State.LEADER) > 0
+        && bank().map(BankHealth::getReady).orElse(true);
+  }
+
+  /** Whether it still could, with all its data, after losing any one more machine. */
+  public boolean survivable() {
+    return ready() && spare() > 0 && bank().map(BankHealth::getSurvivable).orElse(true);
+  }
+
+  /** One sentence on the worst thing that is true. */
+  public String summary() {
+    String votes = voting() + " of " + members.size() + " Raft members vote";
+    if (!answered()) {
+      return "None of its Raft members answers.";
+    }
+    if (closed().isPresent()) {
+      return closed().get();
+    }
+    if (spare() < 0) {
+      return "Only "
+          + votes
+          + (count(State.JOINING) > 0 && count(State.DOWN) > 0
+              ? ". A restarted member waits for all the others: start the one that is down."
+              : ", so nothing can be committed.");
+    }
+    if (count(State.LEADER) == 0) {
+      return "It is electing a leader.";
+    }
+    if (bank().filter(health -> !health.getSurvivable() || spare() > 0).isPresent()) {
+      return bank().orElseThrow().getSummary();
+    }
+    return spare() > 0
+        ? "All vote, and a lost machine is survivable."
+        : "Another lost machine is not survivable: " + votes + ".";
+  }
+
+  private long spare() {
+    return voting() - (members.size() / 2 + 1);
+  }
+
+  private long count(State state) {
+    return members.stream().filter(seat -> seat.state() == state).count();
+  }
+
+  /** Why a bank has no link to the coordinators. Its leader knows best. */
+  public Optional<String> linkTrouble() {
+    return members.stream()
+        .flatMap(seat -> seat.report().stream())
+        .max(
+            Comparator.comparing(MemberReport::getLeader)
+                .thenComparing(report -> !report.getLinkTrouble().isEmpty()))
+        .map(MemberReport::getLinkTrouble)
+        .filter(why -> !why.isEmpty());
+  }
+
+  /** Why a bank is behind, by its own copy of the history. */
+  public Optional<String> behind() {
+    return anySays(MemberReport::getBehind);
+  }
+
+  /** Why this copy of the site answers nobody. */
+  public Optional<String> closed() {
+    return anySays(MemberReport::getClosed);
+  }
+
+  private Optional<String> anySays(Function<MemberReport, String> reason) {
+    return members.stream()
+        .flatMap(seat -> seat.report().stream())
+        .map(reason)
+        .filter(why -> !why.isEmpty())
+        .findFirst();
+  }
+}

@@ -1,0 +1,110 @@
+package aloof.server.monitoring;
+
+import aloof.model.Refusal;
+import aloof.model.Unavailable;
+import aloof.proto.ProcessEntry;
+import aloof.raft.ratis.RatisLog;
+import aloof.rpc.Endpoint;
+import aloof.rpc.Method;
+import aloof.rpc.Role;
+import aloof.server.setup.ClusterFolder;
+import aloof.task.Scheduler;
+import com.google.protobuf.Empty;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** Asks processes whether they can do their work yet. */
+public final class Readiness {
+  private static final Empty NOTHING = Empty.getDefaultInstance();
+  private static final Method<Empty, Empty> READY =
+      new Method<>("server.ready", NOTHING, NOTHING, Set.of(Role.CLIENT, Role.OPERATOR));
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration PAUSE = Duration.ofMillis(100);
+
+  private Readiness() {}
+
+  /** Answers for this process, which is ready when it lacks nothing. */
+  static void serve(Endpoint endpoint, Supplier<Optional<String>> lacking) {
+    endpoint.serve(
+        READY,
+        (_, _) -> {
+          Optional<String> reason = lacking.get();
+          if (reason.isPresent()) {
+            throw new Unavailable(reason.get());
+          }
+          return NOTHING;
+        });
+  }
+
+  /** What a member of a Raft group lacks before the group could lose another member. */
+  public static Optional<String> lackingOf(RatisLog log) {
+    if (!log.health().voting()) {
+      return Optional.of("It must hear from the other members of its Raft group before it votes.");
+    }
+    boolean led =
+        log.leaderTerm() != 0
+            || log.leader().filter(n -> !n.equals(log.health().name())).isPresent();
+    return led ? Optional.empty() : Optional.of("Its Raft group has no leader.");
+  }
+
+  /**
+   * Waits until every process that the folder can call has said that it is ready.
+   *
+   * @param meanwhile gets the processes still awaited, before each round of questions
+   */
+  public static void await(
+      ClusterFolder cluster, Duration timeout, Consumer<List<ProcessEntry>> meanwhile) {
+    Scheduler scheduler = cluster.scheduler();
+    long start = scheduler.nanos();
+    List<ProcessEntry> awaited = cluster.processes();
+    while (true) {
+      meanwhile.accept(awaited);
+      Map<ProcessEntry, String> reasons = ask(cluster, awaited);
+      if (reasons.isEmpty()) {
+        return;
+      }
+      awaited = List.copyOf(reasons.keySet());
+      if (scheduler.nanos() - start > timeout.toNanos()) {
+        List<String> some =
+            reasons.entrySet().stream()
+                .limit(10)
+                .map(each -> "\n  " + each.getKey().getName() + ": " + each.getValue())
+                .toList();
+        throw new Unavailable(
+            "%d of %d processes were not ready after %d s:%s"
+                .formatted(
+                    awaited.size(),
+                    cluster.processes().size(),
+                    timeout.toSeconds(),
+                    String.join("", some)));
+      }
+      scheduler.sleep(PAUSE.plusMillis(2L * awaited.size()));
+    }
+  }
+
+  /** Why each of these processes is not ready. The ready ones are left out. */
+  private static Map<ProcessEntry, String> ask(ClusterFolder cluster, List<ProcessEntry> entries) {
+    List<CompletableFuture<Empty>> replies =
+        entries.stream()
+            .map(
+                e ->
+                    cluster.network(e.getBank()).call(e.getAddress(), READY, NOTHING, CALL_TIMEOUT))
+            .toList();
+    Map<ProcessEntry, String> reasons = new LinkedHashMap<>();
+    for (int i = 0; i < entries.size(); i++) {
+      try {
+        cluster.scheduler().join(replies.get(i));
+      } catch (Unavailable | Refusal e) {
+        reasons.put(entries.get(i), String.valueOf(e.getMessage()));
+      }
+    }
+    return reasons;
+  }
+}

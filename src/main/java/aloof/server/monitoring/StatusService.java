@@ -1,0 +1,58 @@
+package aloof.server.monitoring;
+
+import aloof.gateway.Gateway;
+import aloof.ledger.Ledger;
+import aloof.proto.ConsortiumOverview;
+import aloof.proto.MemberReport;
+import aloof.raft.MemberHealth;
+import aloof.raft.ratis.RatisLog;
+import aloof.rpc.Endpoint;
+import aloof.rpc.Method;
+import aloof.rpc.Role;
+import aloof.storage.catalog.Bank;
+import com.google.protobuf.Empty;
+import java.time.Duration;
+import java.util.Set;
+
+/** Answers the questions of {@link ClusterStatus}, on the members of Raft groups. */
+public final class StatusService {
+  static final Empty NOTHING = Empty.getDefaultInstance();
+  static final Method<Empty, MemberReport> REPORT =
+      new Method<>(
+          "server.report",
+          NOTHING,
+          MemberReport.getDefaultInstance(),
+          Set.of(Role.CLIENT, Role.OPERATOR));
+
+  /** For a bank's staff, who have no key for the coordinators. */
+  static final Method<Empty, ConsortiumOverview> OVERVIEW =
+      new Method<>(
+          "server.overview", NOTHING, ConsortiumOverview.getDefaultInstance(), Set.of(Role.CLIENT));
+
+  /** How long to look for a leading coordinator: enough for an election. */
+  public static final Duration PATIENCE = Duration.ofSeconds(4);
+
+  private StatusService() {}
+
+  public static void serveCoordinator(Endpoint endpoint, RatisLog log, Ledger ledger) {
+    endpoint.serve(REPORT, (_, _) -> report(log).setClosed(ledger.shutOut().orElse("")).build());
+  }
+
+  public static void serveGateway(Endpoint endpoint, RatisLog log, Bank bank, Gateway gateway) {
+    endpoint.serve(
+        REPORT,
+        (_, _) ->
+            report(log)
+                .setBank(bank.health())
+                .setLinkTrouble(gateway.linkTrouble())
+                .setBehind(gateway.behind().orElse(""))
+                .setClosed(gateway.closed().orElse(""))
+                .build());
+    endpoint.serve(OVERVIEW, (_, _) -> gateway.consortium().withPatience(PATIENCE).overview());
+  }
+
+  private static MemberReport.Builder report(RatisLog log) {
+    MemberHealth health = log.health();
+    return MemberReport.newBuilder().setVoting(health.voting()).setLeader(health.leader());
+  }
+}

@@ -1,0 +1,326 @@
+package aloof.server.process;
+
+import aloof.gateway.CoordinatorAddresses;
+import aloof.kernel.VectorSupport;
+import aloof.model.Refusal;
+import aloof.model.Unavailable;
+import aloof.proto.CertificateReport;
+import aloof.proto.FromBank;
+import aloof.proto.ProcessConfig;
+import aloof.proto.SeatHolder;
+import aloof.proto.Seating;
+import aloof.raft.membership.Seats;
+import aloof.rpc.Credentials;
+import aloof.rpc.Dialer;
+import aloof.rpc.GrpcNetwork;
+import aloof.rpc.KeyChain;
+import aloof.rpc.Link;
+import aloof.rpc.Network;
+import aloof.rpc.Traffic;
+import aloof.task.Scheduler;
+import aloof.task.ThreadScheduler;
+import com.google.common.collect.Maps;
+import com.google.errorprone.annotations.FormatMethod;
+import com.google.errorprone.annotations.FormatString;
+import com.google.protobuf.Empty;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.nio.file.FileStore;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermission;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks whether a machine is fit for the process in a config, running or not. It changes nothing,
+ * and connects only to the addresses in that config.
+ */
+public final class Doctor {
+  public enum Verdict {
+    OK,
+    WARN,
+    FAIL
+  }
+
+  /** What was found and, unless all is well, what to do. */
+  public record Finding(String check, Verdict verdict, String text) {}
+
+  /** Longer than a silent peer is waited for, so that a link which is still open is sound. */
+  private static final Duration PATIENCE = Duration.ofSeconds(7);
+
+  private static final long SKEW_NOTICED_SECONDS = 30;
+
+  /** A gateway gives up a run this long after its deadline. */
+  private static final long SKEW_HARMFUL_SECONDS = 300;
+
+  private static final long LEAST_FREE_BYTES = 1L << 30;
+
+  private final ProcessFiles files;
+  private final ProcessConfig config;
+  private final Path data;
+  private final List<Finding> findings = new ArrayList<>();
+
+  private Doctor(ProcessFiles files, @Nullable Path data) {
+    this.files = files;
+    this.config = files.config();
+    this.data = files.data(data);
+  }
+
+  public static List<Finding> examine(Path config, @Nullable Path data) {
+    Doctor doctor = new Doctor(ProcessFiles.read(config), data);
+    Optional<Credentials> credentials = doctor.certificates();
+    doctor.disk();
+    doctor.ports();
+    credentials.ifPresent(doctor::peers);
+    doctor.vectors();
+    return doctor.findings;
+  }
+
+  @FormatMethod
+  private void report(
+      String check, Verdict verdict, @FormatString String format, @Nullable Object... arguments) {
+    findings.add(new Finding(check, verdict, String.format(Locale.ROOT, format, arguments)));
+  }
+
+  private Optional<Credentials> certificates() {
+    Credentials credentials;
+    try {
+      credentials = files.credentials();
+      if (config.hasHttps()) {
+        KeyChain.read(
+            files.path(config.getHttps().getCertificate()), files.path(config.getHttps().getKey()));
+      }
+      Path key = files.path(config.getKey());
+      if (Files.getPosixFilePermissions(key).contains(PosixFilePermission.OTHERS_READ)) {
+        report("certificates", Verdict.WARN, "Any user can read %s. Run chmod 600 on it.", key);
+      }
+    } catch (Refusal | IOException e) {
+      report("certificates", Verdict.FAIL, "%s Copy this machine's files again.", e.getMessage());
+      return Optional.empty();
+    }
+    List<CertificateReport.Certificate> known = new ArrayList<>(Expiries.known(credentials));
+    files.https(credentials.self().name()).ifPresent(known::add);
+    for (CertificateReport.Certificate certificate : known) {
+      Expiries.warning(certificate)
+          .ifPresent(
+              warning ->
+                  report(
+                      "certificates",
+                      Expiries.expired(certificate) ? Verdict.FAIL : Verdict.WARN,
+                      "%s Renew it with 'aloof setup renew'.",
+                      warning));
+    }
+    if (findings.isEmpty()) {
+      report(
+          "certificates",
+          Verdict.OK,
+          "Those of %s hold until %s.",
+          credentials.self().name(),
+          credentials.certificate().getNotAfter().toInstant());
+    }
+    if (credentials.certificate().getNotBefore().toInstant().toEpochMilli()
+        > System.currentTimeMillis()) {
+      report("clock", Verdict.FAIL, "It is earlier than the certificate. Set it, with NTP.");
+    }
+    return Optional.of(credentials);
+  }
+
+  private void disk() {
+    Path existing = data;
+    while (!Files.exists(existing)) {
+      existing = existing.resolve("..").normalize();
+    }
+    try {
+      Path probe = Files.createTempFile(existing, ".doctor", "");
+      try {
+        Files.write(probe, new byte[4096], StandardOpenOption.SYNC);
+      } finally {
+        Files.delete(probe);
+      }
+      FileStore store = Files.getFileStore(existing);
+      double free = (double) store.getUsableSpace() / (1 << 30);
+      if (store.type().equals("tmpfs")) {
+        report(
+            "disk", Verdict.WARN, "%s is in memory, and a restart empties it. Use a disk.", data);
+      } else if (store.getUsableSpace() < Math.max(LEAST_FREE_BYTES, store.getTotalSpace() / 20)) {
+        report(
+            "disk",
+            Verdict.WARN,
+            "%s has only %.1f GiB free. Free some, or add machines.",
+            data,
+            free);
+      } else {
+        report("disk", Verdict.OK, "%s has %.1f GiB free.", data, free);
+      }
+    } catch (IOException e) {
+      report(
+          "disk",
+          Verdict.FAIL,
+          "Can't write to %s (%s). Give the process's user a folder there.",
+          existing,
+          e);
+    }
+  }
+
+  private void ports() {
+    boolean running = DataFolder.isClaimed(data);
+    port(
+        "address", config.getListenHost(), Configs.address(config.getAddress()).getPort(), running);
+    if (config.getMetricsPort() != 0) {
+      port("metrics_port", files.metricsHost(), config.getMetricsPort(), running);
+    }
+    if (config.hasHttps()) {
+      port("https port", config.getListenHost(), config.getHttps().getPort(), running);
+    }
+  }
+
+  private void port(String setting, String host, int port, boolean running) {
+    try (ServerSocket socket = new ServerSocket()) {
+      socket.bind(new InetSocketAddress(host, port));
+      if (running) {
+        report(
+            "ports",
+            Verdict.WARN,
+            "The process runs, and doesn't listen on %d. See its log.",
+            port);
+      } else {
+        report("ports", Verdict.OK, "%d is free.", port);
+      }
+    } catch (IOException | IllegalArgumentException e) {
+      if (running) {
+        report("ports", Verdict.OK, "%d is in use, and the process runs.", port);
+      } else {
+        report(
+            "ports",
+            Verdict.FAIL,
+            "Can't listen on %s:%d (%s). Stop what holds it, or change %s.",
+            host,
+            port,
+            e.getMessage(),
+            setting);
+      }
+    }
+  }
+
+  private void peers(Credentials credentials) {
+    try (var scheduler = new ThreadScheduler();
+        GrpcNetwork network = files.network(credentials, new Traffic())) {
+      Seats seats = new Seats(ProcessContext.members(config.getMembersList()));
+      seats.learn(ProcessContext.seatingFile(data).read());
+      Map<String, String> coordinators = coordinators(seats, network, scheduler);
+      // A coordinator says nothing before the hello, so these links carry no message.
+      Map<String, Link<FromBank>> links =
+          Maps.toMap(
+              coordinators.keySet(),
+              name ->
+                  network.open(
+                      Objects.requireNonNull(coordinators.get(name)), Dialer.LINK, _ -> {}));
+      long opened = scheduler.nanos();
+      List<Long> skews = new ArrayList<>();
+      for (SeatHolder member : seats.current().getHoldersList()) {
+        if (!member.getName().equals(credentials.self().name())) {
+          try {
+            long theirs =
+                scheduler
+                    .join(
+                        network.call(
+                            member.getAddress(),
+                            Expiries.REPORT,
+                            Empty.getDefaultInstance(),
+                            PATIENCE))
+                    .getNow();
+            skews.add((System.currentTimeMillis() - theirs) / 1000);
+            report("peers", Verdict.OK, "%s answers.", member.getName());
+          } catch (Unavailable | Refusal e) {
+            unreachable(member.getName(), member.getAddress(), e.getMessage());
+          }
+        }
+      }
+      links.forEach(
+          (name, link) -> {
+            if (scheduler.await(link.closed(), PATIENCE.minusNanos(scheduler.nanos() - opened))) {
+              unreachable(name, Objects.requireNonNull(coordinators.get(name)), link.closeReason());
+            } else {
+              report("peers", Verdict.OK, "%s answers.", name);
+            }
+          });
+      clock(skews);
+    }
+  }
+
+  /** The config's addresses by name, with the moves that any of the bank's gateways knows of. */
+  private Map<String, String> coordinators(Seats seats, Network network, Scheduler scheduler) {
+    Map<String, String> addresses = new LinkedHashMap<>();
+    config.getCoordinatorsList().forEach(peer -> addresses.put(peer.getName(), peer.getAddress()));
+    if (!addresses.isEmpty()) {
+      seats.addresses().stream()
+          .map(
+              gateway ->
+                  network
+                      .call(
+                          gateway, CoordinatorAddresses.READ, Empty.getDefaultInstance(), PATIENCE)
+                      .exceptionally(_ -> Seating.getDefaultInstance()))
+          .toList()
+          .stream()
+          .map(scheduler::join)
+          .max(Comparator.comparingLong(Seating::getVersion))
+          .map(CoordinatorAddresses::moved)
+          .orElseThrow()
+          .forEach(moved -> addresses.put(moved.getName(), moved.getAddress()));
+    }
+    return addresses;
+  }
+
+  private void unreachable(String name, String address, @Nullable String why) {
+    report(
+        "peers",
+        Verdict.WARN,
+        "Can't reach %s at %s: %s. If it runs, check firewalls, the proxy and both certificates.",
+        name,
+        address,
+        String.valueOf(why).replaceFirst("\\.$", ""));
+  }
+
+  /** By the closest member, so that one with a wrong clock of its own doesn't count. */
+  private void clock(List<Long> skews) {
+    long skew = skews.stream().mapToLong(Math::abs).min().orElse(0);
+    if (skew > SKEW_NOTICED_SECONDS) {
+      report(
+          "clock",
+          skew > SKEW_HARMFUL_SECONDS ? Verdict.FAIL : Verdict.WARN,
+          "It differs from the site's other machines by %d s. Set it, with NTP.",
+          skew);
+    } else if (findings.stream().noneMatch(finding -> finding.check().equals("clock"))) {
+      report(
+          "clock",
+          Verdict.OK,
+          skews.isEmpty()
+              ? "No other machine answers, to compare it with."
+              : "It agrees with the site's other machines.");
+    }
+  }
+
+  private void vectors() {
+    int bits = VectorSupport.bits();
+    if (bits >= 256 || (bits == 128 && System.getProperty("os.arch").equals("aarch64"))) {
+      report("vectors", Verdict.OK, "The JVM uses vectors of %d bits.", bits);
+    } else {
+      report(
+          "vectors",
+          Verdict.WARN,
+          "The JVM uses vectors of only %d bits, so runs are slower. Let this machine use AVX2.",
+          bits);
+    }
+  }
+}

@@ -1,0 +1,123 @@
+package aloof.server.setup;
+
+import aloof.rpc.Caller;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/**
+ * Where things are in a cluster's folder. A machine needs only {@code config/NAME.*} and {@code
+ * config/authorities.pem}. A site is a bank's name, or the empty string for the consortium.
+ */
+public record FolderPaths(Path dir) {
+  static final String AUTHORITIES = "authorities.pem";
+
+  public FolderPaths {
+    dir = dir.toAbsolutePath().normalize();
+  }
+
+  /** A certificate's file and its key's, which differ only in their endings. */
+  public record KeyFiles(Path stem) {
+    Path certificate() {
+      return Path.of(stem + ".crt");
+    }
+
+    public Path key() {
+      return Path.of(stem + ".key");
+    }
+
+    boolean exist() {
+      return Files.exists(key());
+    }
+
+    /** The holder's name, unless it was issued under another. */
+    String name() {
+      return stem.getFileName().toString();
+    }
+  }
+
+  public Path cluster() {
+    return dir.resolve("cluster.conf");
+  }
+
+  public Path config(String name) {
+    return dir.resolve("config").resolve(name + ".conf");
+  }
+
+  public Path authorities() {
+    return dir.resolve("config").resolve(AUTHORITIES);
+  }
+
+  public Path data(String name) {
+    return dir.resolve("data").resolve(name);
+  }
+
+  public Path log(String name) {
+    return dir.resolve("logs").resolve(name + ".log");
+  }
+
+  public Path pid(String name) {
+    return dir.resolve("pids").resolve(name);
+  }
+
+  Path token(String bank) {
+    return dir.resolve("keys").resolve(bank + ".token");
+  }
+
+  /** Who held a site's seats when a command last asked. */
+  Path seating(String site) {
+    return Path.of(client(site).stem() + ".seating");
+  }
+
+  KeyFiles process(String name) {
+    return new KeyFiles(dir.resolve("config").resolve(name));
+  }
+
+  KeyFiles https(String name) {
+    return process(name + ".https");
+  }
+
+  public KeyFiles client(String site) {
+    return new KeyFiles(dir.resolve("keys").resolve(clientName(site)));
+  }
+
+  KeyFiles auditor(String bank) {
+    return new KeyFiles(dir.resolve("keys").resolve(bank + "-auditor"));
+  }
+
+  KeyFiles backup(String site) {
+    return new KeyFiles(
+        dir.resolve("keys").resolve((site.isEmpty() ? "ledger" : site + "-bank") + "-backup"));
+  }
+
+  /** Where a command looks for the key of a holder with this role and site. */
+  KeyFiles keyOf(Caller holder) {
+    return switch (holder.role()) {
+      case AUDITOR -> auditor(holder.bank());
+      case BACKUP -> backup(holder.bank());
+      default -> client(holder.bank());
+    };
+  }
+
+  KeyFiles authority(String site) {
+    return new KeyFiles(dir.resolve("authority").resolve(site.isEmpty() ? "consortium" : site));
+  }
+
+  /** What leads from a rotated authority back to the earlier ones. */
+  Path lineage(String site) {
+    return Path.of(authority(site).stem() + ".lineage");
+  }
+
+  /** What the authority has revoked from this folder. */
+  Path revocations(String site) {
+    return Path.of(authority(site).stem() + ".revocations");
+  }
+
+  /** The certificates of the keys that were given out in folders of their own. */
+  Path issued(String site) {
+    return Path.of(authority(site).stem() + ".issued");
+  }
+
+  private static String clientName(String site) {
+    return site.isEmpty() ? "operator" : site + "-client";
+  }
+}

@@ -1,0 +1,177 @@
+package aloof.server.setup;
+
+import aloof.model.Refusal;
+import aloof.model.Unavailable;
+import aloof.proto.CertificateReport;
+import aloof.proto.ProcessEntry;
+import aloof.proto.Revocation;
+import aloof.proto.SignedNote;
+import aloof.proto.TrustNote;
+import aloof.proto.TrustRequest;
+import aloof.rpc.Authority;
+import aloof.rpc.Credentials;
+import aloof.rpc.Pem;
+import aloof.rpc.Subject;
+import aloof.rpc.Trust;
+import aloof.server.process.Expiries;
+import aloof.server.process.TrustKeeper;
+import com.google.protobuf.Empty;
+import java.nio.file.Path;
+import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+
+/**
+ * Takes back certificates of a site whose authority is in the folder. Each method that does so
+ * returns the processes that did not answer, which learn of it when they are back.
+ */
+public final class Revoker {
+  private final ClusterFolder folder;
+  private final String site;
+  private final KeyIssuer keys;
+  private final List<ProcessEntry> processes;
+
+  public Revoker(ClusterFolder folder, String site) {
+    this.folder = folder;
+    this.site = site;
+    keys = new KeyIssuer(new FolderPaths(folder.dir()));
+    processes = folder.processes().stream().filter(entry -> entry.getBank().equals(site)).toList();
+  }
+
+  /** The site's revocations, oldest first. An alias shows only where the name was lost. */
+  public List<TrustNote> list() {
+    List<TrustNote> all =
+        folder
+            .askMembers(
+                site, folder.network(site), TrustKeeper.EXCHANGE, TrustRequest.getDefaultInstance())
+            .getNotesList()
+            .stream()
+            .map(Trust.Note::of)
+            .filter(note -> note.site().equals(site))
+            .map(Trust.Note::says)
+            .toList();
+    List<TrustNote> repeats =
+        all.stream().filter(note -> !note.getShared()).map(this::aliased).toList();
+    return all.stream().filter(note -> !repeats.contains(note)).toList();
+  }
+
+  /** A note about people as the ledger keeps it, so that no loss of the site's data undoes it. */
+  private TrustNote aliased(TrustNote note) {
+    TrustNote.Builder shared = note.toBuilder().setShared(true);
+    shared.getRevokedBuilderList().forEach(each -> each.setName(Trust.alias(site, each.getName())));
+    return shared.build();
+  }
+
+  /** Every certificate that the holder has been given so far. */
+  public List<String> revoke(String name) {
+    // A mistyped name must not pass for a key that is shut out.
+    if (!keys.current(site, processes).containsKey(name)) {
+      throw new Refusal("%s has issued no certificate to '%s'.".formatted(folder.dir(), name));
+    }
+    // Certificates count in whole seconds, so the holder's next one must start after this second.
+    Instant next = Instant.now().truncatedTo(ChronoUnit.SECONDS).plusSeconds(1);
+    var revoked =
+        Revocation.newBuilder()
+            .setName(name)
+            .setStartingBefore(Authority.startOf(next).toEpochMilli());
+    List<String> away = publish(List.of(note(isProcess(name)).addRevoked(revoked)));
+    folder.scheduler().sleep(Duration.between(Instant.now(), next));
+    return away;
+  }
+
+  /** This certificate alone. */
+  public List<String> revoke(Path file) {
+    X509Certificate certificate = Pem.readCertificates(file).getFirst();
+    var holder = Subject.of(certificate).caller();
+    if (!holder.bank().equals(site)) {
+      throw new Refusal(file + " is another site's certificate.");
+    }
+    return publish(
+        List.of(
+            note(holder.role().serves())
+                .addRevoked(
+                    Revocation.newBuilder()
+                        .setName(holder.name())
+                        .setSerial(Authority.serialOf(certificate)))));
+  }
+
+  /** Every certificate that a newer one has replaced, and the site's earlier authorities. */
+  public List<String> revokeSuperseded() {
+    Map<String, X509Certificate> current = keys.current(site, processes);
+    checkInstalled(current);
+    TrustNote.Builder people = note(false);
+    TrustNote.Builder machines = note(true).setSoleAuthority(true);
+    current.forEach(
+        (name, certificate) ->
+            (isProcess(name) ? machines : people)
+                .addRevokedBuilder()
+                .setName(name)
+                .setStartingBefore(certificate.getNotBefore().toInstant().toEpochMilli()));
+    return publish(List.of(people, machines));
+  }
+
+  /** Refuses to lock out a running process that hasn't been given its new files. */
+  private void checkInstalled(Map<String, X509Certificate> current) {
+    List<String> behind = new ArrayList<>();
+    folder
+        .askAll(processes, Expiries.REPORT, Empty.getDefaultInstance())
+        .forEach(
+            (entry, report) -> {
+              long starts =
+                  Objects.requireNonNull(current.get(entry.getName()))
+                      .getNotBefore()
+                      .toInstant()
+                      .toEpochMilli();
+              if (report.getCertificatesList().stream()
+                  .anyMatch(
+                      own ->
+                          own.getUse() == CertificateReport.Certificate.Use.OWN
+                              && own.getStarts() < starts)) {
+                behind.add(entry.getName());
+              }
+            });
+    if (!behind.isEmpty()) {
+      throw new Unavailable(
+          "Nothing was revoked, because these still use their old certificates: %s. Copy their new files first."
+              .formatted(String.join(", ", behind)));
+    }
+  }
+
+  private List<String> publish(List<TrustNote.Builder> notes) {
+    Authority authority = keys.authority(site);
+    List<SignedNote> signed =
+        notes.stream()
+            .map(TrustNote.Builder::build)
+            .flatMap(note -> note.getShared() ? Stream.of(note) : Stream.of(note, aliased(note)))
+            .map(authority::sign)
+            .toList();
+    TrustRequest request = TrustRequest.newBuilder().addAllNotes(signed).build();
+    // The folder's own key may be among the revoked, so these calls are made with a new one.
+    Credentials credentials = keys.temporaryCredentials(site);
+    try (var network = folder.networkFor(credentials, site)) {
+      folder.askMembers(site, network, TrustKeeper.EXCHANGE, request);
+      TrustKeeper.store(
+          new FolderPaths(folder.dir()).revocations(site),
+          Stream.concat(credentials.trust().notes().stream(), signed.stream()).distinct().toList());
+      var told = folder.askAll(processes, _ -> network, TrustKeeper.EXCHANGE, request);
+      return processes.stream()
+          .filter(entry -> !told.containsKey(entry))
+          .map(ProcessEntry::getName)
+          .toList();
+    }
+  }
+
+  private boolean isProcess(String name) {
+    return processes.stream().anyMatch(entry -> entry.getName().equals(name));
+  }
+
+  private static TrustNote.Builder note(boolean shared) {
+    return TrustNote.newBuilder().setAt(System.currentTimeMillis()).setShared(shared);
+  }
+}

@@ -1,0 +1,422 @@
+package aloof.server.setup;
+
+import aloof.model.Refusal;
+import aloof.proto.ClusterConfig;
+import aloof.proto.HttpsConfig;
+import aloof.proto.PeerAddress;
+import aloof.proto.ProcessConfig;
+import aloof.proto.ProcessEntry;
+import aloof.rpc.Authority;
+import aloof.rpc.Pem;
+import aloof.rpc.Role;
+import aloof.server.process.Configs;
+import aloof.server.setup.ConsortiumPlan.Machine;
+import aloof.server.setup.FolderPaths.KeyFiles;
+import aloof.web.state.Tokens;
+import com.google.common.net.HostAndPort;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.cert.X509Certificate;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** Writes a cluster's folder: a config for each process, and what commands need to reach them. */
+public final class Setup {
+  private static final int GATEWAYS = 3;
+
+  private final FolderPaths layout;
+  private final KeyIssuer keys;
+
+  public Setup(Path dir) {
+    layout = new FolderPaths(dir);
+    keys = new KeyIssuer(layout);
+  }
+
+  /** Sets up every site in one folder, which then holds everyone's keys. That is for trials. */
+  public List<ProcessEntry> writeAllSites(ConsortiumPlan plan) {
+    if (Files.exists(layout.cluster())) {
+      throw new Refusal(layout.dir() + " is already set up.");
+    }
+    ClusterConfig cluster = describe(plan);
+    plan.machines().stream().map(Machine::bank).distinct().forEach(keys::createAuthority);
+    keys.addAuditors(cluster);
+    return create(plan, List.of(), true);
+  }
+
+  /**
+   * Sets up the sites whose authorities are in the folder, and returns their processes. When it is
+   * repeated, it brings the folder up to date and keeps its keys and its token.
+   *
+   * @param trusted the certificates of the other sites' authorities
+   */
+  public List<ProcessEntry> write(ConsortiumPlan plan, List<Path> trusted) {
+    return Files.exists(layout.cluster()) ? update(plan, trusted) : create(plan, trusted, false);
+  }
+
+  private List<ProcessEntry> create(ConsortiumPlan plan, List<Path> trusted, boolean trial) {
+    ClusterConfig cluster = describe(plan);
+    List<String> banks = writeAuthorities(plan, trusted);
+    Map<String, ProcessConfig> shared = new HashMap<>();
+    List<ProcessEntry> own = keys.issueAll(cluster);
+    for (ProcessEntry entry : own) {
+      var config =
+          shared
+              .computeIfAbsent(
+                  entry.getBank(), site -> siteConfig(site, plan, cluster, banks, trial))
+              .toBuilder();
+      recordTraffic(plan.recordTraffic(), entry, config);
+      writeConfig(entry, config);
+    }
+    // Last, because it marks the folder as complete.
+    Configs.write(layout.cluster(), cluster);
+    return own;
+  }
+
+  /** Sets up one more node of a bank, which joins by being started. */
+  public ProcessEntry add(Machine machine) {
+    var cluster = ClusterFolder.readConfig(layout).toBuilder();
+    List<PeerAddress> peers = peers(cluster.build(), machine.bank());
+    if (machine.bank().isEmpty() || peers.isEmpty() || !keys.holds(machine.bank())) {
+      throw new Refusal(layout.dir() + " holds no authority of a bank '" + machine.bank() + "'.");
+    }
+    ProcessEntry entry = append(cluster, machine, false);
+    writeJoiner(entry, cluster.build());
+    Configs.write(layout.cluster(), cluster.build());
+    return entry;
+  }
+
+  /**
+   * Gives the chosen nodes what it takes to become a gateway, if they were set up without it. The
+   * settings are those of their bank's first node.
+   */
+  public void equipStandbys(Predicate<String> chosen) {
+    ClusterConfig cluster = ClusterFolder.readConfig(layout);
+    for (ProcessEntry entry : keys.held(cluster)) {
+      if (entry.getApi().isEmpty() && keys.hasPlainKey(entry) && chosen.test(entry.getName())) {
+        ProcessConfig first = firstConfig(cluster, entry.getBank());
+        var config =
+            config(entry.getName()).toBuilder()
+                .setHttps(first.getHttps())
+                .clearCoordinators()
+                .addAllCoordinators(first.getCoordinatorsList())
+                .setTrial(first.getTrial())
+                .setProxy(first.getProxy())
+                .setProxyLogin(first.getProxyLogin());
+        Configs.disclosureCap(first).ifPresent(config::setDisclosureCap);
+        recordTraffic(!first.getRecordTraffic().isEmpty(), entry, config);
+        serveHttps(entry, config);
+        Configs.write(layout.config(entry.getName()), config.build());
+        keys.issue(entry, Role.GATEWAY, cluster.getLocal());
+      }
+    }
+  }
+
+  /** Makes the gateways of the folder's banks dial out through an HTTP CONNECT proxy. */
+  public void useProxy(HostAndPort proxy) {
+    keys.held(ClusterFolder.readConfig(layout)).stream()
+        .filter(entry -> !entry.getBank().isEmpty())
+        .forEach(
+            gateway ->
+                Configs.write(
+                    layout.config(gateway.getName()),
+                    config(gateway.getName()).toBuilder().setProxy(proxy.toString()).build()));
+  }
+
+  /**
+   * Sets up one more bank in a folder that holds all sites, and returns its authority's
+   * certificate.
+   */
+  public Path addBank(ConsortiumPlan plan) {
+    String bank = plan.machines().getFirst().bank();
+    var draft = ClusterFolder.readConfig(layout).toBuilder();
+    if (!peers(draft.build(), bank).isEmpty()) {
+      throw new Refusal(layout.dir() + " has a bank '" + bank + "' already.");
+    }
+    List<ProcessEntry> entries =
+        plan.machines().stream().map(machine -> append(draft, machine, true)).toList();
+    ClusterConfig cluster = draft.build();
+    Path authority = keys.createAuthority(bank);
+    Set<X509Certificate> trusted = new LinkedHashSet<>(Pem.readCertificates(layout.authorities()));
+    trusted.addAll(Pem.readCertificates(authority));
+    Configs.writeText(layout.authorities(), Pem.of(trusted));
+    keys.issueAll(cluster.toBuilder().clearProcesses().addAllProcesses(entries).build());
+    ProcessConfig shared = siteConfig(bank, plan, cluster, List.of(), plan.local());
+    entries.forEach(entry -> writeConfig(entry, shared.toBuilder()));
+    Configs.write(layout.cluster(), cluster);
+    return authority;
+  }
+
+  /** Machines keep their names and roles, and take their addresses from the plan in its order. */
+  private List<ProcessEntry> update(ConsortiumPlan plan, List<Path> trusted) {
+    ClusterConfig before = ClusterFolder.readConfig(layout);
+    ClusterConfig cluster = moved(before, plan);
+    List<String> banks = writeAuthorities(plan, trusted);
+    equipStandbys(_ -> true);
+    for (ProcessEntry entry : keys.held(cluster)) {
+      if (!Files.exists(layout.config(entry.getName()))) {
+        writeJoiner(entry, cluster);
+        continue;
+      }
+      ProcessConfig old = config(entry.getName());
+      ProcessConfig.Builder config = old.toBuilder().setSchema(cluster.getSchema());
+      readdress(config, cluster);
+      if (entry.getBank().isEmpty()) {
+        banks.stream().filter(bank -> !old.getBanksList().contains(bank)).forEach(config::addBanks);
+      } else {
+        plan.disclosureCap().ifPresent(config::setDisclosureCap);
+        recordTraffic(plan.recordTraffic(), entry, config);
+        if (!entry.getAddress().equals(old.getAddress())) {
+          keys.issueHttps(entry, cluster.getLocal());
+        }
+      }
+      if (!entry.getAddress().equals(old.getAddress())) {
+        place(entry, config);
+      }
+      // Writing would drop the comments in it.
+      if (!config.build().equals(old)) {
+        Configs.write(layout.config(entry.getName()), config.build());
+      }
+    }
+    Configs.write(layout.cluster(), cluster);
+    return keys.held(cluster);
+  }
+
+  private static void readdress(ProcessConfig.Builder config, ClusterConfig cluster) {
+    Stream.of(
+            config.getMembersBuilderList(),
+            config.getFoundersBuilderList(),
+            config.getCoordinatorsBuilderList())
+        .flatMap(List::stream)
+        .forEach(
+            peer ->
+                cluster.getProcessesList().stream()
+                    .filter(named -> named.getName().equals(peer.getName()))
+                    .forEach(named -> peer.setAddress(named.getAddress())));
+  }
+
+  /** The folder's machines with one coordinator elsewhere. It writes nothing. */
+  public ClusterConfig withCoordinatorAt(String name, Machine place) {
+    ClusterConfig before = ClusterFolder.readConfig(layout);
+    if (peers(before, "").stream().noneMatch(peer -> peer.getName().equals(name))) {
+      throw new Refusal("There is no coordinator '" + name + "'.");
+    }
+    var cluster = before.toBuilder().clearProcesses();
+    for (ProcessEntry entry : before.getProcessesList()) {
+      append(
+          cluster,
+          entry.getName().equals(name) ? place : machine(entry),
+          !entry.getApi().isEmpty());
+    }
+    return cluster.build();
+  }
+
+  /**
+   * Writes the coordinators' addresses into cluster.conf and those of their configs that are here.
+   */
+  public void writeCoordinators(ClusterConfig cluster) {
+    for (ProcessEntry entry : cluster.getProcessesList()) {
+      if (entry.getBank().isEmpty() && Files.exists(layout.config(entry.getName()))) {
+        ProcessConfig.Builder config = config(entry.getName()).toBuilder();
+        readdress(config, cluster);
+        if (!entry.getAddress().equals(config.getAddress())) {
+          place(entry, config);
+        }
+        Configs.write(layout.config(entry.getName()), config.build());
+      }
+    }
+    Configs.write(layout.cluster(), cluster);
+  }
+
+  /** The machines that the plan lacks stay, and its further ones are added. */
+  private static ClusterConfig moved(ClusterConfig before, ConsortiumPlan plan) {
+    Map<String, ProcessEntry> planned = new LinkedHashMap<>();
+    describe(plan).getProcessesList().forEach(entry -> planned.put(entry.getName(), entry));
+    var cluster = before.toBuilder().clearProcesses().setSchema(plan.schema().toMessage());
+    for (ProcessEntry entry : before.getProcessesList()) {
+      append(
+          cluster,
+          machine(Objects.requireNonNullElse(planned.remove(entry.getName()), entry)),
+          !entry.getApi().isEmpty());
+    }
+    for (ProcessEntry entry : planned.values()) {
+      if (entry.getBank().isEmpty() || peers(before, entry.getBank()).isEmpty()) {
+        throw new Refusal(
+            entry.getName() + " can't be added: only a bank that is set up here can grow.");
+      }
+      append(cluster, machine(entry), false);
+    }
+    return cluster.build();
+  }
+
+  private void writeJoiner(ProcessEntry entry, ClusterConfig cluster) {
+    keys.issue(entry, cluster.getLocal());
+    var config = firstConfig(cluster, entry.getBank()).toBuilder();
+    recordTraffic(!config.getRecordTraffic().isEmpty(), entry, config);
+    writeConfig(entry, config);
+  }
+
+  private ProcessConfig firstConfig(ClusterConfig cluster, String site) {
+    return config(peers(cluster, site).getFirst().getName());
+  }
+
+  private ProcessConfig config(String name) {
+    return Configs.read(layout.config(name), ProcessConfig.getDefaultInstance());
+  }
+
+  private static void recordTraffic(
+      boolean wanted, ProcessEntry entry, ProcessConfig.Builder config) {
+    if (wanted && !entry.getBank().isEmpty()) {
+      config.setRecordTraffic("../traffic/" + entry.getName() + ".log");
+    }
+  }
+
+  private static Machine machine(ProcessEntry entry) {
+    return Machine.at(entry.getBank(), entry.getAddress());
+  }
+
+  private static void place(ProcessEntry entry, ProcessConfig.Builder config) {
+    config.setAddress(entry.getAddress()).setMetricsPort(machine(entry).metricsPort());
+    if (config.hasHttps()) {
+      config.getHttpsBuilder().setPort(machine(entry).httpsPort());
+    }
+  }
+
+  /** Names the plan's processes, or refuses the plan. */
+  private static ClusterConfig describe(ConsortiumPlan plan) {
+    long coordinators = plan.machines().stream().filter(each -> each.bank().isEmpty()).count();
+    if (coordinators != 1 && coordinators != 3) {
+      throw new Refusal("List 3 coordinators (or 1 for a trial), not " + coordinators + ".");
+    }
+    var draft =
+        ClusterConfig.newBuilder()
+            .setVersion(Configs.VERSION)
+            .setLocal(plan.local())
+            .setSchema(plan.schema().toMessage());
+    plan.machines().forEach(machine -> append(draft, machine, true));
+    return draft.build();
+  }
+
+  private static ProcessEntry append(
+      ClusterConfig.Builder cluster, Machine machine, boolean founder) {
+    int number = 1;
+    for (ProcessEntry other : cluster.getProcessesList()) {
+      HostAndPort taken = Configs.address(other.getAddress());
+      if (taken.getHost().equals(machine.host())
+          && Math.abs(taken.getPort() - machine.port()) < Machine.PORTS) {
+        throw new Refusal(
+            "%s clashes with %s at %s: each process takes three ports in a row."
+                .formatted(machine.address(), other.getName(), taken));
+      }
+      number += other.getBank().equals(machine.bank()) ? 1 : 0;
+    }
+    var entry = ProcessEntry.newBuilder().setBank(machine.bank()).setAddress(machine.address());
+    if (machine.bank().isEmpty()) {
+      entry.setName("coordinator-" + number);
+    } else {
+      entry.setName("%s-node-%02d".formatted(machine.bank(), number));
+      if (founder && number <= GATEWAYS) {
+        entry.setApi(machine.origin());
+      }
+    }
+    cluster.addProcesses(entry);
+    return entry.build();
+  }
+
+  /**
+   * Writes the list of trusted authorities and returns the banks among them. One that is given
+   * replaces those listed for its site, and the other sites' stay.
+   */
+  private List<String> writeAuthorities(ConsortiumPlan plan, List<Path> trusted) {
+    List<Path> files = new ArrayList<>();
+    plan.machines().stream()
+        .map(Machine::bank)
+        .distinct()
+        .filter(keys::holds)
+        .forEach(site -> files.add(keys.certificateOf(site)));
+    files.addAll(trusted);
+    Set<X509Certificate> all = new LinkedHashSet<>();
+    files.forEach(file -> all.addAll(Pem.readCertificates(file)));
+    List<String> given = all.stream().map(Authority::bankOf).toList();
+    if (Set.copyOf(given).size() < given.size()) {
+      throw new Refusal("Two different authorities speak for the same site.");
+    }
+    if (Files.exists(layout.cluster())) {
+      Pem.readCertificates(layout.authorities()).stream()
+          .filter(
+              listed ->
+                  keys.holds(Authority.bankOf(listed)) || !given.contains(Authority.bankOf(listed)))
+          .forEach(all::add);
+    }
+    List<String> sites = all.stream().map(Authority::bankOf).distinct().sorted().toList();
+    if (!sites.contains("") || sites.size() < 2) {
+      throw new Refusal("The consortium's authority and at least one bank's must be known.");
+    }
+    Configs.writeText(layout.authorities(), Pem.of(all));
+    return sites.subList(1, sites.size());
+  }
+
+  /** What the configs of one site have in common. */
+  private ProcessConfig siteConfig(
+      String site, ConsortiumPlan plan, ClusterConfig cluster, List<String> banks, boolean trial) {
+    var config =
+        ProcessConfig.newBuilder()
+            .setVersion(Configs.VERSION)
+            .setAuthorities(FolderPaths.AUTHORITIES)
+            .setListenHost(plan.local() ? "127.0.0.1" : "0.0.0.0")
+            .setSchema(cluster.getSchema());
+    List<PeerAddress> peers = peers(cluster, site);
+    if (site.isEmpty()) {
+      return config.addAllMembers(peers).addAllBanks(banks).build();
+    }
+    String token = Tokens.generate();
+    Configs.writeText(layout.token(site), token + "\n");
+    plan.disclosureCap().ifPresent(config::setDisclosureCap);
+    return config
+        .setTrial(trial && plan.disclosureCap().isPresent())
+        .setHttps(
+            HttpsConfig.newBuilder()
+                .setFirstTokenSha256(Tokens.hash(token))
+                .setFirstTokenExpires(trial ? "" : Tokens.firstExpiry()))
+        .addAllMembers(peers.subList(0, Math.min(GATEWAYS, peers.size())))
+        .addAllCoordinators(peers(cluster, ""))
+        .addAllFounders(peers)
+        .build();
+  }
+
+  private void writeConfig(ProcessEntry entry, ProcessConfig.Builder config) {
+    place(entry, config);
+    KeyFiles own = layout.process(entry.getName());
+    config
+        .setCertificate(own.certificate().getFileName().toString())
+        .setKey(own.key().getFileName().toString())
+        .setData("../data/" + entry.getName());
+    if (config.hasHttps()) {
+      serveHttps(entry, config);
+    }
+    Configs.write(layout.config(entry.getName()), config.build());
+  }
+
+  private void serveHttps(ProcessEntry entry, ProcessConfig.Builder config) {
+    KeyFiles https = layout.https(entry.getName());
+    config
+        .getHttpsBuilder()
+        .setPort(machine(entry).httpsPort())
+        .setCertificate(https.certificate().getFileName().toString())
+        .setKey(https.key().getFileName().toString());
+  }
+
+  private static List<PeerAddress> peers(ClusterConfig cluster, String site) {
+    return cluster.getProcessesList().stream()
+        .filter(entry -> entry.getBank().equals(site))
+        .map(e -> PeerAddress.newBuilder().setName(e.getName()).setAddress(e.getAddress()).build())
+        .toList();
+  }
+}

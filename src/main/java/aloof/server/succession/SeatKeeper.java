@@ -1,0 +1,110 @@
+package aloof.server.succession;
+
+import aloof.proto.SeatHolder;
+import aloof.proto.Seating;
+import aloof.server.monitoring.Metrics;
+import aloof.server.monitoring.Readiness;
+import aloof.server.process.ProcessContext;
+import java.lang.System.Logger.Level;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Runs a member's duties while the process holds a seat in its site's Raft group. */
+public final class SeatKeeper {
+  private static final System.Logger LOG = System.getLogger("aloof.server");
+
+  /**
+   * What a member does while it holds the seat.
+   *
+   * @param start is run once the log has started
+   * @param lacking why the member is not ready, if it isn't
+   */
+  public record Duties(
+      Runnable start, Supplier<Optional<String>> lacking, Consumer<Metrics> metrics) {}
+
+  private record Seated(HeldSeat seat, Duties duties) {
+    void start() {
+      seat.log.start();
+      duties.start().run();
+    }
+  }
+
+  private final ProcessContext context;
+  private final Function<HeldSeat, Duties> assemble;
+  private volatile @Nullable Seated seated;
+
+  /** Takes the seat that the process has now, if any, and starts nothing. */
+  public SeatKeeper(ProcessContext context, Function<HeldSeat, Duties> assemble) {
+    this.context = context;
+    this.assemble = assemble;
+    if (context.seatIn(context.seats.current()).isPresent()) {
+      context.awaitSeating();
+    }
+    Seating seating = context.seats.current();
+    seated = context.seatIn(seating).isPresent() ? sit(seating) : null;
+  }
+
+  public void start() {
+    seated().ifPresent(Seated::start);
+    context.scheduler.start("seat", this::follow);
+  }
+
+  public boolean isSeated() {
+    return seated != null;
+  }
+
+  public Optional<String> lacking() {
+    return seated().flatMap(now -> Readiness.lackingOf(now.seat().log).or(now.duties().lacking()));
+  }
+
+  public void addTo(Metrics metrics) {
+    seated()
+        .ifPresent(
+            now -> {
+              metrics.raft(now.seat().log);
+              now.duties().metrics().accept(metrics);
+            });
+  }
+
+  private Optional<Seated> seated() {
+    return Optional.ofNullable(seated);
+  }
+
+  private Seated sit(Seating seating) {
+    HeldSeat seat = new HeldSeat(context, seating);
+    return new Seated(seat, assemble.apply(seat));
+  }
+
+  private void follow() {
+    try {
+      while (true) {
+        CompletableFuture<Void> change = context.seats.nextChange();
+        Seating seating = context.seats.current();
+        Optional<SeatHolder> given = context.seatIn(seating);
+        if (!given.equals(seated().map(now -> now.seat().config.holder()))) {
+          seated().ifPresent(this::leave);
+          if (given.isPresent()) {
+            LOG.log(Level.INFO, "Takes a seat in its Raft group.");
+            Seated now = sit(seating);
+            seated = now;
+            now.start();
+          }
+        }
+        context.scheduler.join(change);
+      }
+    } catch (RuntimeException e) {
+      // A process that ran on would seem to fill its seat, and never be replaced.
+      ProcessContext.stop("It can't follow a change of its Raft group's members: " + e);
+    }
+  }
+
+  private void leave(Seated was) {
+    LOG.log(Level.INFO, "Its seat in its Raft group was handed over.");
+    seated = null;
+    was.seat().close();
+  }
+}

@@ -1,0 +1,2 @@
+/** Holding a seat in a site's Raft group, and passing it to another process. */
+package aloof.server.succession;

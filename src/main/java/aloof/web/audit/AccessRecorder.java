@@ -1,0 +1,144 @@
+package aloof.web.audit;
+
+import aloof.model.Unavailable;
+import aloof.proto.StoredAccess;
+import aloof.proto.StoredAccesses;
+import aloof.task.Scheduler;
+import aloof.web.state.Account;
+import com.google.common.base.Strings;
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.Lists;
+import com.google.common.io.MoreFiles;
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.io.IOException;
+import java.lang.System.Logger.Level;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/**
+ * Writes the access log before a list is sent. An export waits for the bank's log. A view waits
+ * only for a file on this gateway, which is then moved into the log, also after a restart: when a
+ * list is committed all readers open it at once, and they go on reading through an election.
+ */
+public final class AccessRecorder {
+  /** A page asks for its list every few seconds. That counts as one view for this long. */
+  private static final Duration VIEW = Duration.ofHours(1);
+
+  private static final Duration BETWEEN_WRITES = Duration.ofMillis(500);
+  private static final int BATCH = 1000;
+  private static final String READY = ".view";
+
+  private record Viewer(String account, long run) {}
+
+  private final Consumer<StoredAccesses> log;
+  private final Path spool;
+  private final Scheduler scheduler;
+  private final Cache<Viewer, Boolean> viewers =
+      CacheBuilder.newBuilder().expireAfterWrite(VIEW).maximumSize(100_000).build();
+  private volatile CompletableFuture<Boolean> spooled = CompletableFuture.completedFuture(true);
+
+  private AccessRecorder(Consumer<StoredAccesses> log, Path spool, Scheduler scheduler) {
+    this.log = log;
+    this.spool = spool;
+    this.scheduler = scheduler;
+  }
+
+  public static AccessRecorder start(
+      Consumer<StoredAccesses> log, Path spool, Scheduler scheduler) {
+    AccessRecorder recorder = new AccessRecorder(log, spool, scheduler);
+    scheduler.start("access log", recorder::keepMoving);
+    return recorder;
+  }
+
+  public void exported(Account account, String address, long run, String query) {
+    log.accept(
+        StoredAccesses.newBuilder()
+            .addEntries(entry(account, address, run).setExport(query))
+            .build());
+  }
+
+  public void viewed(Account account, String address, long run) {
+    Viewer viewer = new Viewer(account.id(), run);
+    if (viewers.getIfPresent(viewer) != null) {
+      return;
+    }
+    // The page's first requests come together. The others wait here for the one that writes.
+    viewers.asMap().computeIfAbsent(viewer, _ -> spool(entry(account, address, run).build()));
+  }
+
+  private boolean spool(StoredAccess entry) {
+    try {
+      Path draft =
+          Files.write(spool.resolve(Long.toHexString(entry.getKey())), entry.toByteArray());
+      Files.move(
+          draft, draft.resolveSibling(draft.getFileName() + READY), StandardCopyOption.ATOMIC_MOVE);
+      spooled.complete(true);
+    } catch (IOException e) {
+      // With a full disk here, the other members can still store it.
+      log.accept(StoredAccesses.newBuilder().addEntries(entry).build());
+    }
+    return true;
+  }
+
+  private StoredAccess.Builder entry(Account account, String address, long run) {
+    return StoredAccess.newBuilder()
+        .setKey(scheduler.randomLong())
+        .setMillis(scheduler.now().toEpochMilli())
+        .setAccount(account.id())
+        .setName(account.name())
+        .setSubject(Strings.nullToEmpty(account.subject()))
+        .setAddress(address)
+        .setRun(run);
+  }
+
+  private void keepMoving() {
+    while (true) {
+      scheduler.join(spooled);
+      spooled = new CompletableFuture<>();
+      try {
+        moveAll();
+      } catch (IOException | Unavailable e) {
+        spooled.complete(true);
+      }
+      scheduler.sleep(BETWEEN_WRITES);
+    }
+  }
+
+  private void moveAll() throws IOException {
+    List<Path> files =
+        MoreFiles.listFiles(Files.createDirectories(spool)).stream()
+            .filter(file -> file.toString().endsWith(READY))
+            .toList();
+    for (List<Path> batch : Lists.partition(files, BATCH)) {
+      List<StoredAccess> entries = new ArrayList<>();
+      for (Path file : batch) {
+        read(file).ifPresent(entries::add);
+      }
+      entries.sort(Comparator.comparingLong(StoredAccess::getMillis));
+      log.accept(StoredAccesses.newBuilder().addAllEntries(entries).build());
+      for (Path file : batch) {
+        Files.delete(file);
+      }
+    }
+  }
+
+  /** A power cut can leave a file empty or torn. */
+  private static Optional<StoredAccess> read(Path file) throws IOException {
+    try {
+      return Optional.of(StoredAccess.parseFrom(Files.readAllBytes(file)))
+          .filter(entry -> entry.getRun() != 0);
+    } catch (InvalidProtocolBufferException e) {
+      System.getLogger("aloof.web").log(Level.WARNING, "A view is lost: " + file + " is damaged.");
+      return Optional.empty();
+    }
+  }
+}

@@ -1,0 +1,60 @@
+package aloof.web.http;
+
+import aloof.task.Scheduler;
+import aloof.web.http.HttpLimits.Rate;
+import aloof.web.state.Account;
+import aloof.web.state.Accounts;
+import aloof.web.state.Tokens;
+import aloof.web.state.WebState;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
+import io.github.bucket4j.Bucket;
+import io.helidon.http.Status;
+import java.util.Optional;
+
+/** Decides who is asking, and whether they ask too often. */
+public final class Authenticator {
+  private record Spender(Rate rate, String who) {}
+
+  private final WebState state;
+  private final Scheduler scheduler;
+  private final LoadingCache<Spender, Bucket> buckets =
+      CacheBuilder.newBuilder()
+          .maximumSize(4L * Accounts.MAX_TOKENS)
+          .build(CacheLoader.from(spender -> spender.rate().newBucket()));
+
+  public Authenticator(WebState state, Scheduler scheduler) {
+    this.state = state;
+    this.scheduler = scheduler;
+  }
+
+  /** Empty for an unknown, revoked or expired token, without telling which. */
+  public Optional<Account> identify(String token) {
+    if (!Tokens.wellFormed(token)) {
+      return Optional.empty();
+    }
+    String hash = Tokens.hash(token);
+    if (byHash(hash).isPresent()) {
+      state.freshness.recent();
+    } else {
+      // It may have been made on another member a moment ago.
+      state.freshness.current();
+    }
+    return byHash(hash).filter(account -> account.validAt(scheduler.now()));
+  }
+
+  private Optional<Account> byHash(String hash) {
+    return state.accounts.byHash(hash).or(() -> state.sessions.byHash(hash));
+  }
+
+  public void charge(Rate rate, String who) {
+    if (!buckets.getUnchecked(new Spender(rate, who)).tryConsume(1)) {
+      throw new Problem(Status.TOO_MANY_REQUESTS_429, rate.describe());
+    }
+  }
+
+  public static Problem stranger() {
+    return new Problem(Status.UNAUTHORIZED_401, "This needs a valid token of this bank.");
+  }
+}

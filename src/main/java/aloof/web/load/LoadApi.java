@@ -1,0 +1,99 @@
+package aloof.web.load;
+
+import static aloof.web.state.StaffRole.LOADER;
+import static aloof.web.state.StaffRole.OPERATOR;
+
+import aloof.gateway.Feed;
+import aloof.ingest.Receipt;
+import aloof.ingest.table.ReadOptions;
+import aloof.storage.catalog.Bank;
+import aloof.task.Scheduler;
+import aloof.web.http.Call;
+import aloof.web.http.Route;
+import aloof.web.http.Route.Parameter;
+import java.util.List;
+import java.util.Optional;
+
+/** The bank's loads, and loading or deleting by an uploaded file. */
+public record LoadApi(Bank bank, Uploads uploads, Feed feed, Scheduler scheduler) {
+  private static final Parameter NAME =
+      Parameter.optional("name", "string", "The file's name, for the receipt.");
+  private static final Parameter DRY_RUN =
+      Parameter.optional("dryRun", "boolean", "Check the file and store nothing.");
+  private static final Parameter STRICT =
+      Parameter.optional("strict", "boolean", "Refuse the file if there is a warning.");
+  private static final Parameter ID_COLUMN =
+      Parameter.optional("idColumn", "string", "The column of ids, by default id.");
+  private static final Parameter TIME_COLUMN =
+      Parameter.optional("timeColumn", "string", "The column of event times, if any.");
+  private static final Parameter TIME_FORMAT =
+      Parameter.optional(
+          "timeFormat",
+          "string",
+          "epoch-seconds, -millis, -micros or -nanos, or a pattern; by default ISO 8601.");
+  private static final Parameter TIME_ZONE =
+      Parameter.optional("timeZone", "string", "The zone of times that have none, by default UTC.");
+  private static final Parameter LIST_COLUMN =
+      Parameter.optional("listColumn", "string", "A column that holds all the features as a list.");
+  private static final Parameter DECIMAL =
+      Parameter.optional("decimal", "string", "point or comma, if a CSV file doesn't show it.");
+  private static final Parameter ENCODING =
+      Parameter.optional("encoding", "string", "A CSV file's encoding, by default UTF-8.");
+  private static final Parameter VERBATIM_IDS =
+      Parameter.optional("verbatimIds", "boolean", "Take text ids that look changed by an export.");
+
+  private static final Parameter COMPLETES =
+      Parameter.optional("completes", "string", "A day whose feed is complete with this file.");
+
+  record Loads(List<Receipt.Json> loads) {}
+
+  public List<Route> routes() {
+    return List.of(
+        Route.of("GET /v1/loads", "Lists this bank's loads, newest first.", LOADER, OPERATOR)
+            .query(Route.OFFSET, Route.LIMIT)
+            .answers(Loads.class, this::list),
+        Route.of("POST /v1/loads", "Loads a Parquet or CSV file, all or nothing.", LOADER)
+            .query(Route.KEY, NAME, DRY_RUN, STRICT, ID_COLUMN, DECIMAL, ENCODING, VERBATIM_IDS)
+            .query(LIST_COLUMN, TIME_COLUMN, TIME_FORMAT, TIME_ZONE, COMPLETES)
+            .upload()
+            .answers(Receipt.Json.class, call -> upload(call, false)),
+        Route.of("POST /v1/deletions", "Removes a file's ids from later snapshots.", LOADER)
+            .query(Route.KEY, NAME, DRY_RUN, ID_COLUMN, DECIMAL, ENCODING, VERBATIM_IDS, COMPLETES)
+            .upload()
+            .answers(Receipt.Json.class, call -> upload(call, true)));
+  }
+
+  private Loads list(Call call) {
+    return new Loads(call.page(bank.loads(call.pageEnd())).stream().map(Receipt::listed).toList());
+  }
+
+  private Receipt.Json upload(Call call, boolean delete) {
+    Optional<String> day = call.text(COMPLETES).map(said -> Feed.check(said, scheduler.now()));
+    Receipt.Json receipt = load(call, delete);
+    if (!call.flag(DRY_RUN)) {
+      day.ifPresent(feed::complete);
+    }
+    return receipt;
+  }
+
+  private Receipt.Json load(Call call, boolean delete) {
+    return uploads.load(
+        call,
+        new UploadProcess.Options(
+            call.key(),
+            call.text(NAME).orElse(""),
+            call.account().name(),
+            delete,
+            call.flag(DRY_RUN),
+            call.flag(STRICT),
+            new ReadOptions.Given(
+                call.text(ID_COLUMN).orElse(null),
+                call.text(LIST_COLUMN).orElse(null),
+                call.text(TIME_COLUMN).orElse(null),
+                call.text(TIME_FORMAT).orElse(null),
+                call.text(TIME_ZONE).orElse(null),
+                call.text(DECIMAL).orElse(null),
+                call.text(ENCODING).orElse(null),
+                call.flag(VERBATIM_IDS))));
+  }
+}

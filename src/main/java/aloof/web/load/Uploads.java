@@ -1,0 +1,128 @@
+package aloof.web.load;
+
+import aloof.ingest.Receipt;
+import aloof.model.Refusal;
+import aloof.model.Unavailable;
+import aloof.web.http.Call;
+import aloof.web.http.HttpLimits;
+import aloof.web.http.Json;
+import aloof.web.http.Problem;
+import aloof.web.http.WebConfig;
+import aloof.web.load.UploadProcess.Job;
+import aloof.web.load.UploadProcess.Options;
+import aloof.web.load.UploadProcess.Outcome;
+import com.google.common.base.Splitter;
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import io.helidon.http.Status;
+import java.io.File;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
+
+/**
+ * Saves an upload and has a process of its own load it. The readers need hundreds of megabytes, and
+ * a damaged file can ask for any amount: in the node's heap that would stop a member of the bank.
+ */
+public final class Uploads {
+  private static final Duration QUEUE_TIME = Duration.ofMinutes(1);
+  private static final Duration LOAD_TIME = Duration.ofMinutes(30);
+
+  private final WebConfig config;
+  private final Semaphore turn = new Semaphore(1, true);
+  private final AtomicLong roomBytes = new AtomicLong(3 * HttpLimits.UPLOAD_BYTES);
+
+  public Uploads(WebConfig config) {
+    this.config = config;
+    clear();
+  }
+
+  /** Returns the receipt once the bank has acknowledged the load. */
+  Receipt.Json load(Call call, Options options) {
+    call.checkLength(HttpLimits.UPLOAD_BYTES);
+    try (var folder = new UploadFolder(config.scratch(), roomBytes)) {
+      folder.save(call);
+      if (!turn.tryAcquire(QUEUE_TIME.toSeconds(), TimeUnit.SECONDS)) {
+        throw new Problem(Status.TOO_MANY_REQUESTS_429, "A member loads one upload at a time.");
+      }
+      try {
+        return receipt(run(folder.path(), options));
+      } finally {
+        turn.release();
+      }
+    } catch (IOException e) {
+      throw new Unavailable("The upload could not be saved: " + e.getMessage(), e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new Unavailable("This member is stopping.", e);
+    }
+  }
+
+  private Outcome run(Path folder, Options options) throws IOException, InterruptedException {
+    Process process =
+        new ProcessBuilder(
+                // As in the launcher: this member's heartbeats come first.
+                "nice",
+                "-n",
+                "5",
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-Xmx1g",
+                "-XX:+UseSerialGC",
+                "-Djava.io.tmpdir=" + folder.toAbsolutePath(),
+                "-XX:+ExitOnOutOfMemoryError",
+                "--enable-native-access=ALL-UNNAMED",
+                "--sun-misc-unsafe-memory-access=allow",
+                "-cp",
+                classPath(),
+                UploadProcess.class.getName())
+            .directory(folder.toFile())
+            .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+            .redirectError(ProcessBuilder.Redirect.INHERIT)
+            .start();
+    try {
+      try (OutputStream in = process.getOutputStream()) {
+        Json.MAPPER.writeValue(in, new Job(config.identity(), config.members().get(), options));
+      }
+      if (!process.waitFor(LOAD_TIME) || process.exitValue() != 0) {
+        throw new Unavailable(
+            ("The loader stopped, perhaps at its limit of 1 GiB or 30 minutes. Repeat the request"
+                    + " with the key %s, or use aloof ingest.")
+                .formatted(options.key()));
+      }
+      return Json.MAPPER.readValue(folder.resolve(UploadProcess.OUTCOME), Outcome.class);
+    } finally {
+      process.destroyForcibly().waitFor();
+    }
+  }
+
+  private static Receipt.Json receipt(Outcome outcome) {
+    if (outcome.receipt() != null) {
+      return outcome.receipt();
+    }
+    throw outcome.refused() ? new Refusal(outcome.error()) : new Unavailable(outcome.error());
+  }
+
+  /** Absolute, because the loader works in the upload's folder. */
+  private static String classPath() {
+    return Splitter.on(File.pathSeparatorChar)
+        .splitToStream(System.getProperty("java.class.path"))
+        .map(entry -> Path.of(entry).toAbsolutePath().toString())
+        .collect(Collectors.joining(File.pathSeparator));
+  }
+
+  private void clear() {
+    try {
+      MoreFiles.deleteDirectoryContents(
+          Files.createDirectories(config.scratch()), RecursiveDeleteOption.ALLOW_INSECURE);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** For data engineers: uploads, loads, feeds and stored records. */
+package aloof.web.load;

@@ -1,0 +1,142 @@
+package aloof.web.review;
+
+import aloof.model.RecordId;
+import aloof.model.Refusal;
+import aloof.model.Unavailable;
+import aloof.proto.Explanation;
+import aloof.proto.Question;
+import aloof.task.Scheduler;
+import aloof.web.http.Problem;
+import com.fasterxml.jackson.annotation.JsonTypeName;
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import io.helidon.http.Status;
+import java.lang.System.Logger.Level;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.function.LongPredicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Own records as their own-bank neighbors see them. This makes all the bank's nodes search, so a
+ * list's records are searched for together, once, when somebody first looks, and in the background.
+ */
+public final class Explanations {
+  /** A list's own records past this many are explained one by one, when they are opened. */
+  static final int PER_LIST = 2000;
+
+  private static final Duration RETRY = Duration.ofSeconds(5);
+  private static final int LOOKUPS_AT_ONCE = 4;
+
+  public interface Explainer {
+    List<Explanation> explain(long snapshot, int neighbors, List<RecordId> ids);
+  }
+
+  @JsonTypeName("ExplanationState")
+  enum State {
+    PENDING,
+    READY,
+    UNAVAILABLE
+  }
+
+  /**
+   * @param reason why they are unavailable
+   */
+  record Found(State state, @Nullable String reason, Map<RecordId, Explanation> byId) {
+    static final Found PENDING = new Found(State.PENDING, null, Map.of());
+
+    boolean ready() {
+      return state == State.READY;
+    }
+
+    static Found unavailable(String reason) {
+      return new Found(State.UNAVAILABLE, reason, Map.of());
+    }
+  }
+
+  private record Ended(Found found, long nanos) {}
+
+  /** A snapshot's records never change, so reruns share one search. */
+  private record Key(long snapshot, int neighbors, int top) {}
+
+  private final Explainer explainer;
+  private final Scheduler scheduler;
+  private final Semaphore lookups = new Semaphore(LOOKUPS_AT_ONCE);
+
+  private final Cache<Key, CompletableFuture<Ended>> searches =
+      CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(4).build();
+
+  public Explanations(Explainer explainer, Scheduler scheduler) {
+    this.explainer = explainer;
+    this.scheduler = scheduler;
+  }
+
+  /** Starts the search if need be, and waits for it no longer than {@code patience}. */
+  Found ofList(Question question, Supplier<List<RecordId>> ownIds, Duration patience) {
+    Key key = new Key(question.getSnapshot(), question.getNeighbors(), question.getTop());
+    CompletableFuture<Ended> search =
+        searches.asMap().compute(key, (_, old) -> worthKeeping(old) ? old : start(key, ownIds));
+    if (patience.isPositive()) {
+      scheduler.await(search, patience);
+    }
+    return search.isDone() ? scheduler.join(search).found() : Found.PENDING;
+  }
+
+  /** A failure is kept for a moment, so that readers learn of it and can't set off a storm. */
+  private boolean worthKeeping(@Nullable CompletableFuture<Ended> search) {
+    if (search == null || !search.isDone()) {
+      return search != null;
+    }
+    Ended ended = search.join();
+    return ended.found().ready() || scheduler.nanos() - ended.nanos() < RETRY.toNanos();
+  }
+
+  private CompletableFuture<Ended> start(Key key, Supplier<List<RecordId>> ownIds) {
+    return scheduler.fork(
+        "explain",
+        () -> {
+          List<RecordId> ids = ownIds.get().stream().limit(PER_LIST).toList();
+          return new Ended(search(key.snapshot, key.neighbors, ids), scheduler.nanos());
+        });
+  }
+
+  /** Drops the values of retired snapshots, whose deleted records must be gone everywhere. */
+  void forget(LongPredicate retired) {
+    searches.asMap().keySet().removeIf(key -> retired.test(key.snapshot));
+  }
+
+  /** Searches for one record now. */
+  Found lookUp(Question question, RecordId id) {
+    if (!lookups.tryAcquire()) {
+      throw new Problem(Status.TOO_MANY_REQUESTS_429, "Four lookups are under way already.");
+    }
+    try {
+      return search(question.getSnapshot(), question.getNeighbors(), List.of(id));
+    } finally {
+      lookups.release();
+    }
+  }
+
+  private Found search(long snapshot, int neighbors, List<RecordId> ids) {
+    try {
+      Map<RecordId, Explanation> byId = new HashMap<>();
+      if (!ids.isEmpty()) {
+        explainer
+            .explain(snapshot, neighbors, ids)
+            .forEach(each -> byId.put(new RecordId(each.getId()), each));
+      }
+      return new Found(State.READY, null, byId);
+    } catch (Refusal | Unavailable e) {
+      return Found.unavailable(String.valueOf(e.getMessage()));
+    } catch (RuntimeException e) {
+      // The list is still worth reading without them.
+      System.getLogger("aloof.web").log(Level.WARNING, "Records could not be explained.", e);
+      return Found.unavailable("The search failed. This member's log says why.");
+    }
+  }
+}

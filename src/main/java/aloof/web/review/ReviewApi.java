@@ -1,0 +1,255 @@
+package aloof.web.review;
+
+import static aloof.web.review.ReviewFilter.BANK;
+import static aloof.web.review.ReviewFilter.CHANGE;
+import static aloof.web.review.ReviewFilter.VERDICT;
+import static aloof.web.state.StaffRole.ANALYST;
+
+import aloof.gateway.Gateway;
+import aloof.ledger.RunJson.Run;
+import aloof.model.Entry;
+import aloof.model.PastedId;
+import aloof.model.RecordId;
+import aloof.proto.Explanation;
+import aloof.web.audit.AccessRecorder;
+import aloof.web.http.Call;
+import aloof.web.http.Csv;
+import aloof.web.http.KeptReplies;
+import aloof.web.http.Problem;
+import aloof.web.http.Reply;
+import aloof.web.http.Route;
+import aloof.web.http.Route.Parameter;
+import aloof.web.review.Comparison.Line;
+import aloof.web.review.Explanations.Found;
+import aloof.web.review.ReviewFilter.Selection;
+import aloof.web.review.Reviews.Compared;
+import aloof.web.run.RunFinder;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonPropertyDescription;
+import com.google.common.collect.Iterables;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** The analyst's view of a list: filtered, compared, explained and exported. */
+public final class ReviewApi {
+  /** An export is kept, so it is worth a short wait for its explanations. */
+  private static final Duration EXPORT_PATIENCE = Duration.ofSeconds(5);
+
+  private static final Duration RECORD_PATIENCE = Duration.ofSeconds(1);
+
+  private static final Parameter SINCE =
+      Parameter.optional("since", "string", "The run to compare with, by default last night's.");
+  private static final Parameter FROM =
+      Parameter.optional(
+          "id", "string", "The own record to start from. By default the list's start.");
+  private static final Parameter BACKWARD =
+      Parameter.optional("backward", "boolean", "Go up the list.");
+
+  /** By the values of the parameter `change`, under the other filters. */
+  record Counts(int listed, @JsonProperty("new") int added, int still, int dropped, int all) {}
+
+  record Progress(
+      @JsonPropertyDescription("This bank's records on the list.") int own, int judged) {}
+
+  record Step(
+      @JsonPropertyDescription("Absent past the last one.") @Nullable Row row,
+      @JsonPropertyDescription("Its place among the rows that pass the filters.") int offset) {}
+
+  record Review(
+      Run run,
+      @JsonPropertyDescription("The run that changes are counted from.") @Nullable Run previous,
+      @JsonPropertyDescription("The last entry's score.") double cutoff,
+      Counts counts,
+      Progress progress,
+      @JsonPropertyDescription("Of own-bank scores and drivers. Ask again while they are pending.")
+          Explanations.State explanations,
+      @JsonPropertyDescription("Why they are unavailable.") @Nullable String reason,
+      @JsonPropertyDescription("Rows that pass the filters.") int total,
+      List<Row> rows) {}
+
+  record OwnRecord(
+      Row row,
+      double cutoff,
+      Explanations.State explanations,
+      @Nullable String reason,
+      @Nullable List<Row.Feature> features) {}
+
+  /** All that a page of rows depends on. */
+  private record PageKey(
+      long run,
+      long previous,
+      ReviewFilter filter,
+      int offset,
+      int limit,
+      long verdicts,
+      Explanations.State explanations,
+      @Nullable String reason) {}
+
+  private final Gateway gateway;
+  private final RunFinder runs;
+  private final Reviews reviews;
+  private final AccessRecorder recorder;
+
+  /** Short-lived, because each verdict outdates them all. */
+  private final KeptReplies<PageKey> pages = new KeptReplies<>(Duration.ofSeconds(15));
+
+  public ReviewApi(Gateway gateway, RunFinder runs, Reviews reviews, AccessRecorder recorder) {
+    this.gateway = gateway;
+    this.runs = runs;
+    this.reviews = reviews;
+    this.recorder = recorder;
+  }
+
+  public List<Route> routes() {
+    return List.of(
+        Route.of("GET /v1/results/{run}/review", "Gives a page of the analyst's list.", ANALYST)
+            .query(SINCE, BANK, CHANGE, VERDICT, Route.OFFSET, Route.LIMIT)
+            .replies(Review.class, this::page),
+        Route.of(
+                "GET /v1/results/{run}/next",
+                "Finds the next own record that passes the filters.",
+                ANALYST)
+            .query(SINCE, BANK, CHANGE, VERDICT, FROM, BACKWARD)
+            .answers(Step.class, this::step),
+        Route.of("GET /v1/results/{run}/export", "Exports the analyst's list.", ANALYST)
+            .query(SINCE, BANK, CHANGE, VERDICT)
+            .export()
+            .replies(Review.class, this::export),
+        Route.of("GET /v1/results/{run}/record", "Explains an own record, listed or not.", ANALYST)
+            .query(Route.ID, SINCE)
+            .costly()
+            .answers(OwnRecord.class, this::ownRecord));
+  }
+
+  private Compared compared(Call call) {
+    Compared list =
+        reviews.of(runs.committed(call.path("run")), call.text(SINCE).map(runs::committed));
+    recorder.viewed(call.account(), call.address(), RunFinder.id(list.run()));
+    return list;
+  }
+
+  private Reply page(Call call) {
+    Compared list = compared(call);
+    ReviewFilter filter = ReviewFilter.of(call, list);
+    Found found = reviews.explained(list, Duration.ZERO);
+    long previous = list.previous() == null ? 0 : RunFinder.id(list.previous());
+    return pages.get(
+        new PageKey(
+            RunFinder.id(list.run()),
+            previous,
+            filter,
+            call.offset(),
+            call.limit(),
+            reviews.verdictsVersion(),
+            found.state(),
+            found.reason()),
+        () -> review(list, filter, found, call::page));
+  }
+
+  private Review review(
+      Compared list, ReviewFilter filter, Found found, UnaryOperator<List<Line>> page) {
+    List<Line> counted =
+        list.lines().stream().filter(line -> filter.counts(line, reviews)).toList();
+    List<Line> lines = counted.stream().filter(filter.change()::holds).toList();
+    List<Entry> own = reviews.ownListed(list);
+
+    return new Review(
+        runs.summary(list.run()),
+        list.previous() == null ? null : runs.summary(list.previous()),
+        list.cutoff(),
+        new Counts(
+            Selection.LISTED.count(counted),
+            Selection.NEW.count(counted),
+            Selection.STILL.count(counted),
+            Selection.DROPPED.count(counted),
+            counted.size()),
+        new Progress(
+            own.size(),
+            (int) own.stream().flatMap(entry -> reviews.verdictWord(entry).stream()).count()),
+        found.state(),
+        found.reason(),
+        lines.size(),
+        page.apply(lines).stream().map(line -> reviews.row(list, line, found)).toList());
+  }
+
+  /** The record to start from need not pass the filters: it may just have been judged. */
+  private Step step(Call call) {
+    Compared list = compared(call);
+    ReviewFilter filter = ReviewFilter.of(call, list);
+    Optional<RecordId> from = call.text(FROM).map(gateway.schema()::parseId);
+    List<Line> passing =
+        list.lines().stream()
+            .filter(line -> filter.counts(line, reviews) && filter.change().holds(line))
+            .toList();
+    List<Line> own = list.lines().stream().filter(line -> reviews.own(line.entry())).toList();
+    List<Line> walk = call.flag(BACKWARD) ? own.reversed() : own;
+    int start = Iterables.indexOf(walk, line -> from.equals(Optional.of(line.entry().id())));
+    return walk.stream()
+        .skip(start + 1L)
+        .filter(Set.copyOf(passing)::contains)
+        .findFirst()
+        .map(
+            line ->
+                new Step(
+                    reviews.row(list, line, reviews.explained(list, Duration.ZERO)),
+                    passing.indexOf(line)))
+        .orElse(new Step(null, 0));
+  }
+
+  private Reply export(Call call) {
+    Compared list = compared(call);
+    Review review =
+        review(
+            list,
+            ReviewFilter.of(call, list),
+            reviews.explained(list, EXPORT_PATIENCE),
+            all -> all);
+    String name = "aloof-run-" + review.run().run();
+    Reply file = Csv.export(call, name, Row.COLUMNS, review.rows(), review);
+    recorder.exported(call.account(), call.address(), RunFinder.id(list.run()), call.query());
+    return file;
+  }
+
+  private OwnRecord ownRecord(Call call) {
+    Compared list = compared(call);
+    for (RecordId id : PastedId.readings(call.id(), gateway.schema())) {
+      Optional<OwnRecord> found = ownRecord(list, id);
+      if (found.isPresent()) {
+        return found.get();
+      }
+    }
+    throw Problem.notFound(
+        "%s had no record with this id in snapshot %d."
+            .formatted(gateway.bank(), list.run().getQuestion().getSnapshot()));
+  }
+
+  private Optional<OwnRecord> ownRecord(Compared list, RecordId id) {
+    // Only listed records have a pooled score: computing another's discloses it, so ScoreApi does
+    // that on request.
+    Line line =
+        list.lines().stream()
+            .filter(each -> reviews.own(each.entry()) && each.entry().id().equals(id))
+            .findAny()
+            .orElseGet(() -> new Line(new Entry(gateway.bank(), id, Double.NaN), null, null, null));
+    Found found =
+        line.rank() == null ? reviews.lookUp(list, id) : reviews.explained(list, RECORD_PATIENCE);
+    if (line.rank() != null && found.ready() && !found.byId().containsKey(id)) {
+      found = reviews.lookUp(list, id);
+    }
+    Explanation explanation = found.byId().get(id);
+    if (found.ready() && explanation == null && line.change() == null) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        new OwnRecord(
+            reviews.row(list, line, found),
+            list.cutoff(),
+            found.state(),
+            found.reason(),
+            explanation == null ? null : reviews.features(list, explanation)));
+  }
+}

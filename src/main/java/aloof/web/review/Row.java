@@ -1,0 +1,95 @@
+package aloof.web.review;
+
+import aloof.model.Schema;
+import aloof.proto.Explanation;
+import aloof.web.http.Csv.Column;
+import aloof.web.http.Json;
+import aloof.web.review.Comparison.Change;
+import com.fasterxml.jackson.annotation.JsonPropertyDescription;
+import com.fasterxml.jackson.annotation.JsonTypeName;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** A record as an analyst sees it. The last three fields are only ever set for her own bank's. */
+record Row(
+    @JsonPropertyDescription("Absent if the record is not on this list.") @Nullable Integer rank,
+    String bank,
+    String id,
+    @JsonPropertyDescription("The pooled score. A dropped record has its earlier one.")
+        @Nullable Double score,
+    @Nullable Change change,
+    @Nullable Integer previousRank,
+    @Nullable Double ownBankScore,
+    @Nullable List<Feature> drivers,
+    @Nullable Verdict verdict) {
+
+  @JsonTypeName("FeatureValue")
+  record Feature(
+      String name,
+      @JsonPropertyDescription("As loaded, not transformed or scaled. Absent if it is empty.")
+          @Nullable Double value,
+      @JsonPropertyDescription(
+              "The mean of the own-bank neighbors after the transform, in the value's units.")
+          double typical,
+      @JsonPropertyDescription("The feature's part of the squared distances to them.")
+          double share) {}
+
+  static final List<Column<Row>> COLUMNS =
+      List.of(
+          new Column<>("rank", Row::rank),
+          new Column<>("bank", Row::bank),
+          new Column<>("id", Row::id),
+          new Column<>("score", Row::score),
+          new Column<>("change", row -> row.change == null ? null : Json.word(row.change)),
+          new Column<>("previous_rank", Row::previousRank),
+          new Column<>("own_bank_score", Row::ownBankScore),
+          new Column<>("driving_features", Row::driverNames),
+          ofVerdict("verdict", Verdict::verdict),
+          ofVerdict("note", Verdict::note),
+          ofVerdict("verdict_by", Verdict::by),
+          ofVerdict("verdict_at", Verdict::at));
+
+  private static final int DRIVERS = 3;
+  private static final double LEAST_DRIVING_SHARE = 0.05;
+
+  private static Column<Row> ofVerdict(String name, Function<Verdict, Object> field) {
+    return new Column<>(name, row -> Optional.ofNullable(row.verdict).map(field).orElse(null));
+  }
+
+  private @Nullable String driverNames() {
+    return drivers == null
+        ? null
+        : drivers.stream().map(Feature::name).collect(Collectors.joining(" | "));
+  }
+
+  /** In the schema's order. */
+  static List<Feature> features(Schema schema, Explanation explanation) {
+    return IntStream.range(0, schema.size())
+        .mapToObj(
+            f ->
+                new Feature(
+                    schema.features().get(f).name(),
+                    Double.isNaN(explanation.getValues(f)) ? null : explanation.getValues(f),
+                    explanation.getNeighborMeans(f),
+                    explanation.getShares(f)))
+        .toList();
+  }
+
+  /** The feature with the largest share, and up to two more that matter. */
+  static List<Feature> drivers(List<Feature> features) {
+    List<Feature> largest =
+        features.stream()
+            .filter(feature -> feature.share() > 0)
+            .sorted(Comparator.comparingDouble(Feature::share).reversed())
+            .limit(DRIVERS)
+            .toList();
+    return largest.stream()
+        .filter(each -> each.equals(largest.getFirst()) || each.share() >= LEAST_DRIVING_SHARE)
+        .toList();
+  }
+}

@@ -1,0 +1,43 @@
+package aloof.web.review;
+
+import aloof.proto.StoredVerdict;
+import aloof.web.http.Json;
+import aloof.web.state.Verdicts;
+import com.fasterxml.jackson.annotation.JsonPropertyDescription;
+import com.fasterxml.jackson.annotation.JsonTypeName;
+import com.google.common.base.CaseFormat;
+import java.time.Instant;
+
+/** A verdict as the API shows it. */
+record Verdict(
+    Kind verdict,
+    String note,
+    String by,
+    Instant at,
+    @JsonPropertyDescription("Name it as `replaces` to change this verdict.") long revision) {
+  @JsonTypeName("VerdictKind")
+  enum Kind {
+    FRAUD,
+    BENIGN,
+    BAD_DATA;
+
+    /** As it is stored and sent. */
+    @Override
+    public String toString() {
+      return Json.word(this);
+    }
+
+    static Kind named(String word) {
+      return valueOf(CaseFormat.LOWER_HYPHEN.to(CaseFormat.UPPER_UNDERSCORE, word));
+    }
+  }
+
+  static Verdict of(StoredVerdict stored) {
+    return new Verdict(
+        Kind.named(stored.getVerdict()),
+        stored.getNote(),
+        stored.getAuthor(),
+        Instant.ofEpochMilli(stored.getMillis()),
+        Verdicts.revision(stored));
+  }
+}

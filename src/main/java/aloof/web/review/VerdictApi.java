@@ -1,0 +1,176 @@
+package aloof.web.review;
+
+import static aloof.web.state.StaffRole.ANALYST;
+
+import aloof.gateway.Gateway;
+import aloof.ledger.Stored;
+import aloof.model.PastedId;
+import aloof.model.RecordId;
+import aloof.model.Refusal;
+import aloof.proto.StoredVerdict;
+import aloof.proto.VerdictChange;
+import aloof.proto.VerdictCommand;
+import aloof.raft.FeatureLevel;
+import aloof.task.Scheduler;
+import aloof.web.http.Call;
+import aloof.web.http.HttpLimits;
+import aloof.web.http.Problem;
+import aloof.web.http.Route;
+import aloof.web.http.Route.Parameter;
+import aloof.web.state.Verdicts;
+import aloof.web.state.WebState;
+import com.fasterxml.jackson.annotation.JsonPropertyDescription;
+import com.google.protobuf.ByteString;
+import io.helidon.http.Status;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Analysts' marks on their own bank's records. They stay in the bank and never alter a list. */
+public record VerdictApi(Gateway gateway, WebState state, Scheduler scheduler) {
+  private static final Parameter BANK =
+      Parameter.optional(
+          "bank", "string", "The record's bank. Any but this one is refused, as ids may coincide.");
+  private static final Parameter REPLACES =
+      Parameter.optional(
+          "replaces",
+          "integer",
+          "The revision of the verdict that you saw, or 0 for none. If another stands, the answer is 409."
+              + " Without it, you can change only your own verdict.");
+  private static final Parameter KEEP_NOTES =
+      Parameter.optional("keepNotes", "boolean", "Leave the notes in the record's history.");
+  private static final Parameter KIND =
+      Parameter.optional("verdict", "string", "Only fraud, benign or bad-data.");
+  private static final Parameter NEWEST =
+      Parameter.optional("newestFirst", "boolean", "Order by time instead of by id.");
+
+  private static final Parameter PASTED =
+      Parameter.optional(
+          "pasted",
+          "boolean",
+          "The id may have spaces, quotes or an export's apostrophe around it.");
+
+  record VerdictRequest(
+      Verdict.Kind verdict,
+      @JsonPropertyDescription("Up to 1,000 characters.") @Nullable String note) {}
+
+  record Marked(String id, @Nullable Verdict verdict) {}
+
+  record Marks(int total, List<Marked> verdicts) {}
+
+  record VerdictEvent(
+      @JsonPropertyDescription("Absent for a removal.") Verdict.@Nullable Kind verdict,
+      @JsonPropertyDescription("Absent once it is erased.") @Nullable String note,
+      String by,
+      Instant at,
+      long revision) {}
+
+  record VerdictHistory(
+      String id,
+      @Nullable Verdict verdict,
+      @JsonPropertyDescription("Newest first, from the verdict in force.")
+          List<VerdictEvent> history) {}
+
+  public List<Route> routes() {
+    return List.of(
+        Route.of("GET /v1/verdicts", "Lists this bank's verdicts, on deleted records too.", ANALYST)
+            .query(KIND, NEWEST, Route.OFFSET, Route.LIMIT)
+            .answers(Marks.class, this::list),
+        Route.of("GET /v1/verdicts/record", "Gives a record's verdict and its history.", ANALYST)
+            .query(Route.ID, PASTED, Route.OFFSET, Route.LIMIT)
+            .answers(VerdictHistory.class, this::history),
+        Route.of("PUT /v1/verdicts", "Sets the verdict on a record.", ANALYST)
+            .query(Route.ID, BANK, REPLACES)
+            .body(VerdictRequest.class)
+            .answers(Marked.class, this::set),
+        Route.of("DELETE /v1/verdicts", "Removes a record's verdict and erases its notes.", ANALYST)
+            .query(Route.ID, BANK, REPLACES, KEEP_NOTES)
+            .answers(Marked.class, call -> commit(call, "", "", !call.flag(KEEP_NOTES))));
+  }
+
+  private Marks list(Call call) {
+    List<StoredVerdict> all = new ArrayList<>(state.verdicts.all());
+    call.choice(KIND, Verdict.Kind.class)
+        .map(Verdict.Kind::toString)
+        .ifPresent(kind -> all.removeIf(each -> !each.getVerdict().equals(kind)));
+    if (call.flag(NEWEST)) {
+      all.sort(Comparator.comparingLong(StoredVerdict::getMillis).reversed());
+    }
+    return new Marks(all.size(), call.page(all).stream().map(this::marked).toList());
+  }
+
+  private VerdictHistory history(Call call) {
+    List<RecordId> readings =
+        call.flag(PASTED)
+            ? PastedId.readings(call.id(), gateway.schema())
+            : List.of(gateway.schema().parseId(call.id()));
+    RecordId id =
+        readings.stream()
+            .filter(each -> !state.verdicts.history(each).isEmpty())
+            .findFirst()
+            .orElse(readings.getLast());
+    List<StoredVerdict> history = state.verdicts.history(id);
+    return new VerdictHistory(
+        gateway.schema().format(id),
+        history.isEmpty() ? null : marked(history.getFirst()).verdict(),
+        call.page(history).stream().map(VerdictApi::event).toList());
+  }
+
+  private static VerdictEvent event(StoredVerdict stored) {
+    return new VerdictEvent(
+        stored.getVerdict().isEmpty() ? null : Verdict.Kind.named(stored.getVerdict()),
+        stored.getNoteErased() ? null : stored.getNote(),
+        stored.getAuthor(),
+        Instant.ofEpochMilli(stored.getMillis()),
+        Verdicts.revision(stored));
+  }
+
+  private Marked set(Call call) {
+    VerdictRequest request = call.json(VerdictRequest.class);
+    String note = Objects.requireNonNullElse(request.note(), "");
+    if (note.codePointCount(0, note.length()) > HttpLimits.NOTE_CHARACTERS) {
+      throw new Refusal("A note has at most 1,000 characters.");
+    }
+    return commit(call, request.verdict().toString(), note, false);
+  }
+
+  private Marked commit(Call call, String verdict, String note, boolean eraseNotes) {
+    if (!call.text(BANK).orElse(gateway.bank()).equals(gateway.bank())) {
+      throw new Refusal("Verdicts are only for " + gateway.bank() + "'s own records.");
+    }
+    RecordId id = gateway.schema().parseId(call.id());
+    StoredVerdict.Builder stored =
+        StoredVerdict.newBuilder()
+            .setId(id.bytes())
+            .setVerdict(verdict)
+            .setNote(note)
+            .setAuthor(call.account().name())
+            .setMillis(scheduler.now().toEpochMilli());
+    VerdictChange.Builder change =
+        VerdictChange.newBuilder().setVerdict(stored).setEraseNotes(eraseNotes);
+    call.number(REPLACES, 0, Integer.MAX_VALUE).ifPresent(change::setReplaces);
+    ByteString obstacle =
+        state.commit(
+            state.verdicts,
+            FeatureLevel.SECOND,
+            VerdictCommand.newBuilder().setKey(scheduler.randomLong()).setChange(change).build());
+    if (!obstacle.isEmpty()) {
+      Verdict standing = Verdict.of(Stored.parse(StoredVerdict.parser(), obstacle));
+      throw new Problem(
+          Status.CONFLICT_409,
+          "%s marked this record as %s at %s. To change that, repeat with replaces=%d."
+              .formatted(standing.by(), standing.verdict(), standing.at(), standing.revision()));
+    }
+    return new Marked(
+        gateway.schema().format(id), state.verdicts.of(id).map(Verdict::of).orElse(null));
+  }
+
+  private Marked marked(StoredVerdict stored) {
+    return new Marked(
+        gateway.schema().format(new RecordId(stored.getId())),
+        stored.getVerdict().isEmpty() ? null : Verdict.of(stored));
+  }
+}

@@ -1,0 +1,2 @@
+/** For analysts: a list compared, explained and judged. */
+package aloof.web.review;

@@ -1,0 +1,135 @@
+package aloof.web.run;
+
+import static aloof.web.state.StaffRole.LOADER;
+import static aloof.web.state.StaffRole.OPERATOR;
+import static java.util.Objects.requireNonNullElse;
+
+import aloof.gateway.Gateway;
+import aloof.ledger.RunJson;
+import aloof.ledger.RunJson.Run;
+import aloof.ledger.RunJson.Snapshot;
+import aloof.model.Limits;
+import aloof.model.Refusal;
+import aloof.model.TimeWindows;
+import aloof.model.Unavailable;
+import aloof.proto.Question;
+import aloof.proto.RunRecord;
+import aloof.proto.SnapshotRecord;
+import aloof.web.http.Call;
+import aloof.web.http.Problem;
+import aloof.web.http.Route;
+import aloof.web.state.StaffRole;
+import com.fasterxml.jackson.annotation.JsonPropertyDescription;
+import io.helidon.http.Status;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Runs and snapshots. Reading is local; starting and cancelling ask the coordinators. */
+public record RunApi(Gateway gateway, RunFinder runs) {
+  private static final Duration SNAPSHOT_DEADLINE = Duration.ofSeconds(30);
+  private static final long DEFAULT_DEADLINE_SECONDS = Duration.ofHours(6).toSeconds();
+  private static final long MAX_DEADLINE_SECONDS = Duration.ofDays(7).toSeconds();
+
+  record RunRequest(
+      @JsonPropertyDescription("By default a new one is cut.") @Nullable Long snapshot,
+      @JsonPropertyDescription("1 to 100,000, by default 1,000.") @Nullable Integer top,
+      @JsonPropertyDescription("1 to 1,000, by default 50.") @Nullable Integer neighbors,
+      @JsonPropertyDescription("Up to a week, by default six hours.")
+          @Nullable Long deadlineSeconds,
+      @JsonPropertyDescription("ladder (the default) or classic.") @Nullable String method,
+      @Nullable Boolean cold,
+      @JsonPropertyDescription("List only records with an event time at or after this. ISO 8601.")
+          @Nullable String since,
+      @JsonPropertyDescription("List only records with an event time before this. ISO 8601.")
+          @Nullable String until) {}
+
+  record RunList(List<Run> runs) {}
+
+  record Snapshots(List<Snapshot> snapshots) {}
+
+  public List<Route> routes() {
+    return List.of(
+        Route.of("GET /v1/runs", "Lists runs, newest first.", StaffRole.values())
+            .query(Route.OFFSET, Route.LIMIT)
+            .answers(RunList.class, this::list),
+        Route.of("POST /v1/runs", "Starts a run and returns at once.", OPERATOR)
+            .query(Route.KEY)
+            .body(RunRequest.class)
+            .status(Status.ACCEPTED_202)
+            .answers(Run.class, this::start),
+        Route.of("GET /v1/runs/{run}", "Shows a run, live while it lasts.", StaffRole.values())
+            .answers(Run.class, call -> runs.summary(runs.named(call))),
+        Route.of("POST /v1/runs/{run}/cancel", "Cancels a run that this bank started.", OPERATOR)
+            .answers(Run.class, this::cancel),
+        Route.of("GET /v1/snapshots", "Lists snapshots, newest first.", StaffRole.values())
+            .query(Route.OFFSET, Route.LIMIT)
+            .answers(Snapshots.class, this::snapshots),
+        Route.of("POST /v1/snapshots", "Cuts a snapshot of all banks.", LOADER, OPERATOR)
+            .query(Route.KEY)
+            .status(Status.CREATED_201)
+            .answers(Snapshot.class, this::cut));
+  }
+
+  private RunList list(Call call) {
+    return new RunList(runs.summaries(call.page(gateway.history().runs(call.pageEnd()))));
+  }
+
+  private Snapshots snapshots(Call call) {
+    List<SnapshotRecord> page = call.page(gateway.history().snapshots(call.pageEnd()));
+    return new Snapshots(page.stream().map(RunJson::of).toList());
+  }
+
+  private Run start(Call call) {
+    RunRequest request = call.json(RunRequest.class);
+    long seconds = requireNonNullElse(request.deadlineSeconds(), DEFAULT_DEADLINE_SECONDS);
+    if (seconds < 1 || seconds > MAX_DEADLINE_SECONDS) {
+      throw new Refusal("deadlineSeconds must be between 1 and 604,800.");
+    }
+    if (request.snapshot() != null && request.snapshot() < 1) {
+      throw new Refusal("A snapshot's version is a positive number.");
+    }
+    Question.Builder question =
+        Question.newBuilder()
+            .setSnapshot(requireNonNullElse(request.snapshot(), 0L))
+            .setTop(requireNonNullElse(request.top(), 1000))
+            .setNeighbors(requireNonNullElse(request.neighbors(), 50))
+            .setMethod(Limits.method(requireNonNullElse(request.method(), "ladder")))
+            .setCold(requireNonNullElse(request.cold(), false));
+    TimeWindows.set(question, request.since(), request.until());
+    Limits.checkQuestion(question.getTop(), question.getNeighbors());
+    return copied(
+        gateway.consortium().start(key(call), question.build(), Duration.ofSeconds(seconds)));
+  }
+
+  private Run cancel(Call call) {
+    RunRecord run = runs.named(call);
+    if (!run.getRequestedBy().equals(gateway.bank())) {
+      throw new Problem(Status.FORBIDDEN_403, "A bank may cancel only the runs that it started.");
+    }
+    return copied(gateway.consortium().cancel(RunFinder.id(run)));
+  }
+
+  private Run copied(RunRecord run) {
+    runs.awaitCopy(run.getRevision());
+    return runs.summary(run);
+  }
+
+  private Snapshot cut(Call call) {
+    SnapshotRecord snapshot = gateway.consortium().snapshot(key(call), SNAPSHOT_DEADLINE);
+    if (snapshot.getState() == SnapshotRecord.State.ABANDONED) {
+      throw new Unavailable(
+          !snapshot.getReason().isEmpty()
+              ? "No snapshot was cut. " + snapshot.getReason()
+              : "No snapshot was cut: no answer from %s. Try again with a new key."
+                  .formatted(String.join(", ", snapshot.getWaitingForList())));
+    }
+    runs.awaitCopy(snapshot.getRevision());
+    return RunJson.of(snapshot);
+  }
+
+  /** The ledger's keys are shared by all banks, so one bank's must not match another's. */
+  private String key(Call call) {
+    return gateway.bank() + "/" + call.key();
+  }
+}

@@ -1,0 +1,138 @@
+package aloof.web.run;
+
+import aloof.gateway.Gateway;
+import aloof.ledger.History;
+import aloof.ledger.RunJson;
+import aloof.ledger.RunJson.Run;
+import aloof.ledger.StandingQuestions;
+import aloof.model.Refusal;
+import aloof.proto.RunRecord;
+import aloof.proto.SnapshotRecord;
+import aloof.proto.StandingQuestion;
+import aloof.task.Scheduler;
+import aloof.web.http.Call;
+import aloof.web.http.Problem;
+import aloof.web.state.Freshness;
+import com.google.common.primitives.Longs;
+import io.helidon.http.Status;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+
+/** Finds and describes runs in the bank's own copy of the history. */
+public final class RunFinder {
+  static final String LATEST = "latest";
+  private static final Duration COPY_PATIENCE = Duration.ofSeconds(3);
+
+  /** A standing question, the run of its latest list, and its last attempt that has ended. */
+  record Standing(
+      StandingQuestion question, Optional<RunRecord> latest, Optional<RunRecord> lastEnded) {}
+
+  private record Known(long revision, List<Standing> all) {}
+
+  private final Gateway gateway;
+  private final Freshness freshness;
+  private final Scheduler scheduler;
+  private volatile Known known = new Known(-1, List.of());
+
+  public RunFinder(Gateway gateway, Freshness freshness, Scheduler scheduler) {
+    this.gateway = gateway;
+    this.freshness = freshness;
+    this.scheduler = scheduler;
+  }
+
+  /** Finding them walks the history under its lock, so that is done once for each revision. */
+  List<Standing> standing() {
+    History history = gateway.history();
+    long revision = history.revision();
+    Known last = known;
+    if (last.revision() != revision) {
+      last =
+          new Known(
+              revision,
+              history.standing().stream()
+                  .map(each -> new Standing(each, history.latest(each), history.lastEnded(each)))
+                  .toList());
+      known = last;
+    }
+    return last.all();
+  }
+
+  /** By its name, or the question of the latest list for "latest". */
+  Standing standing(String name) {
+    List<Standing> all = standing();
+    List<StandingQuestion> questions = all.stream().map(Standing::question).toList();
+    try {
+      return all.get(
+          questions.indexOf(
+              name.equals(LATEST)
+                  ? StandingQuestions.main(questions)
+                  : StandingQuestions.named(questions, name)));
+    } catch (Refusal e) {
+      throw Problem.notFound(String.valueOf(e.getMessage()));
+    }
+  }
+
+  /** Gives the bank's copy a moment to reach a revision, so that callers can read what they did. */
+  void awaitCopy(long revision) {
+    long deadline = scheduler.nanos() + COPY_PATIENCE.toNanos();
+    while (gateway.history().revision() < revision && scheduler.nanos() - deadline < 0) {
+      scheduler.sleep(Duration.ofMillis(10));
+    }
+  }
+
+  /** The run that the path names. */
+  RunRecord named(Call call) {
+    return named(call.path("run"));
+  }
+
+  /** A run by its id, or that of a latest list by its question's name or "latest". */
+  RunRecord named(String name) {
+    if (!name.isEmpty() && Character.isLetter(name.charAt(0))) {
+      Standing standing = standing(name);
+      return standing
+          .latest()
+          .orElseThrow(() -> Problem.notFound(StandingQuestions.noList(standing.question())));
+    }
+    return Optional.ofNullable(Longs.tryParse(name))
+        .flatMap(this::find)
+        .orElseThrow(() -> Problem.notFound("This bank knows of no such run."));
+  }
+
+  /** A run that is missing may have been started through another member a moment ago. */
+  private Optional<RunRecord> find(long run) {
+    if (gateway.history().run(run).isEmpty()) {
+      freshness.current();
+    }
+    return gateway.history().run(run);
+  }
+
+  public RunRecord committed(String name) {
+    RunRecord run = named(name);
+    if (run.getStatus() != RunRecord.Status.COMMITTED) {
+      throw new Problem(Status.CONFLICT_409, "Run " + id(run) + " has no committed list.");
+    }
+    return run;
+  }
+
+  /** The contract's object without the list, and with live figures while the run lasts. */
+  public Run summary(RunRecord run) {
+    RunRecord newest =
+        run.getStatus() != RunRecord.Status.RUNNING
+            ? run
+            : gateway.live().stream().filter(live -> id(live) == id(run)).findAny().orElse(run);
+    return RunJson.summary(gateway.withOwnCount(newest), snapshot(run).orElse(null));
+  }
+
+  List<Run> summaries(List<RunRecord> runs) {
+    return runs.stream().map(this::summary).toList();
+  }
+
+  public Optional<SnapshotRecord> snapshot(RunRecord run) {
+    return gateway.history().snapshot(run.getQuestion().getSnapshot());
+  }
+
+  public static long id(RunRecord run) {
+    return run.getQuestion().getRun();
+  }
+}

@@ -1,0 +1,2 @@
+/** Runs, their results, single scores and the bank's status. */
+package aloof.web.run;

@@ -1,0 +1,122 @@
+package aloof.web.signin;
+
+import static aloof.web.state.StaffRole.AUDITOR;
+import static aloof.web.state.StaffRole.OPERATOR;
+
+import aloof.model.Refusal;
+import aloof.proto.AccountsCommand;
+import aloof.proto.TokenRevocation;
+import aloof.raft.FeatureLevel;
+import aloof.task.Scheduler;
+import aloof.web.http.Call;
+import aloof.web.http.Problem;
+import aloof.web.http.Route;
+import aloof.web.state.Account;
+import aloof.web.state.StaffRole;
+import aloof.web.state.Tokens;
+import aloof.web.state.WebState;
+import com.fasterxml.jackson.annotation.JsonPropertyDescription;
+import io.helidon.http.Status;
+import java.time.Instant;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Issuing and revoking tokens. Auditors check on the rest of the staff, so only they give out their
+ * own role, and they give out no other.
+ */
+public record TokenApi(WebState state, Scheduler scheduler) {
+
+  record TokenRequest(
+      @JsonPropertyDescription("Its holder, in up to 100 characters.") String name,
+      List<StaffRole> roles,
+      @JsonPropertyDescription("1 to 3,650. By default it never expires.")
+          @Nullable Integer expiresInDays) {}
+
+  record NewToken(@JsonPropertyDescription("The secret.") String token, Account account) {}
+
+  record IssuedTokens(List<Account> tokens) {}
+
+  public List<Route> routes() {
+    return List.of(
+        Route.of("GET /v1/tokens", "Lists all tokens ever issued here.", OPERATOR, AUDITOR)
+            .answers(IssuedTokens.class, _ -> tokens()),
+        Route.of(
+                "POST /v1/tokens",
+                "Issues a token. Its secret is shown only once.",
+                OPERATOR,
+                AUDITOR)
+            .body(TokenRequest.class)
+            .status(Status.CREATED_201)
+            .answers(NewToken.class, this::create),
+        Route.of("DELETE /v1/tokens/{token}", "Revokes a token for good.", OPERATOR, AUDITOR)
+            .answers(Account.class, this::revoke));
+  }
+
+  private IssuedTokens tokens() {
+    state.freshness.current();
+    return new IssuedTokens(state.accounts.all());
+  }
+
+  private NewToken create(Call call) {
+    TokenRequest request = call.json(TokenRequest.class);
+
+    List<StaffRole> roles = request.roles();
+    if (roles.isEmpty() || roles.stream().anyMatch(Objects::isNull)) {
+      throw new Refusal("A token needs roles: analyst, loader, operator or auditor.");
+    }
+    for (StaffRole role : roles) {
+      if (!call.account().roles().contains(role == AUDITOR ? AUDITOR : OPERATOR)) {
+        throw new Problem(
+            Status.FORBIDDEN_403,
+            role == AUDITOR
+                ? "Only an auditor can issue an auditor's token, with a token or an auditor's key."
+                : "Only an operator can issue a token with the role " + role + ".");
+      }
+    }
+    String secret = Tokens.generate();
+    return new NewToken(
+        secret,
+        new TokenIssuer(state, scheduler)
+            .issue(secret, request.name(), roles, request.expiresInDays(), call.account().name()));
+  }
+
+  private Account revoke(Call call) {
+    state.freshness.current();
+    String id = call.path("token");
+    String hash =
+        state.accounts.hashOf(id).orElseThrow(() -> Problem.notFound("No token has this id."));
+    Account revoked = state.accounts.byHash(hash).orElseThrow();
+    if (!call.account().roles().contains(OPERATOR) && !revoked.roles().contains(AUDITOR)) {
+      throw new Problem(Status.FORBIDDEN_403, "An auditor can revoke only auditors' tokens.");
+    }
+    Instant now = scheduler.now();
+    if (isLast(revoked, OPERATOR, now)) {
+      throw new Problem(
+          Status.CONFLICT_409, "This is the bank's last operator token. Issue another one first.");
+    }
+    if (isLast(revoked, AUDITOR, now) && !call.account().roles().contains(AUDITOR)) {
+      throw new Problem(
+          Status.CONFLICT_409,
+          "This is the bank's last auditor token, which only an auditor can revoke. An auditor's key issues another one.");
+    }
+    TokenRevocation.Builder revocation =
+        TokenRevocation.newBuilder()
+            .setHash(hash)
+            .setRevokedBy(call.account().name())
+            .setRevokedMillis(now.toEpochMilli());
+    state.commit(
+        state.accounts,
+        FeatureLevel.FIRST,
+        AccountsCommand.newBuilder().setRevoke(revocation).build());
+    return state.accounts.byHash(hash).orElseThrow();
+  }
+
+  private boolean isLast(Account token, StaffRole role, Instant now) {
+    return state.accounts.all().stream()
+        .filter(each -> each.validAt(now) && each.roles().contains(role))
+        .toList()
+        .equals(List.of(token));
+  }
+}

@@ -1,0 +1,2 @@
+/** Signing in, and issuing tokens. */
+package aloof.web.signin;

@@ -1,0 +1,191 @@
+package aloof.web.state;
+
+import aloof.ledger.Stored;
+import aloof.model.RecordId;
+import aloof.model.Refusal;
+import aloof.proto.StoredVerdict;
+import aloof.proto.VerdictChange;
+import aloof.proto.VerdictCommand;
+import aloof.proto.VerdictsState;
+import aloof.raft.StateMachine;
+import com.google.common.collect.LinkedListMultimap;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/**
+ * The analysts' verdicts on the bank's own records, with those that they replaced. A verdict
+ * belongs to a record and not to a run, so it is still there the next morning.
+ */
+public final class Verdicts implements StateMachine {
+  static final int MAX_VERDICTS = 200_000;
+
+  /** Past this many replaced verdicts and removals, the oldest are forgotten. */
+  static final int MAX_PAST = 100_000;
+
+  private final Map<RecordId, StoredVerdict> verdicts = new TreeMap<>();
+  private final LinkedListMultimap<RecordId, StoredVerdict> past = LinkedListMultimap.create();
+  private final RecentKeys recentKeys = new RecentKeys();
+  private volatile long version;
+
+  public synchronized Optional<StoredVerdict> of(RecordId id) {
+    return Optional.ofNullable(verdicts.get(id));
+  }
+
+  /** Newest first, from the one in force. */
+  public synchronized List<StoredVerdict> history(RecordId id) {
+    List<StoredVerdict> all = new ArrayList<>(past.get(id));
+    of(id).ifPresent(all::add);
+    return all.reversed();
+  }
+
+  /** In id order. */
+  public synchronized List<StoredVerdict> all() {
+    return List.copyOf(verdicts.values());
+  }
+
+  /** Rises with every change that this member sees. */
+  public long version() {
+    return version;
+  }
+
+  public static long revision(StoredVerdict verdict) {
+    return verdict.getEarlier() + 1;
+  }
+
+  @Override
+  public String name() {
+    return "verdicts";
+  }
+
+  /** Answers with the verdict that stood in a change's way, or with nothing. */
+  @Override
+  public synchronized ByteString apply(long index, ByteString bytes) {
+    VerdictCommand command = Stored.parse(VerdictCommand.parser(), bytes);
+
+    if (recentKeys.contains(command.getKey())) {
+      return ByteString.EMPTY;
+    }
+    switch (command.getKindCase()) {
+      case VERDICT -> put(command.getVerdict());
+      case CHANGE -> {
+        Optional<StoredVerdict> obstacle = obstacle(command.getChange());
+        if (obstacle.isPresent()) {
+          return obstacle.get().toByteString();
+        }
+        change(command.getChange());
+      }
+      case KIND_NOT_SET -> throw StateMachine.unknownCommand();
+    }
+    recentKeys.add(command.getKey());
+    version = version + 1;
+    return ByteString.EMPTY;
+  }
+
+  private Optional<StoredVerdict> obstacle(VerdictChange change) {
+    StoredVerdict wanted = change.getVerdict();
+    return of(idOf(wanted))
+        .filter(standing -> !same(standing, wanted))
+        .filter(
+            standing ->
+                change.hasReplaces()
+                    ? change.getReplaces() != revision(standing)
+                    : !wanted.getAuthor().equals(standing.getAuthor()));
+  }
+
+  private void change(VerdictChange change) {
+    StoredVerdict wanted = change.getVerdict();
+    RecordId id = idOf(wanted);
+    Optional<StoredVerdict> standing = of(id);
+    boolean removal = wanted.getVerdict().isEmpty();
+    // A request that is repeated after a lost answer adds nothing to the history.
+    if (!standing.map(each -> same(each, wanted)).orElse(removal)) {
+      List<StoredVerdict> before = past.get(id);
+      long earlier =
+          standing
+              .map(Verdicts::revision)
+              .orElseGet(() -> before.isEmpty() ? 0 : revision(before.getLast()));
+      StoredVerdict next = wanted.toBuilder().setEarlier(earlier).build();
+      put(next);
+      standing.ifPresent(this::retire);
+      if (removal) {
+        retire(next);
+      }
+    }
+    if (change.getEraseNotes()) {
+      past.get(id)
+          .replaceAll(
+              each ->
+                  each.getNote().isEmpty()
+                      ? each
+                      : each.toBuilder().clearNote().setNoteErased(true).build());
+    }
+  }
+
+  private void put(StoredVerdict verdict) {
+    RecordId id = idOf(verdict);
+    if (verdict.getVerdict().isEmpty()) {
+      verdicts.remove(id);
+    } else if (verdicts.size() < MAX_VERDICTS || verdicts.containsKey(id)) {
+      verdicts.put(id, verdict);
+    } else {
+      throw new Refusal("A bank keeps at most 200,000 verdicts. Remove old ones first.");
+    }
+  }
+
+  private void retire(StoredVerdict verdict) {
+    past.put(idOf(verdict), verdict);
+    if (past.size() > MAX_PAST) {
+      past.entries().removeFirst();
+    }
+  }
+
+  private static boolean same(StoredVerdict a, StoredVerdict b) {
+    return a.getVerdict().equals(b.getVerdict())
+        && a.getNote().equals(b.getNote())
+        && a.getAuthor().equals(b.getAuthor());
+  }
+
+  private static RecordId idOf(StoredVerdict verdict) {
+    return new RecordId(verdict.getId());
+  }
+
+  @Override
+  public synchronized ByteString save() {
+    return VerdictsState.newBuilder()
+        .setVersion(Stored.FORMAT)
+        .addAllVerdicts(verdicts.values())
+        .addAllRecentKeys(recentKeys.saved())
+        .addAllPast(past.values())
+        .build()
+        .toByteString();
+  }
+
+  @Override
+  public synchronized ByteString merge(ByteString backup) {
+    VerdictsState.Builder merged = Stored.parse(VerdictsState.parser(), backup).toBuilder();
+    merged.getVerdictsList().stream()
+        .filter(old -> verdicts.containsKey(idOf(old)))
+        .forEach(merged::addPast);
+    return merged
+        .addAllPast(past.values())
+        .addAllVerdicts(verdicts.values())
+        .build()
+        .toByteString();
+  }
+
+  @Override
+  public synchronized void restore(ByteString saved) {
+    VerdictsState state = Stored.parse(VerdictsState.parser(), saved);
+    Stored.checkFormat(state.getVersion());
+    verdicts.clear();
+    past.clear();
+    state.getVerdictsList().forEach(each -> verdicts.put(idOf(each), each));
+    state.getPastList().forEach(this::retire);
+    recentKeys.restore(state.getRecentKeysList());
+    version = version + 1;
+  }
+}

@@ -1,0 +1,94 @@
+package aloof.web.state;
+
+import aloof.gateway.RevokedTokens;
+import aloof.proto.AccountsCommand;
+import aloof.proto.HttpsConfig;
+import aloof.proto.KnownRecords;
+import aloof.proto.StoredAccesses;
+import aloof.proto.StoredVerdict;
+import aloof.raft.FeatureLevel;
+import aloof.raft.ReplicatedLog;
+import aloof.raft.StateMachine;
+import aloof.task.Scheduler;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Message;
+import java.time.Duration;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * The tokens, sessions, verdicts and access log in a bank's log. A member makes this before its log
+ * starts; it loads none of the HTTP or JSON classes.
+ */
+public final class WebState implements RevokedTokens {
+  private static final Duration TIMEOUT = Duration.ofSeconds(15);
+
+  private final ReplicatedLog log;
+  private final Scheduler scheduler;
+  public final Accounts accounts;
+  public final Verdicts verdicts = new Verdicts();
+  public final Sessions sessions = new Sessions();
+  public final AccessLog accessLog;
+  public final Freshness freshness;
+
+  /**
+   * @param config names the first token, if there is one
+   */
+  public WebState(ReplicatedLog log, Scheduler scheduler, HttpsConfig config) {
+    this.log = log;
+    this.scheduler = scheduler;
+    accounts = new Accounts(config);
+    freshness = new Freshness(log, scheduler);
+    log.register(accounts);
+    accessLog = new AccessLog(log.files(AccessLog.NAME));
+    log.register(verdicts);
+    log.register(sessions);
+    log.register(accessLog);
+  }
+
+  /**
+   * The records that have a verdict, labelled with it, as far as this member has applied the log.
+   */
+  public List<KnownRecords> judged() {
+    Map<String, KnownRecords.Builder> byVerdict = new TreeMap<>();
+    for (StoredVerdict each : verdicts.all()) {
+      byVerdict
+          .computeIfAbsent(
+              each.getVerdict(), word -> KnownRecords.newBuilder().setLabel("verdict " + word))
+          .addIds(each.getId());
+    }
+    return byVerdict.values().stream().map(KnownRecords.Builder::build).toList();
+  }
+
+  public void record(StoredAccesses accesses) {
+    log.submit(accessLog, FeatureLevel.SECOND, accesses.toByteString(), TIMEOUT);
+  }
+
+  /** Commits a command, and returns once this member shows its effect. */
+  public ByteString commit(StateMachine machine, int level, Message command) {
+    ByteString result = log.submit(machine, level, command.toByteString(), TIMEOUT);
+    freshness.current();
+    return result;
+  }
+
+  @Override
+  public List<Long> ids() {
+    return accounts.revokedIds();
+  }
+
+  @Override
+  public void recover(List<Long> ids) {
+    AccountsCommand.Builder command = AccountsCommand.newBuilder();
+    for (long id : ids) {
+      command
+          .getRecoveredBuilder()
+          .addRevocationsBuilder()
+          .setHash(HexFormat.of().toHexDigits(id, Account.ID_LENGTH))
+          .setRevokedBy("recovery after a loss")
+          .setRevokedMillis(scheduler.now().toEpochMilli());
+    }
+    commit(accounts, FeatureLevel.SECOND, command.build());
+  }
+}

@@ -1,0 +1,90 @@
+package aloof.raft.ratis;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import aloof.model.Refusal;
+import aloof.proto.BackupPart;
+import aloof.proto.RaftSnapshot;
+import aloof.proto.RestoreCommand;
+import aloof.raft.Drawer;
+import aloof.raft.FeatureLevel;
+import aloof.raft.ratis.TestRaftGroup.Node;
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+final class RestorerTest {
+  private static final ByteString FILE = ByteString.copyFromUtf8("the bytes of a file");
+
+  @TempDir Path root;
+
+  private static void send(Node node, RestoreCommand.Builder command) {
+    node.log.submit(
+        node.log.machines().restorer(),
+        FeatureLevel.SECOND,
+        command.build().toByteString(),
+        TestRaftGroup.PATIENCE);
+  }
+
+  private static void stage(Node node, ByteString whole, int from, int to) {
+    var part = BackupPart.newBuilder().setDigest(BackupService.digest(whole)).setOffset(from);
+    send(node, RestoreCommand.newBuilder().setStage(part.setBytes(whole.substring(from, to))));
+  }
+
+  private static void finish(Node node, RaftSnapshot backup) {
+    ByteString state = backup.toByteString();
+    stage(node, state, 0, state.size());
+    var finish = RestoreCommand.Finish.newBuilder().setKey(7).setState(BackupService.digest(state));
+    send(node, RestoreCommand.newBuilder().setFinish(finish));
+  }
+
+  @Test
+  void everyMemberGetsAllOfABackupOrNothing() throws IOException {
+    RaftSnapshot backup;
+    try (TestRaftGroup old = new TestRaftGroup(root.resolve("old"), "a").up()) {
+      Node node = old.leader();
+      node.add("saved");
+      node.log.submit(node.drawer, Drawer.put("file", FILE), TestRaftGroup.PATIENCE);
+      backup = node.log.machines().save();
+    }
+    try (TestRaftGroup group = new TestRaftGroup(root, "x", "y", "z").up()) {
+      Node node = group.leader();
+      List<String> followers = group.followers();
+      node.add("present");
+      group.kill(followers.getFirst());
+      stage(node, FILE, 0, 5);
+      stage(node, FILE, 0, 5);
+      assertThrows(Refusal.class, () -> finish(node, backup));
+      stage(node, FILE, 5, FILE.size());
+      for (var later : Map.of("level", FeatureLevel.encode(99), "unknown", FILE).entrySet()) {
+        RaftSnapshot newer =
+            backup.toBuilder().putMachines(later.getKey(), later.getValue()).build();
+        assertTrue(
+            assertThrows(Refusal.class, () -> finish(node, newer))
+                .getMessage()
+                .contains("Upgrade"));
+      }
+      assertEquals(List.of("present"), node.read());
+      assertEquals(0, node.log.lastRestore());
+
+      finish(node, backup);
+      assertEquals(List.of(), node.log.files(Restorer.NAME).names(""));
+      node.add("after");
+      finish(node, backup);
+      group.stop(followers.getLast());
+      group.kill(node.name);
+      group.up();
+      for (String member : group.names) {
+        assertEquals(List.of("saved", "after"), group.node(member).read());
+        assertEquals(Optional.of(FILE), group.node(member).drawer.files().read("file"));
+      }
+    }
+  }
+}

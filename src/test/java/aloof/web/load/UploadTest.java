@@ -1,0 +1,87 @@
+package aloof.web.load;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import aloof.testing.Eventually;
+import aloof.testing.TestCluster;
+import aloof.web.Http;
+import aloof.web.http.HttpLimits;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.Socket;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** Uploads to a bank of one real node. */
+class UploadTest {
+  private static TestCluster cluster;
+  private static Http admin;
+
+  @BeforeAll
+  static void start(@TempDir Path folder) {
+    cluster = TestCluster.start(folder, 1, 1, "--features", 1);
+    admin = Http.admin(cluster, "bank-01");
+  }
+
+  @AfterAll
+  static void stop() {
+    cluster.close();
+  }
+
+  @Test
+  void aRepeatedKeySaysThatNothingChanged() {
+    assertFalse(
+        admin.send("POST", "/v1/loads?key=k", "id,f0\n1,1\n").ok().get("repeated").asBoolean());
+    admin.send("POST", "/v1/deletions", "id\n1\n").ok();
+    JsonNode again = admin.send("POST", "/v1/loads?key=k", "id,f0\n1,1\n").ok();
+    assertTrue(again.get("repeated").asBoolean());
+    assertTrue(again.get("notes").toString().contains("Nothing changed"), again.toString());
+  }
+
+  @Test
+  void adviceNamesAParameterThatHelps() {
+    String file = "id;f0;at\n2;1,234;2026-12-01 09:30\n";
+    String refusal = admin.send("POST", "/v1/loads", file).error(400);
+    assertTrue(refusal.contains(" decimal ") && !refusal.contains("--"), refusal);
+    admin.send("POST", "/v1/loads?decimal=comma&timeColumn=at&timeZone=Europe/Rome", file).ok();
+  }
+
+  @Test
+  @Tag("long")
+  void aStalledUploadBlocksNoOtherAndIsDropped() throws IOException {
+    URI origin = URI.create(admin.origin());
+    try (Socket stalled =
+        admin
+            .client()
+            .sslContext()
+            .getSocketFactory()
+            .createSocket(origin.getHost(), origin.getPort())) {
+      String start =
+          "POST /v1/loads HTTP/1.1\r\nHost: %s\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\nid,f0\n3,1\n"
+              .formatted(origin.getAuthority(), admin.token(), HttpLimits.UPLOAD_BYTES);
+      stalled.getOutputStream().write(start.getBytes(UTF_8));
+      Eventually.holds("the upload has begun", () -> savedUploads() == 1);
+      assertEquals(1, admin.send("POST", "/v1/loads", "id,f0\n3,1\n").ok().get("new").asInt());
+      Eventually.holds("the stalled upload is dropped", () -> savedUploads() == 0);
+    }
+  }
+
+  private static long savedUploads() {
+    try (Stream<Path> files = Files.walk(cluster.dataDir("bank-01-node-01"))) {
+      return files.filter(file -> file.endsWith(UploadProcess.FILE)).count();
+    } catch (IOException | UncheckedIOException _) {
+      return -1;
+    }
+  }
+}

@@ -1,0 +1,79 @@
+package aloof.web.review;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import aloof.ledger.History;
+import aloof.ledger.StandingQuestions;
+import aloof.model.Entry;
+import aloof.model.RecordId;
+import aloof.proto.HistoryPage;
+import aloof.proto.Question;
+import aloof.proto.RunRecord;
+import aloof.raft.MemoryFiles;
+import aloof.web.review.Comparison.Change;
+import aloof.web.review.Comparison.Line;
+import aloof.web.run.RunFinder;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class ComparisonTest {
+  private static RunRecord run(long id, long snapshot, int hour, int top) {
+    return RunRecord.newBuilder()
+        .setQuestion(Question.newBuilder().setRun(id).setSnapshot(snapshot).setTop(top))
+        .setStatus(RunRecord.Status.COMMITTED)
+        .setRequestedAt(Duration.ofHours(hour).toMillis())
+        .build();
+  }
+
+  private static Optional<Long> baseline(RunRecord run, RunRecord... history) {
+    var page = HistoryPage.newBuilder().setRevision(history.length);
+    Stream.of(history)
+        .forEach(each -> page.addRuns(each.toBuilder().setRevision(RunFinder.id(each))));
+    History all = new History(new MemoryFiles());
+    all.merge(page.build());
+    return Comparison.baseline(
+            run,
+            before -> all.committed(StandingQuestions.of(run.getQuestion()), before - 1),
+            RunRecord::getRequestedAt)
+        .map(RunFinder::id);
+  }
+
+  @Test
+  void aSecondRunAtDawnIsComparedWithTheNightBefore() {
+    assertEquals(
+        Optional.of(2L),
+        baseline(run(4, 4, 54, 10), run(1, 1, 2, 10), run(2, 2, 26, 10), run(3, 3, 50, 10)));
+  }
+
+  @Test
+  void withNoEarlierNightTheNewestEarlierSnapshotCounts() {
+    assertEquals(Optional.of(2L), baseline(run(3, 3, 4, 10), run(1, 1, 2, 10), run(2, 2, 3, 10)));
+  }
+
+  @Test
+  void rerunsOtherQuestionsAndIncompleteRunsAreNoBaseline() {
+    RunRecord incomplete =
+        run(1, 1, 2, 10).toBuilder().setStatus(RunRecord.Status.INCOMPLETE).build();
+    assertEquals(
+        Optional.empty(),
+        baseline(run(4, 3, 50, 10), incomplete, run(2, 2, 26, 5), run(3, 3, 50, 10)));
+  }
+
+  @Test
+  void anIdAtAnotherBankIsAnotherRecord() {
+    Entry here = new Entry("a", RecordId.of(1), 9);
+    Entry there = new Entry("b", RecordId.of(1), 8);
+    Entry kept = new Entry("a", RecordId.of(2), 7);
+    assertEquals(
+        List.of(
+            new Line(there, 1, null, Change.NEW),
+            new Line(kept, 2, 2, Change.STILL),
+            new Line(here, null, 1, Change.DROPPED)),
+        Comparison.lines(List.of(there, kept), List.of(here, kept)));
+    assertEquals(
+        List.of(new Line(here, 1, null, Change.NEW)), Comparison.lines(List.of(here), null));
+  }
+}

@@ -1,0 +1,216 @@
+package aloof.web.state;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import aloof.model.RecordId;
+import aloof.proto.AccountsCommand;
+import aloof.proto.HttpsConfig;
+import aloof.proto.StoredSession;
+import aloof.proto.StoredToken;
+import aloof.proto.StoredVerdict;
+import aloof.proto.TokenRevocation;
+import aloof.proto.VerdictChange;
+import aloof.proto.VerdictCommand;
+import aloof.proto.VerdictsState;
+import com.google.protobuf.ByteString;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The state machines, under the repeats and restores that a log may subject them to. */
+class WebStateTest {
+  private static final String FIRST = Tokens.hash("first");
+  private static final String OTHER = Tokens.hash("other");
+  private static final RecordId ID = RecordId.of(7);
+
+  private static ByteString create(long expiresMillis) {
+    var token =
+        StoredToken.newBuilder().setHash(OTHER).addRoles("analyst").setExpiresMillis(expiresMillis);
+    return AccountsCommand.newBuilder().setCreate(token).build().toByteString();
+  }
+
+  private static ByteString revoke(String hash) {
+    var revocation = TokenRevocation.newBuilder().setHash(hash).setRevokedMillis(1);
+    return AccountsCommand.newBuilder().setRevoke(revocation).build().toByteString();
+  }
+
+  private static ByteString mark(long key, String verdict) {
+    var stored = StoredVerdict.newBuilder().setId(ID.bytes()).setVerdict(verdict);
+    return VerdictCommand.newBuilder().setKey(key).setVerdict(stored).build().toByteString();
+  }
+
+  private static boolean valid(Accounts accounts, String hash, long millis) {
+    return accounts
+        .byHash(hash)
+        .filter(each -> each.validAt(Instant.ofEpochMilli(millis)))
+        .isPresent();
+  }
+
+  @Test
+  void neitherARepeatedCommandNorTheConfigRevivesARevokedToken() {
+    Accounts accounts = accounts(FIRST);
+    accounts.apply(1, create(0));
+    assertTrue(valid(accounts, FIRST, 5) && valid(accounts, OTHER, 5));
+    accounts.apply(2, revoke(OTHER));
+    accounts.apply(3, revoke(FIRST));
+    Accounts restored = accounts(FIRST);
+    restored.restore(accounts.save());
+    restored.apply(4, create(0));
+    assertFalse(valid(restored, FIRST, 5) || valid(restored, OTHER, 5));
+  }
+
+  private static Accounts accounts(String firstHash) {
+    return new Accounts(HttpsConfig.newBuilder().setFirstTokenSha256(firstHash).build());
+  }
+
+  @Test
+  void aFirstTokenWithADateIsAnOperatorsUntilThen() {
+    var config = HttpsConfig.newBuilder().setFirstTokenSha256(FIRST);
+    Account first =
+        new Accounts(config.setFirstTokenExpires("2027-02-01").build()).byHash(FIRST).orElseThrow();
+    assertEquals(List.of(StaffRole.OPERATOR), first.roles());
+    assertEquals(Instant.parse("2027-02-01T00:00:00Z"), first.expiresAt());
+  }
+
+  @Test
+  void aNewFirstTokenReplacesTheOldOne() {
+    Accounts restored = accounts(OTHER);
+    restored.restore(accounts(FIRST).save());
+    assertTrue(valid(restored, OTHER, 5));
+    assertFalse(valid(restored, FIRST, 5));
+  }
+
+  private static StoredSession.Builder session(String hash, long from, long until) {
+    return StoredSession.newBuilder()
+        .setToken(
+            StoredToken.newBuilder().setHash(hash).setCreatedMillis(from).setExpiresMillis(until));
+  }
+
+  @Test
+  void anEndedSessionStaysEndedAndExpiredOnesAreDropped() {
+    Sessions sessions = new Sessions();
+    sessions.apply(
+        1,
+        session(FIRST, 1, 100)
+            .setEnd(TokenRevocation.newBuilder().setRevokedMillis(2))
+            .build()
+            .toByteString());
+    Sessions restored = new Sessions();
+    restored.restore(sessions.save());
+    restored.apply(2, session(FIRST, 1, 100).build().toByteString());
+    assertFalse(restored.byHash(FIRST).orElseThrow().validAt(Instant.ofEpochMilli(5)));
+    restored.apply(3, session(OTHER, 100, 200).build().toByteString());
+    assertEquals(List.of(Account.idOf(OTHER)), restored.all().stream().map(Account::id).toList());
+  }
+
+  @Test
+  void aTokenEndsAtItsExpiry() {
+    Accounts accounts = accounts("");
+    accounts.apply(1, create(1000));
+    assertTrue(valid(accounts, OTHER, 999));
+    assertFalse(valid(accounts, OTHER, 1000));
+    assertEquals(1, accounts.all().size());
+  }
+
+  private static VerdictChange.Builder change(String author, String verdict, String note) {
+    return VerdictChange.newBuilder()
+        .setVerdict(
+            StoredVerdict.newBuilder()
+                .setId(ID.bytes())
+                .setAuthor(author)
+                .setVerdict(verdict)
+                .setNote(note));
+  }
+
+  private long key = 100;
+
+  private boolean accepts(Verdicts verdicts, VerdictChange.Builder change) {
+    return verdicts
+        .apply(
+            1, VerdictCommand.newBuilder().setKey(key++).setChange(change).build().toByteString())
+        .isEmpty();
+  }
+
+  private static List<String> history(Verdicts verdicts) {
+    return verdicts.history(ID).stream()
+        .map(
+            v ->
+                Verdicts.revision(v)
+                    + " "
+                    + v.getAuthor()
+                    + " "
+                    + v.getVerdict()
+                    + " "
+                    + v.getNote())
+        .map(String::strip)
+        .toList();
+  }
+
+  @Test
+  void aVerdictIsReplacedOnlyByItsAuthorOrByOneWhoSawIt() {
+    Verdicts verdicts = new Verdicts();
+    assertTrue(accepts(verdicts, change("Ana", "fraud", "stolen").setReplaces(0)));
+    assertTrue(accepts(verdicts, change("Ana", "fraud", "stolen").setReplaces(0)), "a retry");
+    assertFalse(accepts(verdicts, change("Bo", "benign", "").setReplaces(0)));
+    assertFalse(accepts(verdicts, change("Bo", "benign", "")));
+    assertFalse(accepts(verdicts, change("Bo", "", "").setEraseNotes(true)));
+    assertTrue(accepts(verdicts, change("Ana", "fraud", "case 7")));
+    assertFalse(accepts(verdicts, change("Bo", "benign", "").setReplaces(1)));
+    assertTrue(accepts(verdicts, change("Bo", "", "").setReplaces(2)));
+    assertTrue(accepts(verdicts, change("Bo", "benign", "travel")));
+    assertFalse(accepts(verdicts, change("Ana", "fraud", "").setReplaces(2)));
+
+    Verdicts restored = new Verdicts();
+    restored.restore(verdicts.save());
+    assertEquals(
+        List.of("4 Bo benign travel", "3 Bo", "2 Ana fraud case 7", "1 Ana fraud stolen"),
+        history(restored));
+    assertTrue(accepts(restored, change("Bo", "", "").setEraseNotes(true)));
+    assertEquals(
+        List.of("5 Bo", "4 Bo benign", "3 Bo", "2 Ana fraud", "1 Ana fraud"), history(restored));
+    assertFalse(restored.save().toStringUtf8().contains("stolen"));
+  }
+
+  @Test
+  void theHistoryIsBoundedAndLosesItsOldestFirst() {
+    Verdicts verdicts = new Verdicts();
+    for (int i = 0; i < Verdicts.MAX_PAST + 3; i++) {
+      assertTrue(accepts(verdicts, change("Ana", "fraud", "" + i)));
+    }
+    assertEquals(Verdicts.MAX_PAST + 1, verdicts.history(ID).size());
+    assertEquals("2", verdicts.history(ID).getLast().getNote());
+  }
+
+  /** One member may hold the first release's snapshot, and another the entries behind it. */
+  @Test
+  void theFirstReleasesEntriesReplayToItsSnapshot() {
+    Verdicts replayed = new Verdicts();
+    replayed.apply(1, mark(11, "benign"));
+    replayed.apply(2, mark(12, "fraud"));
+    var saved =
+        VerdictsState.newBuilder()
+            .setVersion(1)
+            .addRecentKeys(11)
+            .addRecentKeys(12)
+            .addVerdicts(StoredVerdict.newBuilder().setId(ID.bytes()).setVerdict("fraud"));
+    assertEquals(saved.build().toByteString(), replayed.save());
+    assertFalse(accepts(replayed, change("Bo", "benign", "").setReplaces(0)));
+    assertTrue(accepts(replayed, change("Bo", "benign", "").setReplaces(1)));
+    assertEquals(List.of("2 Bo benign", "1  fraud"), history(replayed));
+  }
+
+  @Test
+  void aRepeatedVerdictDoesNotUndoALaterOne() {
+    Verdicts verdicts = new Verdicts();
+    verdicts.apply(1, mark(11, "benign"));
+    verdicts.apply(2, mark(12, "fraud"));
+    Verdicts restored = new Verdicts();
+    restored.restore(verdicts.save());
+    restored.apply(3, mark(11, "benign"));
+    assertEquals("fraud", restored.of(ID).orElseThrow().getVerdict());
+    restored.apply(4, mark(13, ""));
+    assertTrue(restored.of(ID).isEmpty());
+  }
+}
