@@ -6,7 +6,7 @@ import aloof.proto.SeatHolder;
 import aloof.proto.Seating;
 import aloof.raft.FeatureLevel;
 import aloof.raft.ReplicatedLog;
-import aloof.raft.StateMachine;
+import aloof.raft.ValueMachine;
 import aloof.rpc.Method;
 import aloof.rpc.Role;
 import com.google.common.net.HostAndPort;
@@ -23,7 +23,7 @@ import java.util.stream.Stream;
  * Where the coordinators have moved to, as the bank's link last said. It is replicated, so that it
  * outlasts restarts and reaches a node that takes over.
  */
-public final class CoordinatorAddresses implements StateMachine {
+public final class CoordinatorAddresses extends ValueMachine {
   public static final Method<Empty, Seating> READ =
       new Method<>(
           "gateway.Coordinators",
@@ -41,6 +41,7 @@ public final class CoordinatorAddresses implements StateMachine {
   private volatile Seating told = Seating.getDefaultInstance();
 
   CoordinatorAddresses(ReplicatedLog log, List<String> configured) {
+    super("coordinators");
     this.log = log;
     this.configured = configured;
   }
@@ -87,17 +88,6 @@ public final class CoordinatorAddresses implements StateMachine {
     } catch (IllegalArgumentException _) {
       return false;
     }
-  }
-
-  @Override
-  public String name() {
-    return "coordinators";
-  }
-
-  @Override
-  public ByteString apply(long index, ByteString command) {
-    restore(command);
-    return ByteString.EMPTY;
   }
 
   @Override

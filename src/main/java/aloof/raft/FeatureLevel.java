@@ -12,7 +12,7 @@ import com.google.protobuf.ByteString;
  * <p>A new kind of command, or a new field that changes what one does, belongs to a new level, and
  * is sent with {@link ReplicatedLog#submit(StateMachine, int, ByteString, java.time.Duration)}.
  */
-public final class FeatureLevel implements StateMachine {
+public final class FeatureLevel extends ValueMachine {
   /** The commands of release 0.1.0. */
   public static final int FIRST = 1;
 
@@ -29,6 +29,7 @@ public final class FeatureLevel implements StateMachine {
   private volatile int level = FIRST;
 
   public FeatureLevel(int supported) {
+    super("level");
     this.supported = supported;
   }
 
@@ -43,17 +44,6 @@ public final class FeatureLevel implements StateMachine {
   /** A command that raises the level, and also the saved state. */
   public static ByteString encode(int level) {
     return ByteString.copyFrom(Ints.toByteArray(level));
-  }
-
-  @Override
-  public String name() {
-    return "level";
-  }
-
-  @Override
-  public ByteString apply(long index, ByteString command) {
-    restore(command);
-    return ByteString.EMPTY;
   }
 
   @Override

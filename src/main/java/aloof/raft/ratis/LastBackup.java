@@ -1,12 +1,16 @@
 package aloof.raft.ratis;
 
-import aloof.raft.StateMachine;
+import aloof.raft.ValueMachine;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 
 /** When the group's newest finished backup was taken, so that an old one can raise an alert. */
-final class LastBackup implements StateMachine {
+final class LastBackup extends ValueMachine {
   private volatile long millis;
+
+  LastBackup() {
+    super("backup");
+  }
 
   long millis() {
     return millis;
@@ -14,17 +18,6 @@ final class LastBackup implements StateMachine {
 
   static ByteString encode(long millis) {
     return ByteString.copyFrom(Longs.toByteArray(millis));
-  }
-
-  @Override
-  public String name() {
-    return "backup";
-  }
-
-  @Override
-  public ByteString apply(long index, ByteString command) {
-    restore(command);
-    return ByteString.EMPTY;
   }
 
   @Override
