@@ -82,30 +82,7 @@ class BackupTest {
   }
 
   private Path key(TestCluster cluster, String role) {
-    Path out = dir.resolve(role);
-    Aloof.run(
-            "setup",
-            "key",
-            cluster.dir(),
-            "--bank",
-            BANK,
-            "--role",
-            role,
-            "--name",
-            role,
-            "--out",
-            out)
-        .ok();
-    return out;
-  }
-
-  private static long lastPosition(TestCluster cluster) {
-    return cluster
-        .run("loads", "--bank", BANK, "--json")
-        .ok()
-        .json()
-        .at("/loads/0/position")
-        .longValue();
+    return cluster.issueKey(BANK, role, role, dir.resolve(role));
   }
 
   @Test
@@ -159,7 +136,7 @@ class BackupTest {
 
       // The backup ages: a load, 30 more disclosures, a revocation and a lower cap are not in it.
       line.put(1, 0, id -> 10 * id, LongStream.range(200, 230).toArray());
-      long lost = lastPosition(cluster);
+      long lost = cluster.lastPosition(BANK);
       asAdmin(
           cluster,
           "DELETE tokens/" + asAdmin(cluster, "GET tokens", "").at("/tokens/1/id").stringValue(),
@@ -172,7 +149,7 @@ class BackupTest {
       Line.incomplete(cluster.run("run", "--json"), BANK);
       assertEquals(401, ask(cluster, bo, "GET me", "").statusCode());
       line.put(1, 0, id -> 10 * id, LongStream.range(300, 320).toArray());
-      assertTrue(lastPosition(cluster) > lost);
+      assertTrue(cluster.lastPosition(BANK) > lost);
       cluster.run("accept-loss", "--bank", BANK).ok();
       assertHas(cluster.run("run", "--json").exits(3).json().get("reason").stringValue(), "cap");
       cluster.run("cap", "--bank", BANK, "--reset").ok();

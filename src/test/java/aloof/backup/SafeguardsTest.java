@@ -57,19 +57,7 @@ class SafeguardsTest {
 
   private void issue(String... roles) {
     for (String role : roles) {
-      Aloof.run(
-              "setup",
-              "key",
-              cluster.dir(),
-              "--bank",
-              BANK,
-              "--role",
-              role,
-              "--name",
-              role,
-              "--out",
-              dir.resolve(role))
-          .ok();
+      cluster.issueKey(BANK, role, role, dir.resolve(role));
     }
   }
 

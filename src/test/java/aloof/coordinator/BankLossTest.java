@@ -41,15 +41,6 @@ class BankLossTest {
     cluster.close();
   }
 
-  private long position() {
-    return cluster
-        .run("loads", "--bank", BANK, "--json")
-        .ok()
-        .json()
-        .at("/loads/0/position")
-        .longValue();
-  }
-
   private HttpResponse<String> ask(String method, String path, String token, String body) {
     return Https.send(cluster, method, cluster.folder().apis(BANK).getFirst() + path, token, body);
   }
@@ -80,7 +71,7 @@ class BankLossTest {
             .stringValue();
     assertEquals(200, ask("DELETE", "/v1/tokens/" + adminId, other, "").statusCode());
     cluster.run("cap", "--bank", BANK, 40).ok();
-    long before = position();
+    long before = cluster.lastPosition(BANK);
 
     cluster.wipe(NODE);
     cluster.up();
@@ -93,7 +84,7 @@ class BankLossTest {
 
     // Loading the same rows again is no proof that they are all there.
     line.reset(0);
-    assertTrue(position() > before + 2);
+    assertTrue(cluster.lastPosition(BANK) > before + 2);
     assertBehind();
 
     cluster.run("accept-loss", "--bank", BANK).ok();

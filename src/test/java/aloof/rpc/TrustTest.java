@@ -17,15 +17,14 @@ import com.google.common.net.HostAndPort;
 import com.google.protobuf.StringValue;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** Certificates that change while connections are open. */
 class TrustTest {
@@ -42,20 +41,8 @@ class TrustTest {
 
   private final Authority consortium = Authority.create("");
   private final Authority north = Authority.create("north");
-  private final ThreadScheduler scheduler = new ThreadScheduler();
-  private final List<AutoCloseable> opened = new ArrayList<>(List.of(scheduler));
-
-  @AfterEach
-  void closeAll() throws Exception {
-    for (AutoCloseable each : opened) {
-      each.close();
-    }
-  }
-
-  private <T extends AutoCloseable> T keep(T resource) {
-    opened.add(resource);
-    return resource;
-  }
+  @RegisterExtension final Opened opened = new Opened();
+  private final ThreadScheduler scheduler = opened.keep(new ThreadScheduler());
 
   /** It trusts only the first two authorities, whoever issued it. */
   private Credentials holder(Authority issuer, Caller who, Duration life) {
@@ -69,7 +56,8 @@ class TrustTest {
   }
 
   private int serve(Credentials credentials) {
-    GrpcEndpoint endpoint = keep(new GrpcEndpoint(credentials, "127.0.0.1", 0, new Traffic()));
+    GrpcEndpoint endpoint =
+        opened.keep(new GrpcEndpoint(credentials, "127.0.0.1", 0, new Traffic()));
     endpoint.serve(ECHO, (_, request) -> request);
     endpoint.accept(STREAM, link -> link::send);
     endpoint.start();
@@ -113,15 +101,15 @@ class TrustTest {
     Credentials node = holder(north, NODE);
     int port = serve(node);
     Credentials stolen = holder(north, ANN);
-    Network thief = keep(new GrpcNetwork(stolen));
+    Network thief = opened.keep(new GrpcNetwork(stolen));
     call(thief, port);
     node.learn(List.of(revoke(north, stolen)));
-    for (Network network : List.of(thief, keep(new GrpcNetwork(stolen)))) {
+    for (Network network : List.of(thief, opened.keep(new GrpcNetwork(stolen)))) {
       assertEquals(
           "The certificate of ann is revoked.",
           assertThrows(Refusal.class, () -> call(network, port)).getMessage());
     }
-    call(keep(new GrpcNetwork(holder(north, ANN))), port);
+    call(opened.keep(new GrpcNetwork(holder(north, ANN))), port);
   }
 
   @Test
@@ -130,7 +118,7 @@ class TrustTest {
       Credentials hub = holder(consortium, HUB);
       Credentials gateway = holder(north, GATEWAY);
       String address = "127.0.0.1:" + serve(hub);
-      GrpcNetwork network = keep(new GrpcNetwork(gateway));
+      GrpcNetwork network = opened.keep(new GrpcNetwork(gateway));
       Link<StringValue> link = open(network, address);
       assertFalse(link.closed().isDone());
       if (gatewayRevoked) {
@@ -173,7 +161,7 @@ class TrustTest {
     int port = serve(node);
     List<GrpcNetwork> peers =
         List.of(north, second, third).stream()
-            .map(issuer -> keep(new GrpcNetwork(holder(issuer, GATEWAY))))
+            .map(issuer -> opened.keep(new GrpcNetwork(holder(issuer, GATEWAY))))
             .toList();
     peers.forEach(peer -> call(peer, port));
 
@@ -188,7 +176,7 @@ class TrustTest {
     Credentials node = holder(north, NODE, Duration.ofHours(23));
     int port = serve(node);
     Credentials ann = holder(north, ANN);
-    Network network = keep(new GrpcNetwork(ann));
+    Network network = opened.keep(new GrpcNetwork(ann));
     String reason = assertThrows(Unavailable.class, () -> call(network, port)).getMessage();
     assertTrue(reason.contains("The certificate of node expired at"), reason);
 
@@ -198,7 +186,7 @@ class TrustTest {
           "the new certificate",
           () -> reaches(network, port) && ann.seenLately().equals(List.of(node.certificate())));
     }
-    Network late = keep(new GrpcNetwork(holder(north, ANN, Duration.ofHours(23))));
+    Network late = opened.keep(new GrpcNetwork(holder(north, ANN, Duration.ofHours(23))));
     assertTrue(
         assertThrows(Refusal.class, () -> call(late, port))
             .getMessage()
@@ -209,12 +197,13 @@ class TrustTest {
   @Test
   void theLinkGoesThroughAProxyThatWantsALoginAndAServerName() throws IOException {
     int port = serve(holder(consortium, HUB));
-    ConnectProxy proxy = keep(new ConnectProxy(Map.of("hub.test:7400", port, "hub:7400", port)));
+    ConnectProxy proxy =
+        opened.keep(new ConnectProxy(Map.of("hub.test:7400", port, "hub:7400", port)));
     HostAndPort address = HostAndPort.fromString(proxy.address());
     var right = new HttpProxy.Login(ConnectProxy.USER, ConnectProxy.PASSWORD);
     var login = new HttpProxy(address, () -> Optional.of(right));
     GrpcNetwork network =
-        keep(new GrpcNetwork(holder(north, GATEWAY), Map.of(), login, new Traffic()));
+        opened.keep(new GrpcNetwork(holder(north, GATEWAY), Map.of(), login, new Traffic()));
     assertEquals("", open(network, "hub.test:7400").closeReason());
     assertEquals("", open(network, "hub:7400").closeReason());
     call(network, serve(holder(north, NODE)));
@@ -222,7 +211,7 @@ class TrustTest {
 
     var stored = new AtomicReference<>(new HttpProxy.Login(ConnectProxy.USER, "outdated"));
     var stranger =
-        keep(
+        opened.keep(
             new GrpcNetwork(
                 holder(north, GATEWAY),
                 Map.of(),

@@ -22,15 +22,14 @@ import io.grpc.TlsChannelCredentials;
 import io.grpc.stub.ClientCalls;
 import io.grpc.stub.MetadataUtils;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
 
 class WireTest {
   private static final StringValue TEXT = StringValue.getDefaultInstance();
@@ -43,22 +42,10 @@ class WireTest {
   private final Authority consortium = Authority.create("");
   private final Authority north = Authority.create("north");
   private final Authority south = Authority.create("south");
-  private final ThreadScheduler scheduler = new ThreadScheduler();
-  private final List<AutoCloseable> opened = new ArrayList<>(List.of(scheduler));
+  @RegisterExtension final Opened opened = new Opened();
+  private final ThreadScheduler scheduler = opened.keep(new ThreadScheduler());
   private final Traffic served = new Traffic();
   private final CompletableFuture<Link<StringValue>> accepted = new CompletableFuture<>();
-
-  @AfterEach
-  void closeAll() throws Exception {
-    for (AutoCloseable each : opened) {
-      each.close();
-    }
-  }
-
-  private <T extends AutoCloseable> T keep(T resource) {
-    opened.add(resource);
-    return resource;
-  }
 
   /** Everyone trusts every authority here, so each refusal below comes from the rules alone. */
   private Credentials holder(Authority issuer, Role role, String bank) {
@@ -66,11 +53,11 @@ class WireTest {
   }
 
   private GrpcNetwork network(Authority issuer, Role role, String bank) {
-    return keep(new GrpcNetwork(holder(issuer, role, bank)));
+    return opened.keep(new GrpcNetwork(holder(issuer, role, bank)));
   }
 
   private GrpcEndpoint endpoint(Credentials credentials, int port) {
-    GrpcEndpoint endpoint = keep(new GrpcEndpoint(credentials, "127.0.0.1", port, served));
+    GrpcEndpoint endpoint = opened.keep(new GrpcEndpoint(credentials, "127.0.0.1", port, served));
     endpoint.serve(ECHO, (caller, request) -> StringValue.of(answer(caller, request.getValue())));
     endpoint.accept(
         STREAM,
@@ -236,7 +223,7 @@ class WireTest {
 
   @Test
   void aLongMessageOnASlowLineIsNoSilence() throws Exception {
-    Relay relay = keep(new Relay(coordinatorPort()));
+    Relay relay = opened.keep(new Relay(coordinatorPort()));
     relay.toTarget.bytesPerSecond = 60_000;
     String text = "x".repeat(450_000);
     assertTrue(text.equals(call(network(consortium, Role.OPERATOR, ""), relay.address(), text)));
@@ -244,10 +231,11 @@ class WireTest {
 
   @Test
   void aLinkKeepsOrderAndCountsWhatARelayCounts() throws Exception {
-    Relay relay = keep(new Relay(coordinatorPort()));
+    Relay relay = opened.keep(new Relay(coordinatorPort()));
     Traffic dialed = new Traffic();
     Credentials gateway = holder(north, Role.GATEWAY, "north");
-    var network = keep(new GrpcNetwork(gateway, Map.of("hub:1", relay.address()), null, dialed));
+    var network =
+        opened.keep(new GrpcNetwork(gateway, Map.of("hub:1", relay.address()), null, dialed));
     List<StringValue> echoed = new CopyOnWriteArrayList<>();
     Link<StringValue> link = network.open("hub:1", STREAM, echoed::add);
     var sent = IntStream.range(0, 500).mapToObj(i -> StringValue.of("m" + i)).toList();
@@ -274,7 +262,7 @@ class WireTest {
 
   @Test
   void bothEndsNoticeAOneWayPartition() throws Exception {
-    Relay relay = keep(new Relay(coordinatorPort()));
+    Relay relay = opened.keep(new Relay(coordinatorPort()));
     Link<StringValue> link =
         network(north, Role.GATEWAY, "north").open(relay.address(), STREAM, _ -> {});
     link.send(TEXT);
@@ -286,7 +274,7 @@ class WireTest {
 
   @Test
   void aCallToAPeerThatNeverGreetsFailsBeforeItsDeadline() throws Exception {
-    Relay relay = keep(new Relay(coordinatorPort()));
+    Relay relay = opened.keep(new Relay(coordinatorPort()));
     relay.fromTarget.lost = true;
     Network operator = network(consortium, Role.OPERATOR, "");
     String failure =

@@ -70,6 +70,20 @@ public final class TestCluster implements AutoCloseable {
         ObjectArrays.concat(arguments, new Object[] {"--cluster", dir()}, Object.class));
   }
 
+  /** Issues a key of a bank into the folder {@code out}, and returns that. */
+  public Path issueKey(String bank, String role, String name, Path out, Object... options) {
+    Object[] setup = {
+      "setup", "key", dir(), "--bank", bank, "--role", role, "--name", name, "--out", out
+    };
+    Aloof.run(ObjectArrays.concat(setup, options, Object.class)).ok();
+    return out;
+  }
+
+  /** The position of a bank's newest load. */
+  public long lastPosition(String bank) {
+    return run("loads", "--bank", bank, "--json").ok().json().at("/loads/0/position").longValue();
+  }
+
   public JsonNode status() {
     return Aloof.run("local", "status", dir(), "--json").ok().json();
   }

@@ -73,23 +73,7 @@ class CertificatesTest {
   }
 
   private Path key(TestCluster cluster, String name, String folder, int days) {
-    Path out = temp.resolve(folder);
-    Aloof.run(
-            "setup",
-            "key",
-            cluster.dir(),
-            "--bank",
-            BANK,
-            "--role",
-            "loader",
-            "--name",
-            name,
-            "--days",
-            days,
-            "--out",
-            out)
-        .ok();
-    return out;
+    return cluster.issueKey(BANK, "loader", name, temp.resolve(folder), "--days", days);
   }
 
   private static List<Long> pids(TestCluster cluster) {
