@@ -1,15 +1,23 @@
 package aloof.sim;
 
 import com.google.common.base.Throwables;
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.time.Duration;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeoutException;
 import java.util.function.LongFunction;
 
 /** Runs a range of seeds, several at a time: {@code Sweep FIRST COUNT THREADS}. */
 public final class Sweep {
   static final String FAILED = "FAILED: ";
+
+  /** In real time. A seed takes seconds, and a loop that never waits stops the simulated clock. */
+  private static final Duration SEED_LIMIT = Duration.ofMinutes(5);
 
   /** How often each notable thing happened in the seeds that passed. */
   final Map<String, Long> marks = new TreeMap<>();
@@ -24,26 +32,41 @@ public final class Sweep {
   }
 
   Sweep(long first, int count, int threads, LongFunction<Simulation> trial) {
+    this(first, count, threads, trial, SEED_LIMIT);
+  }
+
+  Sweep(long first, int count, int threads, LongFunction<Simulation> trial, Duration limit) {
     try (var pool = Executors.newFixedThreadPool(threads)) {
       for (long seed = first; seed < first + count; seed++) {
         long thisSeed = seed;
-        pool.execute(() -> play(thisSeed, trial));
+        pool.execute(() -> play(thisSeed, trial, limit));
       }
     }
   }
 
-  private void play(long seed, LongFunction<Simulation> trial) {
+  private void play(long seed, LongFunction<Simulation> trial, Duration limit) {
+    var outcome = new FutureTask<>(() -> trial.apply(seed));
+    // A hung seed can't be stopped, so it gets a thread that nothing waits for.
+    Thread player = Thread.ofPlatform().daemon().name("seed " + seed).start(outcome);
     try {
-      Simulation sim = trial.apply(seed);
+      Simulation sim = Uninterruptibles.getUninterruptibly(outcome, limit);
       synchronized (marks) {
         sim.marks().forEach((what, times) -> marks.merge(what, times, Long::sum));
         fingerprint += sim.fingerprint();
         marks.merge("simulated seconds", sim.nanos() / 1_000_000_000, Long::sum);
       }
-    } catch (RuntimeException | AssertionError e) {
-      failures.put(seed, e);
-      System.out.println(FAILED + summary(seed, e));
+    } catch (ExecutionException e) {
+      fail(seed, e.getCause());
+    } catch (TimeoutException _) {
+      var hang = new TimeoutException("It hangs: no end within " + limit.toSeconds() + " s.");
+      hang.setStackTrace(player.getStackTrace());
+      fail(seed, hang);
     }
+  }
+
+  private void fail(long seed, Throwable cause) {
+    failures.put(seed, cause);
+    System.out.println(FAILED + summary(seed, cause));
   }
 
   private static String summary(long seed, Throwable e) {
