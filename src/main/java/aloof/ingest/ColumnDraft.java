@@ -11,7 +11,9 @@ import java.math.BigDecimal;
 import java.math.MathContext;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** A sample of one column, or of one item of a list column, and the feature that it suggests. */
@@ -27,11 +29,26 @@ final class ColumnDraft {
 
   private static final int LEAST_FOR_A_TAIL = 100;
 
+  /** What the row numbers of pandas and R are called once they have been saved and read again. */
+  private static final Pattern ROW_NUMBERS =
+      Pattern.compile("Unnamed: 0(\\.\\d+)?|index|level_0|_c0|\\.\\.\\.1");
+
+  /** The last word of names such as card_no and accountId. */
+  private static final Pattern ID_NAME =
+      Pattern.compile(
+          "(?:.*[-_ .])?(?i:id|no|nr|number|key|pan)|.*[a-z](?:I[dD]|No|Nr|Number|Key)");
+
+  /** Whole numbers of twelve digits and more are cards, accounts or times, and no measures. */
+  private static final double LEAST_LONG_NUMBER = 1e11;
+
   final String name;
   private final ImmutableDoubleArray.Builder numbers = ImmutableDoubleArray.builder();
   private long count;
   private long empties;
   private long others;
+  private boolean whole = true;
+  private double least = Double.POSITIVE_INFINITY;
+  private double most = Double.NEGATIVE_INFINITY;
 
   ColumnDraft(String name) {
     this.name = name;
@@ -53,23 +70,41 @@ final class ColumnDraft {
     if (Double.isFinite(value)) {
       numbers.add(value);
       count++;
+      whole &= value == Math.rint(value);
+      least = Math.min(least, value);
+      most = Math.max(most, value);
     }
+  }
+
+  /** Why the column should be no feature, in words that follow its name. */
+  Optional<String> objection() {
+    if (count + others == 0) {
+      return Optional.of(
+          "empty in every row. With a 'missing' value, such a column can be a feature.");
+    }
+    if (count <= others) {
+      return Optional.of("not numeric in most rows.");
+    }
+    if (ROW_NUMBERS.matcher(name).matches()) {
+      return Optional.of("named like saved row numbers.");
+    }
+    // A flag such as has_id is no identifier.
+    boolean named = most - least > 1 && ID_NAME.matcher(name).matches();
+    return whole && (named || least >= LEAST_LONG_NUMBER)
+        ? Optional.of(
+            "more like an identifier or a timestamp than a measure. A feature's values can reach other banks.")
+        : Optional.empty();
   }
 
   boolean isMostlyNumbers() {
     return count > others;
   }
 
-  boolean isAlwaysEmpty() {
-    return count + others == 0;
-  }
-
   /** Tells {@code findings} what is odd about the column, and what is proposed. */
   Schema.Feature feature(Consumer<String> findings) {
     double[] sorted = numbers.build().toArray();
     Arrays.sort(sorted);
-    double least = sorted[0];
-    double most = sorted[sorted.length - 1];
+
     Double missing = null;
     if (empties > 0) {
       // One value or none is a flag that is only filled in when it is set.

@@ -21,8 +21,8 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedSet;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,10 +35,6 @@ public final class SchemaDraft {
 
   /** The sample is held in memory, so a wide one has fewer rows. */
   private static final long SAMPLE_VALUES = 4_000_000;
-
-  /** What the row numbers of pandas and R are called once they have been saved and read again. */
-  private static final Pattern ROW_NUMBERS =
-      Pattern.compile("Unnamed: 0(\\.\\d+)?|index|level_0|_c0|\\.\\.\\.1");
 
   private final Map<String, ColumnDraft> plain = new LinkedHashMap<>();
   private final List<ColumnDraft> listed = new ArrayList<>();
@@ -59,39 +55,40 @@ public final class SchemaDraft {
     Collection<ColumnDraft> plain = draft.plain.values();
     boolean fromList = draft.fromList || plain.stream().noneMatch(SchemaDraft::isFeature);
     List<Schema.Feature> features =
-        (fromList ? draft.listed : plain)
-            .stream()
-                .filter(SchemaDraft::isFeature)
-                .map(
-                    column ->
-                        column.feature(
-                            finding -> listener.note("Note: '" + column.name + "' " + finding)))
-                .toList();
+        (fromList
+                ? draft.listed.stream().filter(ColumnDraft::isMostlyNumbers)
+                : plain.stream().filter(SchemaDraft::isFeature))
+            .map(
+                column ->
+                    column.feature(
+                        finding -> listener.note("Note: '" + column.name + "' " + finding)))
+            .toList();
+    noteLeftOut(plain, fromList, listener);
     if (features.isEmpty()) {
       throw new Refusal(sample + " has no rows, or no numeric column besides the id.");
-    }
-    List<String> leftOut =
-        plain.stream()
-            .filter(column -> fromList || !isFeature(column))
-            .filter(column -> !column.isAlwaysEmpty())
-            .map(column -> column.name)
-            .toList();
-    if (!leftOut.isEmpty()) {
-      listener.note("Note: leaving out " + ColumnMap.names(leftOut) + ".");
-    }
-    List<String> empty =
-        plain.stream().filter(ColumnDraft::isAlwaysEmpty).map(column -> column.name).toList();
-    if (!empty.isEmpty()) {
-      listener.note(
-          "Note: leaving out "
-              + ColumnMap.names(empty)
-              + ", empty in every row. With a 'missing' value, such a column can be a feature.");
     }
     return new Schema(features, draft.textIds);
   }
 
+  private static void noteLeftOut(
+      Collection<ColumnDraft> plain, boolean fromList, Listener listener) {
+    Optional<String> besideList =
+        Optional.of("since a list column holds the features.").filter(_ -> fromList);
+    Map<String, List<String>> byReason = new LinkedHashMap<>();
+    for (ColumnDraft column : plain) {
+      column
+          .objection()
+          .or(() -> besideList)
+          .ifPresent(
+              reason -> byReason.computeIfAbsent(reason, _ -> new ArrayList<>()).add(column.name));
+    }
+    byReason.forEach(
+        (reason, names) ->
+            listener.note("Note: leaving out " + ColumnMap.names(names) + ", " + reason));
+  }
+
   private static boolean isFeature(ColumnDraft column) {
-    return column.isMostlyNumbers() && !ROW_NUMBERS.matcher(column.name).matches();
+    return column.objection().isEmpty();
   }
 
   private boolean wantsMore() {

@@ -39,7 +39,7 @@ class SchemaDraftTest {
                 new Schema.Feature("flat", 1)),
             true),
         draft);
-    assertEquals("Note: leaving out 'shop'.", notes.getLast());
+    assertEquals("Note: leaving out 'shop', not numeric in most rows.", notes.getLast());
     assertEquals(
         draft,
         SchemaFile.read(Files.writeString(dir.resolve("s.json"), SchemaFile.format(draft)), false));
@@ -83,6 +83,29 @@ class SchemaDraftTest {
     assertTrue(file.contains("{\"name\": \"flag\", \"scale\": 1.0}"), file);
     assertEquals(draft, SchemaFile.read(Files.writeString(dir.resolve("s.json"), file), false));
     assertEquals(List.of(), Scanned.of(draft, dir.resolve("s.csv")).warnings);
+  }
+
+  @Test
+  void identifiersAreLeftOutAndEachOmissionHasItsReason() throws IOException {
+    var csv = new StringBuilder("id,index,card_no,accountId,ref,has_id,paid,casino,mean_no\n");
+    for (int id = 0; id < 50; id++) {
+      long card = 4_000_000_000_000_000L + id;
+      csv.append(
+          Joiner.on(',')
+              .join(id, id, 700 + id % 9, id % 7, card, id % 2, id % 5, id % 4, id / 4.0));
+      csv.append('\n');
+    }
+    List<String> notes = new ArrayList<>();
+    Schema draft =
+        SchemaDraft.of(
+            Files.writeString(dir.resolve("s.csv"), csv), ReadOptions.DEFAULT, notes::add);
+
+    assertEquals(List.of("has_id", "paid", "casino", "mean_no"), draft.names());
+    assertLinesMatch(
+        List.of(
+            "Note: leaving out 'index', named like saved row numbers.",
+            "Note: leaving out 'card_no', 'accountId', 'ref', more like an identifier.*"),
+        notes);
   }
 
   /**
