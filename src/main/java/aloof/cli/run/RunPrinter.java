@@ -92,12 +92,12 @@ final class RunPrinter {
     StringBuilder text = new StringBuilder();
     text.append(
         format(
-            "Run %d %s %s: snapshot %d, %,d records, %s, %d rounds, %.2f s.%n",
+            "Run %d %s %s: snapshot %d, %s%s, %d rounds, %.2f s.%n",
             question.getRun(),
             run.getStatus() == Status.PASSED || run.getStatus() == Status.FAILED ? "has" : "is",
             RunJson.word(run.getStatus()),
             question.getSnapshot(),
-            RunResult.records(run),
+            RunResult.records(run) == 0 ? "" : format("%,d records, ", RunResult.records(run)),
             RunJson.word(question.getMethod()),
             run.getTally().getProgress().getRound(),
             RunResult.seconds(run)));
@@ -139,14 +139,21 @@ final class RunPrinter {
     for (BankTally bank : run.getTally().getBanksList()) {
       text.append(
           format(
-              "%-12s %,15d %,15d %,15d %,10d%n",
+              "%-12s %15s %,15d %,15d %,10d%n",
               bank.getBank(),
-              bank.getRecords(),
+              records(bank, run),
               bank.getBytesSent(),
               bank.getBytesReceived(),
               bank.getDisclosedRecords()));
     }
     return text.toString();
+  }
+
+  /** Only a bank's certificate gives its count. */
+  private static String records(BankTally bank, RunRecord run) {
+    return bank.getRecords() == 0 && run.getStatus() != Status.COMMITTED
+        ? "-"
+        : format("%,d", bank.getRecords());
   }
 
   private static String window(RunRecord run) {
