@@ -16,7 +16,7 @@ None of the alternatives was built.
   position until a compaction merges past it, and keeps its pieces from then on.
 - **It takes a backup key.** With one feature and one neighbor, scores are differences of values, which a loader must not see.
 - **Candidates are limited** to 100,000 beyond twice the list, since every node holds them all. No data has reached that:
-  a million `uniform` records end in 20 s. So no test covers that exit.
+  a million `uniform` records end in 20 s. So that exit's test uses a stand-in gateway.
 
 ## Figures
 

@@ -65,10 +65,21 @@ record Backtest(
             .addAllList(Lists.transform(list, Entry::toMessage))
             .addAllCounts(Lists.transform(known, records -> count(records, stored, listed)));
       }
-      case Outcome.OutOfReach(String reason) -> reply.setOutOfReach(reason);
+      case Outcome.OutOfReach(String reason) -> reply.setOutOfReach(outOfReach(reason));
       case Outcome.Stopped _, Outcome.Scored _ -> throw interrupted();
     }
     return reply.build();
+  }
+
+  /**
+   * The solver speaks of caps and auditors, which a backtest has not. Its advice on a scale holds.
+   */
+  static String outOfReach(String solversReason) {
+    int onScale = solversReason.indexOf("The feature '");
+    return "Too many records look as isolated as the list's last for a backtest to settle them. "
+        + (onScale < 0
+            ? "Use features that set records apart, or a smaller --top."
+            : solversReason.substring(onScale));
   }
 
   private static KnownCount count(
