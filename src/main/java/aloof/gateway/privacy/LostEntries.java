@@ -8,6 +8,7 @@ import aloof.proto.BankTally;
 import aloof.proto.PointCharge;
 import aloof.proto.RunRecord;
 import com.google.common.collect.Maps;
+import com.google.common.primitives.Longs;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 
@@ -57,7 +59,9 @@ record LostEntries(String bank, History history, DisclosureArchive archive) {
     long tallied =
         since(start, counts.and(scheduled))
             + Math.min(distinct, others.stream().mapToLong(BankTally::getDisclosedRecords).sum());
-    return tallied == 0 ? 0 : Math.max(tallied, beforeTheLog(start, counts));
+    return tallied == 0
+        ? 0
+        : Longs.max(tallied, beforeTheLog(start, counts), beyondTheLog(start, counts));
   }
 
   /**
@@ -79,6 +83,34 @@ record LostEntries(String bank, History history, DisclosureArchive archive) {
           return run.getRequestedAt() > afterMillis - RUN_LENGTH.toMillis();
         });
     return counts.stream().max(Long::compare).orElse(0L);
+  }
+
+  /**
+   * The same for lost runs that came after those of a backup. Their counts of a day include logged
+   * records, which are taken off. One that left in several runs is taken off too often.
+   */
+  private long beyondTheLog(long afterMillis, Predicate<RunRecord> runs) {
+    return missing(afterMillis, runs).entrySet().stream()
+        .mapToLong(
+            lost ->
+                lost.getValue().getRecordsInDay()
+                    - loggedInDayOf(history.run(lost.getKey()).orElseThrow()))
+        .max()
+        .orElse(0);
+  }
+
+  /** The logged entries that a run's count of a day may include. */
+  private long loggedInDayOf(RunRecord run) {
+    long start = run.getRequestedAt() - RunLimits.DAY.toMillis();
+    var logged = new AtomicLong();
+    history.walkRuns(
+        other -> {
+          if (other.getEndedAt() > start && other.getRequestedAt() <= run.getEndedAt()) {
+            logged.addAndGet(archive.count(other.getQuestion().getRun()));
+          }
+          return other.getRequestedAt() > start - RUN_LENGTH.toMillis();
+        });
+    return logged.get();
   }
 
   /** The new records that lost entries have taken from the allowance since a time. */
