@@ -155,21 +155,7 @@ class PolicyApiTest {
   }
 
   private static Path key(String role, String name) {
-    Path out = folder.resolve(name);
-    Aloof.run(
-            "setup",
-            "key",
-            cluster.dir(),
-            "--bank",
-            "bank-02",
-            "--role",
-            role,
-            "--name",
-            name,
-            "--out",
-            out)
-        .ok();
-    return out;
+    return cluster.issueKey("bank-02", role, name, folder.resolve(name));
   }
 
   @Test
