@@ -16,8 +16,8 @@ disclosure's fingerprint is of the point that travels, so both follow a change b
 **A schema's message lists only the features that have a transform,** so earlier schemas keep their bytes and digests.
 
 **Taking a stand-in away is like adding a feature.** The version waits until no live record has that gap. The catalog knows only what a piece was
-allowed to hold, so it refuses a load by its columns, while an undo's nodes look at the values. An undo that is in flight just as the bank
-becomes ready can still bring a gap back. Runs are then refused, naming the bank, until the record is replaced.
+allowed to hold, so it refuses a load by its columns, while an undo's nodes look at the values and name the empty features in its commit. When the nodes
+judged those themselves, an undo that was in flight as the bank became ready could bring a gap back.
 
 **The draft keeps a constant column.** It may vary at another bank, and dropping a feature later is free, while adding one is a reload.
 

@@ -129,11 +129,18 @@ public final class BankSchemas {
               .formatted(missing.getFirst()));
     }
     List<String> lax = columns.laxerThan(required(head));
-    // An undo brings back rows of any age, so its nodes have looked at the values themselves.
     if (!lax.isEmpty() && commit.getReceipt().getUndoes() == 0) {
       throw new Refusal(
           "The schema has changed, and '%s' may no longer be empty. Nothing was stored: load again."
               .formatted(lax.getFirst()));
+    }
+    // An undo brings back rows of any age, so its nodes have looked at the values themselves.
+    for (String feature : lax) {
+      if (commit.getEmptyFeaturesList().contains(feature)) {
+        throw new Refusal(
+            "The undo would bring back records with an empty '%s', for which the schema now has no stand-in."
+                .formatted(feature));
+      }
     }
     if (!columns.lacks(wanted(head)).isEmpty() || !columns.laxerThan(wanted(head)).isEmpty()) {
       next.getSchemasBuilder().setLastLacking(head.getPosition() + 1);

@@ -129,6 +129,7 @@ final class Undo {
           CatalogCommand.Commit.newBuilder()
               .setWritten(changes.getWritten())
               .setReceipt(receipt(changes))
+              .addAllEmptyFeatures(new TreeSet<>(changes.getEmptyFeaturesList()))
               .setIfPosition(checkedAt.getPosition());
       CatalogResult result = command(CatalogCommand.newBuilder().setCommit(commit)).getResult();
       if (!result.getOvertaken()) {
@@ -194,6 +195,7 @@ final class Undo {
           .setReplaced(sum.getReplaced() + part.getReplaced())
           .setRemoved(sum.getRemoved() + part.getRemoved())
           .setUnchanged(sum.getUnchanged() + part.getUnchanged())
+          .addAllEmptyFeatures(part.getEmptyFeaturesList())
           .mergeWritten(part.getWritten());
     }
     if (!load.getExpiry() && sum.getUntouched() != load.getIds()) {

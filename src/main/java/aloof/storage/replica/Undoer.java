@@ -1,7 +1,5 @@
 package aloof.storage.replica;
 
-import aloof.model.Refusal;
-import aloof.model.Schema;
 import aloof.proto.CatalogHead;
 import aloof.proto.PieceRef;
 import aloof.proto.UndoReply;
@@ -23,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -81,7 +80,7 @@ public final class Undoer {
             Versions.Place place = new Versions.Place(piece, row);
             LiveRow earlier = before.row(request.getExpiry() ? place : versions.previous(place));
             if (earlier != null) {
-              gaps.check(earlier);
+              gaps.add(earlier);
             }
             takeBack(lives.row(place), earlier, rows, tombstones, reply);
           }
@@ -90,7 +89,7 @@ public final class Undoer {
       written.addAll(rows.finish());
       written.addAll(tombstones.finish());
     }
-    return reply.setWritten(uploader.written(written)).build();
+    return reply.setWritten(uploader.written(written)).addAllEmptyFeatures(gaps.features).build();
   }
 
   /** By piece, the newest versions of the load's ids that no later load in force has written. */
@@ -155,33 +154,36 @@ public final class Undoer {
     }
   }
 
-  /** Refuses rows with an empty value that a load could no longer have. */
+  /**
+   * The features that are empty in some rows. The catalog judges them at the commit, since the
+   * schema may change until then.
+   */
   private static final class Gaps {
+    final Set<String> features = new TreeSet<>();
     private final CatalogHead head;
 
-    /** By the number of a piece's columns, the places of those that were allowed to be empty. */
-    private final Map<Integer, int[]> lax = new HashMap<>();
+    /** By the number of a piece's columns, whether any was allowed to be empty. */
+    private final Map<Integer, Boolean> lax = new HashMap<>();
 
     Gaps(CatalogHead head) {
       this.head = head;
     }
 
-    void check(LiveRow row) {
+    void add(LiveRow row) {
       int number = row.piece.ref().getColumns();
-      for (int column : lax.computeIfAbsent(number, this::laxColumns)) {
-        if (Double.isNaN(row.values()[column])) {
-          throw new Refusal(
-              "The undo would bring back records with an empty '%s', for which the schema now has no stand-in."
-                  .formatted(BankSchemas.stored(head, number).getNames(column)));
+      if (lax.computeIfAbsent(number, this::allowsEmpty)) {
+        double[] values = row.values();
+        for (int column = 0; column < values.length; column++) {
+          if (Double.isNaN(values[column])) {
+            features.add(BankSchemas.stored(head, number).getNames(column));
+          }
         }
       }
     }
 
-    private int[] laxColumns(int number) {
-      Schema columns = BankSchemas.columns(head, number);
-      return columns.laxerThan(BankSchemas.required(head)).stream()
-          .mapToInt(columns.names()::indexOf)
-          .toArray();
+    private boolean allowsEmpty(int number) {
+      return BankSchemas.columns(head, number).features().stream()
+          .anyMatch(feature -> feature.transform().allowsEmpty());
     }
   }
 

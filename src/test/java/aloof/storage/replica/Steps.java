@@ -40,7 +40,10 @@ final class Steps {
   private int strikeAt = -1;
   private Consumer<SimProcess> fault;
 
-  /** Counts anew. The fault must crash the process that has just taken that step. */
+  /**
+   * Counts anew. The process that has just taken that step waits a second, unless the fault crashes
+   * it.
+   */
   void strikeAfter(int step, Consumer<SimProcess> fault) {
     taken.clear();
     this.strikeAt = step;
