@@ -7,7 +7,6 @@ import aloof.model.Refusal;
 import aloof.model.Rows;
 import aloof.model.Schema;
 import aloof.model.Unavailable;
-import aloof.proto.BankMachine;
 import aloof.proto.NodeHeartbeat;
 import aloof.proto.NodeReport;
 import aloof.proto.ShardReply;
@@ -29,7 +28,6 @@ import aloof.storage.catalog.Catalog;
 import aloof.storage.catalog.CatalogLeader;
 import aloof.storage.catalog.CatalogService;
 import aloof.storage.catalog.CopyCount;
-import aloof.storage.catalog.Placement;
 import aloof.storage.catalog.Roster;
 import aloof.storage.piece.Disk;
 import aloof.storage.piece.PieceStore;
@@ -246,18 +244,11 @@ public final class BankNode {
         schema.scales(),
         sample,
         rows -> {
-          greetPeers();
+          Greetings greetings = new Greetings(follower.view().placement(), network, scheduler);
+          greetings.toPeers();
           Rehearsal.run(rows, schema, pace::inRun, scheduler);
+          greetings.toItself(name, pace::inRun);
         });
-  }
-
-  /** Regions call all shards, and a handshake with each of 59 takes a fresh process seconds. */
-  private void greetPeers() {
-    Placement placement = follower.view().placement();
-    for (BankMachine peer : placement.candidates(0)) {
-      var _ =
-          BankCalls.solve(network, placement, peer.getName(), ShardRequest.getDefaultInstance());
-    }
   }
 
   /** See {@link PieceStore#sample}. */

@@ -12,6 +12,9 @@ import aloof.solve.node.Holdings;
 import aloof.solve.node.NodeSolver;
 import aloof.solve.plan.MeasuredPlanner;
 import aloof.task.Scheduler;
+import com.google.protobuf.Message;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -102,9 +105,16 @@ public final class Rehearsal implements Machines {
         "rehearsal",
         () ->
             ShardReply.parseFrom(
-                nodes
-                    .get(Integer.parseInt(node))
-                    .handle(ShardRequest.parseFrom(request.toByteString()))
-                    .toByteString()));
+                bytes(
+                    nodes
+                        .get(Integer.parseInt(node))
+                        .handle(ShardRequest.parseFrom(bytes(request))))));
+  }
+
+  /** Through a stream, since gRPC takes that encoder. */
+  private static byte[] bytes(Message message) throws IOException {
+    var out = new ByteArrayOutputStream(message.getSerializedSize());
+    message.writeTo(out);
+    return out.toByteArray();
   }
 }
