@@ -53,6 +53,9 @@ public interface Rows {
   /** The same for all ids, for when many will be read. */
   default void expectIds() {}
 
+  /** Brings all rows into memory, and blocks until they are there. */
+  default void preload() {}
+
   RecordId id(int row);
 
   /** The row with this id, or -1. */

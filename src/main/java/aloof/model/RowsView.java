@@ -39,6 +39,11 @@ public abstract class RowsView implements Rows {
   }
 
   @Override
+  public void preload() {
+    piece.preload();
+  }
+
+  @Override
   public RecordId id(int row) {
     return piece.id(row);
   }

@@ -125,6 +125,11 @@ final class FileBlocks implements Blocks {
     resident = fits;
   }
 
+  /** Blocks until all parts are in memory. */
+  void preload(Scheduler scheduler) {
+    scheduler.parallel(parts.count(), parts::preload);
+  }
+
   /** Reads everything, a part at a time, and throws if any is damaged. */
   void verify(BlockLayout layout, Scheduler scheduler) {
     scheduler.parallel(

@@ -6,10 +6,13 @@ import aloof.index.search.Base;
 import aloof.index.search.Findings;
 import aloof.index.search.Index;
 import aloof.kernel.BlockLayout;
+import aloof.model.LiveRows;
+import aloof.model.Rows;
 import aloof.model.Unavailable;
 import aloof.storage.piece.Disk;
 import aloof.task.Scheduler;
 import aloof.task.SerialQueue;
+import com.google.common.collect.Lists;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  * never waits for it, and makes the rest on the spot. Safe for many threads.
  */
 public final class IndexStore {
+  /** About what a stored row's id, time and checksums take. */
+  private static final int ROW_EXTRA_BYTES = 24;
+
   private final @Nullable IndexFolder folder;
   private final Memory memory;
   private final HintShelf hints;
@@ -187,6 +193,25 @@ public final class IndexStore {
   private void prepare(Base base) {
     if (base.segment().blocks() instanceof FileBlocks blocks) {
       blocks.prepare(memory::total);
+    }
+  }
+
+  /**
+   * Brings a shard's index and records into memory, if they fit half of it. A run reads some
+   * 200,000 scattered rows, and after a restart or a load many would be on the disk.
+   */
+  void preload(Base base, Shard shard, Scheduler background) {
+    List<Rows> pieces = Lists.transform(shard.pieces(), LiveRows::rows);
+    long bytes = base.segment().bytes();
+    for (Rows piece : pieces) {
+      bytes +=
+          (long) piece.count() * (ROW_EXTRA_BYTES + shard.schema().size() * (piece.wide() ? 8 : 4));
+    }
+    if (bytes <= memory.total() / 2) {
+      if (base.segment().blocks() instanceof FileBlocks blocks) {
+        blocks.preload(background);
+      }
+      background.parallel(pieces.size(), i -> pieces.get(i).preload());
     }
   }
 

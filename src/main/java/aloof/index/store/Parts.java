@@ -15,9 +15,6 @@ import java.util.stream.IntStream;
 
 /** The mapped files of some {@link FileBlocks}. They are unmapped once this is unreachable. */
 final class Parts {
-  /** The system reads no more than its read-ahead for one piece of advice, often just this. */
-  private static final int ADVICE_BYTES = 128 << 10;
-
   private static final Cleaner UNMAPPER = Cleaner.create();
 
   final String id;
@@ -93,12 +90,19 @@ final class Parts {
     }
   }
 
-  /** See {@link Paging#expect}. */
+  /** See {@link Paging#fetch}. */
   void fetch(int part, long from, long length) {
     try {
-      for (long at = from; at < from + length; at += ADVICE_BYTES) {
-        Paging.expect(mappings.get(part).bytes(), at, Math.min(ADVICE_BYTES, from + length - at));
-      }
+      Paging.fetch(mappings.get(part).bytes(), from, length);
+    } finally {
+      Reference.reachabilityFence(this);
+    }
+  }
+
+  /** See {@link Paging#preload}. */
+  void preload(int part) {
+    try {
+      Paging.preload(mappings.get(part).bytes());
     } finally {
       Reference.reachabilityFence(this);
     }

@@ -53,6 +53,9 @@ final class Upkeep {
   /** Whether what is kept is known to be of the newest records. */
   private boolean current;
 
+  /** The newest records, from a refresh until the end of its turn. */
+  private @Nullable Shard refreshed;
+
   Upkeep(
       List<Integer> partitions,
       IndexStore store,
@@ -92,12 +95,25 @@ final class Upkeep {
                     new Yielding(scheduler, () -> isInRun() || isLoading())));
       }
       saver.tend(new Yielding(scheduler, this::isInRun), erasing);
+      if (own && !erasing) {
+        preload();
+      }
     } catch (Yielding.GaveWay _) {
       // It is still due at the next turn.
     } finally {
+      refreshed = null;
       if (erasing || hasWaited(heldAllAt, ERASURE_DELAY.multipliedBy(2))) {
         saver.eraseAllBut(pieces);
       }
+    }
+  }
+
+  /** It earns no rest, since it mostly waits for the disk. */
+  private void preload() {
+    Slot.Kept kept = slot.kept();
+    if (refreshed != null && kept != null) {
+      store.preload(
+          kept.base(), refreshed, new Yielding(scheduler, () -> isInRun() || isLoading()));
     }
   }
 
@@ -153,6 +169,7 @@ final class Upkeep {
       return;
     }
     Shard shard = newest.get();
+    refreshed = shard;
     try (IndexStore.Space space = store.workspace(HEAP_PARTS)) {
       if (kept != null && !rebuild) {
         Slot.Kept was = kept;

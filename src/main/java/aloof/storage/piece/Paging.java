@@ -17,6 +17,12 @@ public final class Paging {
   private static final int RANDOM = 1;
   private static final int WILL_NEED = 3;
 
+  /** Linux has it since 5.14, and other systems refuse it. */
+  private static final int POPULATE_READ = 22;
+
+  /** The system reads no more than its read-ahead for one piece of advice, often just this. */
+  private static final int ADVICE_BYTES = 128 << 10;
+
   /** Advice must start on a page. Where pages are larger, most of it would be refused. */
   private static final long ALIGNMENT = 4096;
 
@@ -32,6 +38,23 @@ public final class Paging {
     if (file.isMapped()) {
       long start = at - at % ALIGNMENT;
       advise(file.asSlice(start, at + length - start), WILL_NEED);
+    }
+  }
+
+  /** The same for any length. */
+  public static void fetch(MemorySegment file, long from, long length) {
+    for (long at = from; at < from + length; at += ADVICE_BYTES) {
+      expect(file, at, Math.min(ADVICE_BYTES, from + length - at));
+    }
+  }
+
+  /** Fetches a whole file and maps its pages, so that no later read waits or faults. */
+  public static void preload(MemorySegment file) {
+    if (file.isMapped()) {
+      if (!file.isLoaded()) {
+        fetch(file, 0, file.byteSize());
+      }
+      advise(file, POPULATE_READ);
     }
   }
 

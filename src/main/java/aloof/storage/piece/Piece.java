@@ -241,6 +241,11 @@ public final class Piece implements Rows {
     }
   }
 
+  @Override
+  public void preload() {
+    bytes.preload();
+  }
+
   /** Looks whether the values are in memory now, judging by a few in the middle. */
   public void checkResidence() {
     long half = (long) count() * shape.rowBytes() / 2;

@@ -115,6 +115,15 @@ final class PieceBytes {
     }
   }
 
+  /** See {@link Paging#preload}. */
+  void preload() {
+    try {
+      Paging.preload(file());
+    } catch (IllegalStateException e) {
+      throw failure(e);
+    }
+  }
+
   boolean isResident(long at, long length) {
     try {
       return Paging.isResident(file(), at, length);

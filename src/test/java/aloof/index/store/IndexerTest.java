@@ -46,6 +46,7 @@ class IndexerTest {
   private final SimDisk disk = new SimDisk(sim);
   private final TestNode node = new TestNode("cards", RECORDS);
   private long heap = ROOMY;
+  private long machine = 4 * ROOMY;
   private SimProcess process;
   private Indexer indexer;
 
@@ -77,7 +78,7 @@ class IndexerTest {
                 }
               }
             });
-    indexer = new Indexer(watched, new FixedMemory(heap), node, process);
+    indexer = new Indexer(watched, new FixedMemory(heap, machine), node, process);
   }
 
   /** Null if the process has died. */
@@ -124,6 +125,34 @@ class IndexerTest {
     node.nextNight();
     restart();
     assertEquals(RECORDS / 100, run());
+  }
+
+  @Test
+  void aStartAndEachLoadBringTheRecordsIntoMemoryOnce() {
+    idle(3);
+    node.preloaded.clear();
+    restart();
+    idle(1);
+    assertEquals(node.pieces(), node.preloaded);
+    node.preloaded.clear();
+    idle(30);
+    assertEquals(Set.of(), node.preloaded);
+    node.loading = true;
+    node.nextNight();
+    idle(30);
+    assertEquals(Set.of(), node.preloaded);
+    node.loading = false;
+    idle(1);
+    assertEquals(node.pieces(), node.preloaded);
+  }
+
+  @Test
+  void recordsThatWouldFillTheMemoryStayOnTheDisk() {
+    machine = (long) RECORDS * Generator.FEATURES * Float.BYTES * 2;
+    restart();
+    idle(3);
+    assertEquals(0, run());
+    assertEquals(Set.of(), node.preloaded);
   }
 
   @Test

@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -48,6 +49,9 @@ final class TestNode implements IndexedNode {
 
   /** Rows read in bulk, which only indexing does. */
   final AtomicLong indexed = new AtomicLong();
+
+  /** The names of the pieces that have been brought into memory. */
+  final Set<String> preloaded = ConcurrentHashMap.newKeySet();
 
   private final Generator generator;
   private long position = 1;
@@ -83,6 +87,9 @@ final class TestNode implements IndexedNode {
         (_, method, arguments) -> {
           if (method.getName().equals("read") && (int) arguments[1] > 1) {
             indexed.addAndGet((int) arguments[1]);
+          }
+          if (method.getName().equals("preload")) {
+            preloaded.add(rows.name());
           }
           return method.invoke(rows, arguments);
         });

@@ -62,6 +62,18 @@ class PieceStoreTest {
     assertEquals(List.of(name.file(), "README"), new FileDisk(folder).list());
   }
 
+  @Test
+  void preloadingAFileCutShortLeavesTheDamageToTheNextRead() throws IOException {
+    Piece piece = store.open(name);
+    piece.preload();
+    assertEquals(ROWS - 1, last(piece));
+    try (var channel = FileChannel.open(folder.resolve(name.file()), StandardOpenOption.WRITE)) {
+      channel.truncate(4096);
+    }
+    piece.preload();
+    assertThrows(Damage.class, () -> last(piece));
+  }
+
   /** Compiled code gets the JVM's error late, unless it asks for it. */
   @Test
   void aFileCutShortUnderHotCodeIsDamageAtOnce() throws IOException {
