@@ -31,3 +31,6 @@ with 50 neighbors, alternately, 11 times each. All digests were equal.
 The rungs settle about the same numbers of records in both. About 0.4 s of a backtest lies outside the solver: connecting, and
 checking that the records fit. Looking up 488,000 known frauds adds about 1.5 s. With 34 rescaled features and 200 neighbors it
 took 30 s, and with the gateway killed in mid-work 17 s. A node with 256 MB of heap did 5 million records in 3.7 s.
+
+The table's two clocks differ, since only the backtest's includes connecting. Timed as whole commands, five times each in turn on six cores, cold runs took
+6.6 to 8.2 s (median 7.0) and backtests 6.6 to 8.2 s (7.1). Six more turns by their own clocks gave medians of 6.2 and 6.3 s. In a node's profile, checking that the records fit doesn't show.

@@ -44,7 +44,21 @@ a scale. The transformed ones held `expm1` of the values, and gaps for zeros, so
 The turns come from two series, whose medians were 1.03 and 1.06 for 8 logarithms. By the first table the two schemas should cost 2% and 7%. So the aim
 of 5% holds narrowly for such a schema as banks draft, and not for a logarithm on every feature.
 
-Not built: the index needs only float32, so a cheaper logarithm would do wherever both ends of its error round alike. Reads of single rows still use `StrictMath`.
+## Logarithms by row
+
+Those figures are of logarithms taken column by column. A profile then showed that walking down the columns cost as much as the logarithms,
+and that reads of single rows, which used `StrictMath`, cost nearly as much again. Now the values are packed row by row, and a single row fills vectors too.
+
+| Share of a node's samples that are in `Transformer` | By column | By row, two profiles |
+|---|---|---|
+| 8 logarithms | 3.4% | 2.7%, 2.9% |
+| 40 logarithms | 11.8% | 5.0%, 5.4% |
+
+Each profile is of three backtests of 28 million `cards` records in three nodes, on six cores of a busy machine with AVX-512. The digests were equal. With 40 logarithms the
+problem is harder, and takes 8.4 s where the plain one takes 6.1 s, so against that the cost is about 7%. Four fifths of it are now the logarithm itself.
+A single row of 40 logarithms takes 160 to 190 ns, down from 820 to 1,050. Bulk reads with 8 logarithms gain nothing: 34 to 52 ns a row against 27 to 42.
+
+Not built: the index needs only float32, so a cheaper logarithm would do wherever both ends of its error round alike.
 
 ## What the property test found
 
