@@ -55,13 +55,18 @@ public final class Index {
   private final long records;
   private final Map<BitSet, Index> unseen = Collections.synchronizedMap(new IdentityHashMap<>());
 
-  /** Takes the base's records that are among the live ones. */
+  /**
+   * Takes the base's records that are among the live ones.
+   *
+   * @param known the cells of an index of the same base, arrivals and live records
+   */
   private Index(
       Base base,
       Arrivals arrivals,
       RowRefs pieces,
       BitSet live,
       Workspace space,
+      @Nullable Cells known,
       Scheduler scheduler) {
     this.base = base;
     this.arrivals = arrivals;
@@ -74,7 +79,7 @@ public final class Index {
     records = live.cardinality();
     List<Cells.Part> parts = new ArrayList<>(arrivals.parts());
     parts.addFirst(new Cells.Part(base.segment(), 0, live));
-    cells = new Cells(shape, parts, scheduler);
+    cells = known != null ? known : new Cells(shape, parts, scheduler);
   }
 
   /** On the heap. The rows of the pieces that have any live ones are numbered in order, from 0. */
@@ -116,6 +121,7 @@ public final class Index {
         pieces,
         refs,
         space,
+        null,
         scheduler);
   }
 
@@ -130,7 +136,7 @@ public final class Index {
 
   private static Optional<Index> over(
       Base base,
-      @Nullable Arrivals known,
+      @Nullable Index last,
       List<LiveRows> snapshot,
       Workspace space,
       Scheduler scheduler) {
@@ -140,11 +146,16 @@ public final class Index {
     }
     base.findings().memory().nextRun();
     BitSet missing = pieces.liveExcept(base.segment().refs());
-    Arrivals arrivals =
-        known != null && known.refs().equals(missing) && known.isSound()
-            ? known
-            : Arrivals.of(base, pieces, missing, space, scheduler);
-    return Optional.of(new Index(base, arrivals, pieces, pieces.live(), space, scheduler));
+    Arrivals arrivals;
+    Cells cells = null;
+    if (last != null && last.arrivals.refs().equals(missing) && last.arrivals.isSound()) {
+      arrivals = last.arrivals;
+      // The background has mostly been here before a run, and masking reads every reference.
+      cells = last.live.equals(pieces.live()) ? last.cells : null;
+    } else {
+      arrivals = Arrivals.of(base, pieces, missing, space, scheduler);
+    }
+    return Optional.of(new Index(base, arrivals, pieces, pieces.live(), space, cells, scheduler));
   }
 
   /** See {@link #over}. */
@@ -154,7 +165,7 @@ public final class Index {
 
   /** The same in another workspace. */
   public Optional<Index> moveTo(List<LiveRows> snapshot, Workspace other, Scheduler scheduler) {
-    return over(base, arrivals, snapshot, other, scheduler);
+    return over(base, this, snapshot, other, scheduler);
   }
 
   public Base base() {
