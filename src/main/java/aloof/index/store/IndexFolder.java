@@ -100,7 +100,7 @@ final class IndexFolder {
         });
   }
 
-  void syncDeletions() {
+  void syncNames() {
     io(
         () -> {
           disk.syncFolder();

@@ -93,6 +93,8 @@ record StoredIndex(String key, String schema, Base base, FileBlocks blocks, Set<
       pause.run();
       folder.sync(file);
     }
+    // Or a power loss could keep the new manifest and lose its blocks.
+    folder.syncNames();
     ArrayWriter out = IndexFolder.header();
     blocks.write(out);
     base.write(out);
@@ -124,7 +126,7 @@ record StoredIndex(String key, String schema, Base base, FileBlocks blocks, Set<
   void deleteBlocks(IndexFolder folder) {
     folder.delete(neighborFile());
     blocks.files().forEach(folder::delete);
-    folder.syncDeletions();
+    folder.syncNames();
   }
 
   void saveNeighbors(IndexFolder folder) {

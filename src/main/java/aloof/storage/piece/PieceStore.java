@@ -358,7 +358,7 @@ public final class PieceStore {
   }
 
   /** Keeps a power loss from bringing deleted files back. */
-  public void syncDeletions() throws IOException {
+  public void syncNames() throws IOException {
     disk.syncFolder();
   }
 

@@ -172,7 +172,7 @@ public final class Sweeper {
       for (PieceName name : names) {
         store.deleteIf(name, condition);
       }
-      store.syncDeletions();
+      store.syncNames();
     } catch (IOException e) {
       throw new Unavailable("A piece can't be deleted: " + e.getMessage(), e);
     }

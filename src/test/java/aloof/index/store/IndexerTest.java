@@ -413,6 +413,19 @@ class IndexerTest {
     assertTrue(step > 20, step + " steps");
   }
 
+  /** A power loss may keep a rename, yet drop the names that were made before it. */
+  @Test
+  void theBlocksAreDurableBeforeAManifestNamesThem() {
+    for (int steps = 1; disk.names().stream().noneMatch(name -> name.endsWith(".index")); steps++) {
+      process.crash();
+      disk.restore(Map.of());
+      restart();
+      stepsToLive = steps;
+      idle(3);
+    }
+    assertTrue(disk.holdsDurably(file(".blocks")));
+  }
+
   @Test
   void aFullDiskLeavesTheIndexOnTheHeap() {
     disk.full(true);
