@@ -38,22 +38,24 @@ public record Base(Findings findings, Tree tree, Segment segment) {
 
   /** Rises whenever {@link #writeNeighbors} may have something new. */
   public long neighborChanges() {
-    return findings.memory().changes();
+    return findings.memory().changes() + findings.leases().changes();
   }
 
   /** Writes which of its records have been found near which, so it describes no other record. */
   public void writeNeighbors(ArrayWriter out) {
     findings.memory().write(out, segment.refs());
+    findings.leases().write(out, segment.refs());
   }
 
   /** Takes in the neighbors that were written for this very base. */
   public void readNeighbors(ArrayReader in) {
     findings.memory().read(in);
+    findings.leases().read(in, segment.refs());
   }
 
   public static Base read(ArrayReader in, Blocks blocks) {
     Tree tree = Tree.read(in);
     Segment segment = Segment.read(in, tree.shape(), blocks);
-    return new Base(new Findings(new NeighborCache(), RowNumbering.read(in)), tree, segment);
+    return new Base(new Findings(new Leases(), RowNumbering.read(in)), tree, segment);
   }
 }

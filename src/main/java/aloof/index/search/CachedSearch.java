@@ -64,7 +64,7 @@ public final class CachedSearch {
       }
     }
     List<Integer> open = all().filter(q -> found[q] == null).boxed().toList();
-    Witnesses[] fresh = search.witnesses(Lists.transform(open, queries::get), k, cells);
+    Witnesses[] fresh = search.witnesses(Lists.transform(open, queries::get), k, cells, false);
     for (int i = 0; i < fresh.length; i++) {
       found[open.get(i)] = fresh[i];
     }

@@ -218,6 +218,24 @@ final class Cells {
     return new int[] {refs[row]};
   }
 
+  /** A reference for the slot of each of some {@link Ranked} items, which are in slot order. */
+  int[] refs(long[] items) {
+    int[] found = new int[items.length];
+    int[] refs = new int[WIDTH];
+    for (int i = 0, read = -1; i < items.length; i++) {
+      int slot = Ranked.number(items[i]);
+      int address = addresses[slot / WIDTH];
+      if (address != read) {
+        parts[address & PART].segment.blocks().readRefs(address >>> PART_BITS, refs);
+        read = address;
+      }
+      boolean twinned =
+          (twins[address & PART].rows(address >>> PART_BITS) >>> slot % WIDTH & 1) != 0;
+      found[i] = twinned ? refs(slot, 1)[0] : refs[slot % WIDTH];
+    }
+    return found;
+  }
+
   /** A bit for each of a block's live rows that holds one of these records. */
   int rowsAmong(int block, BitSet chosen) {
     int address = addresses[block];

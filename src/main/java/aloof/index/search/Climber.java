@@ -5,6 +5,7 @@ import static aloof.kernel.BlockLayout.WIDTH;
 import aloof.task.Scheduler;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The rungs of the bound ladder that need only one index. Every record waits on exactly one rung
@@ -93,21 +94,31 @@ public final class Climber {
   private final Rung top;
   private final List<Rung> rungs;
 
+  /** It is beside the others, for the records that {@link Covers} keep under the floor. */
+  private final Rung covered = new Rung("lease or nominee", 0, (_, _) -> List.of());
+
+  private final Covers covers;
+
+  // The covers' changes and the floor at the last search for covered records.
+  private long swept;
+  private double sweptFloor;
+
   /** The least bound that left the top in the last climb, or else its floor. */
   private double level;
 
   public Climber(Index index, int k, Plan plan, Scheduler scheduler) {
-    this(Selection.all(index), k, plan, scheduler);
+    this(Selection.all(index), new Covers(index, 0, k, scheduler), k, plan, scheduler);
   }
 
   /** Only the selected records climb. */
-  public Climber(Selection selection, int k, Plan plan, Scheduler scheduler) {
+  public Climber(Selection selection, Covers covers, int k, Plan plan, Scheduler scheduler) {
+    this.covers = covers;
     this.plan = plan;
     this.selection = selection;
     index = selection.index;
     this.k = k;
     this.scheduler = scheduler;
-    probes = new ProbeBounds(index, k, scheduler);
+    probes = new ProbeBounds(index, k, covers, scheduler);
     int times = breadth(k);
     nodeCells = probeCells(1, k);
     reach = new Rung("cell reach", 0, (_, _) -> List.of());
@@ -140,6 +151,8 @@ public final class Climber {
    * first, and returns about {@code beam} from the top as {@link Ranked} items that number slots.
    */
   public long[] climb(double cutoff, double floor, int beam) {
+    moments.waiting.addAll(covered.waiting.take(floor, Long.MAX_VALUE));
+    sweep(floor);
     // Small steps first: once the top holds a beam, nothing under its last needs to climb yet.
     for (double width : WIDTHS) {
       double bar = Math.max(floor, top.waiting.boundAt(beam));
@@ -157,10 +170,40 @@ public final class Climber {
             most);
       }
     }
-    rungs.forEach(rung -> rung.settle(rung.waiting, cutoff));
+    cover(top.waiting, floor);
+    everyRung().forEach(rung -> rung.settle(rung.waiting, cutoff));
     long[] best = top.waiting.take(floor, beam);
     level = Arrays.stream(best).mapToDouble(Ranked::bound).min().orElse(floor);
     return best;
+  }
+
+  private Stream<Rung> everyRung() {
+    return Stream.concat(rungs.stream(), Stream.of(covered));
+  }
+
+  private void sweep(double floor) {
+    long changes = covers.changes();
+    if (changes != swept || floor != sweptFloor) {
+      long start = scheduler.nanos();
+      rungs.stream().skip(1).forEach(rung -> cover(rung.waiting, floor));
+      swept = changes;
+      sweptFloor = floor;
+      covered.nanos += scheduler.nanos() - start;
+    }
+  }
+
+  /** Takes the covered records out of those that are at or over the floor. */
+  private void cover(Ranking ranking, double floor) {
+    if (covers.changes() == 0) {
+      return;
+    }
+    long[] items = ranking.take(floor, Long.MAX_VALUE);
+    Ranked.sortByNumber(items);
+    int[] refs = index.cells.refs(items);
+    for (int i = 0; i < items.length; i++) {
+      double bound = Math.min(Ranked.bound(items[i]), covers.bound(refs[i]));
+      (bound < floor ? covered.waiting : ranking).add(bound, Ranked.number(items[i]));
+    }
   }
 
   /** Moves about this many of the best items at or over the bar to the next rung. */
@@ -177,6 +220,9 @@ public final class Climber {
       long[] part = Arrays.copyOfRange(items, from, Math.min(items.length, from + slice));
       for (Ranking result : rung.step.run(part, floor)) {
         rung.settle(result, cutoff);
+        if (rung == moments) {
+          cover(result, floor);
+        }
         rung.waiting.addAll(result);
       }
     }
@@ -200,7 +246,7 @@ public final class Climber {
 
   /** The highest bound that still waits here, or -1. */
   public double rest() {
-    return rungs.stream().mapToDouble(rung -> rung.waiting.best()).max().orElseThrow();
+    return everyRung().mapToDouble(rung -> rung.waiting.best()).max().orElseThrow();
   }
 
   /**
@@ -219,7 +265,7 @@ public final class Climber {
   }
 
   public List<Tally> tallies() {
-    return rungs.stream().map(Rung::tally).toList();
+    return everyRung().map(Rung::tally).toList();
   }
 
   private Step byProbe(int probe) {

@@ -8,15 +8,26 @@ import aloof.index.build.RowNumbering;
  */
 public final class Findings {
   private final NeighborCache memory;
+  private final Leases leases;
   private final RowNumbering numbering;
 
-  Findings() {
-    this(new NeighborCache(), new RowNumbering());
+  Findings(Leases leases, RowNumbering numbering) {
+    memory = new NeighborCache();
+    this.leases = leases;
+    this.numbering = numbering;
   }
 
-  Findings(NeighborCache memory, RowNumbering numbering) {
-    this.memory = memory;
-    this.numbering = numbering;
+  Findings() {
+    this(new Leases(), new RowNumbering());
+  }
+
+  /** With a fresh numbering, which only the leases outlast. */
+  Findings renumbered() {
+    return new Findings(leases.renumbered(), new RowNumbering());
+  }
+
+  Leases leases() {
+    return leases;
   }
 
   NeighborCache memory() {

@@ -99,7 +99,9 @@ public final class Index {
       Workspace space,
       Scheduler scheduler) {
     Findings findings =
-        earlier == null || earlier.numbering().isSparse(snapshot) ? new Findings() : earlier;
+        earlier == null
+            ? new Findings()
+            : earlier.numbering().isSparse(snapshot) ? earlier.renumbered() : earlier;
     RowRefs pieces = findings.numbering().at(snapshot);
     findings.memory().nextRun();
     return build(scales, findings, pieces, pieces.live(), space, scheduler);
@@ -166,6 +168,12 @@ public final class Index {
   /** The same in another workspace. */
   public Optional<Index> moveTo(List<LiveRows> snapshot, Workspace other, Scheduler scheduler) {
     return over(base, this, snapshot, other, scheduler);
+  }
+
+  /** Has the leases follow its records, which are those of this position. */
+  public Index leasedAt(long position, Scheduler scheduler) {
+    base.findings().leases().follow(this, position, scheduler);
+    return this;
   }
 
   public Base base() {

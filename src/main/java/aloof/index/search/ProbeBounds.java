@@ -21,12 +21,15 @@ final class ProbeBounds {
   private final boolean inherited;
   private final Prober prober;
 
-  ProbeBounds(Index index, int k, Scheduler scheduler) {
+  private final Covers covers;
+
+  ProbeBounds(Index index, int k, Covers covers, Scheduler scheduler) {
+    this.covers = covers;
     this.index = index;
     this.k = k;
     live = index.live;
     inherited = index.memory.hasRecords();
-    prober = new Prober(index, scheduler);
+    prober = new Prober(index, false, scheduler);
   }
 
   /**
@@ -49,6 +52,10 @@ final class ProbeBounds {
         cells,
         (q, found) -> {
           double bound = found.score(k);
+          if (bound >= floor && covers.adopt(refs.get(q), found, floor)) {
+            bounds[q] = covers.bound(refs.get(q));
+            return;
+          }
           boolean nearMiss = last && bound >= floor && bound < floor * Search.LOOSENESS;
           Witnesses near = nearMiss ? found.measured(index, index.point(refs.get(q))) : found;
           bounds[q] =

@@ -1,5 +1,6 @@
 package aloof.index.search;
 
+import aloof.index.build.Detours;
 import aloof.task.Scheduler;
 import com.google.common.collect.Lists;
 import java.util.Arrays;
@@ -43,7 +44,11 @@ final class Prober {
   private final Scheduler scheduler;
   private final Stretches stretches;
 
-  Prober(Index index, Scheduler scheduler) {
+  private final boolean members;
+
+  /** {@code members} is for the rest of the queries' tight groups, within a small radius. */
+  Prober(Index index, boolean members, Scheduler scheduler) {
+    this.members = members;
     this.index = index;
     this.scheduler = scheduler;
     stretches = new Stretches(index);
@@ -106,19 +111,31 @@ final class Prober {
       queries = new Queries(index, radii.length);
       nearest = new Nearest[radii.length];
       routes = new int[radii.length][][];
-      int[] sizes = stretches.waves(cells);
+      // Waves only shrink the radii.
+      int[] sizes = members ? new int[] {stretches.wanted(cells)} : stretches.waves(cells);
       waves = sizes.length;
       deal(
           radii.length,
           QUERIES,
           () -> {
             StretchChooser chooser = new StretchChooser(index, stretches, cells, sizes);
+            Detours detours = new Detours(index.base().tree());
             return q -> {
               queries.set(q, points.get(q));
               nearest[q] = new Nearest(k, radii[q]);
-              routes[q] = chooser.choose(queries, q);
+              routes[q] =
+                  members ? new int[][] {beside(detours, q, radii[q])} : chooser.choose(queries, q);
             };
           });
+    }
+
+    /** An offset's share in any one direction is rarely over three times the usual. */
+    private int[] beside(Detours detours, int q, double radius) {
+      if (queries.isWild(q)) {
+        return new int[0];
+      }
+      float limit = (float) (radius * radius * Math.min(1, 9.0 / index.layout.features()));
+      return stretches.of(detours.cells(queries.rows, q * index.layout.stride(), cells, limit));
     }
 
     void run(Receiver receiver) {

@@ -19,7 +19,8 @@ public final class Search {
   /**
    * A scaled point, and the squared radius at or under which its neighbors are wanted.
    *
-   * @param salt hides a candidate in the {@link NeighborCache}; otherwise 0
+   * @param salt hides a candidate in the {@link NeighborCache}, or names a search for members;
+   *     otherwise 0
    */
   public record Query(double[] point, double square, long salt) {
     public Query(double[] point, double square) {
@@ -85,6 +86,7 @@ public final class Search {
         Arrays.stream(open).mapToObj(queries::get).toList(),
         how.own ? NeighborCache.withSpare(k) : k,
         how,
+        false,
         (i, near) -> {
           int q = open[i];
           Witnesses best = how.measured ? near.measured(index, queries.get(q).point) : near;
@@ -96,14 +98,15 @@ public final class Search {
   }
 
   /** What a probe finds, to be measured by the caller. */
-  Witnesses[] witnesses(List<Query> queries, int k, int cells) {
+  Witnesses[] witnesses(List<Query> queries, int k, int cells, boolean members) {
     Witnesses[] found = new Witnesses[queries.size()];
-    probe(queries, k, new Probe(cells, true, false), (q, near) -> found[q] = near);
+    probe(queries, k, new Probe(cells, true, false), members, (q, near) -> found[q] = near);
     return found;
   }
 
-  private void probe(List<Query> queries, int k, Probe how, Prober.Receiver receiver) {
-    new Prober(index, scheduler)
+  private void probe(
+      List<Query> queries, int k, Probe how, boolean members, Prober.Receiver receiver) {
+    new Prober(index, members, scheduler)
         .probe(
             Lists.transform(queries, Query::point),
             queries.stream()

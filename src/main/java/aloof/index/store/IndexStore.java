@@ -131,9 +131,11 @@ public final class IndexStore {
       return Optional.empty();
     }
     try {
-      return kept.last() == null
-          ? Index.over(kept.base(), shard.pieces(), space, scheduler)
-          : kept.last().moveTo(shard.pieces(), space, scheduler);
+      Optional<Index> moved =
+          kept.last() == null
+              ? Index.over(kept.base(), shard.pieces(), space, scheduler)
+              : kept.last().moveTo(shard.pieces(), space, scheduler);
+      return moved.map(index -> index.leasedAt(shard.position(), scheduler));
     } catch (Unavailable e) {
       if (kept.base().segment().blocks().isSound()) {
         throw e;
@@ -164,7 +166,7 @@ public final class IndexStore {
     try (Space space = workspace(1)) {
       Index index = Index.build(shard.schema().scales(), shard.pieces(), earlier, space, scheduler);
       prepare(index.base());
-      return index;
+      return index.leasedAt(shard.position(), scheduler);
     }
   }
 

@@ -35,7 +35,7 @@ record StoredIndex(String key, String schema, Base base, FileBlocks blocks, Set<
 
   /** With the layout's version, so that a file of another is passed over without a rebuild. */
   private String neighborsOf() {
-    return blocks.id() + " 2";
+    return blocks.id() + " 3";
   }
 
   private String neighborFile() {

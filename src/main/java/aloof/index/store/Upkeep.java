@@ -188,11 +188,12 @@ final class Upkeep {
       saver.requireRoom(shard);
       Index index =
           Index.build(
-              shard.schema().scales(),
-              shard.pieces(),
-              IndexStore.findings(kept, shard),
-              space,
-              background);
+                  shard.schema().scales(),
+                  shard.pieces(),
+                  IndexStore.findings(kept, shard),
+                  space,
+                  background)
+              .leasedAt(shard.position(), background);
       current = slot.replace(kept, new Slot.Kept(index, shard, 0));
     }
   }

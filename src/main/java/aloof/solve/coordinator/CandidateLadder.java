@@ -10,6 +10,7 @@ import aloof.solve.plan.Planner;
 import aloof.solve.plan.SearchCosts;
 import aloof.solve.plan.Step;
 import aloof.solve.protocol.BrokenInvariant;
+import aloof.solve.protocol.LeaseTerms;
 import com.google.common.collect.ImmutableList;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -148,6 +149,10 @@ final class CandidateLadder {
   }
 
   private void queue(Pending pending, Search search) {
+    if (search == Search.GROUP) {
+      // Random, so that no other run's lease has it.
+      pending.handle = (exchange.log.attempt() >>> 3) + 1 + pending.place;
+    }
     queues.computeIfAbsent(search, _ -> new ArrayList<>()).add(pending);
   }
 
@@ -185,8 +190,10 @@ final class CandidateLadder {
         measurement.batch.forEach(pending -> conclude(pending, search));
       }
     }
-    for (List<Pending> queue : queues.values()) {
-      queue.removeIf(pending -> !isOpen(pending) && finished.add(pending));
+    for (Search search : Search.ALL) {
+      List<Pending> queue = queues.getOrDefault(search, new ArrayList<>());
+      queue.removeIf(
+          pending -> !isOpen(pending) && search != Search.GROUP && finished.add(pending));
     }
     queues.values().removeIf(List::isEmpty);
     List<Pending> done = List.copyOf(finished);
@@ -232,7 +239,7 @@ final class CandidateLadder {
       if (!pending.guessed() || pending.square * LEAST_ROOM > pending.guess) {
         pending.guess = pending.square * CachedSearch.SPARE_SQUARE;
       }
-      finished.add(pending);
+      finish(pending);
       return;
     }
     if (list.length < k && (guessed || search == Search.GROUP)) {
@@ -242,6 +249,19 @@ final class CandidateLadder {
       queue(pending, Search.PROBE);
     } else {
       pass(pending, search);
+    }
+  }
+
+  /** A bank's only member of a tight group looks lone. With a lease it needn't come again. */
+  private void finish(Pending pending) {
+    if (method == Question.Method.LADDER
+        && pending.handle == 0
+        && !pending.hinted
+        && !pending.judged
+        && LeaseTerms.serves(pending.leaseRadius(k), k, goal.applyAsDouble(pending))) {
+      queue(pending, Search.GROUP);
+    } else {
+      finished.add(pending);
     }
   }
 
@@ -312,11 +332,22 @@ final class CandidateLadder {
                   default -> true;
                 },
             pending ->
-                Math.min(
-                    pending.guess, search == Search.GROUP ? pending.square / 4 : pending.square),
+                search == Search.GROUP
+                    ? groupSquare(pending)
+                    : Math.min(pending.guess, pending.square),
             search.depth == SearchCosts.EXACT
                 ? kind.setExhaustive(true).build()
-                : kind.setDepth(search.depth).build()));
+                : kind.setDepth(search.depth).build(),
+            search == Search.GROUP));
+  }
+
+  /**
+   * A nominee's group ends well before its k-th neighbor at home. A known radius is the group's.
+   */
+  private double groupSquare(Pending pending) {
+    boolean fromHome =
+        pending.candidate.group() && !pending.guessed() && pending.bound == pending.homeBound;
+    return fromHome ? pending.square / 4 : 4 * Math.min(pending.guess, pending.square);
   }
 
   private boolean takes(Search search, Pending pending, double[] prices) {

@@ -163,6 +163,15 @@ final class Exchange {
       return byBank.values().stream().allMatch(Call::isDone);
     }
 
+    boolean isFor(int bank) {
+      return byBank.containsKey(bank);
+    }
+
+    boolean isDone(int bank) {
+      Call call = byBank.get(bank);
+      return call == null || call.isDone();
+    }
+
     /** Empty for a bank without a step. */
     BankReply reply(int bank) {
       Call call = byBank.get(bank);

@@ -5,6 +5,7 @@ import aloof.model.Squares;
 import aloof.proto.Hint;
 import aloof.solve.protocol.CandidateLog;
 import aloof.solve.protocol.Codec;
+import aloof.solve.protocol.LeaseTerms;
 import java.util.Arrays;
 import java.util.BitSet;
 
@@ -57,6 +58,12 @@ final class Pending {
   /** Whether it is among the first of a run, which get exact scores so that there is a cut-off. */
   boolean founding;
 
+  /** Names the search for its group's members, or is 0 if it has had none. */
+  long handle;
+
+  /** The radius of the lease that it has founded, or 0. */
+  float leased;
+
   boolean hinted;
   boolean judged;
 
@@ -93,6 +100,10 @@ final class Pending {
         .setSearch(CandidateLadder.Search.ALL.indexOf(search))
         .setGroup(candidate.group())
         .build();
+  }
+
+  float leaseRadius(int k) {
+    return LeaseTerms.radius(square, Arrays.asList(lists), homeBound, k);
   }
 
   boolean guessed() {

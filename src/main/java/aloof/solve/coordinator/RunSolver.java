@@ -20,6 +20,7 @@ import aloof.solve.plan.Planner;
 import aloof.solve.protocol.BrokenInvariant;
 import aloof.solve.protocol.CandidateLog;
 import aloof.solve.protocol.Codec;
+import aloof.solve.protocol.LeaseTerms;
 import aloof.solve.protocol.Tallies;
 import aloof.task.Scheduler;
 import com.google.common.collect.Lists;
@@ -58,6 +59,7 @@ public final class RunSolver {
   private final Standings standings;
   private final Dealer dealer;
   private final CandidateLadder ladder;
+  private final Lessor lessor;
   private final Phases phases;
   private final boolean hasPrecedent;
   private final Progress.Builder progress = Progress.newBuilder();
@@ -78,6 +80,7 @@ public final class RunSolver {
     double guess = hasPrecedent ? nextFloor(precedent) : question.getAudit().getFloor();
     dealer = new Dealer(question, exchange, banks, standings, guess);
     ladder = new CandidateLadder(question, exchange, planner, this::cost, dealer::goal);
+    lessor = new Lessor(exchange, question.getNeighbors());
     phases = new Phases(scheduler);
   }
 
@@ -122,6 +125,7 @@ public final class RunSolver {
   }
 
   private void receive() {
+    lessor.poll();
     for (BankLine bank : banks) {
       if (bank.takeSurvey()) {
         dealer.surveyed(bank);
@@ -172,6 +176,7 @@ public final class RunSolver {
               .formatted(records, question.getNeighbors(), question.getNeighbors() + 1));
     }
     progress.setRecords(records);
+    lessor.begin(b -> banks.get(b).survey.getLeases());
     if (hasPrecedent) {
       // None of them is new, so they need no credit.
       banks.forEach(
@@ -202,7 +207,8 @@ public final class RunSolver {
     dealer.plan(ladder.highestParked());
     ladder.reopen();
     guide();
-    boolean quiet = ladder.isEmpty() && banks.stream().allMatch(BankLine::isResting);
+    boolean quiet =
+        ladder.isEmpty() && lessor.isIdle() && banks.stream().allMatch(BankLine::isResting);
     if (quiet
         && dealer.floor() == standings.score()
         && banks.stream().allMatch(bank -> bank.survey.getHighest() < 0)) {
@@ -226,7 +232,14 @@ public final class RunSolver {
     boolean opening =
         hasPrecedent && (phases.now().compareTo(Phase.SETTLING) < 0 || dealer.awaitsGroups());
     exchange.guide(
-        b -> dealer.guidance(banks.get(b)).setPrecedent(hasPrecedent).setOpening(opening));
+        b ->
+            dealer
+                .guidance(banks.get(b))
+                .setPrecedent(hasPrecedent)
+                .setOpening(opening)
+                .setVouching(
+                    lessor.isAwaitedBy(b)
+                        && (!banks.get(b).isSurveyed() || banks.get(b).survey.getLeases())));
   }
 
   private Optional<Outcome> await() {
@@ -246,6 +259,7 @@ public final class RunSolver {
       report(List.of());
       keeper.save(round);
     }
+    lessor.grant(batch, dealer.floor());
     for (Pending pending : batch) {
       exchange.log.judge(pending.place, pending.bound);
       dealer.judged(pending);
@@ -299,6 +313,21 @@ public final class RunSolver {
       throw new Refusal("The snapshot doesn't hold the record that was to be scored.");
     }
     List<Entry> list = standings.list();
+    if (Boolean.getBoolean("dbg"))
+      System.out.println(
+          "DBG "
+              + candidates.stream()
+                  .collect(
+                      java.util.stream.Collectors.groupingBy(
+                          p ->
+                              (p.hinted ? "H" : "n")
+                                  + (p.candidate.group() ? "G" : "L")
+                                  + (p.leased == 0
+                                      ? "-"
+                                      : isLeased(p, nextFloor(list)) ? "leased" : "wide")
+                                  + (p.bound < 130 ? "<130" : p.bound < 300 ? "<300" : ">"),
+                          java.util.TreeMap::new,
+                          java.util.stream.Collectors.counting())));
     Certify certify =
         Certify.newBuilder().addAllList(Lists.transform(list, Entry::toMessage)).build();
     List<CertifyReply> replies =
@@ -327,9 +356,17 @@ public final class RunSolver {
     return candidates.stream()
         .filter(pending -> pending.candidate.source() == bank)
         .filter(pending -> Math.max(pending.homeBound, pending.bound) >= floor)
+        .filter(pending -> !isLeased(pending, floor))
         .sorted(Comparator.comparingDouble(pending -> -pending.bound))
         .map(Pending::toHint)
         .toList();
+  }
+
+  /** Leases carry a margin, so only the candidates themselves can settle ties around them. */
+  private boolean isLeased(Pending pending, double floor) {
+    return pending.leased > 0
+        && LeaseTerms.serves(pending.leased, question.getNeighbors(), floor)
+        && !(pending.bound == 0 && standings.breaksTies());
   }
 
   private void tally(List<List<RungCount>> byBank) {

@@ -12,6 +12,7 @@ import aloof.proto.Certify;
 import aloof.proto.CertifyReply;
 import aloof.proto.Disclose;
 import aloof.proto.Distances;
+import aloof.proto.Done;
 import aloof.proto.EntryMessage;
 import aloof.proto.Guidance;
 import aloof.proto.Invariant;
@@ -180,6 +181,15 @@ final class BankRun {
                 .addAllIds(
                     Lists.transform(
                         request.getIdentify().getTokensList(), token -> tokens.id(token).bytes()));
+        case VOUCH -> reply.setVouchers(nominator.leases().orElseThrow().vouch());
+        case CONFIRM -> {
+          nominator.leases().orElseThrow().confirm(request.getConfirm());
+          reply.setDone(Done.getDefaultInstance());
+        }
+        case GRANTS -> {
+          nominator.leases().orElseThrow().grant(request.getGrants());
+          reply.setDone(Done.getDefaultInstance());
+        }
         case CERTIFY -> reply.setCertify(certify(request.getCertify()));
         case STEP_NOT_SET -> {}
       }
@@ -279,6 +289,7 @@ final class BankRun {
         .setLone(lone.toMessage())
         .setGrouped(grouped.toMessage())
         .setLogged(logged)
+        .setLeases(nominator.leases().filter(BankLeases::any).isPresent())
         .build();
   }
 

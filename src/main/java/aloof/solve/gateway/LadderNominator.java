@@ -9,6 +9,7 @@ import aloof.proto.ShardReply;
 import aloof.solve.plan.SearchCosts;
 import aloof.solve.protocol.Offer;
 import aloof.solve.protocol.Tallies;
+import aloof.solve.region.RegionMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -43,6 +44,7 @@ final class LadderNominator implements Nominator {
   private final BankView view;
   private final Forecast forecast;
   private final NodeTree tree;
+  private final BankLeases leases;
 
   /** From the last pass. */
   private volatile ShardReply last = ShardReply.getDefaultInstance();
@@ -61,6 +63,12 @@ final class LadderNominator implements Nominator {
     this.view = view;
     this.forecast = forecast;
     tree = new NodeTree(view, term);
+    leases = new BankLeases(tree, view.k());
+  }
+
+  @Override
+  public Optional<BankLeases> leases() {
+    return Optional.of(leases);
   }
 
   @Override
@@ -70,15 +78,23 @@ final class LadderNominator implements Nominator {
 
   @Override
   public Standing pass(Guidance guidance) {
+    if (guidance.getVouching() && leases.any()) {
+      return Standing.of(List.of(), true, Double.POSITIVE_INFINITY);
+    }
     double floor = Math.max(guidance.getFloor(), view.cutoff().score());
     int groups = view.shards().groups();
     int share = Math.ceilDiv(2 * guidance.getWanted(), groups);
     width = width > 0 ? width : guidance.getPrecedent() ? WIDE : 1;
+    boolean gathers =
+        guidance.getGroupsFirst()
+            || tree.leases() >= RegionMap.SAMPLE
+            || RARE * report().getTight() > report().getProbed();
+    // Each pass's nominees spare the rest of their groups the way to a region.
     int beam =
         (int)
-            Math.min(MAX_BEAM, (waiting ? 1L : width) * Math.max(4 * Math.min(groups, 64), share));
-    boolean gathers =
-        guidance.getGroupsFirst() || RARE * report().getTight() > report().getProbed();
+            Math.min(
+                gathers ? MAX_BEAM / groups + 1 : MAX_BEAM,
+                (waiting ? 1L : width) * Math.max(4 * Math.min(groups, 64), share));
     Optional<CompletableFuture<Boolean>> early = ahead;
     ahead = Optional.empty();
     if (early.isPresent()) {
@@ -113,8 +129,10 @@ final class LadderNominator implements Nominator {
                 .build());
     last = standing.reply();
     boolean absorbed =
-        2 * (report().getJoined() - before.getJoined())
-            > report().getReceived() - before.getReceived();
+        4 * (report().getCovered() - before.getCovered())
+            > report().getReceived()
+                - before.getReceived()
+                - (report().getJoined() - before.getJoined());
     return conclude(guidance, floor, standing.rest(), absorbed, met);
   }
 
@@ -126,7 +144,8 @@ final class LadderNominator implements Nominator {
       Guidance guidance, double floor, double rest, boolean absorbed, int met) {
     List<Offer> offers = Offer.from(report().getOffers());
     boolean full = offers.size() == guidance.getWanted();
-    boolean climbing = rest >= floor && isRoomy();
+    boolean stocked = guidance.getGroupsFirst() && full && offers.getLast().group() && !absorbed;
+    boolean climbing = rest >= floor && isRoomy() && !stocked;
     boolean readying =
         report().getFrontier() >= 0
             && !(full
@@ -156,7 +175,7 @@ final class LadderNominator implements Nominator {
         () ->
             String.format(
                 Locale.ROOT,
-                "%s: floor %.5g, rest %.5g, frontier %.5g, offers %d of %d, received %d, fullest %d, joined %d, probed %d, tight %d, next width %d, depth %d%s",
+                "%s: floor %.5g, rest %.5g, frontier %.5g, offers %d of %d, received %d, fullest %d, joined %d, covered %d, probed %d, tight %d, next width %d, depth %d%s",
                 view.bank(),
                 floor,
                 rest,
@@ -166,6 +185,7 @@ final class LadderNominator implements Nominator {
                 report().getReceived(),
                 report().getFullest(),
                 report().getJoined(),
+                report().getCovered(),
                 report().getProbed(),
                 report().getTight(),
                 width,
@@ -217,10 +237,14 @@ final class LadderNominator implements Nominator {
   @Override
   public List<double[]> measure(Measure measure) {
     SearchCosts costs = tree.costs();
-    int cells = measure.getExhaustive() ? 0 : costs.foreignCells(measure.getDepth());
+    boolean members = measure.getHandlesCount() > 0;
+    int cells =
+        measure.getExhaustive()
+            ? 0
+            : members ? SearchCosts.memberCells(view.k()) : costs.foreignCells(measure.getDepth());
     return tree.measure(
         NodeMeasure.newBuilder()
-            .setKind(view.search().probing(cells).setMeasured(true))
+            .setKind(view.search().probing(cells).setMeasured(true).setMembers(members))
             .setMeasure(measure)
             .build());
   }

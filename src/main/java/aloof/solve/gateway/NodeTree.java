@@ -144,19 +144,30 @@ final class NodeTree {
   }
 
   List<double[]> measure(NodeMeasure measure) {
+    return Codec.lists(
+        askAll(NodeRelay.newBuilder().setMeasure(measure)).getDistances(),
+        measure.getMeasure().getCandidatesCount(),
+        measure.getKind().getCells() == 0);
+  }
+
+  /** The merged replies, which cover each partition once. */
+  ShardReply askAll(NodeRelay.Builder step) {
+    var _ = costs();
     while (true) {
       ShardRoster used = roster;
-      Optional<ShardReply> reply = send(used, NodeRelay.newBuilder().setMeasure(measure));
+      Optional<ShardReply> reply = send(used, step);
       if (reply.isPresent()) {
         BrokenInvariant.check(
             reply.get().getRecords() == Peers.costs(used, view.k()).records(),
             Invariant.PARTITIONS_MISCOUNTED);
-        return Codec.lists(
-            reply.get().getDistances(),
-            measure.getMeasure().getCandidatesCount(),
-            measure.getKind().getCells() == 0);
+        return reply.get();
       }
     }
+  }
+
+  /** See {@link Peers#leases}. */
+  int leases() {
+    return Peers.leases(roster);
   }
 
   /** Empty if a node failed, and then the roster has been renewed. */

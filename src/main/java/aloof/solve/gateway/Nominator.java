@@ -6,6 +6,7 @@ import aloof.proto.Measure;
 import aloof.solve.protocol.Offer;
 import aloof.solve.protocol.Tallies;
 import java.util.List;
+import java.util.Optional;
 
 /** The part in which the methods differ at a gateway. */
 interface Nominator {
@@ -44,6 +45,11 @@ interface Nominator {
 
   /** Returns once every node has opened its index. */
   default void open() {}
+
+  /** Empty for a method that uses none. */
+  default Optional<BankLeases> leases() {
+    return Optional.empty();
+  }
 
   /** See {@code SurveyReply.costs}. */
   default List<Float> costs() {

@@ -1,6 +1,7 @@
 package aloof.solve.node;
 
 import aloof.index.search.Climber;
+import aloof.index.search.Covers;
 import aloof.index.search.Index;
 import aloof.index.search.Ranked;
 import aloof.index.search.Selection;
@@ -41,6 +42,7 @@ final class LadderShard implements Climber.Plan {
   private final int group;
   private final Index index;
   private final Selection listable;
+  private final Covers covers;
   private final Cutoff cutoff;
   private final Planner planner;
   private final Climber climber;
@@ -66,17 +68,19 @@ final class LadderShard implements Climber.Plan {
       ShardClimb order,
       Index index,
       Selection listable,
+      Covers covers,
       Cutoff cutoff,
       Planner planner,
       Scheduler scheduler) {
     this.index = index;
     this.listable = listable;
+    this.covers = covers;
     this.cutoff = cutoff;
     this.planner = planner;
     top = question.getTop();
     group = order.getGroup();
     k = question.getNeighbors();
-    climber = new Climber(listable, k, this, scheduler);
+    climber = new Climber(listable, covers, k, this, scheduler);
     incarnation = scheduler.randomLong();
     logs = Stream.<List<Handed>>generate(ArrayList::new).limit(order.getGroups()).toList();
     SearchCosts bank = new SearchCosts(index.records() * logs.size(), logs.size(), k, 1);
@@ -124,8 +128,14 @@ final class LadderShard implements Climber.Plan {
     return stand().getRest() >= Math.max(floor, cutoff.score());
   }
 
-  /** Chooses the regions' poles from its next records: each shard is a sample of its bank. */
+  /**
+   * Chooses the regions' poles from its leases or its next records: each shard is a sample of its
+   * bank.
+   */
   List<double[]> train(ShardClimb order) {
+    if (covers.leases() >= RegionMap.SAMPLE) {
+      return RegionMap.train(covers.sample(RegionMap.SAMPLE * logs.size()), logs.size());
+    }
     List<Handed> sample = take(order.getFloor(), RegionMap.SAMPLE * logs.size());
     List<double[]> poles =
         sample.isEmpty()
@@ -187,6 +197,7 @@ final class LadderShard implements Climber.Plan {
         .setIncarnation(incarnation)
         .addAllHanded(Lists.transform(logs, List::size))
         .setRest(climber.rest())
+        .setLeases(covers.leases())
         .setBeyondReach(climber.beyondReach())
         .build();
   }

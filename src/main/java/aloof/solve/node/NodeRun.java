@@ -1,5 +1,6 @@
 package aloof.solve.node;
 
+import aloof.index.search.Covers;
 import aloof.index.search.Index;
 import aloof.index.search.Search;
 import aloof.index.store.Shard;
@@ -113,7 +114,14 @@ final class NodeRun {
                 question.getRun(),
                 question.getCold());
     return new ShardRun(
-        question, schema, pieces, index, scheduler.nanos() - start, planner, scheduler);
+        question,
+        schema,
+        pieces,
+        index,
+        new Covers(index, request.getPosition(), question.getNeighbors(), scheduler),
+        scheduler.nanos() - start,
+        planner,
+        scheduler);
   }
 
   private ShardReply relay(ShardRequest request) {
@@ -158,12 +166,7 @@ final class NodeRun {
         }
         replies.add(
             onShard(
-                request,
-                member.getPartitionsList(),
-                shard ->
-                    relay.hasRefine()
-                        ? shard.tallies().build()
-                        : shard.search(relay.getMeasure().getKind(), queries).build()));
+                request, member.getPartitionsList(), shard -> shard.step(relay, queries).build()));
       }
       group = member.getGroup();
     }
@@ -180,7 +183,9 @@ final class NodeRun {
                 new Search.Query(
                     log.get(places[c]).point(),
                     Codec.square(measure, c),
-                    log.get(places[c]).salt()))
+                    measure.getHandlesCount() > 0
+                        ? measure.getHandles(c)
+                        : log.get(places[c]).salt()))
         .toList();
   }
 

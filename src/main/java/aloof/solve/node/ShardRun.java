@@ -1,5 +1,6 @@
 package aloof.solve.node;
 
+import aloof.index.search.Covers;
 import aloof.index.search.Index;
 import aloof.index.search.Search;
 import aloof.index.search.Selection;
@@ -7,10 +8,12 @@ import aloof.model.LiveRows;
 import aloof.model.Schema;
 import aloof.model.TimeWindows;
 import aloof.model.Unavailable;
+import aloof.proto.NodeRelay;
 import aloof.proto.Question;
 import aloof.proto.RegionReport;
 import aloof.proto.SearchKind;
 import aloof.proto.ShardClimb;
+import aloof.proto.ShardGrant;
 import aloof.proto.ShardPull;
 import aloof.proto.ShardReply;
 import aloof.proto.ShardRequest;
@@ -39,6 +42,7 @@ public final class ShardRun {
   private final Schema schema;
   private final List<LiveRows> pieces;
   private final Index index;
+  private final Covers covers;
 
   /** The records in the question's window. No other is ever offered. */
   private final Selection listable;
@@ -58,6 +62,7 @@ public final class ShardRun {
       Schema schema,
       List<LiveRows> pieces,
       Index index,
+      Covers covers,
       long indexNanos,
       Planner planner,
       RunScheduler scheduler) {
@@ -65,6 +70,7 @@ public final class ShardRun {
     this.schema = schema;
     this.pieces = pieces;
     this.index = index;
+    this.covers = covers;
     listable =
         question.hasWindow()
             ? Selection.of(index, piece -> TimeWindows.rows(question.getWindow(), piece))
@@ -73,7 +79,7 @@ public final class ShardRun {
     this.planner = planner;
     this.scheduler = scheduler;
     turns = new SerialQueue(scheduler);
-    searches = new ShardSearches(index, scheduler);
+    searches = new ShardSearches(index, covers, scheduler);
   }
 
   /**
@@ -97,6 +103,7 @@ public final class ShardRun {
                           .peek(request.getPeek())
                           .mergeFrom(tallies().build()));
           case SEARCH -> search(request.getSearch());
+          case GRANT -> grant(request.getGrant());
           case FETCH ->
               unlessFailed(() -> tallies().setItems(Fetcher.fetch(request, pieces, schema)));
           case FORGET, RELAY, KEEP, RECALL, STEP_NOT_SET ->
@@ -107,6 +114,26 @@ public final class ShardRun {
         .setListable(listable.records())
         .setCutoff(cutoff.toMessage())
         .build();
+  }
+
+  /** Its part of a step for all nodes. A search has these queries. */
+  ShardReply.Builder step(NodeRelay relay, List<Search.Query> queries) {
+    ShardReply.Builder reply =
+        switch (relay.getStepCase()) {
+          case MEASURE -> search(relay.getMeasure().getKind(), queries);
+          case VOUCH -> ShardReply.newBuilder().setVouchers(ShardLeases.vouch(covers));
+          case GRANT -> grant(relay.getGrant());
+          case REFINE, STEP_NOT_SET -> tallies();
+        };
+    return reply.setRecords(index.records());
+  }
+
+  private ShardReply.Builder grant(ShardGrant order) {
+    return unlessFailed(
+        () -> {
+          ShardLeases.grant(covers, order);
+          return ShardReply.newBuilder();
+        });
   }
 
   private <T> T inTurn(Supplier<T> step) {
@@ -148,7 +175,8 @@ public final class ShardRun {
   private LadderShard ladder(ShardClimb order) {
     LadderShard current = ladder;
     if (current == null || !current.serves(order)) {
-      current = new LadderShard(question, order, index, listable, cutoff, planner, scheduler);
+      current =
+          new LadderShard(question, order, index, listable, covers, cutoff, planner, scheduler);
       ladder = current;
     }
     return current;
@@ -201,10 +229,11 @@ public final class ShardRun {
         .setDistances(Codec.distances(Lists.transform(found, Search.Neighbor::squares), true));
   }
 
-  ShardReply.Builder search(SearchKind kind, List<Search.Query> queries) {
+  private ShardReply.Builder search(SearchKind kind, List<Search.Query> queries) {
     List<double[]> lists = unlessFailed(() -> searches.search(kind, queries));
     return ShardReply.newBuilder()
-        .setRecords(index.records())
+        .addAllAdoptions(
+            kind.getMembers() && kind.getOwn() ? ShardLeases.adoptions(covers, queries) : List.of())
         .setDistances(Codec.distances(lists, kind.getCells() == 0));
   }
 

@@ -1,6 +1,7 @@
 package aloof.solve.node;
 
 import aloof.index.search.CachedSearch;
+import aloof.index.search.Covers;
 import aloof.index.search.Index;
 import aloof.index.search.Search;
 import aloof.model.Unavailable;
@@ -43,10 +44,12 @@ final class ShardSearches {
   final Tallies times = new Tallies();
 
   private final Index index;
+  private final Covers covers;
   private final Scheduler scheduler;
   private final Map<Kind, Line> lines = new ConcurrentHashMap<>();
 
-  ShardSearches(Index index, Scheduler scheduler) {
+  ShardSearches(Index index, Covers covers, Scheduler scheduler) {
+    this.covers = covers;
     this.index = index;
     this.scheduler = scheduler;
   }
@@ -82,13 +85,21 @@ final class ShardSearches {
       from += each.queries.size();
     }
     times.add(
-        kind.search.getCells() > 0 ? "probes" : "exact searches", 0, 0, scheduler.nanos() - start);
+        kind.search.getMembers()
+            ? "searches for members"
+            : kind.search.getCells() > 0 ? "probes" : "exact searches",
+        0,
+        0,
+        scheduler.nanos() - start);
   }
 
   private List<double[]> run(Kind of, List<Search.Query> queries) {
     SearchKind kind = of.search;
     Search search = new Search(index, scheduler);
     int k = kind.getNeighbors();
+    if (kind.getMembers()) {
+      return covers.findMembers(queries, k, kind.getCells());
+    }
     if (kind.getCells() > 0 && !of.noted) {
       return Arrays.asList(
           search.probe(

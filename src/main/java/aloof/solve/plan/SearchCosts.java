@@ -30,6 +30,9 @@ public record SearchCosts(long records, int groups, int k, double beyondReach) {
 
   private static final int FOREIGN_CELLS = 64;
 
+  /** Cells for each node, since every member is wanted. */
+  private static final int MEMBER_CELLS = 4;
+
   /** The deepest probe takes one cell in this many, and each one before it as few again. */
   private static final int DEEPENING = 5;
 
@@ -49,12 +52,22 @@ public record SearchCosts(long records, int groups, int k, double beyondReach) {
     return cells(Math.clamp(FOREIGN_CELLS / groups, 2, 6), depth);
   }
 
+  /** The same for the members of a tight group. */
+  public static int memberCells(int k) {
+    return MEMBER_CELLS * Climber.breadth(k);
+  }
+
   private int cells(int first, int depth) {
     int least = first * Climber.breadth(k);
     double all = (double) records / groups / Index.CELL_RECORDS;
     return depth == 0
         ? least
         : Math.max(least + depth, (int) (all / Math.pow(DEEPENING, DEEPEST + 1 - depth)));
+  }
+
+  /** Of a search for members, and of the probe that it may spare, as a planner wants them. */
+  public static double[] groupSearch() {
+    return new double[] {1, 8};
   }
 
   /** For one query on one node. */

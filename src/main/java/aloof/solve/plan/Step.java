@@ -21,6 +21,7 @@ public enum Step {
 
   // A region, before any search.
   JOIN_GROUP,
+  FIND_GROUP,
   MEET_CANDIDATES,
 
   // The coordinator, before it probes all banks.

@@ -1,7 +1,9 @@
 package aloof.solve.protocol;
 
+import aloof.index.search.Covers;
 import aloof.index.search.Search;
 import aloof.model.Squares;
+import aloof.proto.Adoption;
 import aloof.proto.Distances;
 import aloof.proto.Invariant;
 import aloof.proto.Measure;
@@ -115,14 +117,35 @@ public final class Codec {
             .setKind(kind)
             .setPoints(points(Lists.transform(queries, Search.Query::point)));
     queries.forEach(query -> search.addSquares(query.square()));
+    if (kind.getMembers()) {
+      queries.forEach(query -> search.addHandles(query.salt()));
+    }
     return search;
   }
 
   public static List<Search.Query> queries(ShardSearch search) {
     List<double[]> points = points(search.getPoints(), search.getSquaresCount());
     return IntStream.range(0, points.size())
-        .mapToObj(q -> new Search.Query(points.get(q), search.getSquares(q)))
+        .mapToObj(
+            q ->
+                new Search.Query(
+                    points.get(q),
+                    search.getSquares(q),
+                    search.getKind().getMembers() ? search.getHandles(q) : 0))
         .toList();
+  }
+
+  public static Adoption adoption(long handle, Covers.Seat seat) {
+    return Adoption.newBuilder()
+        .setHandle(handle)
+        .setLease(seat.lease())
+        .setBound(seat.centerBound())
+        .setRadius(seat.radius())
+        .build();
+  }
+
+  public static Covers.Seat seat(Adoption adoption) {
+    return new Covers.Seat(adoption.getLease(), adoption.getBound(), adoption.getRadius());
   }
 
   /** Merges answers about different records into each query's nearest squares. */

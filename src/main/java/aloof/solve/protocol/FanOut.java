@@ -81,6 +81,9 @@ public final class FanOut {
       return merged.setDistances(
           Codec.distances(Codec.merge(replies, count, kind), kind.getCells() == 0));
     }
+    if (!relay.hasRefine()) {
+      return merged.setVouchers(LeaseCounts.sum(Lists.transform(replies, ShardReply::getVouchers)));
+    }
     Cutoff cutoff = new Cutoff();
     Tallies tallies = new Tallies();
     for (ShardReply reply : replies) {
@@ -104,6 +107,7 @@ public final class FanOut {
           .setReceived(all.getReceived() + report.getReceived())
           .setProbed(all.getProbed() + report.getProbed())
           .setJoined(all.getJoined() + report.getJoined())
+          .setCovered(all.getCovered() + report.getCovered())
           .setTight(all.getTight() + report.getTight());
       lone.addAll(report.getLone());
       grouped.addAll(report.getGrouped());

@@ -27,6 +27,12 @@ public final class OpenRecord {
 
   int probed;
 
+  /** Names its {@link GroupSearch}, or is 0 if it has had none. */
+  long handle;
+
+  /** The squares of the others that the search found. */
+  double[] near = Squares.NONE;
+
   /** How many of the deep probes and the exact search it has had, or has got past. */
   int depth;
 
@@ -119,13 +125,14 @@ public final class OpenRecord {
    */
   boolean tight(int k) {
     if (home.length <= k) {
-      return !members.isEmpty() || (home.length > 1 && home[1] < reach(k) * reach(k));
+      double[] known = Squares.least(Squares.withoutSelf(home), near);
+      return !members.isEmpty() || (known.length > 0 && known[0] < reach(k) * reach(k));
     }
-    int near = 1;
-    while (near < k && home[near] < home[k] / 16) {
-      near++;
+    int inner = 1;
+    while (inner < k && home[inner] < home[k] / 16) {
+      inner++;
     }
-    return near > 1 && home[near] >= home[k] / 4 && home[1] < patience * patience;
+    return inner > 1 && home[inner] >= home[k] / 4 && home[1] < patience * patience;
   }
 
   /** Whether more is known of it than its own node could tell. */

@@ -54,6 +54,14 @@ public final class Peers implements Cover {
         .orElse(Double.POSITIVE_INFINITY);
   }
 
+  /** How many leases the shard that holds most has witnesses of. */
+  public static int leases(ShardRoster roster) {
+    return roster.getMembersList().stream()
+        .mapToInt(member -> member.getStand().getLeases())
+        .max()
+        .orElse(0);
+  }
+
   ShardRoster roster() {
     return order.getRelay().getRoster();
   }

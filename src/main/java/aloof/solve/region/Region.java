@@ -7,6 +7,8 @@ import aloof.proto.RegionReport;
 import aloof.proto.ShardReply;
 import aloof.proto.ShardRequest;
 import aloof.solve.plan.Planner;
+import aloof.solve.plan.SearchCosts;
+import aloof.solve.plan.Step;
 import aloof.solve.protocol.CandidateLog;
 import aloof.solve.protocol.Codec;
 import aloof.solve.protocol.Cutoff;
@@ -48,6 +50,10 @@ public final class Region {
   private int candidates;
   private long probed;
   private long tight;
+  private long covered;
+
+  /** The last handle of a search for members. See {@link aloof.solve.protocol.LeaseCounts}. */
+  private long handle;
 
   public Region(int number, int features, int k, Planner planner, Scheduler scheduler) {
     this.number = number;
@@ -56,6 +62,7 @@ public final class Region {
     this.planner = planner;
     this.scheduler = scheduler;
     turns = new SerialQueue(scheduler);
+    handle = -(scheduler.randomLong() >>> 3);
     inbox = new Inbox(number, Codec.batchLimit(features, 0));
     groups = new TightGroups(k, scheduler);
     queues = new Queues(cutoff, inbox::forget);
@@ -136,8 +143,6 @@ public final class Region {
     }
 
     ShardReply run() {
-      long arrived = -inbox.size();
-      long joined = -groups.joined();
       inbox.pull(
           peers,
           record -> {
@@ -150,14 +155,31 @@ public final class Region {
         ladder.group(unplaced, groups);
         update();
       }
-      arrived += inbox.size();
-      joined += groups.joined();
-      // A group may yet settle itself, so none is searched for while its members pour in.
-      boolean pouring =
-          order.getGroupsFirst() && 2 * joined > arrived && Peers.rest(peers.roster()) >= floor;
-      List<OpenRecord> ready = pouring ? List.of() : ready();
+      if (order.getGather()) {
+        findGroups(
+            queues.active(
+                record ->
+                    record.handle == 0
+                        && isOpen(record)
+                        && planner.takes(
+                            Step.FIND_GROUP, record.bound, floor, SearchCosts.groupSearch())));
+        update();
+      }
+      List<OpenRecord> ready = ready();
       update();
       return report(ready.stream().filter(this::isOpen).toList());
+    }
+
+    private void findGroups(List<OpenRecord> records) {
+      records.forEach(record -> record.handle = --handle);
+      double[] before = records.stream().mapToDouble(OpenRecord::bound).toArray();
+      new GroupSearch(peers, features, k, SearchCosts.memberCells(k))
+          .search(records, floor, order.getGather());
+      for (int r = 0; r < before.length; r++) {
+        OpenRecord record = records.get(r);
+        planner.observe(Step.FIND_GROUP, before[r], record.near.length > 0 ? 0 : before[r], floor);
+        covered += isOpen(record) ? 0 : 1;
+      }
     }
 
     /** Lets go of the members that have nothing more to wait for, and sorts the queues. */
@@ -197,6 +219,10 @@ public final class Region {
       if (best.isEmpty()) {
         probe(best(record -> record.probed < all, OpenRecord.BEST_FIRST, order.getBreadth()));
         best = best(record -> record.probed == all, OpenRecord.BEST_FIRST, order.getDepth());
+      }
+      if (Peers.leases(peers.roster()) > 0) {
+        // No record leaves that a lease can settle.
+        findGroups(best.stream().filter(record -> record.handle == 0 && record.tight(k)).toList());
       }
       probe(best);
       // A probe finds nearly all of a tight group, and no search gets past the gap around it.
@@ -283,7 +309,8 @@ public final class Region {
                       inbox.received(peers.roster(), queues.size() + held + queues.settled.size()))
                   .setProbed(probed)
                   .setTight(tight)
-                  .setJoined(groups.joined()))
+                  .setJoined(groups.joined())
+                  .setCovered(covered))
           .build();
     }
   }

@@ -4,6 +4,7 @@ package aloof.solve.region;
 enum Rung {
   NODE("own node"),
   GROUP("own group"),
+  LEASE("lease or nominee"),
   BANK("own bank"),
   EXACT("own bank, exact"),
   FOREIGN("foreign candidates"),

@@ -95,7 +95,7 @@ class CrowdedCellsTest {
         IntStream.range(0, 1000)
             .mapToObj(ref -> new Search.Query(index.point(ref), Double.POSITIVE_INFINITY))
             .toList();
-    Witnesses[] found = new Search(index, SCHEDULER).witnesses(queries, 30, 32);
+    Witnesses[] found = new Search(index, SCHEDULER).witnesses(queries, 30, 32, false);
     for (int q = 0; q < found.length; q++) {
       List<Search.Neighbor> neighbors = index.measure(found[q].refs(), queries.get(q).point());
       assertTrue(neighbors.size() >= 30);

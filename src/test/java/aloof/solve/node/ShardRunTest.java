@@ -3,6 +3,7 @@ package aloof.solve.node;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import aloof.index.search.Covers;
 import aloof.index.search.Index;
 import aloof.model.LiveRows;
 import aloof.model.Rows;
@@ -54,11 +55,13 @@ class ShardRunTest {
     Schema schema = Schema.numbered(1, false);
     List<LiveRows> pieces = List.of(new LiveRows(flaky, new BitSet()));
     var scheduler = new RunScheduler(new ThreadScheduler(2));
+    Index index = Index.build(schema.scales(), pieces, scheduler);
     return new ShardRun(
         Question.newBuilder().setTop(3).setNeighbors(50).build(),
         schema,
         pieces,
-        Index.build(schema.scales(), pieces, scheduler),
+        index,
+        new Covers(index, 0, 50, scheduler),
         0,
         new MeasuredPlanner(),
         scheduler);

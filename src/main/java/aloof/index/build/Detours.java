@@ -1,0 +1,98 @@
+package aloof.index.build;
+
+import static aloof.kernel.BlockLayout.LANES;
+
+import java.util.Arrays;
+import java.util.PriorityQueue;
+import java.util.Queue;
+
+/**
+ * Finds the cells to which a {@link Tree} sends the rows right beside a point: the point's own, and
+ * then those behind the nearest planes on its way. The cells with the nearest centers would miss a
+ * tenth of such rows, since the upper forks decide first. For one thread.
+ */
+public final class Detours {
+  /**
+   * @param cost the squared distances to the planes that were crossed, added up
+   * @param bough -1 in the trunk
+   */
+  private record Path(float cost, int bough, int link) implements Comparable<Path> {
+    @Override
+    public int compareTo(Path other) {
+      return Float.compare(cost, other.cost);
+    }
+  }
+
+  private final Tree tree;
+  private final int stride;
+  private final Queue<Path> open = new PriorityQueue<>();
+  private final float[] sums = new float[LANES];
+  private final float[] widths = new float[LANES];
+
+  public Detours(Tree tree) {
+    this.tree = tree;
+    stride = tree.shape().layout().stride();
+  }
+
+  /** Up to this many cells, nearest first, whose planes are within a squared distance of a row. */
+  public int[] cells(float[] rows, int row, int most, float limit) {
+    int[] cells = new int[most];
+    int count = 0;
+    open.clear();
+    open.add(new Path(0, -1, tree.trunk().root()));
+    while (count < most && !open.isEmpty()) {
+      Path path = open.remove();
+      int bough = path.bough;
+      int link = path.link;
+      if (bough < 0) {
+        bough = descend(tree.trunk(), path, link, -1, rows, row, limit);
+        link = tree.boughs().get(bough).root();
+      }
+      cells[count++] =
+          tree.firstCells()[bough]
+              + descend(tree.boughs().get(bough), path, link, bough, rows, row, limit);
+    }
+    return Arrays.copyOf(cells, count);
+  }
+
+  /** Returns the end that a row reaches from a link, and notes the ways that it passes. */
+  private int descend(
+      Router router, Path path, int from, int bough, float[] rows, int row, float limit) {
+    int link = from;
+    while (link >= 0) {
+      int fan = router.forks()[link + 1];
+      int best = weigh(router.tables(), router.forks()[link], fan, rows, row);
+      for (int lane = 0; lane < fan; lane++) {
+        float gap = sums[lane] - sums[best];
+        float cost = path.cost + gap * gap / widths[lane];
+        if (lane != best && cost <= limit) {
+          open.add(new Path(cost, bough, router.forks()[link + 2 + lane]));
+        }
+      }
+      link = router.forks()[link + 2 + best];
+    }
+    return ~link;
+  }
+
+  /** Returns a fork's nearest child, and leaves the squared distances from its center in widths. */
+  private int weigh(float[] tables, int table, int fan, float[] rows, int row) {
+    System.arraycopy(tables, table, sums, 0, LANES);
+    for (int f = 0, at = table + LANES; f < stride; f++, at += fan) {
+      for (int lane = 0; lane < LANES; lane++) {
+        sums[lane] += tables[at + lane] * rows[row + f];
+      }
+    }
+    int best = 0;
+    for (int lane = 1; lane < fan; lane++) {
+      best = sums[lane] < sums[best] ? lane : best;
+    }
+    Arrays.fill(widths, 0);
+    for (int f = 0, at = table + LANES; f < stride; f++, at += fan) {
+      float own = tables[at + best];
+      for (int lane = 0; lane < LANES; lane++) {
+        widths[lane] += (tables[at + lane] - own) * (tables[at + lane] - own);
+      }
+    }
+    return best;
+  }
+}

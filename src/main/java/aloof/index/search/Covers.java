@@ -1,0 +1,246 @@
+package aloof.index.search;
+
+import aloof.task.Scheduler;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One run's bounds on the records of a shard that lie near a center whose score is bounded: a
+ * nominee with a verdict, or the center of a {@link Lease} that enough witnesses still vouch for.
+ * Such a record needs no climb. Safe for many threads.
+ *
+ * <p>All rests on the triangle inequality. If a record at the center c would score at most b, and p
+ * is within r of c, then each of c's neighbors is within r more of p, and p scores at most b + k r.
+ * Every sum here is {@linkplain #up rounded up} by at least 2^-25 of its size and by 2^-150, which
+ * is far more than the float64 roundings and underflows of the distances and scores that it spans.
+ */
+public final class Covers {
+  /** Takes each lease's live witnesses in this shard: their number, and the sum of their radii. */
+  public interface Counter {
+    void accept(long handle, int witnesses, double radii);
+  }
+
+  /**
+   * A place in a lease.
+   *
+   * @param centerBound bounds the score of a record at the lease's center
+   * @param radius bounds the distance from there
+   */
+  public record Seat(long lease, float centerBound, float radius) {
+    public float bound(int k) {
+      return up(centerBound + (double) k * radius);
+    }
+  }
+
+  private final Index index;
+  private final Leases leases;
+  private final long position;
+  private final int k;
+  private final Scheduler scheduler;
+  private final Leases.Held held;
+
+  /** What each search for members has found, until it is granted. */
+  private final Map<Long, Witnesses> found = new HashMap<>();
+
+  /** For each reference, one more than its place in the two lists that follow, or 0. */
+  private int[] places = {};
+
+  private float[] bounds = {};
+  private final List<@Nullable Seat> seats = new ArrayList<>();
+  private long changes;
+
+  public Covers(Index index, long position, int k, Scheduler scheduler) {
+    this.index = index;
+    this.position = position;
+    this.k = k;
+    this.scheduler = scheduler;
+    leases = index.base().findings().leases();
+    held = leases.among(index.live);
+  }
+
+  /** The next float32 after the nearest one. */
+  public static float up(double value) {
+    return Math.nextUp((float) value);
+  }
+
+  /** How many leases have live witnesses here. */
+  public int leases() {
+    return held.handles().length;
+  }
+
+  /** By rising handle. */
+  public void count(Counter counter) {
+    for (int i = 0; i < leases(); i++) {
+      double radii = 0;
+      for (long witness : held.leases()[i].witnesses) {
+        radii += Ranked.bound(witness);
+      }
+      counter.accept(held.handles()[i], held.leases()[i].size(), radii);
+    }
+  }
+
+  /** Up to this many witnesses' points, each of another lease. */
+  public List<double[]> sample(int count) {
+    int size = Math.min(count, leases());
+    return IntStream.range(0, size)
+        .mapToObj(i -> held.leases()[(int) ((long) i * leases() / size)])
+        .map(lease -> index.point(Ranked.number(lease.witnesses[0])))
+        .toList();
+  }
+
+  /** Takes the leases that hold at this snapshot, by rising handle, with their centers' bounds. */
+  public synchronized void confirm(long[] handles, float[] centerBounds) {
+    BitSet weak = new BitSet();
+    for (int i = 0, at = 0; i < leases(); i++) {
+      long handle = held.handles()[i];
+      while (at < handles.length && handles[at] < handle) {
+        at++;
+      }
+      weak.set(i, at == handles.length || handles[at] != handle);
+      for (int w = 0; !weak.get(i) && w < held.leases()[i].size(); w++) {
+        long witness = held.leases()[i].witnesses[w];
+        seat(Ranked.number(witness), new Seat(handle, centerBounds[at], up(Ranked.bound(witness))));
+      }
+    }
+    leases.age(position, held, weak);
+  }
+
+  /**
+   * For each query, the squares of up to {@code most} records within its radius. Those records are
+   * remembered under the query's salt, which serves as its handle.
+   */
+  public List<double[]> findMembers(List<Search.Query> queries, int most, int cells) {
+    Search search = new Search(index, scheduler);
+    Witnesses[] near = search.witnesses(queries, most, cells, true);
+    double[][] squares = new double[near.length][];
+    search.inBatches(
+        near.length,
+        (from, to) -> {
+          for (int q = from; q < to; q++) {
+            Search.Query query = queries.get(q);
+            near[q] = near[q].size() == 0 ? near[q] : near[q].measured(index, query.point());
+            squares[q] = near[q].squares(most, query.square());
+          }
+        });
+    synchronized (this) {
+      for (int q = 0; q < near.length; q++) {
+        if (near[q].size() > 0) {
+          found.put(queries.get(q).salt(), near[q]);
+        }
+      }
+    }
+    return Arrays.asList(squares);
+  }
+
+  /** The best seat for the point of a search for members, by the seats of those that it found. */
+  public synchronized @Nullable Seat seatFor(long handle) {
+    return seatBeside(found.getOrDefault(handle, Witnesses.NONE));
+  }
+
+  private @Nullable Seat seatBeside(Witnesses near) {
+    Seat best = null;
+    for (long item : near.items) {
+      int place = place(Ranked.number(item));
+      Seat other = place < 0 ? null : seats.get(place);
+      if (other != null) {
+        Seat own = new Seat(other.lease, other.centerBound, up(other.radius + Ranked.bound(item)));
+        best = best == null || own.bound(k) < best.bound(k) ? own : best;
+      }
+    }
+    return best;
+  }
+
+  /**
+   * Bounds all that a search for members found, given a bound for its point. Unless the radius is
+   * 0, those within it become the witnesses of a lease with the search's handle. They all get that
+   * one radius, since their own distances would locate the center.
+   */
+  public synchronized void grant(long handle, float centerBound, float radius) {
+    Witnesses members = found.remove(handle);
+    if (members == null) {
+      return;
+    }
+    for (long item : members.items) {
+      lower(Ranked.number(item), up(centerBound + k * Ranked.bound(item)));
+    }
+    if (radius > 0) {
+      join(members, radius, new Seat(handle, centerBound, radius));
+    }
+  }
+
+  /** Gives a seat to the records at the very point of a search for members. */
+  public synchronized void adopt(long handle, Seat seat) {
+    Witnesses members = found.remove(handle);
+    if (members != null) {
+      join(members, 0, new Seat(seat.lease, seat.centerBound, up(seat.radius)));
+    }
+  }
+
+  /** Seats a record beside one of its neighbors, if that gives it a bound under the floor. */
+  synchronized boolean adopt(int ref, Witnesses near, double floor) {
+    Seat seat = seats.isEmpty() ? null : seatBeside(near);
+    boolean seated = seat != null && seat.bound(k) < floor;
+    if (seat != null && seated) {
+      join(new Witnesses(new long[] {Ranked.item(0, ref)}), 0, seat);
+    }
+    return seated;
+  }
+
+  private void join(Witnesses members, double within, Seat seat) {
+    long[] witnesses = new long[members.size()];
+    int count = 0;
+    for (; count < witnesses.length && Ranked.bound(members.items[count]) <= within; count++) {
+      witnesses[count] = Ranked.item(seat.radius, Ranked.number(members.items[count]));
+      seat(Ranked.number(witnesses[count]), seat);
+    }
+    if (count > 0) {
+      leases.add(seat.lease, Lease.of(index, Arrays.copyOf(witnesses, count)));
+    }
+  }
+
+  private void seat(int ref, Seat seat) {
+    int place = lower(ref, seat.bound(k));
+    Seat old = seats.get(place);
+    if (old == null || seat.bound(k) < old.bound(k)) {
+      seats.set(place, seat);
+    }
+  }
+
+  /** Returns the record's place. */
+  private int lower(int ref, float bound) {
+    if (place(ref) < 0) {
+      places = places.length > 0 ? places : new int[index.live.length()];
+      if (bounds.length == seats.size()) {
+        bounds = Arrays.copyOf(bounds, 2 * bounds.length + 16);
+      }
+      bounds[seats.size()] = bound;
+      seats.add(null);
+      places[ref] = seats.size();
+    }
+    int place = place(ref);
+    bounds[place] = Math.min(bounds[place], bound);
+    changes++;
+    return place;
+  }
+
+  private int place(int ref) {
+    return places.length == 0 ? -1 : places[ref] - 1;
+  }
+
+  /** Infinite if nothing covers the record. */
+  synchronized double bound(int ref) {
+    int place = place(ref);
+    return place < 0 ? Double.POSITIVE_INFINITY : bounds[place];
+  }
+
+  /** 0 while nothing is covered. It rises whenever a bound may have fallen. */
+  synchronized long changes() {
+    return changes;
+  }
+}

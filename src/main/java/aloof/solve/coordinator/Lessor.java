@@ -1,0 +1,101 @@
+package aloof.solve.coordinator;
+
+import aloof.index.search.Covers;
+import aloof.proto.BankRequest;
+import aloof.proto.Grants;
+import aloof.proto.Vouch;
+import aloof.proto.Vouchers;
+import aloof.solve.protocol.LeaseCounts;
+import aloof.solve.protocol.LeaseTerms;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The coordinator's part in leases. As a run begins, it adds up the banks' live witnesses and
+ * confirms the leases that have enough. Later it grants new ones for the groups that it has judged.
+ * It keeps nothing, and a bank that misses any of it only works more.
+ */
+final class Lessor {
+  private enum State {
+    WAITING,
+    VOUCHING,
+    CONFIRMING
+  }
+
+  private final Exchange exchange;
+  private final int k;
+  private final List<Exchange.Calls> granting = new ArrayList<>();
+  private State state = State.WAITING;
+  private Exchange.@Nullable Calls calls;
+
+  Lessor(Exchange exchange, int k) {
+    this.exchange = exchange;
+    this.k = k;
+  }
+
+  /** Asks the banks that hold leases for their witnesses. */
+  void begin(IntPredicate holders) {
+    state = State.VOUCHING;
+    calls =
+        exchange.sendAll(
+            b ->
+                holders.test(b)
+                    ? BankRequest.newBuilder().setVouch(Vouch.getDefaultInstance())
+                    : BankRequest.newBuilder());
+  }
+
+  /** Takes in the answers so far. */
+  void poll() {
+    granting.removeIf(Exchange.Calls::isDone);
+    Exchange.Calls asked = calls;
+    if (state == State.VOUCHING && asked != null && asked.isDone()) {
+      List<Vouchers> byBank =
+          IntStream.range(0, exchange.banks()).mapToObj(b -> asked.reply(b).getVouchers()).toList();
+      Vouchers all = LeaseCounts.sum(byBank);
+      state = State.CONFIRMING;
+      calls =
+          exchange.sendAll(
+              b ->
+                  asked.isFor(b)
+                      ? BankRequest.newBuilder()
+                          .setConfirm(LeaseCounts.confirm(all, byBank.get(b), k))
+                      : BankRequest.newBuilder());
+    }
+  }
+
+  /** Whether a bank's leases, if it has any, are yet to be confirmed. */
+  boolean isAwaitedBy(int bank) {
+    return calls == null
+        || (calls.isFor(bank) && !(state == State.CONFIRMING && calls.isDone(bank)));
+  }
+
+  boolean isIdle() {
+    return granting.isEmpty() && IntStream.range(0, exchange.banks()).noneMatch(this::isAwaitedBy);
+  }
+
+  /**
+   * Tells the shards the verdicts of those candidates whose groups they were searched for. One that
+   * comes again each night needs no lease.
+   */
+  void grant(List<Pending> judged, double floor) {
+    var grants = Grants.newBuilder();
+    for (Pending pending : judged) {
+      if (pending.handle != 0 && !pending.judged) {
+        float radius = pending.leaseRadius(k);
+        pending.leased = !pending.hinted && LeaseTerms.serves(radius, k, floor) ? radius : 0;
+        grants
+            .addGrantsBuilder()
+            .setHandle(pending.handle)
+            .setBound(Covers.up(pending.bound))
+            .setRadius(pending.leased);
+      }
+    }
+    if (grants.getGrantsCount() > 0) {
+      Grants message = grants.build();
+      granting.add(exchange.sendAll(_ -> BankRequest.newBuilder().setGrants(message)));
+    }
+  }
+}

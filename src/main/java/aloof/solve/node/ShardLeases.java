@@ -1,0 +1,47 @@
+package aloof.solve.node;
+
+import aloof.index.search.Covers;
+import aloof.index.search.Search;
+import aloof.proto.Adoption;
+import aloof.proto.Grant;
+import aloof.proto.ShardGrant;
+import aloof.proto.Vouchers;
+import aloof.solve.protocol.Codec;
+import aloof.solve.protocol.LeaseCounts;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The steps that concern a shard's leases. Each is safe to repeat. */
+final class ShardLeases {
+  private ShardLeases() {}
+
+  static Vouchers vouch(Covers covers) {
+    LeaseCounts counts = new LeaseCounts();
+    covers.count(counts);
+    return counts.toMessage();
+  }
+
+  /** The leases that the points of some searches for members could join. */
+  static List<Adoption> adoptions(Covers covers, List<Search.Query> queries) {
+    List<Adoption> adoptions = new ArrayList<>();
+    for (Search.Query query : queries) {
+      Covers.Seat seat = covers.seatFor(query.salt());
+      if (seat != null) {
+        adoptions.add(Codec.adoption(query.salt(), seat));
+      }
+    }
+    return adoptions;
+  }
+
+  static void grant(Covers covers, ShardGrant order) {
+    if (order.getConfirmsCount() > 0) {
+      LeaseCounts.apply(order.getConfirmsList(), covers);
+    }
+    for (Grant grant : order.getGrants().getGrantsList()) {
+      covers.grant(grant.getHandle(), grant.getBound(), grant.getRadius());
+    }
+    for (Adoption adoption : order.getAdoptionsList()) {
+      covers.adopt(adoption.getHandle(), Codec.seat(adoption));
+    }
+  }
+}

@@ -1,0 +1,45 @@
+package aloof.solve.protocol;
+
+import aloof.model.Squares;
+import java.util.List;
+
+/** How wide a new lease is, and whether it will serve. No choice here can make a bound wrong. */
+public final class LeaseTerms {
+  /** A tight group's last members are hardly farther than this many times its k-th. */
+  private static final double RIM = 1.35;
+
+  /** A later member is two radii from the center, and the witnesses are one more. */
+  private static final int RADII_TO_NEIGHBORS = 3;
+
+  /** Radii keep this many bits after their first, so that they tell little of a distance. */
+  private static final int BITS = 5;
+
+  private LeaseTerms() {}
+
+  /**
+   * For a center with k neighbors within this squared distance, and each bank's nearest squares. It
+   * stays well above 0, as a share of the bound that the center had alone, or equal witnesses would
+   * give the center away.
+   */
+  public static float radius(double square, List<double[]> lists, double loneBound, int k) {
+    double rim = RIM * RIM * square;
+    double last = square;
+    for (double[] list : lists) {
+      double[] inside = Squares.within(list, rim, k);
+      // A full list may have left members out.
+      last =
+          Math.max(
+              last, inside.length == k ? rim : inside.length == 0 ? 0 : inside[inside.length - 1]);
+    }
+    float least = (float) Math.max(Math.sqrt(last), loneBound / (32 * k));
+    int step = 1 << (Float.PRECISION - 1 - BITS);
+    return Float.isFinite(least)
+        ? Float.intBitsToFloat((Float.floatToIntBits(least) & -step) + step)
+        : Float.POSITIVE_INFINITY;
+  }
+
+  /** Whether a lease of this radius will also settle the members that its group has yet to get. */
+  public static boolean serves(float radius, int k, double floor) {
+    return (double) RADII_TO_NEIGHBORS * k * radius < floor;
+  }
+}

@@ -1,0 +1,96 @@
+package aloof.solve.region;
+
+import aloof.index.search.Covers;
+import aloof.index.search.Search;
+import aloof.model.Score;
+import aloof.model.Squares;
+import aloof.proto.Adoption;
+import aloof.proto.Grants;
+import aloof.proto.SearchKind;
+import aloof.proto.ShardGrant;
+import aloof.proto.ShardReply;
+import aloof.proto.ShardRequest;
+import aloof.solve.protocol.Codec;
+import aloof.solve.protocol.LeaseTerms;
+import com.google.common.collect.Lists;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Looks in all of a bank's shards for the rest of some records' tight groups. So small a radius
+ * makes that far cheaper than a probe. A record that has a leased neighbor joins its lease. One
+ * whose group has over k members here founds a lease of the bank's own, which settles the others in
+ * their shards.
+ */
+final class GroupSearch {
+  private final Cover cover;
+  private final SearchKind kind;
+  private final int features;
+  private final int k;
+
+  GroupSearch(Cover cover, int features, int k, int cells) {
+    this.cover = cover;
+    this.features = features;
+    this.k = k;
+    kind =
+        SearchKind.newBuilder()
+            .setNeighbors(k + 1)
+            .setCells(cells)
+            .setOwn(true)
+            .setMembers(true)
+            .build();
+  }
+
+  /**
+   * The records must have their handles. {@code founding} says whether each is its group's only one
+   * here, and so may found a lease.
+   */
+  void search(List<OpenRecord> records, double floor, boolean founding) {
+    for (List<OpenRecord> part : Lists.partition(records, Codec.batchLimit(features, k))) {
+      List<Search.Query> queries = new ArrayList<>();
+      part.forEach(
+          one -> queries.add(new Search.Query(one.point, one.reach(k) * one.reach(k), one.handle)));
+      List<ShardReply> replies =
+          cover.askAll(ShardRequest.newBuilder().setSearch(Codec.search(queries, kind)));
+      List<double[]> lists = Codec.merge(replies, part.size(), kind);
+      Map<Long, Adoption> adoptions = new HashMap<>();
+      for (ShardReply reply : replies) {
+        for (Adoption offer : reply.getAdoptionsList()) {
+          adoptions.merge(offer.getHandle(), offer, (a, b) -> bound(a) <= bound(b) ? a : b);
+        }
+      }
+      var order = ShardGrant.newBuilder();
+      for (int r = 0; r < part.size(); r++) {
+        OpenRecord record = part.get(r);
+        record.near = Squares.withoutSelf(lists.get(r));
+        Adoption adoption = adoptions.get(record.handle);
+        if (adoption != null && bound(adoption) < floor) {
+          record.lower(bound(adoption), Rung.LEASE);
+          order.addAdoptions(adoption);
+        } else if (founding && record.near.length == k) {
+          found(record, floor, order.getGrantsBuilder());
+        }
+        record.lower(Score.of(record.near, k), Rung.BANK);
+      }
+      if (order.hasGrants() || order.getAdoptionsCount() > 0) {
+        var _ = cover.askAll(ShardRequest.newBuilder().setGrant(order.build()));
+      }
+    }
+  }
+
+  private void found(OpenRecord record, double floor, Grants.Builder grants) {
+    float radius =
+        LeaseTerms.radius(record.near[k - 1], List.<double[]>of(record.near), record.bound, k);
+    grants
+        .addGrantsBuilder()
+        .setHandle(record.handle)
+        .setBound(Covers.up(Score.of(record.near, k)))
+        .setRadius(LeaseTerms.serves(radius, k, floor) ? radius : 0);
+  }
+
+  private float bound(Adoption adoption) {
+    return Codec.seat(adoption).bound(k);
+  }
+}
