@@ -31,6 +31,18 @@ public final class PlantedBugs {
           new Variant(
               "a missing fence: a drill that was turned away waits for no word",
               new Edit("coordinator/Fence.java", "hello.getWaiting() &&", "false &&")));
+  static final Variant DEAD_WITNESS =
+      new Variant(
+          "a lease that outlives its witness",
+          new Edit(
+              "index/search/Leases.java",
+              "moved.getOrDefault(version, -1)",
+              "moved.getOrDefault(version, ref)"),
+          new Edit(
+              "index/search/Covers.java",
+              "held = leases.among(index.live);",
+              "BitSet all = new BitSet(); all.set(0, index.live.length()); held = leases.among(all);"));
+
   private static final Edit OVERDRAFT =
       new Edit(
           "solve/coordinator/Dealer.java",
@@ -258,6 +270,13 @@ List<Piece> pieces = open(view, refs);
                   "solve/coordinator/BankLine.java",
                   "return sent < logged;",
                   "sent = Math.max(sent, isDisclosing() ? 0 : logged); return false;")),
+          DEAD_WITNESS,
+          new Variant(
+              "a lease that counts a record as its own neighbor",
+              new Edit(
+                  "solve/protocol/LeaseCounts.java",
+                  "witnesses > k",
+                  "witnesses >= Math.max(2, k)")),
           new Variant("a credit that is overdrawn", OVERDRAFT, UNCOUNTED),
           new Variant(
               "a credit that is overdrawn, and no gateway counts",

@@ -9,6 +9,8 @@ enum Shape {
   CLUSTERS,
   /** Each bank has its own clusters, and a few records that are ordinary in another bank. */
   SEGMENTS,
+  /** Small, tight groups far from the rest, which deletions wear down until they are outliers. */
+  NICHES,
   UNIFORM,
   /** Small whole numbers, so that many distances and scores are equal. */
   LATTICE,
@@ -41,6 +43,10 @@ enum Shape {
           case CLUSTERS, OFFSET, TINY, HUGE -> near(random, layout + random.nextInt(5), features);
           case SEGMENTS ->
               near(random, layout + (random.nextInt(30) == 0 ? random.nextInt(4) : bank), features);
+          case NICHES ->
+              random.nextBoolean()
+                  ? near(random, layout, features)
+                  : niche(random, layout + 1 + random.nextInt(shared.nextInt(2, 30)), features);
           case UNIFORM, MAGNITUDES -> random.doubles(features, -1, 1).toArray();
           case LATTICE, NEAR_TIES ->
               random.ints(features, 0, shared.nextInt(3, 12)).asDoubleStream().toArray();
@@ -72,6 +78,13 @@ enum Shape {
       values[f] = values[f] * factor + offset + noise * random.nextDouble();
     }
     return values;
+  }
+
+  private static double[] niche(RandomGenerator random, long niche, int features) {
+    return new SplittableRandom(niche)
+        .doubles(features, -3000, 3000)
+        .map(center -> center + 1e-3 * random.nextGaussian())
+        .toArray();
   }
 
   private static double[] near(RandomGenerator random, long cluster, int features) {

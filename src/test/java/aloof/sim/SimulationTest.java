@@ -65,6 +65,7 @@ class SimulationTest {
             "schedule fired with several questions",
             "score checked",
             "settled by foreign candidates",
+            "settled by lease or nominee",
             "settled by own bank",
             "settled by own bank, exact",
             "settled by own group",
@@ -114,6 +115,14 @@ class SimulationTest {
             "600",
             Integer.toString(THREADS));
     assertTrue(failure.orElse("").contains("a record is lost"), failure::toString);
+  }
+
+  @Test
+  @Tag("long")
+  void aLeaseThatOutlivesItsWitnessIsCaught() throws IOException {
+    Optional<String> failure =
+        PlantedBugs.firstFailure(PlantedBugs.DEAD_WITNESS, "1200", Integer.toString(THREADS));
+    assertTrue(failure.isPresent());
   }
 
   @Test

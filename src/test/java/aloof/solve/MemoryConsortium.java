@@ -33,6 +33,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -45,6 +46,7 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
+import java.util.function.LongUnaryOperator;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -71,6 +73,12 @@ final class MemoryConsortium implements Banks {
 
   final List<BankSolver> gateways = new ArrayList<>();
   long cap = -1;
+
+  /** Every bank's position at a snapshot. */
+  LongUnaryOperator positions = snapshot -> snapshot;
+
+  /** The banks that the next run leaves out. */
+  final Set<String> absent = new HashSet<>();
 
   /** Sees each request to a node, with the number of its bank. */
   BiConsumer<Integer, ShardRequest> watcher = (_, _) -> {};
@@ -166,7 +174,7 @@ final class MemoryConsortium implements Banks {
     return new Machines() {
       @Override
       public long position(long snapshot) {
-        return snapshot;
+        return positions.applyAsLong(snapshot);
       }
 
       @Override
@@ -265,6 +273,10 @@ final class MemoryConsortium implements Banks {
 
   @Override
   public List<String> names() {
+    return allNames().stream().filter(name -> !absent.contains(name)).toList();
+  }
+
+  private List<String> allNames() {
     return IntStream.range(0, gateways.size()).mapToObj(Generator::bankName).toList();
   }
 
@@ -275,7 +287,7 @@ final class MemoryConsortium implements Banks {
         () -> {
           BankReply reply =
               gateways
-                  .get(names().indexOf(bank))
+                  .get(allNames().indexOf(bank))
                   .handle(steerer.apply(request), allowed, Optional.ofNullable(subjects.get(bank)));
           bytes.add(request.getSerializedSize() + reply.getSerializedSize());
           listener.accept(request, reply);
@@ -335,6 +347,11 @@ final class MemoryConsortium implements Banks {
   /** How many different records have left in all runs. */
   long everDisclosed() {
     return leftNow.values().stream().mapToLong(Set::size).sum();
+  }
+
+  /** Those of the last run. */
+  List<RecordId> disclosedIds() {
+    return disclosed.values().stream().flatMap(Set::stream).toList();
   }
 
   /** The most records that one bank disclosed in the last run. */

@@ -243,6 +243,7 @@ class SolverPropertiesTest {
         }
       }
     }
+    all.removeIf(record -> consortium.absent.contains(record.bank));
     return all;
   }
 

@@ -55,6 +55,11 @@ public final class Covers {
   private final List<@Nullable Seat> seats = new ArrayList<>();
   private long changes;
 
+  /** The witnesses that this run has added to a lease, which is new if it has founded it. */
+  private record Added(Seat seat, int[] refs, boolean founded) {}
+
+  private final List<Added> added = new ArrayList<>();
+
   public Covers(Index index, long position, int k, Scheduler scheduler) {
     this.index = index;
     this.position = position;
@@ -170,7 +175,7 @@ public final class Covers {
       lower(Ranked.number(item), up(centerBound + k * Ranked.bound(item)));
     }
     if (radius > 0) {
-      join(members, radius, new Seat(handle, centerBound, radius));
+      join(members, radius, new Seat(handle, centerBound, radius), true);
     }
   }
 
@@ -178,7 +183,7 @@ public final class Covers {
   public synchronized void adopt(long handle, Seat seat) {
     Witnesses members = found.remove(handle);
     if (members != null) {
-      join(members, 0, new Seat(seat.lease, seat.centerBound, up(seat.radius)));
+      join(members, 0, new Seat(seat.lease, seat.centerBound, up(seat.radius)), false);
     }
   }
 
@@ -187,21 +192,44 @@ public final class Covers {
     Seat seat = seats.isEmpty() ? null : seatBeside(near);
     boolean seated = seat != null && seat.bound(k) < floor;
     if (seat != null && seated) {
-      join(new Witnesses(new long[] {Ranked.item(0, ref)}), 0, seat);
+      join(new Witnesses(new long[] {Ranked.item(0, ref)}), 0, seat, false);
     }
     return seated;
   }
 
-  private void join(Witnesses members, double within, Seat seat) {
-    long[] witnesses = new long[members.size()];
+  private void join(Witnesses members, double within, Seat seat, boolean founded) {
+    int[] refs = members.refs();
     int count = 0;
-    for (; count < witnesses.length && Ranked.bound(members.items[count]) <= within; count++) {
-      witnesses[count] = Ranked.item(seat.radius, Ranked.number(members.items[count]));
-      seat(Ranked.number(witnesses[count]), seat);
+    while (count < refs.length && Ranked.bound(members.items[count]) <= within) {
+      seat(refs[count++], seat);
     }
     if (count > 0) {
-      leases.add(seat.lease, Lease.of(index, Arrays.copyOf(witnesses, count)));
+      added.add(new Added(seat, Arrays.copyOf(refs, count), founded));
     }
+  }
+
+  /**
+   * Keeps the run's new witnesses for later runs. None gets a radius under the least, and no lease
+   * is founded with one over the widest.
+   */
+  public void keep(float least, float widest) {
+    List<Added> all;
+    synchronized (this) {
+      all = added.stream().filter(one -> !one.founded || one.seat.radius <= widest).toList();
+      added.clear();
+    }
+    index.expectIds(all.size());
+    new Search(index, scheduler)
+        .inBatches(
+            all.size(),
+            (from, to) -> {
+              for (Added one : all.subList(from, to)) {
+                long[] witnesses = new long[one.refs.length];
+                Arrays.setAll(
+                    witnesses, w -> Ranked.item(Math.max(least, one.seat.radius), one.refs[w]));
+                leases.add(one.seat.lease, Lease.of(index, witnesses));
+              }
+            });
   }
 
   private void seat(int ref, Seat seat) {

@@ -258,7 +258,7 @@ final class CandidateLadder {
         && pending.handle == 0
         && !pending.hinted
         && !pending.judged
-        && LeaseTerms.serves(pending.leaseRadius(k), k, goal.applyAsDouble(pending))) {
+        && pending.leaseRadius(k) <= LeaseTerms.widest(goal.applyAsDouble(pending), k)) {
       queue(pending, Search.GROUP);
     } else {
       finished.add(pending);

@@ -167,11 +167,6 @@ final class Exchange {
       return byBank.containsKey(bank);
     }
 
-    boolean isDone(int bank) {
-      Call call = byBank.get(bank);
-      return call == null || call.isDone();
-    }
-
     /** Empty for a bank without a step. */
     BankReply reply(int bank) {
       Call call = byBank.get(bank);

@@ -6,7 +6,6 @@ import aloof.proto.Grants;
 import aloof.proto.Vouch;
 import aloof.proto.Vouchers;
 import aloof.solve.protocol.LeaseCounts;
-import aloof.solve.protocol.LeaseTerms;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -45,6 +44,7 @@ final class Lessor {
                 holders.test(b)
                     ? BankRequest.newBuilder().setVouch(Vouch.getDefaultInstance())
                     : BankRequest.newBuilder());
+    poll();
   }
 
   /** Takes in the answers so far. */
@@ -66,26 +66,20 @@ final class Lessor {
     }
   }
 
-  /** Whether a bank's leases, if it has any, are yet to be confirmed. */
-  boolean isAwaitedBy(int bank) {
-    return calls == null
-        || (calls.isFor(bank) && !(state == State.CONFIRMING && calls.isDone(bank)));
-  }
-
+  /** Whether the leases have been confirmed, and all grants have arrived. */
   boolean isIdle() {
-    return granting.isEmpty() && IntStream.range(0, exchange.banks()).noneMatch(this::isAwaitedBy);
+    return state == State.CONFIRMING && calls != null && calls.isDone() && granting.isEmpty();
   }
 
   /**
    * Tells the shards the verdicts of those candidates whose groups they were searched for. One that
    * comes again each night needs no lease.
    */
-  void grant(List<Pending> judged, double floor) {
+  void grant(List<Pending> judged) {
     var grants = Grants.newBuilder();
     for (Pending pending : judged) {
       if (pending.handle != 0 && !pending.judged) {
-        float radius = pending.leaseRadius(k);
-        pending.leased = !pending.hinted && LeaseTerms.serves(radius, k, floor) ? radius : 0;
+        pending.leased = pending.hinted ? 0 : pending.leaseRadius(k);
         grants
             .addGrantsBuilder()
             .setHandle(pending.handle)

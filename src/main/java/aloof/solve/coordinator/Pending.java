@@ -103,7 +103,7 @@ final class Pending {
   }
 
   float leaseRadius(int k) {
-    return LeaseTerms.radius(square, Arrays.asList(lists), homeBound, k);
+    return LeaseTerms.radius(square, Arrays.asList(lists), k);
   }
 
   boolean guessed() {

@@ -5,6 +5,7 @@ import aloof.proto.Bins;
 import aloof.proto.SurveyReply;
 import aloof.solve.protocol.Histogram;
 import com.google.common.collect.EvictingQueue;
+import com.google.common.math.Quantiles;
 import com.google.common.primitives.Doubles;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -33,6 +34,7 @@ final class Prediction {
     final Queue<Double> shares = EvictingQueue.create(MEMORY);
 
     double lowestBound = Double.POSITIVE_INFINITY;
+    final Queue<Double> latestBounds = EvictingQueue.create(MEMORY);
 
     /**
      * Its candidates from the oldest without a verdict on, and their bounds. Poor ones are judged
@@ -101,6 +103,7 @@ final class Prediction {
     if (pending.homeBound > 0 && pending.homeBound < Ranking.NO_BOUND) {
       Kind all = ofAllBanks(pending.candidate.group());
       all.lowestBound = Math.min(all.lowestBound, pending.homeBound);
+      all.latestBounds.add(pending.homeBound);
     }
     if (!Double.isNaN(pending.counted)) {
       verdicts.add(pending.counted, -1);
@@ -125,9 +128,17 @@ final class Prediction {
     }
   }
 
-  /** The lowest bound that has had a verdict, or infinity. */
+  /**
+   * The lowest bound that has had a verdict, or infinity. Ordinary groups leave in no order, and a
+   * few have far lower bounds than the rest, so for them it is a typical one.
+   */
   double lowestJudged() {
-    return Math.min(ofAllBanks(false).lowestBound, ofAllBanks(true).lowestBound);
+    Kind groups = ofAllBanks(true);
+    return Math.min(
+        ofAllBanks(false).lowestBound,
+        ignoresGroups && !groups.latestBounds.isEmpty()
+            ? Quantiles.median().compute(groups.latestBounds)
+            : groups.lowestBound);
   }
 
   /** How many verdicts are at about this score or over it. */

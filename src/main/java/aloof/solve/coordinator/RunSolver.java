@@ -65,6 +65,9 @@ public final class RunSolver {
   private final Progress.Builder progress = Progress.newBuilder();
   private final List<Pending> candidates = new ArrayList<>();
 
+  /** See {@code Guidance.vouching}. */
+  private boolean vouching = true;
+
   public RunSolver(
       Question question, Banks sites, RunKeeper keeper, Planner planner, Scheduler scheduler) {
     this.question = question;
@@ -231,6 +234,7 @@ public final class RunSolver {
   private void guide() {
     boolean opening =
         hasPrecedent && (phases.now().compareTo(Phase.SETTLING) < 0 || dealer.awaitsGroups());
+    vouching &= opening || !lessor.isIdle();
     exchange.guide(
         b ->
             dealer
@@ -238,8 +242,7 @@ public final class RunSolver {
                 .setPrecedent(hasPrecedent)
                 .setOpening(opening)
                 .setVouching(
-                    lessor.isAwaitedBy(b)
-                        && (!banks.get(b).isSurveyed() || banks.get(b).survey.getLeases())));
+                    vouching && (!banks.get(b).isSurveyed() || banks.get(b).survey.getLeases())));
   }
 
   private Optional<Outcome> await() {
@@ -259,7 +262,7 @@ public final class RunSolver {
       report(List.of());
       keeper.save(round);
     }
-    lessor.grant(batch, dealer.floor());
+    lessor.grant(batch);
     for (Pending pending : batch) {
       exchange.log.judge(pending.place, pending.bound);
       dealer.judged(pending);
@@ -313,21 +316,6 @@ public final class RunSolver {
       throw new Refusal("The snapshot doesn't hold the record that was to be scored.");
     }
     List<Entry> list = standings.list();
-    if (Boolean.getBoolean("dbg"))
-      System.out.println(
-          "DBG "
-              + candidates.stream()
-                  .collect(
-                      java.util.stream.Collectors.groupingBy(
-                          p ->
-                              (p.hinted ? "H" : "n")
-                                  + (p.candidate.group() ? "G" : "L")
-                                  + (p.leased == 0
-                                      ? "-"
-                                      : isLeased(p, nextFloor(list)) ? "leased" : "wide")
-                                  + (p.bound < 130 ? "<130" : p.bound < 300 ? "<300" : ">"),
-                          java.util.TreeMap::new,
-                          java.util.stream.Collectors.counting())));
     Certify certify =
         Certify.newBuilder().addAllList(Lists.transform(list, Entry::toMessage)).build();
     List<CertifyReply> replies =
@@ -365,7 +353,7 @@ public final class RunSolver {
   /** Leases carry a margin, so only the candidates themselves can settle ties around them. */
   private boolean isLeased(Pending pending, double floor) {
     return pending.leased > 0
-        && LeaseTerms.serves(pending.leased, question.getNeighbors(), floor)
+        && pending.leased <= LeaseTerms.widest(floor, question.getNeighbors())
         && !(pending.bound == 0 && standings.breaksTies());
   }
 

@@ -18,6 +18,7 @@ final class BankLeases {
   private final NodeTree tree;
   private final int k;
   private volatile @Nullable Vouchers counted;
+  private volatile boolean granted;
 
   BankLeases(NodeTree tree, int k) {
     this.tree = tree;
@@ -49,7 +50,20 @@ final class BankLeases {
   }
 
   void grant(Grants grants) {
+    noteGrants();
     tell(ShardGrant.newBuilder().setGrants(grants));
+  }
+
+  /** Notes that the shards may have new witnesses. */
+  void noteGrants() {
+    granted = true;
+  }
+
+  /** Only the list's last score tells which of the run's leases will serve. */
+  void keep(double lastScore) {
+    if (granted || any()) {
+      tell(ShardGrant.newBuilder().setLastScore(lastScore));
+    }
   }
 
   private void tell(ShardGrant.Builder order) {

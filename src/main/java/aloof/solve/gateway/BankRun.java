@@ -439,6 +439,7 @@ final class BankRun {
         listed.entrySet().stream().allMatch(entry -> verdict(entry.getKey()) == entry.getValue()),
         Invariant.SCORE_NOT_VERDICT);
     if (question.getMethod() == Question.Method.LADDER) {
+      nominator.leases().orElseThrow().keep(last.getScore());
       hints.keep(
           Lists.transform(
               certify.getHintsList(),

@@ -128,6 +128,9 @@ final class LadderNominator implements Nominator {
                 .setGather(gathers)
                 .build());
     last = standing.reply();
+    if (report().getCovered() > 0) {
+      leases.noteGrants();
+    }
     boolean absorbed =
         4 * (report().getCovered() - before.getCovered())
             > report().getReceived()

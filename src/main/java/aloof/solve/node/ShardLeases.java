@@ -8,6 +8,7 @@ import aloof.proto.ShardGrant;
 import aloof.proto.Vouchers;
 import aloof.solve.protocol.Codec;
 import aloof.solve.protocol.LeaseCounts;
+import aloof.solve.protocol.LeaseTerms;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -33,7 +34,7 @@ final class ShardLeases {
     return adoptions;
   }
 
-  static void grant(Covers covers, ShardGrant order) {
+  static void grant(Covers covers, ShardGrant order, int k) {
     if (order.getConfirmsCount() > 0) {
       LeaseCounts.apply(order.getConfirmsList(), covers);
     }
@@ -42,6 +43,10 @@ final class ShardLeases {
     }
     for (Adoption adoption : order.getAdoptionsList()) {
       covers.adopt(adoption.getHandle(), Codec.seat(adoption));
+    }
+    if (order.getLastScore() > 0) {
+      covers.keep(
+          LeaseTerms.least(order.getLastScore(), k), LeaseTerms.widest(order.getLastScore(), k));
     }
   }
 }

@@ -131,7 +131,7 @@ public final class ShardRun {
   private ShardReply.Builder grant(ShardGrant order) {
     return unlessFailed(
         () -> {
-          ShardLeases.grant(covers, order);
+          ShardLeases.grant(covers, order, question.getNeighbors());
           return ShardReply.newBuilder();
         });
   }

@@ -17,11 +17,9 @@ public final class LeaseTerms {
   private LeaseTerms() {}
 
   /**
-   * For a center with k neighbors within this squared distance, and each bank's nearest squares. It
-   * stays well above 0, as a share of the bound that the center had alone, or equal witnesses would
-   * give the center away.
+   * For a center with k neighbors within this squared distance, and each bank's nearest squares.
    */
-  public static float radius(double square, List<double[]> lists, double loneBound, int k) {
+  public static float radius(double square, List<double[]> lists, int k) {
     double rim = RIM * RIM * square;
     double last = square;
     for (double[] list : lists) {
@@ -31,15 +29,20 @@ public final class LeaseTerms {
           Math.max(
               last, inside.length == k ? rim : inside.length == 0 ? 0 : inside[inside.length - 1]);
     }
-    float least = (float) Math.max(Math.sqrt(last), loneBound / (32 * k));
+    float least = (float) Math.sqrt(last);
     int step = 1 << (Float.PRECISION - 1 - BITS);
     return Float.isFinite(least)
         ? Float.intBitsToFloat((Float.floatToIntBits(least) & -step) + step)
         : Float.POSITIVE_INFINITY;
   }
 
-  /** Whether a lease of this radius will also settle the members that its group has yet to get. */
-  public static boolean serves(float radius, int k, double floor) {
-    return (double) RADII_TO_NEIGHBORS * k * radius < floor;
+  /** No wider lease would also settle the members that its group has yet to get. */
+  public static float widest(double cutoff, int k) {
+    return (float) (cutoff / (RADII_TO_NEIGHBORS * k));
+  }
+
+  /** No radius is kept under this, or equal witnesses would give their center away. */
+  public static float least(double cutoff, int k) {
+    return widest(cutoff, k) / 8;
   }
 }

@@ -5,7 +5,6 @@ import aloof.index.search.Search;
 import aloof.model.Score;
 import aloof.model.Squares;
 import aloof.proto.Adoption;
-import aloof.proto.Grants;
 import aloof.proto.SearchKind;
 import aloof.proto.ShardGrant;
 import aloof.proto.ShardReply;
@@ -70,7 +69,12 @@ final class GroupSearch {
           record.lower(bound(adoption), Rung.LEASE);
           order.addAdoptions(adoption);
         } else if (founding && record.near.length == k) {
-          found(record, floor, order.getGrantsBuilder());
+          order
+              .getGrantsBuilder()
+              .addGrantsBuilder()
+              .setHandle(record.handle)
+              .setBound(Covers.up(Score.of(record.near, k)))
+              .setRadius(LeaseTerms.radius(record.near[k - 1], List.<double[]>of(record.near), k));
         }
         record.lower(Score.of(record.near, k), Rung.BANK);
       }
@@ -78,16 +82,6 @@ final class GroupSearch {
         var _ = cover.askAll(ShardRequest.newBuilder().setGrant(order.build()));
       }
     }
-  }
-
-  private void found(OpenRecord record, double floor, Grants.Builder grants) {
-    float radius =
-        LeaseTerms.radius(record.near[k - 1], List.<double[]>of(record.near), record.bound, k);
-    grants
-        .addGrantsBuilder()
-        .setHandle(record.handle)
-        .setBound(Covers.up(Score.of(record.near, k)))
-        .setRadius(LeaseTerms.serves(radius, k, floor) ? radius : 0);
   }
 
   private float bound(Adoption adoption) {

@@ -125,14 +125,19 @@ public final class OpenRecord {
    */
   boolean tight(int k) {
     if (home.length <= k) {
-      double[] known = Squares.least(Squares.withoutSelf(home), near);
-      return !members.isEmpty() || (known.length > 0 && known[0] < reach(k) * reach(k));
+      return !members.isEmpty() || isAccompanied(k);
     }
     int inner = 1;
     while (inner < k && home[inner] < home[k] / 16) {
       inner++;
     }
     return inner > 1 && home[inner] >= home[k] / 4 && home[1] < patience * patience;
+  }
+
+  /** Whether a record of its bank is known to lie within its reach. */
+  boolean isAccompanied(int k) {
+    double square = reach(k) * reach(k);
+    return (home.length > 1 && home[1] < square) || (near.length > 0 && near[0] < square);
   }
 
   /** Whether more is known of it than its own node could tell. */

@@ -30,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One region's open records in one run. Its steps take turns. */
 public final class Region {
+  /** Waiting for this many records takes about a second. */
+  private static final int POURED = 1 << 14;
+
   private final int number;
   private final int features;
   private final int k;
@@ -143,6 +146,8 @@ public final class Region {
     }
 
     ShardReply run() {
+      long arrived = -inbox.size();
+      long joined = -groups.joined();
       inbox.pull(
           peers,
           record -> {
@@ -165,7 +170,15 @@ public final class Region {
                             Step.FIND_GROUP, record.bound, floor, SearchCosts.groupSearch())));
         update();
       }
-      List<OpenRecord> ready = ready();
+      arrived += inbox.size();
+      joined += groups.joined();
+      // A group's outermost members arrive first, and make poor nominees.
+      boolean pouring =
+          order.getGroupsFirst()
+              && 2 * joined > arrived
+              && Peers.rest(peers.roster()) >= floor
+              && inbox.size() < POURED;
+      List<OpenRecord> ready = pouring ? List.of() : ready();
       update();
       return report(ready.stream().filter(this::isOpen).toList());
     }
@@ -222,7 +235,8 @@ public final class Region {
       }
       if (Peers.leases(peers.roster()) > 0) {
         // No record leaves that a lease can settle.
-        findGroups(best.stream().filter(record -> record.handle == 0 && record.tight(k)).toList());
+        findGroups(
+            best.stream().filter(record -> record.handle == 0 && record.isAccompanied(k)).toList());
       }
       probe(best);
       // A probe finds nearly all of a tight group, and no search gets past the gap around it.
