@@ -38,6 +38,9 @@ public final class Covers {
     }
   }
 
+  /** The covered neighbors that a record is measured against, for a seat beside one. */
+  private static final int HOSTS = 4;
+
   private final Index index;
   private final Leases leases;
   private final long position;
@@ -189,7 +192,19 @@ public final class Covers {
 
   /** Seats a record beside one of its neighbors, if that gives it a bound under the floor. */
   synchronized boolean adopt(int ref, Witnesses near, double floor) {
-    Seat seat = seats.isEmpty() ? null : seatBeside(near);
+    if (seats.isEmpty()) {
+      return false;
+    }
+    long[] hosts =
+        Arrays.stream(near.items)
+            .filter(item -> place(Ranked.number(item)) >= 0)
+            .limit(HOSTS)
+            .toArray();
+    // The index's margins would stay in the lease for good.
+    Seat seat =
+        hosts.length == 0
+            ? null
+            : seatBeside(new Witnesses(hosts).measured(index, index.point(ref)));
     boolean seated = seat != null && seat.bound(k) < floor;
     if (seat != null && seated) {
       join(new Witnesses(new long[] {Ranked.item(0, ref)}), 0, seat, false);

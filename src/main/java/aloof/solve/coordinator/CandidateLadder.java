@@ -1,6 +1,7 @@
 package aloof.solve.coordinator;
 
 import aloof.index.search.CachedSearch;
+import aloof.index.search.Ranking;
 import aloof.model.Score;
 import aloof.model.Squares;
 import aloof.proto.Invariant;
@@ -227,7 +228,7 @@ final class CandidateLadder {
       pending.bound = Math.min(before, Score.of(list, k));
       pending.twinned = pending.candidate.group() && Squares.radius(list, Math.ceilDiv(k, 4)) == 0;
       // No score is lower.
-      pending.exact = pending.bound == 0;
+      pending.exact |= pending.bound == 0;
     }
     if (!guessed) {
       step(search)
@@ -258,7 +259,8 @@ final class CandidateLadder {
         && pending.handle == 0
         && !pending.hinted
         && !pending.judged
-        && pending.leaseRadius(k) <= LeaseTerms.widest(goal.applyAsDouble(pending), k)) {
+        && pending.leaseRadius(k)
+            <= LeaseTerms.widest(Math.min(pending.homeBound, Ranking.NO_BOUND), k)) {
       queue(pending, Search.GROUP);
     } else {
       finished.add(pending);

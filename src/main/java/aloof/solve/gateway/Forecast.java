@@ -3,6 +3,7 @@ package aloof.solve.gateway;
 import aloof.model.Limits;
 import aloof.model.Schema;
 import aloof.solve.protocol.Offer;
+import aloof.solve.region.GroupSearch;
 import aloof.solve.region.OpenRecord;
 import com.google.common.math.Stats;
 import com.google.common.primitives.Doubles;
@@ -194,6 +195,8 @@ final class Forecast {
       return;
     }
     List<OpenRecord> drawn = view.sample(SAMPLE, 0).stream().map(OpenRecord::new).toList();
+    new GroupSearch(view.shards(), view.schema().size(), view.k(), view.scheduler())
+        .search(drawn, view.cutoff().score(), false);
     view.search().widen(drawn, 0, view.shards().groups(), PROBED_CELLS);
     view.search()
         .deepen(

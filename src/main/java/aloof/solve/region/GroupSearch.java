@@ -9,8 +9,10 @@ import aloof.proto.SearchKind;
 import aloof.proto.ShardGrant;
 import aloof.proto.ShardReply;
 import aloof.proto.ShardRequest;
+import aloof.solve.plan.SearchCosts;
 import aloof.solve.protocol.Codec;
 import aloof.solve.protocol.LeaseTerms;
+import aloof.task.Scheduler;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -23,30 +25,35 @@ import java.util.Map;
  * whose group has over k members here founds a lease of the bank's own, which settles the others in
  * their shards.
  */
-final class GroupSearch {
+public final class GroupSearch {
   private final Cover cover;
   private final SearchKind kind;
   private final int features;
   private final int k;
 
-  GroupSearch(Cover cover, int features, int k, int cells) {
+  /** The last handle. See {@link aloof.solve.protocol.LeaseCounts}. */
+  private long handle;
+
+  public GroupSearch(Cover cover, int features, int k, Scheduler scheduler) {
+    handle = -(scheduler.randomLong() >>> 3);
     this.cover = cover;
     this.features = features;
     this.k = k;
     kind =
         SearchKind.newBuilder()
             .setNeighbors(k + 1)
-            .setCells(cells)
+            .setCells(SearchCosts.memberCells(k))
             .setOwn(true)
             .setMembers(true)
             .build();
   }
 
   /**
-   * The records must have their handles. {@code founding} says whether each is its group's only one
-   * here, and so may found a lease.
+   * {@code founding} says whether each record is its group's only one here, and so may found a
+   * lease.
    */
-  void search(List<OpenRecord> records, double floor, boolean founding) {
+  public void search(List<OpenRecord> records, double floor, boolean founding) {
+    records.forEach(record -> record.handle = --handle);
     for (List<OpenRecord> part : Lists.partition(records, Codec.batchLimit(features, k))) {
       List<Search.Query> queries = new ArrayList<>();
       part.forEach(

@@ -55,9 +55,6 @@ public final class Region {
   private long tight;
   private long covered;
 
-  /** The last handle of a search for members. See {@link aloof.solve.protocol.LeaseCounts}. */
-  private long handle;
-
   public Region(int number, int features, int k, Planner planner, Scheduler scheduler) {
     this.number = number;
     this.features = features;
@@ -65,7 +62,7 @@ public final class Region {
     this.planner = planner;
     this.scheduler = scheduler;
     turns = new SerialQueue(scheduler);
-    handle = -(scheduler.randomLong() >>> 3);
+
     inbox = new Inbox(number, Codec.batchLimit(features, 0));
     groups = new TightGroups(k, scheduler);
     queues = new Queues(cutoff, inbox::forget);
@@ -184,10 +181,9 @@ public final class Region {
     }
 
     private void findGroups(List<OpenRecord> records) {
-      records.forEach(record -> record.handle = --handle);
+
       double[] before = records.stream().mapToDouble(OpenRecord::bound).toArray();
-      new GroupSearch(peers, features, k, SearchCosts.memberCells(k))
-          .search(records, floor, order.getGather());
+      new GroupSearch(peers, features, k, scheduler).search(records, floor, order.getGather());
       for (int r = 0; r < before.length; r++) {
         OpenRecord record = records.get(r);
         planner.observe(Step.FIND_GROUP, before[r], record.near.length > 0 ? 0 : before[r], floor);
@@ -233,15 +229,17 @@ public final class Region {
         probe(best(record -> record.probed < all, OpenRecord.BEST_FIRST, order.getBreadth()));
         best = best(record -> record.probed == all, OpenRecord.BEST_FIRST, order.getDepth());
       }
-      if (Peers.leases(peers.roster()) > 0) {
-        // No record leaves that a lease can settle.
-        findGroups(
-            best.stream().filter(record -> record.handle == 0 && record.isAccompanied(k)).toList());
-      }
       probe(best);
       // A probe finds nearly all of a tight group, and no search gets past the gap around it.
       ladder.deepen(best.stream().filter(record -> !record.ready && !isGroupDue(record)).toList());
       ladder.meet(best);
+      if (Peers.leases(peers.roster()) > 0) {
+        // No record leaves that a lease can settle.
+        findGroups(
+            best.stream()
+                .filter(record -> record.handle == 0 && isOpen(record) && record.isAccompanied(k))
+                .toList());
+      }
       best.forEach(record -> record.ready |= isOpen(record));
       return best;
     }
