@@ -387,9 +387,8 @@ final class Dealer {
     // lies near the others' candidates.
     boolean inTurn =
         dealt.size() > handful()
-            && (groupsFirst
-                || FEW * banks.stream().mapToLong(bank -> bank.survey.getAccompanied()).sum()
-                    > banks.stream().mapToLong(bank -> bank.survey.getBoundsCount()).sum());
+            && FEW * banks.stream().mapToLong(bank -> bank.survey.getAccompanied()).sum()
+                > banks.stream().mapToLong(bank -> bank.survey.getBoundsCount()).sum();
     for (BankLine bank : counts.elementSet()) {
       if (!inTurn || banks.stream().noneMatch(BankLine::isDisclosing)) {
         grant(bank, counts.count(bank), source, least);
