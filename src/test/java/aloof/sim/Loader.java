@@ -2,6 +2,7 @@ package aloof.sim;
 
 import aloof.model.RecordId;
 import aloof.model.Refusal;
+import aloof.model.Score;
 import aloof.model.Unavailable;
 import aloof.proto.LoadReceipt;
 import aloof.sim.Change.Row;
@@ -12,6 +13,7 @@ import aloof.storage.piece.Batch;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -55,7 +57,8 @@ final class Loader {
         sim.random().nextInt(1 + sim.pick(List.of(3, 20, plan.records().get(site.number) / 4)));
     switch (sim.random().nextInt(17)) {
       case 0, 1, 2, 3, 4 -> storeUnreliably(load(size));
-      case 5, 6 -> storeUnreliably(deletion(size));
+      case 5 -> storeUnreliably(deletion(size));
+      case 6 -> storeUnreliably(thinning());
       case 7 -> {
         // The same rows under a new key must count again.
         Change earlier = sent.isEmpty() ? load(size) : sim.pick(sent);
@@ -107,6 +110,25 @@ final class Loader {
       rows.add(new Row(id, new double[0], Batch.NO_TIME));
     }
     return change(true, rows);
+  }
+
+  /** Takes away the records nearest to one, which are the witnesses of any bound on it. */
+  private Change thinning() {
+    List<Row> stored = List.copyOf(books.rowsAt(books.position()).values());
+    if (stored.isEmpty()) {
+      return deletion(1);
+    }
+    Row spared = sim.pick(stored);
+    return change(
+        true,
+        stored.stream()
+            .filter(row -> !row.id().equals(spared.id()))
+            .sorted(
+                Comparator.comparingDouble(
+                    row -> Score.squaredDistance(row.values(), spared.values())))
+            .limit(sim.pick(List.of(1, 2, 3, 5, 10, 20)))
+            .map(row -> new Row(row.id(), new double[0], Batch.NO_TIME))
+            .toList());
   }
 
   private long anyTime() {

@@ -40,8 +40,14 @@ public final class PlantedBugs {
               "moved.getOrDefault(version, ref)"),
           new Edit(
               "index/search/Covers.java",
-              "held = leases.among(index.live);",
-              "BitSet all = new BitSet(); all.set(0, index.live.length()); held = leases.among(all);"));
+              "public void count(Counter counter) { for (int i = 0; i < leases(); i++) {",
+"""
+public void count(Counter counter) {
+  BitSet all = new BitSet();
+  all.set(0, 1 << 20);
+  var held = leases.among(all);
+  for (int i = 0; i < held.handles().length; i++) {
+"""));
 
   private static final Edit OVERDRAFT =
       new Edit(

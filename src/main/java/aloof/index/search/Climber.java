@@ -69,6 +69,9 @@ public final class Climber {
   /** The steps of one climb, as multiples of each rung's share. */
   private static final double[] WIDTHS = {0.35, 0.65};
 
+  /** See {@link #sample}. */
+  private static final int SPREAD = 32;
+
   /** Records lifted at once, so that those that settle are never all held. */
   private static final int SLICE = 1 << 17;
 
@@ -175,6 +178,25 @@ public final class Climber {
     long[] best = top.waiting.take(floor, beam);
     level = Arrays.stream(best).mapToDouble(Ranked::bound).min().orElse(floor);
     return best;
+  }
+
+  /**
+   * The same, but returns about {@code beam} drawn from many times as many of the best. A tight
+   * group's members have like bounds, so the very best are all from a few groups.
+   */
+  public long[] sample(double cutoff, double floor, int beam) {
+    long[] best = climb(cutoff, floor, SPREAD * beam);
+    // A slot's neighbors are of other groups, and a cell's records stay together for the disk.
+    Ranked.sortByNumber(best);
+    long[] drawn = new long[Math.min(beam, best.length)];
+    for (int i = 0, count = 0; i < best.length; i++) {
+      if ((long) i * drawn.length / best.length == count) {
+        drawn[count++] = best[i];
+      } else {
+        top.waiting.add(Ranked.bound(best[i]), Ranked.number(best[i]));
+      }
+    }
+    return drawn;
   }
 
   private Stream<Rung> everyRung() {

@@ -146,6 +146,17 @@ public final class Covers {
     return Arrays.asList(squares);
   }
 
+  /**
+   * Takes the points of the records that a search for members found. It can't be granted
+   * afterwards.
+   */
+  public synchronized List<double[]> takeMembers(long handle) {
+    Witnesses members = found.remove(handle);
+    return members == null
+        ? List.of()
+        : Arrays.stream(members.refs()).mapToObj(index::point).toList();
+  }
+
   /** The best seat for the point of a search for members, by the seats of those that it found. */
   public synchronized @Nullable Seat seatFor(long handle) {
     return seatBeside(found.getOrDefault(handle, Witnesses.NONE));

@@ -48,6 +48,7 @@ final class Dealer {
   private int ordinaryGroups;
 
   private boolean groupsFirst;
+  private boolean groupsGoOn;
 
   /** Whether records that left before a failover may still lack a verdict. */
   private boolean recovering;
@@ -186,8 +187,11 @@ final class Dealer {
     // passes.
     next = guess > 0 ? Math.min(next, guess) : next;
     // Each small step down would bring a few more groups, and lone records would never get their
-    // turn.
-    boolean holds = groupsFirst && highest >= floor && next < floor && FEW * (floor - next) < floor;
+    // turn. And a bank's only member of a group looks lone and raises the level, until its group
+    // has left.
+    boolean holds =
+        groupsFirst
+            && (next < floor ? highest >= floor && FEW * (floor - next) < floor : groupsGoOn);
     floor = Math.max(standings.score(), holds ? floor : next);
   }
 
@@ -218,7 +222,10 @@ final class Dealer {
             ? (int) Math.min(size(groupsFirst ? groups : lone), Integer.MAX_VALUE / 4)
             : roundSize();
     // Twice an even share, so that no bank fills a batch alone until it has shown that it should.
-    int wanted = Math.min(size, Math.max(2 * bank.lastSent, 2 * size / banks.size() + 4));
+    int wanted =
+        Math.min(
+            size,
+            Math.max(2 * bank.lastSent, (groupsFirst ? size / 2 : 2 * size / banks.size()) + 4));
     return Guidance.newBuilder()
         .setCutoff(standings.cutoff())
         .setFloor(floor)
@@ -275,7 +282,8 @@ final class Dealer {
                           .setCount(exchange.batchLimit())
                           .setCredit((int) Math.min(each, creditLeft()))));
     } else if (isLadder()) {
-      if (!(groupsFirst && dealGroups())) {
+      groupsGoOn = groupsFirst && dealGroups();
+      if (!groupsGoOn) {
         dealInOrder(quiet);
       }
     } else if (quiet) {

@@ -100,15 +100,13 @@ final class LadderNominator implements Nominator {
     if (early.isPresent()) {
       view.scheduler().join(early.get());
     } else if (mayClimb(floor)) {
-      climb(floor, guidance.getLevel(), beam, gathers);
+      climb(floor, guidance, beam, gathers);
     }
     // The shards climb on while the regions work, unless these records may yet raise the floor
     // much.
     if (width > WIDE && !guidance.getOpening() && mayClimb(floor)) {
       ahead =
-          Optional.of(
-              view.scheduler()
-                  .fork("climb", () -> climb(floor, guidance.getLevel(), beam, gathers)));
+          Optional.of(view.scheduler().fork("climb", () -> climb(floor, guidance, beam, gathers)));
     }
     if (guidance.getOpening()) {
       return Standing.of(List.of(), true, Double.POSITIVE_INFINITY);
@@ -126,6 +124,13 @@ final class LadderNominator implements Nominator {
                 .setWanted(guidance.getWanted())
                 .setGroupsFirst(guidance.getGroupsFirst())
                 .setGather(gathers)
+                // A group's outermost members arrive first and make poor nominees, so a few groups
+                // are waited for.
+                .setPouring(
+                    guidance.getGroupsFirst()
+                        && tree.rest() >= floor
+                        && isRoomy()
+                        && before.getReceived() < MAX_BEAM)
                 .build());
     last = standing.reply();
     if (report().getCovered() > 0) {
@@ -221,11 +226,12 @@ final class LadderNominator implements Nominator {
     return !waiting && isRoomy() && tree.rest() >= floor;
   }
 
-  private boolean climb(double floor, double level, int beam, boolean gathers) {
+  private boolean climb(double floor, Guidance guidance, int beam, boolean gathers) {
     if (gathers && view.shards().groups() > 1) {
       tree.divide(floor);
     }
-    tree.climb(floor, level, beam);
+    // Without a floor, a sample would be of ordinary records.
+    tree.climb(floor, guidance.getLevel(), beam, guidance.getGroupsFirst() && floor > 0);
     return true;
   }
 

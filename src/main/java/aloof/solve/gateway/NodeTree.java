@@ -72,7 +72,7 @@ final class NodeTree {
   }
 
   /** Has each shard with bounds at or over the floor set about {@code beam} more records aside. */
-  void climb(double floor, double level, int beam) {
+  void climb(double floor, double level, int beam, boolean sample) {
     turns.take(
         () ->
             ask(
@@ -80,7 +80,11 @@ final class NodeTree {
                     answers.get(group).isEmpty()
                         || answers.get(group).stream()
                             .anyMatch(reply -> reply.message().getStand().getRest() >= floor),
-                ShardClimb.newBuilder().setFloor(floor).setLevel(level).setBeam(beam)));
+                ShardClimb.newBuilder()
+                    .setFloor(floor)
+                    .setLevel(level)
+                    .setBeam(beam)
+                    .setSample(sample)));
   }
 
   /** From now on, records go to the region that they lie in. */

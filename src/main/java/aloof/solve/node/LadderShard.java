@@ -122,10 +122,10 @@ final class LadderShard implements Climber.Plan {
   }
 
   /** Sets about {@code beam} records aside, and says whether more are at or over the floor. */
-  boolean climb(double floor, double level, int beam, List<double[]> poles) {
-    this.level = level;
-    hand(take(floor, beam), poles);
-    return stand().getRest() >= Math.max(floor, cutoff.score());
+  boolean climb(ShardClimb order, int beam, List<double[]> poles) {
+    level = order.getLevel();
+    hand(take(order, beam), poles);
+    return stand().getRest() >= Math.max(order.getFloor(), cutoff.score());
   }
 
   /**
@@ -136,7 +136,7 @@ final class LadderShard implements Climber.Plan {
     if (covers.leases() >= RegionMap.SAMPLE) {
       return RegionMap.train(covers.sample(RegionMap.SAMPLE * logs.size()), logs.size());
     }
-    List<Handed> sample = take(order.getFloor(), RegionMap.SAMPLE * logs.size());
+    List<Handed> sample = take(order, RegionMap.SAMPLE * logs.size());
     List<double[]> poles =
         sample.isEmpty()
             ? List.of()
@@ -146,9 +146,13 @@ final class LadderShard implements Climber.Plan {
     return poles;
   }
 
-  private List<Handed> take(double floor, int beam) {
+  private List<Handed> take(ShardClimb order, int beam) {
+    double floor = Math.max(order.getFloor(), cutoff.score());
     List<Handed> taken = new ArrayList<>();
-    for (long item : climber.climb(cutoff.score(), Math.max(floor, cutoff.score()), beam)) {
+    for (long item :
+        order.getSample()
+            ? climber.sample(cutoff.score(), floor, beam)
+            : climber.climb(cutoff.score(), floor, beam)) {
       double bound = Ranked.bound(item);
       int[] refs = listable.refs(Ranked.number(item));
       // Equal records have equal scores, so all but the `top` smallest ids have that many ahead of

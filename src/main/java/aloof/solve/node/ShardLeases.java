@@ -5,10 +5,13 @@ import aloof.index.search.Search;
 import aloof.proto.Adoption;
 import aloof.proto.Grant;
 import aloof.proto.ShardGrant;
+import aloof.proto.ShardMeans;
+import aloof.proto.ShardReply;
 import aloof.proto.Vouchers;
 import aloof.solve.protocol.Codec;
 import aloof.solve.protocol.LeaseCounts;
 import aloof.solve.protocol.LeaseTerms;
+import aloof.solve.region.Mean;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -32,6 +35,19 @@ final class ShardLeases {
       }
     }
     return adoptions;
+  }
+
+  static ShardReply.Builder means(Covers covers, ShardMeans request) {
+    var reply = ShardReply.newBuilder();
+    List<double[]> means = new ArrayList<>();
+    for (long handle : request.getHandlesList()) {
+      List<double[]> members = covers.takeMembers(handle);
+      reply.getDistancesBuilder().addCounts(members.size());
+      if (!members.isEmpty()) {
+        means.add(Mean.of(members));
+      }
+    }
+    return reply.setNeighbors(Codec.points(means));
   }
 
   static void grant(Covers covers, ShardGrant order, int k) {

@@ -104,6 +104,7 @@ public final class ShardRun {
                           .mergeFrom(tallies().build()));
           case SEARCH -> search(request.getSearch());
           case GRANT -> grant(request.getGrant());
+          case MEANS -> unlessFailed(() -> ShardLeases.means(covers, request.getMeans()));
           case FETCH ->
               unlessFailed(() -> tallies().setItems(Fetcher.fetch(request, pieces, schema)));
           case FORGET, RELAY, KEEP, RECALL, STEP_NOT_SET ->
@@ -164,7 +165,7 @@ public final class ShardRun {
     boolean more = true;
     for (int left = order.getBeam(); left > 0 && more; left -= TURN_BEAM) {
       int beam = Math.min(left, TURN_BEAM);
-      more = inTurn(() -> shard.climb(order.getFloor(), order.getLevel(), beam, poles));
+      more = inTurn(() -> shard.climb(order, beam, poles));
     }
     return tallies()
         .setStand(shard.stand())

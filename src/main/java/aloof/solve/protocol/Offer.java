@@ -34,12 +34,12 @@ public record Offer(
   }
 
   /**
-   * A factor from 7/8 to 1 that shuffles the order of groups. Each bank's members of one group have
+   * A factor from 1/2 to 1 that shuffles the order of groups. Each bank's members of one group have
    * like bounds, so by bounds alone all banks would offer the same groups at once. It ignores the
    * id, of which the order of disclosures would otherwise tell.
    */
   public static double jitter(double[] point) {
-    return 1 - ((Arrays.hashCode(point) * 0x9e3779b97f4a7c15L) >>> 11) * 0x1p-56;
+    return 1 - ((Arrays.hashCode(point) * 0x9e3779b97f4a7c15L) >>> 11) * 0x1p-54;
   }
 
   /** A record of which nothing is known but its bound and these own-bank squares. */

@@ -7,6 +7,7 @@ import aloof.model.Squares;
 import aloof.proto.Adoption;
 import aloof.proto.SearchKind;
 import aloof.proto.ShardGrant;
+import aloof.proto.ShardMeans;
 import aloof.proto.ShardReply;
 import aloof.proto.ShardRequest;
 import aloof.solve.plan.SearchCosts;
@@ -15,9 +16,12 @@ import aloof.solve.protocol.LeaseTerms;
 import aloof.task.Scheduler;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * Looks in all of a bank's shards for the rest of some records' tight groups. So small a radius
@@ -26,6 +30,12 @@ import java.util.Map;
  * their shards.
  */
 public final class GroupSearch {
+  /**
+   * The cut-off, which decides whether a lease is kept, may end this far under a record's own
+   * bound.
+   */
+  private static final int ROOM = 4;
+
   private final Cover cover;
   private final SearchKind kind;
   private final int features;
@@ -55,11 +65,11 @@ public final class GroupSearch {
   public void search(List<OpenRecord> records, double floor, boolean founding) {
     records.forEach(record -> record.handle = --handle);
     for (List<OpenRecord> part : Lists.partition(records, Codec.batchLimit(features, k))) {
-      List<Search.Query> queries = new ArrayList<>();
-      part.forEach(
-          one -> queries.add(new Search.Query(one.point, one.reach(k) * one.reach(k), one.handle)));
       List<ShardReply> replies =
-          cover.askAll(ShardRequest.newBuilder().setSearch(Codec.search(queries, kind)));
+          ask(
+              part.stream()
+                  .map(one -> new Search.Query(one.point, one.reach(k) * one.reach(k), one.handle))
+                  .toList());
       List<double[]> lists = Codec.merge(replies, part.size(), kind);
       Map<Long, Adoption> adoptions = new HashMap<>();
       for (ShardReply reply : replies) {
@@ -68,6 +78,7 @@ public final class GroupSearch {
         }
       }
       var order = ShardGrant.newBuilder();
+      List<OpenRecord> wide = new ArrayList<>();
       for (int r = 0; r < part.size(); r++) {
         OpenRecord record = part.get(r);
         record.near = Squares.withoutSelf(lists.get(r));
@@ -76,19 +87,78 @@ public final class GroupSearch {
           record.lower(bound(adoption), Rung.LEASE);
           order.addAdoptions(adoption);
         } else if (founding && record.near.length == k) {
-          order
-              .getGrantsBuilder()
-              .addGrantsBuilder()
-              .setHandle(record.handle)
-              .setBound(Covers.up(Score.of(record.near, k)))
-              .setRadius(LeaseTerms.radius(record.near[k - 1], List.<double[]>of(record.near), k));
+          if (radius(record.near) > LeaseTerms.widest(record.bound, k) / ROOM) {
+            wide.add(record);
+          } else {
+            grant(record.handle, record.near, order);
+          }
         }
         record.lower(Score.of(record.near, k), Rung.BANK);
       }
+      foundAtMeans(wide, order);
       if (order.hasGrants() || order.getAdoptionsCount() > 0) {
         var _ = cover.askAll(ShardRequest.newBuilder().setGrant(order.build()));
       }
     }
+  }
+
+  /**
+   * A bank's own lease needs no record at its center, and members are far nearer their mean than
+   * each other.
+   */
+  private void foundAtMeans(List<OpenRecord> records, ShardGrant.Builder order) {
+    if (records.isEmpty()) {
+      return;
+    }
+    List<List<double[]>> parts =
+        Stream.<List<double[]>>generate(ArrayList::new).limit(records.size()).toList();
+    var handles =
+        ShardMeans.newBuilder().addAllHandles(Lists.transform(records, one -> one.handle));
+    for (ShardReply reply : cover.askAll(ShardRequest.newBuilder().setMeans(handles))) {
+      List<Integer> counts = reply.getDistances().getCountsList();
+      Iterator<double[]> means =
+          Codec.points(
+                  reply.getNeighbors(), (int) counts.stream().filter(count -> count > 0).count())
+              .iterator();
+      for (int r = 0; r < counts.size(); r++) {
+        if (counts.get(r) > 0) {
+          parts.get(r).addAll(Collections.nCopies(counts.get(r), means.next()));
+        }
+      }
+    }
+    List<Search.Query> queries = new ArrayList<>();
+    for (int r = 0; r < records.size(); r++) {
+      OpenRecord record = records.get(r);
+      queries.add(
+          new Search.Query(
+              parts.get(r).isEmpty() ? record.point : Mean.of(parts.get(r)),
+              4 * record.near[k - 1],
+              --handle));
+    }
+    List<double[]> lists = Codec.merge(ask(queries), queries.size(), kind);
+    for (int r = 0; r < records.size(); r++) {
+      // Whichever of these k + 1 a record is, the other k are no farther than the last k.
+      if (lists.get(r).length > k) {
+        grant(queries.get(r).salt(), Squares.withoutSelf(lists.get(r)), order);
+      }
+    }
+  }
+
+  private List<ShardReply> ask(List<Search.Query> queries) {
+    return cover.askAll(ShardRequest.newBuilder().setSearch(Codec.search(queries, kind)));
+  }
+
+  private float radius(double[] near) {
+    return LeaseTerms.radius(near[k - 1], List.<double[]>of(near), k);
+  }
+
+  private void grant(long search, double[] near, ShardGrant.Builder order) {
+    order
+        .getGrantsBuilder()
+        .addGrantsBuilder()
+        .setHandle(search)
+        .setBound(Covers.up(Score.of(near, k)))
+        .setRadius(radius(near));
   }
 
   private float bound(Adoption adoption) {

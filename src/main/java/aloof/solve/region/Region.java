@@ -30,9 +30,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One region's open records in one run. Its steps take turns. */
 public final class Region {
-  /** Waiting for this many records takes about a second. */
-  private static final int POURED = 1 << 14;
-
   private final int number;
   private final int features;
   private final int k;
@@ -143,8 +140,7 @@ public final class Region {
     }
 
     ShardReply run() {
-      long arrived = -inbox.size();
-      long joined = -groups.joined();
+
       inbox.pull(
           peers,
           record -> {
@@ -167,15 +163,7 @@ public final class Region {
                             Step.FIND_GROUP, record.bound, floor, SearchCosts.groupSearch())));
         update();
       }
-      arrived += inbox.size();
-      joined += groups.joined();
-      // A group's outermost members arrive first, and make poor nominees.
-      boolean pouring =
-          order.getGroupsFirst()
-              && 2 * joined > arrived
-              && Peers.rest(peers.roster()) >= floor
-              && inbox.size() < POURED;
-      List<OpenRecord> ready = pouring ? List.of() : ready();
+      List<OpenRecord> ready = order.getPouring() ? List.of() : ready();
       update();
       return report(ready.stream().filter(this::isOpen).toList());
     }

@@ -5,7 +5,6 @@ import aloof.solve.protocol.NearPoints;
 import aloof.task.Scheduler;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -155,13 +154,8 @@ final class TightGroups {
    */
   private static void elect(Group group) {
     OpenRecord old = group.nominee;
-    double[] mean = old.point.clone();
-    for (OpenRecord member : old.members) {
-      for (int f = 0; f < mean.length; f++) {
-        mean[f] += member.point[f];
-      }
-    }
-    Arrays.setAll(mean, f -> mean[f] / (old.members.size() + 1));
+    double[] mean =
+        Mean.of(Stream.concat(Stream.of(old), old.members.stream()).map(one -> one.point).toList());
     OpenRecord best = old;
     double least = Score.squaredDistance(old.point, mean) / 4;
     for (OpenRecord member : old.members) {
