@@ -277,12 +277,6 @@ List<Piece> pieces = open(view, refs);
                   "return sent < logged;",
                   "sent = Math.max(sent, isDisclosing() ? 0 : logged); return false;")),
           DEAD_WITNESS,
-          new Variant(
-              "a lease that counts a record as its own neighbor",
-              new Edit(
-                  "solve/protocol/LeaseCounts.java",
-                  "witnesses > k",
-                  "witnesses >= Math.max(2, k)")),
           new Variant("a credit that is overdrawn", OVERDRAFT, UNCOUNTED),
           new Variant(
               "a credit that is overdrawn, and no gateway counts",

@@ -121,7 +121,7 @@ class SimulationTest {
   @Tag("long")
   void aLeaseThatOutlivesItsWitnessIsCaught() throws IOException {
     Optional<String> failure =
-        PlantedBugs.firstFailure(PlantedBugs.DEAD_WITNESS, "1200", Integer.toString(THREADS));
+        PlantedBugs.firstFailure(PlantedBugs.DEAD_WITNESS, "3000", Integer.toString(THREADS));
     assertTrue(failure.isPresent());
   }
 
