@@ -61,7 +61,7 @@ public final class Indexer {
   }
 
   /**
-   * See {@link WarmUp}. It blocks until the node has enough records.
+   * See {@link WarmUp}. It blocks until the node has enough records and is not being loaded.
    *
    * @param sample gives pieces that hold a number of records, or none if the node has fewer
    * @param then warms up other code afterwards, on one piece
@@ -70,7 +70,7 @@ public final class Indexer {
       double[] scales, LongFunction<List<? extends Rows>> sample, Consumer<Rows> then) {
     Yielding background =
         new Yielding(scheduler, () -> node.sinceRun().compareTo(Upkeep.RUN_OVER) < 0);
-    new WarmUp(store, scales, background).once(sample, then);
+    new WarmUp(store, scales, background).once(sample, node::isLoading, then);
   }
 
   /** Every shard gets its turn, and the first failure is thrown afterwards. */

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 
@@ -46,13 +47,15 @@ final class WarmUp {
     this.scheduler = scheduler;
   }
 
-  void once(LongFunction<List<? extends Rows>> sample, Consumer<Rows> then) {
+  void once(
+      LongFunction<List<? extends Rows>> sample, BooleanSupplier loading, Consumer<Rows> then) {
     long records = RECORDS * 40 / Math.max(40, scales.length);
     if (records <= 0) {
       return;
     }
     try (IndexStore.Space space = store.workspace(1)) {
-      while (sample.apply(records).isEmpty()) {
+      // A whole bank loads at the pace of its slowest machine, which has no time to spare.
+      while (loading.getAsBoolean() || sample.apply(records).isEmpty()) {
         scheduler.sleep(POLL);
         scheduler.check();
       }

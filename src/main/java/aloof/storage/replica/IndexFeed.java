@@ -23,6 +23,9 @@ public final class IndexFeed implements IndexedNode {
 
   private static final Duration LOAD_TIME = Duration.ofSeconds(3);
 
+  /** While a load is open, a lull this long is the bank waiting for its slowest machine. */
+  private static final Duration LULL = Duration.ofSeconds(30);
+
   private final String self;
 
   private final PieceStore store;
@@ -34,7 +37,7 @@ public final class IndexFeed implements IndexedNode {
   private final Scheduler scheduler;
   private long countedBytes;
   private long countedAt;
-  private boolean loading;
+  private long loadedAt;
 
   public IndexFeed(
       String self,
@@ -55,6 +58,7 @@ public final class IndexFeed implements IndexedNode {
     this.pace = pace;
     this.scheduler = scheduler;
     countedAt = scheduler.nanos();
+    loadedAt = countedAt - LULL.toNanos();
   }
 
   /** Together those for which it is the first choice, then each for which it is the second. */
@@ -123,10 +127,13 @@ public final class IndexFeed implements IndexedNode {
     long stored = store.storedBytes() + slices.receivedBytes();
     boolean much = stored - countedBytes >= LOAD_BYTES;
     if (much || scheduler.nanos() - countedAt > LOAD_TIME.toNanos()) {
-      loading = much;
+      loadedAt = much ? scheduler.nanos() : loadedAt;
       countedBytes = stored;
       countedAt = scheduler.nanos();
     }
-    return loading;
+    boolean open =
+        follower.view().head().getOpenTicketsList().stream()
+            .anyMatch(ticket -> !ticket.getKey().isEmpty());
+    return scheduler.nanos() - loadedAt <= (open ? LULL : LOAD_TIME).toNanos();
   }
 }

@@ -147,6 +147,27 @@ class IndexerTest {
   }
 
   @Test
+  void theWarmUpWaitsForTheEndOfALoad() {
+    List<Long> samples = new ArrayList<>();
+    node.loading = true;
+    process.start(
+        "warm-up",
+        () ->
+            indexer.warmUp(
+                node.schema().scales(),
+                records -> {
+                  samples.add(records);
+                  return List.of();
+                },
+                _ -> {}));
+    sim.runFor(Duration.ofMinutes(1));
+    assertEquals(List.of(), samples);
+    node.loading = false;
+    sim.runFor(Duration.ofSeconds(1));
+    assertFalse(samples.isEmpty());
+  }
+
+  @Test
   void recordsThatWouldFillTheMemoryStayOnTheDisk() {
     machine = (long) RECORDS * Generator.FEATURES * Float.BYTES * 2;
     restart();
