@@ -84,14 +84,25 @@ final class ColumnBits {
     int width = how >>> 10 & 63;
     int low = how >>> 5 & 31;
     int signShift = how & 31;
+    read(rows, width);
+    // A loop of its own, which the compiler turns into vector code.
+    for (int row = 0; row < rows; row++) {
+      int kept = column[row] << low;
+      int word = (kept & ~(SIGN >>> signShift)) | (kept << signShift & SIGN);
+      column[row] = word + unlessZero(word & exponent, base);
+    }
+    for (int row = 0; row < rows; row++) {
+      words[first + row * stride] = column[row];
+    }
+  }
+
+  private void read(int rows, int width) {
     int mask = (int) ((1L << width) - 1);
     int start = at;
     for (int row = 0, bit = 0; row < rows; row++, bit += width) {
       int from = start + (bit >>> 5);
       long pair = (packed[from] & WORD) | (long) packed[from + 1] << 32;
-      int kept = ((int) (pair >>> (bit & 31)) & mask) << low;
-      int word = (kept & ~(SIGN >>> signShift)) | (kept << signShift & SIGN);
-      words[first + row * stride] = word + unlessZero(word & exponent, base);
+      column[row] = (int) (pair >>> (bit & 31)) & mask;
     }
     at += Math.ceilDiv(rows * width, 32);
   }
