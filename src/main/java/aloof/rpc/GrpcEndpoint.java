@@ -30,10 +30,12 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,7 +59,9 @@ public final class GrpcEndpoint implements Endpoint, AutoCloseable {
             .sslContext(new TlsContext(credentials, false, this::admits))
             .bossEventLoopGroup(Connection.LOOPS)
             .workerEventLoopGroup(Connection.LOOPS)
-            .executor(Connection.CALLS)
+            // Left to gRPC, a call would go to another thread and back three or four times.
+            .directExecutor()
+            .callExecutor(GrpcEndpoint::executorOf)
             .channelFactory(() -> listener(traffic))
             .withOption(ChannelOption.SO_REUSEADDR, true)
             .flowControlWindow(Connection.WINDOW_BYTES)
@@ -71,6 +75,11 @@ public final class GrpcEndpoint implements Endpoint, AutoCloseable {
                   }
                 })
             .build();
+  }
+
+  /** None for a single call, whose handler alone leaves the socket's thread. */
+  private static <Q, R> @Nullable Executor executorOf(ServerCall<Q, R> call, Metadata headers) {
+    return call.getMethodDescriptor().getType() == MethodType.UNARY ? null : Connection.CALLS;
   }
 
   private boolean admits(Caller peer) {
@@ -121,13 +130,20 @@ public final class GrpcEndpoint implements Endpoint, AutoCloseable {
             ServerCalls.asyncUnaryCall(
                 (request, reply) -> {
                   ignoreCancellation(reply);
-                  try {
-                    reply.onNext(handler.apply(caller, request));
-                    reply.onCompleted();
-                  } catch (RuntimeException e) {
-                    reply.onError(Protocol.toStatus(method.name(), e).asException());
-                  }
+                  Connection.CALLS.execute(
+                      () -> answer(method, () -> handler.apply(caller, request), reply));
                 }));
+  }
+
+  /** An Error too must end the call, or its caller would wait for the deadline. */
+  private static <R extends Message> void answer(
+      Method<?, R> method, Supplier<R> handler, StreamObserver<R> reply) {
+    try {
+      reply.onNext(handler.get());
+      reply.onCompleted();
+    } catch (RuntimeException | Error e) {
+      reply.onError(Protocol.toStatus(method.name(), e).asException());
+    }
   }
 
   /** Accepts streams. The acceptor gets each new link and returns the receiver of its messages. */

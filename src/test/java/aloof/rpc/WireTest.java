@@ -75,6 +75,7 @@ class WireTest {
       case "refuse" -> throw new Refusal("Größe is wrong.");
       case "busy" -> throw new Unavailable("Not the leader.");
       case "bug" -> throw new IllegalStateException("secret 12.5");
+      case "error" -> throw new AssertionError("secret 12.5");
       case "slow" -> {
         scheduler.sleep(Duration.ofSeconds(7));
         yield "done";
@@ -110,6 +111,8 @@ class WireTest {
         assertThrows(Unavailable.class, () -> call(peer, node, "busy")).getMessage());
     String bug = assertThrows(Unavailable.class, () -> call(peer, node, "bug")).getMessage();
     assertTrue(bug.contains("IllegalStateException") && !bug.contains("12.5"), bug);
+    String error = assertThrows(Unavailable.class, () -> call(peer, node, "error")).getMessage();
+    assertTrue(error.contains("AssertionError") && !error.contains("12.5"), error);
   }
 
   @Test
