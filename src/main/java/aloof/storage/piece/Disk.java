@@ -31,6 +31,9 @@ public interface Disk {
   /** Makes a file's bytes durable. Its name needs {@link #syncFolder} too. */
   void sync(String name) throws IOException;
 
+  /** Advises that a synced file won't be read soon, and need not stay in memory. */
+  default void evict(String name) {}
+
   /** Renames atomically, replacing any file of that name. */
   void rename(String from, String to) throws IOException;
 

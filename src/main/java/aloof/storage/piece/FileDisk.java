@@ -59,6 +59,11 @@ public final class FileDisk implements Disk {
   }
 
   @Override
+  public void evict(String name) {
+    PageCache.drop(folder.resolve(name));
+  }
+
+  @Override
   public void rename(String from, String to) throws IOException {
     Files.move(folder.resolve(from), folder.resolve(to), StandardCopyOption.ATOMIC_MOVE);
   }

@@ -166,6 +166,11 @@ public final class PieceStore {
     }
   }
 
+  /** See {@link Disk#evict}. */
+  public void evict(PieceName name) {
+    disk.evict(name.file());
+  }
+
   /** Throws {@link Damage} unless the bytes are those that the name stands for. */
   public static void verify(PieceName name, ByteString file) {
     if (name.bundle()) {

@@ -53,6 +53,14 @@ class PieceStoreTest {
   }
 
   @Test
+  void anEvictedPieceIsReadFromTheDiskAndAMissingOneIsNoError() throws IOException {
+    store.evict(name);
+    assertEquals(ROWS - 1, last(store.open(name)));
+    Files.delete(folder.resolve(name.file()));
+    store.evict(name);
+  }
+
+  @Test
   void aRestartKeepsPiecesAndDropsUnfinishedFiles() throws IOException {
     Files.writeString(folder.resolve("9.tmp"), "half");
     Files.writeString(folder.resolve("README"), "someone else's");
