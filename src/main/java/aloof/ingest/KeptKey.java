@@ -65,6 +65,11 @@ final class KeptKey implements LoadKeys.Key {
   }
 
   @Override
+  public boolean isNew() {
+    return !leftover;
+  }
+
+  @Override
   public boolean renew() {
     if (!leftover) {
       return false;

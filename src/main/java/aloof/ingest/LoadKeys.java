@@ -10,6 +10,11 @@ public interface LoadKeys {
   interface Key extends AutoCloseable {
     String value();
 
+    /** Whether it has just been drawn, so that no earlier attempt can have stored anything. */
+    default boolean isNew() {
+      return false;
+    }
+
     /** Takes a new value if this one is only a leftover of an earlier attempt, and says if so. */
     default boolean renew() {
       return false;

@@ -293,7 +293,9 @@ public final class Loader {
       String fingerprint, boolean delete, Schema schema, Function<Load, Receipt> work) {
     try (LoadKeys.Key key = keys.take(fingerprint);
         Load load = open(key, delete, schema)) {
-      if (load.resumed()) {
+      if (key.isNew()) {
+        load.expectNothingStored();
+      } else if (load.resumed()) {
         listener.note("Note: resuming load " + key.value() + "; what it stored is not sent again.");
       }
       try {

@@ -132,7 +132,7 @@ public final class BankNode {
     new RecordService(holdings).serve(endpoint);
     new Undoer(follower, fetcher, peers, scheduler).serve(endpoint);
     slices.serve(endpoint);
-    new PieceService(store, follower, sweeper, peers, scheduler).serve(endpoint);
+    new PieceService(name, store, follower, sweeper, peers, scheduler).serve(endpoint);
     new LoadChecker(config.schema(), store, follower, fetcher, slices, peers, scheduler)
         .serve(endpoint);
     endpoint.serve(

@@ -168,7 +168,7 @@ List<Piece> pieces = open(view, refs);
               "a relay that counts before it is answered",
               new Edit(
                   "storage/replica/PieceService.java",
-                  "reply.addRelayed(scheduler.join(outcome))",
+                  "reply.addRelayed(answer.getOutcome())",
                   "reply.addRelayed(PutOutcome.PUT_STORED)"),
               new Edit("storage/load/LoadReview.java", "leastCopies() > 1", "leastCopies() > 2")),
           new Variant(

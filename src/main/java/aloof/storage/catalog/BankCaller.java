@@ -44,8 +44,14 @@ public final class BankCaller {
   /** Members that share one core each with a loader can take minutes to start and elect. */
   private static final Duration PATIENCE_WITH_RUNNING_MEMBERS = Duration.ofMinutes(3);
 
-  /** Smaller requests cost their receiver less than asking for room would. */
-  private static final long ASK_FOR_ROOM_FROM_BYTES = 512 << 10;
+  /** Smaller requests cost their receiver less than waiting for room would. */
+  public static final long LARGE_PUT_BYTES = 512 << 10;
+
+  /** A caller may have this much on its way to a machine without asking, which is another call. */
+  private static final long UNASKED_BYTES = 3 << 20;
+
+  /** In a large load most take longer than half a second, and a ping would go with each. */
+  private static final Duration PING_LARGE_PUT_AFTER = Duration.ofMillis(1500);
 
   /** How long the catalog, or enough machines for a load, may be missing before a call fails. */
   public static final Duration PATIENCE = Duration.ofSeconds(30);
@@ -55,6 +61,9 @@ public final class BankCaller {
   private final Network network;
   private final Scheduler scheduler;
   private final Map<String, Long> failedAt = new ConcurrentHashMap<>();
+  private final Map<String, Long> answeredAt = new ConcurrentHashMap<>();
+  private final Map<String, CompletableFuture<?>> pings = new ConcurrentHashMap<>();
+  private final Map<String, Long> sendingBytes = new ConcurrentHashMap<>();
   private long slowPingNanos;
 
   public BankCaller(Supplier<List<String>> members, Network network, Scheduler scheduler) {
@@ -88,31 +97,48 @@ public final class BankCaller {
 
   /** Stores pieces on a machine, once it has room for them, unless it turns out to be down. */
   public PutReply put(String address, PutRequest.Builder put, BooleanSupplier down) {
-    long bytes =
-        put.getFilesList().stream()
-            .mapToLong(file -> Math.max(file.getUnpackedBytes(), file.getBytes().size()))
-            .sum();
-    if (bytes >= ASK_FOR_ROOM_FROM_BYTES) {
-      var room = RoomRequest.newBuilder().setBytes(bytes).setRelayed(put.getRelaysCount() > 0);
-      put.setLease(
-          call(address, BankCalls.ROOM, room.build(), BankCalls.TRANSFER_TIMEOUT, down).getLease());
+    long bytes = PieceLists.unpackedBytes(put.getFilesList());
+    long underWay = sendingBytes.merge(address, bytes, Long::sum);
+    try {
+      if (bytes >= LARGE_PUT_BYTES && underWay > UNASKED_BYTES) {
+        var room = RoomRequest.newBuilder().setBytes(bytes).setRelayed(put.getRelaysCount() > 0);
+        put.setLease(
+            call(address, BankCalls.ROOM, room.build(), BankCalls.TRANSFER_TIMEOUT, down)
+                .getLease());
+      }
+      return putUnasked(address, put.build(), down);
+    } finally {
+      sendingBytes.merge(address, -bytes, Long::sum);
     }
-    return call(address, BankCalls.PUT, put.build(), BankCalls.TRANSFER_TIMEOUT, down);
+  }
+
+  /** For a caller that has little under way. The request waits for room at the machine. */
+  public PutReply putUnasked(String address, PutRequest put, BooleanSupplier down) {
+    boolean large = PieceLists.unpackedBytes(put.getFilesList()) >= LARGE_PUT_BYTES;
+    return await(
+        address,
+        network.call(address, BankCalls.PUT, put, BankCalls.TRANSFER_TIMEOUT),
+        large ? PING_LARGE_PUT_AFTER : PING_AFTER,
+        down);
   }
 
   /** The same, but it gives up on a slow machine as soon as {@code down} says so. */
   public <Q extends Message, R extends Message> R call(
       String address, Method<Q, R> method, Q request, Duration timeout, BooleanSupplier down) {
-    CompletableFuture<R> reply = network.call(address, method, request, timeout);
+    return await(address, network.call(address, method, request, timeout), PING_AFTER, down);
+  }
+
+  private <R> R await(
+      String address, CompletableFuture<R> reply, Duration pingAfter, BooleanSupplier down) {
     try {
-      long pingAt = scheduler.nanos();
-      while (!scheduler.await(reply, PING_AFTER)) {
-        if (scheduler.nanos() - pingAt >= 0) {
+      long start = scheduler.nanos();
+      while (!scheduler.await(reply, pingAfter)) {
+        if (!hasAnsweredLately(address, start)) {
           ping(address, reply, down);
-          pingAt = scheduler.nanos() + PING_AGAIN_AFTER.toNanos();
         }
       }
       R result = scheduler.join(reply);
+      answeredAt.put(address, scheduler.nanos());
       failedAt.remove(address);
       return result;
     } catch (Unavailable e) {
@@ -121,15 +147,28 @@ public final class BankCaller {
     }
   }
 
+  /** Any answer will do. The busiest machine would otherwise get a ping for each call it owes. */
+  private boolean hasAnsweredLately(String address, long since) {
+    Long answered = answeredAt.get(address);
+    return answered != null
+        && answered - since > 0
+        && scheduler.nanos() - answered < PING_AGAIN_AFTER.toNanos();
+  }
+
   private void ping(String address, CompletableFuture<?> reply, BooleanSupplier down) {
     long start = scheduler.nanos();
-    Duration silence = allowedSilence();
-    var ping = network.call(address, BankCalls.PING, BankCalls.VOID, silence);
+    CompletableFuture<?> ping = pings.get(address);
+    if (ping == null || ping.isDone()) {
+      ping = network.call(address, BankCalls.PING, BankCalls.VOID, allowedSilence());
+      pings.put(address, ping);
+    }
     var any = CompletableFuture.anyOf(reply, ping);
     while (!scheduler.await(any, PING_AFTER) && !down.getAsBoolean()) {
       // The ping ends by its own timeout.
     }
-    if (!reply.isDone() && (!ping.isDone() || ping.isCompletedExceptionally())) {
+    if (ping.state() == Future.State.SUCCESS) {
+      answeredAt.put(address, scheduler.nanos());
+    } else if (!reply.isDone() && !hasAnsweredLately(address, start)) {
       throw new Unavailable("The machine at " + address + " is silent.");
     }
     notePing(scheduler.nanos() - start);
@@ -153,6 +192,14 @@ public final class BankCaller {
   public boolean suspected(String address) {
     Long failed = failedAt.get(address);
     return failed != null && scheduler.nanos() - failed < SUSPECT_FOR.toNanos();
+  }
+
+  public boolean isMember(String address) {
+    return members.get().contains(address);
+  }
+
+  public boolean suspectsAny() {
+    return failedAt.keySet().stream().anyMatch(this::suspected);
   }
 
   /** The same order, but with the machines that are down or failed lately at the end. */

@@ -1,5 +1,6 @@
 package aloof.storage.catalog;
 
+import aloof.proto.PieceFile;
 import aloof.proto.PieceRef;
 import aloof.proto.PieceRefs;
 import aloof.storage.piece.PieceBuilder;
@@ -48,5 +49,12 @@ public final class PieceLists {
       bytes += piece.getBytes();
     }
     return batches;
+  }
+
+  /** The memory that the files take at their receiver. */
+  public static long unpackedBytes(List<PieceFile> files) {
+    return files.stream()
+        .mapToLong(file -> Math.max(file.getUnpackedBytes(), file.getBytes().size()))
+        .sum();
   }
 }

@@ -151,6 +151,14 @@ public final class Load implements AutoCloseable {
     return begun.getResumed();
   }
 
+  /**
+   * For a key that is known to be new. It looks resumed if a busy catalog was asked twice to begin
+   * it, and asking three machines about each piece would then treble the loader's calls.
+   */
+  public void expectNothingStored() {
+    uploader.expectNothingStored();
+  }
+
   /** Copies the rows. Blocks while the bank's machines are behind. */
   public void add(Batch batch) {
     guarded(

@@ -15,6 +15,9 @@ import java.util.function.Supplier;
 public record Target(Placement placement, List<String> down, long position, long history) {
   private static final Duration LIFE = Duration.ofSeconds(2);
 
+  /** While all is well. Sixty loaders would otherwise add half to a member's calls. */
+  private static final Duration CALM_LIFE = Duration.ofSeconds(10);
+
   /** Starts from what the catalog has just said, and asks it again every few seconds. */
   static Supplier<Target> following(CatalogUpdate first, BankCaller peers, Scheduler scheduler) {
     return new Supplier<>() {
@@ -24,8 +27,9 @@ public record Target(Placement placement, List<String> down, long position, long
       @Override
       public Target get() {
         long asked = askedAt.get();
+        Duration life = known.down().isEmpty() && !peers.suspectsAny() ? CALM_LIFE : LIFE;
         // One thread asks, and the others go on with what is known.
-        if (scheduler.nanos() - asked > LIFE.toNanos()
+        if (scheduler.nanos() - asked > life.toNanos()
             && askedAt.compareAndSet(asked, scheduler.nanos())) {
           var query = CatalogQuery.newBuilder().setMinPosition(known.position()).build();
           known = of(peers.awaitCatalog(BankCalls.QUERY, query), known.placement());

@@ -59,12 +59,13 @@ public final class Uploader {
   private record Delivery(List<Upload> uploads, SortedMap<String, List<Integer>> relays) {}
 
   private final long ticket;
-  private final boolean resumed;
   private final BankCaller peers;
   private final Scheduler scheduler;
   private final Set<String> full = ConcurrentHashMap.newKeySet();
   private final List<Detour> detours = new ArrayList<>();
   private final Supplier<Target> target;
+  private final RelayChooser chooser = new RelayChooser();
+  private volatile boolean resumed;
 
   /**
    * @param resumed whether machines may have the pieces already, and so are asked first
@@ -84,6 +85,10 @@ public final class Uploader {
 
   public long ticket() {
     return ticket;
+  }
+
+  void expectNothingStored() {
+    resumed = false;
   }
 
   /** For the catalog, once {@link #store} has returned for each of the pieces. */
@@ -151,9 +156,10 @@ public final class Uploader {
     for (Upload upload : uploads) {
       List<String> targets = targets(upload, now, failed);
       if (!targets.isEmpty()) {
+        String entry = chooser.choose(targets, name -> peers.isMember(now.address(name)));
+        targets.remove(entry);
         Delivery delivery =
-            plan.computeIfAbsent(
-                targets.removeFirst(), _ -> new Delivery(new ArrayList<>(), new TreeMap<>()));
+            plan.computeIfAbsent(entry, _ -> new Delivery(new ArrayList<>(), new TreeMap<>()));
         targets.forEach(
             next ->
                 delivery
@@ -172,6 +178,11 @@ public final class Uploader {
           PutReply reply = scheduler.join(Objects.requireNonNull(replies.get(name)));
           settle(name, reply.getOutcome(), delivery.uploads(), now, failed);
           List<String> relays = List.copyOf(delivery.relays().keySet());
+          for (int i = 0; i < reply.getStoreMicrosCount(); i++) {
+            if (reply.getStoreMicros(i) > 0) {
+              chooser.note(i == 0 ? name : relays.get(i - 1), reply.getStoreMicros(i));
+            }
+          }
           for (int i = 0; i < reply.getRelayedCount(); i++) {
             List<Integer> files = delivery.relays().getOrDefault(relays.get(i), List.of());
             settle(

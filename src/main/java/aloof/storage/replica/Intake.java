@@ -11,9 +11,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /**
- * Lets senders take turns, so that only a few megabytes are on their way to a node at a time. The
- * bank's slowest machine would otherwise gather all that every loader has in flight, and its Raft
- * messages and heartbeats would wait behind that. Only speed depends on a lease.
+ * Lets senders take turns, so that each has only a few megabytes on their way to a node. The bank's
+ * slowest machine would otherwise gather all that every loader has in flight, and its Raft messages
+ * and heartbeats would wait behind that. Only speed depends on a lease.
  */
 final class Intake {
   /** A sender that has not come by then has died. */

@@ -15,13 +15,18 @@ import aloof.proto.RoomReply;
 import aloof.rpc.Endpoint;
 import aloof.storage.catalog.BankCaller;
 import aloof.storage.catalog.BankCalls;
+import aloof.storage.catalog.PieceLists;
+import aloof.storage.catalog.Placement;
 import aloof.storage.piece.Packing;
 import aloof.storage.piece.PieceName;
 import aloof.storage.piece.PieceStore;
 import aloof.task.Scheduler;
+import com.google.common.collect.Iterables;
+import com.google.common.primitives.Ints;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** A node's answers to those who store pieces on it or fetch them from it. */
 public final class PieceService {
@@ -29,8 +34,13 @@ public final class PieceService {
   private static final long INTAKE_BYTES = 8 << 20;
 
   private static final int MOST_INTAKE_CORES = 8;
+
+  /** A smaller piece is not worth three system calls. */
+  private static final long EVICT_FROM_BYTES = 128 << 10;
+
   private static final System.Logger LOG = System.getLogger("aloof.storage");
 
+  private final String self;
   private final PieceStore store;
   private final CatalogCache follower;
   private final Sweeper sweeper;
@@ -41,13 +51,16 @@ public final class PieceService {
   // other.
   private final Intake relayedIntake;
   private final Intake finalIntake;
+  private final AtomicInteger storeMicros = new AtomicInteger();
 
   public PieceService(
+      String self,
       PieceStore store,
       CatalogCache follower,
       Sweeper sweeper,
       BankCaller peers,
       Scheduler scheduler) {
+    this.self = self;
     this.store = store;
     this.follower = follower;
     this.sweeper = sweeper;
@@ -67,9 +80,7 @@ public final class PieceService {
                 .setLease(
                     intake(room.getRelayed()).reserve(room.getBytes(), BankCalls.TRANSFER_TIMEOUT))
                 .build());
-    endpoint.serve(
-        BankCalls.PUT,
-        (_, put) -> intake(put.getRelaysCount() > 0).use(put.getLease(), () -> put(put)));
+    endpoint.serve(BankCalls.PUT, (_, put) -> put(put));
     endpoint.serve(BankCalls.HELD, (_, refs) -> held(refs));
     endpoint.serve(BankCalls.FETCH, (_, refs) -> fetch(refs));
   }
@@ -78,14 +89,38 @@ public final class PieceService {
     return relayed ? relayedIntake : finalIntake;
   }
 
+  /** A large request that has not asked for room waits for it here, still packed. */
   private PutReply put(PutRequest request) {
-    List<CompletableFuture<PutOutcome>> relayed =
+    long start = scheduler.nanos();
+    Intake intake = intake(request.getRelaysCount() > 0);
+    long bytes = PieceLists.unpackedBytes(request.getFilesList());
+    long lease =
+        request.getLease() == 0 && bytes >= BankCaller.LARGE_PUT_BYTES
+            ? intake.reserve(bytes, BankCalls.TRANSFER_TIMEOUT)
+            : request.getLease();
+    return intake.use(lease, () -> storeAndRelay(request, start));
+  }
+
+  private PutReply storeAndRelay(PutRequest request, long start) {
+    List<CompletableFuture<PutReply>> relayed =
         request.getRelaysList().stream()
             .map(relay -> scheduler.fork("relay", () -> relay(relay, request)))
             .toList();
     var reply = PutReply.newBuilder().setOutcome(store(request.getFilesList()));
-    relayed.forEach(outcome -> reply.addRelayed(scheduler.join(outcome)));
+    reply.addStoreMicros(notePace(scheduler.nanos() - start));
+    for (CompletableFuture<PutReply> sent : relayed) {
+      PutReply answer = scheduler.join(sent);
+      reply.addRelayed(answer.getOutcome());
+      reply.addStoreMicros(Iterables.getFirst(answer.getStoreMicrosList(), 0));
+    }
     return reply.build();
+  }
+
+  /** One request's time says little, and a loader sees too few of them to average. */
+  private int notePace(long nanos) {
+    int micros = Ints.saturatedCast(nanos / 1000);
+    return storeMicros.updateAndGet(
+        before -> before == 0 ? micros : before + (micros - before) / 32);
   }
 
   private PutOutcome store(List<PieceFile> sent) {
@@ -98,6 +133,11 @@ public final class PieceService {
         sweeper.reclaim();
         store.put(files);
       }
+      files.stream()
+          .map(PieceFile::getRef)
+          .filter(this::isReserve)
+          .map(PieceName::of)
+          .forEach(store::evict);
       return PutOutcome.PUT_STORED;
     } catch (IOException e) {
       LOG.log(System.Logger.Level.WARNING, "A piece was not stored: " + e.getMessage());
@@ -105,8 +145,20 @@ public final class PieceService {
     }
   }
 
+  /**
+   * Whether runs read another machine's copy. Such copies are two thirds of a load, and in memory
+   * they would push out the third that is about to be indexed.
+   */
+  private boolean isReserve(PieceRef piece) {
+    Placement placement = follower.view().placement();
+    return !piece.getBundle()
+        && piece.getBytes() >= EVICT_FROM_BYTES
+        && piece.getPartition() < placement.partitions()
+        && !placement.holders(piece.getPartition()).getFirst().getName().equals(self);
+  }
+
   /** The sender decides what follows a failure, and itself tries a machine that it can't spare. */
-  private PutOutcome relay(PutRequest.Relay relay, PutRequest request) {
+  private PutReply relay(PutRequest.Relay relay, PutRequest request) {
     String name = relay.getMachine();
     var put = PutRequest.newBuilder();
     relay.getFilesList().forEach(file -> put.addFiles(request.getFiles(file)));
@@ -118,11 +170,11 @@ public final class PieceService {
               .machine(name)
               .or(() -> follower.latest(List.of()).placement().machine(name))
               .orElseThrow(() -> new Refusal("This bank has no machine " + name + "."));
-      return peers
-          .put(machine.getAddress(), put, () -> follower.down().contains(name))
-          .getOutcome();
+      // Asking for room would double the calls. This node's own intake bounds what it passes on.
+      return peers.putUnasked(
+          machine.getAddress(), put.build(), () -> follower.down().contains(name));
     } catch (Unavailable _) {
-      return PutOutcome.PUT_UNANSWERED;
+      return PutReply.getDefaultInstance();
     }
   }
 

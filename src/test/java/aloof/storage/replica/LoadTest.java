@@ -10,6 +10,8 @@ import aloof.model.Refusal;
 import aloof.model.Schema;
 import aloof.proto.LoadReceipt;
 import aloof.sim.SimProcess;
+import aloof.storage.catalog.BankCalls;
+import aloof.storage.load.BankClient;
 import aloof.storage.load.Load;
 import aloof.storage.piece.Batch;
 import aloof.storage.replica.SimBank.Row;
@@ -130,6 +132,19 @@ class LoadTest {
         assertThrows(Refusal.class, () -> load.add(batch)).getMessage().contains("'f1' in row 2"));
     assertThrows(IllegalStateException.class, load::commit);
     bank.assertHolds(Map.of());
+  }
+
+  @Test
+  void aNewKeyThatWasBegunTwiceAsksNoMachineWhatItHolds() {
+    SimBank bank = bank(6, 3, SCHEMA).bundling(false);
+    SimProcess loader = bank.sim.process("loader");
+    BankClient client = bank.client(loader);
+    client.load("twice").close();
+    Load load = client.load("twice");
+    load.expectNothingStored();
+    load.add(slice(0, 100));
+    assertEquals(100, load.commit().getAdded());
+    assertEquals(0, bank.steps.calls.count(BankCalls.HELD));
   }
 
   @Test

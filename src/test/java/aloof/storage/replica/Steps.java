@@ -37,6 +37,8 @@ final class Steps {
   /** The bytes of the requests that each process has sent, with pieces at their stored size. */
   final Multiset<String> sentBytes = HashMultiset.create();
 
+  final Multiset<Object> calls = HashMultiset.create();
+
   private int strikeAt = -1;
   private Consumer<SimProcess> fault;
 
@@ -74,6 +76,7 @@ final class Steps {
             arguments[1] = handler.andThen(reply -> take("handle", process, reply));
           }
           if (method.getName().equals("call")) {
+            calls.add(arguments[1]);
             sentBytes.add(process.name(), size((Message) arguments[2]));
           }
           try {

@@ -1,0 +1,92 @@
+package aloof.storage.catalog;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import aloof.proto.PieceFile;
+import aloof.proto.PutReply;
+import aloof.proto.PutRequest;
+import aloof.proto.RoomReply;
+import aloof.rpc.Caller;
+import aloof.rpc.Role;
+import aloof.sim.SimNetwork;
+import aloof.sim.SimProcess;
+import aloof.sim.Simulation;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A caller and a machine that takes 20 s for each piece. All times are simulated. */
+class BankCallerTest {
+  private final Simulation sim = new Simulation(1);
+  private final SimNetwork network = new SimNetwork(sim);
+  private final SimProcess node = sim.process("node");
+  private final SimProcess loader = sim.process("loader");
+  private final BankCaller peers =
+      new BankCaller(
+          () -> List.of("node"),
+          network.attach(loader, "loader", new Caller(Role.CLIENT, "bank", "loader")),
+          loader);
+  private int pings;
+  private int roomRequests;
+
+  @BeforeEach
+  void serve() {
+    var port = network.attach(node, "node", new Caller(Role.NODE, "bank", "node"));
+    port.serve(
+        BankCalls.PING,
+        (_, nothing) -> {
+          pings++;
+          return nothing;
+        });
+    port.serve(BankCalls.ROOM, (_, _) -> RoomReply.newBuilder().setLease(++roomRequests).build());
+    port.serve(
+        BankCalls.PUT,
+        (_, _) -> {
+          node.sleep(Duration.ofSeconds(20));
+          return PutReply.getDefaultInstance();
+        });
+  }
+
+  private List<CompletableFuture<PutReply>> put(int count, int bytes) {
+    var file = PieceFile.newBuilder().setUnpackedBytes(bytes).build();
+    return Stream.generate(() -> PutRequest.newBuilder().addFiles(file))
+        .limit(count)
+        .map(put -> loader.fork("put", () -> peers.put("node", put, () -> false)))
+        .toList();
+  }
+
+  @Test
+  void waitingCallsShareTheirPings() {
+    var replies = put(16, 1000);
+    sim.runFor(Duration.ofSeconds(21));
+    assertTrue(
+        replies.stream().allMatch(reply -> reply.state() == CompletableFuture.State.SUCCESS));
+    assertEquals(4, pings);
+  }
+
+  @Test
+  void allCallsGiveUpASilentMachineThoughItAnsweredJustBefore() {
+    put(1, 1000);
+    sim.runFor(Duration.ofSeconds(21));
+    node.pause();
+    var small = put(4, 1000);
+    var large = put(1, 2 << 20);
+    sim.runFor(Duration.ofMillis(4600));
+    assertTrue(small.stream().allMatch(CompletableFuture::isCompletedExceptionally));
+    sim.runFor(Duration.ofSeconds(1));
+    assertTrue(large.getFirst().isCompletedExceptionally());
+  }
+
+  @Test
+  void onlyWhatExceedsThreeMebibytesUnderWayAsksForRoom() {
+    for (int turn = 1; turn <= 2; turn++) {
+      put(5, 1 << 20);
+      sim.runFor(Duration.ofSeconds(30));
+      assertEquals(2 * turn, roomRequests);
+    }
+  }
+}
