@@ -43,3 +43,24 @@ Both gave the same bits, and each saves about 0.3 s. Neither was kept: the secon
 internals, and the whole `ingest --generate` of those 3 million, on one core, took 16 s of CPU. In its
 profile the generator had a third of the Java samples. Deleting 3 million ids, which draws nothing, took 8 s
 of CPU. So the load path and the JVM's warm-up are the place to look, not the generator.
+
+## Thirty nights, judged
+
+    ./aloof bench cards --banks 2 --nodes 3 --records 2000000 --seed 77501 --steps cold,next:30 --out DIR
+
+This ran once, on five cores. All 31 lists equal those of an independent program that scores the pooled files. The run's time falls while the
+code is compiled, and then stays level.
+
+**In `bench` the disk does not level off.** Its nights take a second each, so all 31 snapshots are within their 30 days and every load can still be undone: a night
+adds 12 MB, which is its rows three times. So we repeated the nights with single commands, retiring all but five snapshots and calling `compact --end-undo` each night.
+The digests were the same.
+
+| Night | Run in `bench`, s | Its disk, MB | With retirement: pieces, MiB | The whole folder, MiB |
+|---|---|---|---|---|
+| 1 | 12.6, cold | 1,106 | 1,054 | 1,280 |
+| 6 | 1.05 | 1,262 | 1,101 | 1,330 |
+| 11 | 0.82 | 1,368 | 1,102 | 1,273 |
+| 21 | 0.62 | 1,490 | 1,103 | 1,254 |
+| 31 | 0.68 | 1,612 | 1,105 | 1,258 |
+
+Pieces still grew by 0.15 MiB a night, which we did not trace.

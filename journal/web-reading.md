@@ -88,3 +88,15 @@ somebody is looking at, and nothing otherwise.
 
 The API now adds 3 to 16 ms to the icon's tail in the last two rows. The rest is not in the request: in the first row's trial,
 the processes paused over 25 ms 462 times for collection, at most 208 ms. A quiet machine has not been tried.
+
+## On five cores
+
+With `-Dbanks=2 -Drecords=4000000`, six nodes, three coordinators and the 200 readers shared five cores, once. The target of 50 ms was missed.
+
+| 99th percentiles, in ms | List | Rows | Icon |
+|---|---|---|---|
+| Idle | 5.6 | 4.2 | 4.8 |
+| During cold runs, two phases | 103, 111 | 102, 123 | 92, 93 |
+
+The icon's tail is nearly the list's, so the wait is outside the API. Each of the six nodes computes on five threads, which makes the queue
+for a core the likely cause. We did not separate it from the collector's pauses.
