@@ -25,7 +25,7 @@ final class AllowedFields {
           "AgreedList questions",
           "AgreedQuestion top neighbors window_hours classic",
           "BankReply bank attempt serial candidates verdicts hopeless survey disclose measure"
-              + " certify identify",
+              + " certify identify vouchers done",
           "RungCount name settled open seconds",
           // What a bank's staff may ask of the coordinators.
           "LeaderRequest start watch_run result cancel runs running cut watch_snapshot snapshots"
@@ -34,10 +34,11 @@ final class AllowedFields {
           "Question run snapshot top neighbors method cold batch",
           "CutSnapshot key deadline_millis",
           // Bounds, distances without ids, and digests.
-          "SurveyReply records bounds rungs accompanied costs number resting version groups frontier highest lone grouped logged",
+          "SurveyReply records bounds rungs accompanied costs number resting version groups frontier highest lone grouped logged leases",
           "Bins bins counts",
           "Hint name salt bound verdict radius search group",
           "Distances counts squares uppers",
+          "Vouchers handles witnesses radii",
           "CertifyReply certificate rungs",
           "Certificate bank run snapshot digest records",
           // Candidates: the only values.
