@@ -27,7 +27,7 @@ final class Loader {
   /** Event times lie within this much of the simulation's start. */
   static final long SPAN_MILLIS = 200_000;
 
-  private static final Duration PATIENCE = Duration.ofMinutes(10);
+  static final Duration PATIENCE = Duration.ofMinutes(10);
 
   private final Simulation sim;
   private final Plan plan;
@@ -260,7 +260,7 @@ final class Loader {
     }
   }
 
-  private void expire(long before) {
+  void expire(long before) {
     attempt(PATIENCE, client -> client.expire(Instant.ofEpochMilli(before)).getPosition())
         .ifPresent(books::acknowledge);
   }

@@ -49,6 +49,12 @@ public void count(Counter counter) {
   for (int i = 0; i < held.handles().length; i++) {
 """));
 
+  static final Variant OWN_WITNESS =
+      new Variant(
+          "a lease that counts a record as its own neighbor",
+          new Edit(
+              "solve/protocol/LeaseCounts.java", "witnesses > k", "witnesses >= Math.max(2, k)"));
+
   private static final Edit OVERDRAFT =
       new Edit(
           "solve/coordinator/Dealer.java",
@@ -277,6 +283,7 @@ List<Piece> pieces = open(view, refs);
                   "return sent < logged;",
                   "sent = Math.max(sent, isDisclosing() ? 0 : logged); return false;")),
           DEAD_WITNESS,
+          OWN_WITNESS,
           new Variant("a credit that is overdrawn", OVERDRAFT, UNCOUNTED),
           new Variant(
               "a credit that is overdrawn, and no gateway counts",
@@ -308,9 +315,18 @@ List<Piece> pieces = open(view, refs);
 
   static Optional<String> firstFailure(Variant bug, String seeds, String threads)
       throws IOException {
+    return firstFailure(bug, seeds, threads, "");
+  }
+
+  /** Passes over the failures that lack a text. */
+  static Optional<String> firstFailure(Variant bug, String seeds, String threads, String text)
+      throws IOException {
     Process sweep = bug.sweep("0", seeds, threads).start();
     try (var output = sweep.inputReader(UTF_8)) {
-      return output.lines().filter(line -> line.startsWith(Sweep.FAILED)).findFirst();
+      return output
+          .lines()
+          .filter(line -> line.startsWith(Sweep.FAILED) && line.contains(text))
+          .findFirst();
     } finally {
       sweep.destroyForcibly();
     }

@@ -47,6 +47,12 @@ class SimulationTest {
             "expiry",
             "explanation checked",
             "fault in mid-run",
+            "group worn down by COMPACTION",
+            "group worn down by DELETION",
+            "group worn down by EXPIRY",
+            "group worn down by REPLACEMENT",
+            "group worn down by RESTORE",
+            "group worn down by UNDO",
             "load committed twice",
             "loader died",
             "piece loaded",
@@ -120,9 +126,21 @@ class SimulationTest {
   @Test
   @Tag("long")
   void aLeaseThatOutlivesItsWitnessIsCaught() throws IOException {
-    Optional<String> failure =
-        PlantedBugs.firstFailure(PlantedBugs.DEAD_WITNESS, "3000", Integer.toString(THREADS));
-    assertTrue(failure.isPresent());
+    assertGivesAWrongList(PlantedBugs.DEAD_WITNESS);
+  }
+
+  @Test
+  @Tag("long")
+  void aLeaseThatCountsARecordAsItsOwnNeighborIsCaught() throws IOException {
+    assertGivesAWrongList(PlantedBugs.OWN_WITNESS);
+  }
+
+  private static void assertGivesAWrongList(Variant bug) throws IOException {
+    assertTrue(
+        PlantedBugs.firstFailure(
+                bug, "300", Integer.toString(THREADS), "differs from brute force at rank")
+            .isPresent(),
+        bug::name);
   }
 
   @Test

@@ -2,6 +2,7 @@ package aloof.sim;
 
 import aloof.ledger.RunResult;
 import aloof.proto.BankHealth;
+import aloof.proto.Question;
 import aloof.proto.RunRecord;
 import aloof.sim.World.Site;
 import java.time.Duration;
@@ -110,6 +111,9 @@ final class Trial {
       nemesis.mend();
       checkRecovered(last);
     }
+    if (world.plan.shape() == Shape.NICHES) {
+      new WornGroups(this).play();
+    }
   }
 
   /** Sets one to three clients to repeat an act, side by side. */
@@ -152,15 +156,15 @@ final class Trial {
 
   /** Without anyone's help a new run ends, and with a list unless it has cause not to. */
   RunRecord checkRunEnds() {
+    return checkRunEnds(analyst.question(0));
+  }
+
+  RunRecord checkRunEnds(Question question) {
     List<RunResult> last = new ArrayList<>();
     finish(
         "a run in the calm",
         List.of(
-            fork(
-                () ->
-                    last.add(
-                        analyst.await(
-                            analyst.start(analyst.question(0), Analyst.LONG_DEADLINE))))));
+            fork(() -> last.add(analyst.await(analyst.start(question, Analyst.LONG_DEADLINE))))));
     return last.getFirst().run();
   }
 
