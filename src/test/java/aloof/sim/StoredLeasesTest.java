@@ -1,0 +1,260 @@
+package aloof.sim;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import aloof.model.RecordId;
+import aloof.model.Schema;
+import aloof.proto.Question;
+import aloof.proto.RunRecord;
+import aloof.sim.Change.Row;
+import aloof.storage.piece.Batch;
+import com.google.common.hash.Hashing;
+import com.google.common.primitives.Bytes;
+import com.google.protobuf.ByteString;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Leases in the nodes' index folders, with the real stores on simulated disks. Each bank holds too
+ * few of each group to settle it alone. The simulation compares every list with brute force.
+ */
+class StoredLeasesTest {
+  private static final int BANKS = 3;
+  private static final int K = 10;
+  private static final int GROUPS = 8;
+  private static final int MEMBERS_A_BANK = 5;
+  private static final int FEATURES = 5;
+  private static final long FIRST_MEMBER = 1_000_000;
+  private static final String NEIGHBORS = ".neighbors";
+  private static final Question NIGHTLY =
+      Question.newBuilder().setTop(5).setNeighbors(K).setMethod(Question.Method.LADDER).build();
+
+  private final Simulation sim = new Simulation(1);
+  private final Trial trial =
+      new Trial(
+          sim,
+          new Plan(
+              List.of(3, 2, 1),
+              Collections.nCopies(BANKS, 200),
+              Schema.numbered(FEATURES, false),
+              Shape.CLUSTERS,
+              0,
+              OptionalLong.empty()));
+  private final List<Host> nodes =
+      trial.world.sites.stream().flatMap(site -> site.hosts.stream()).toList();
+
+  private record Member(int bank, int group, Row row) {}
+
+  private final List<Member> members = new ArrayList<>();
+
+  @BeforeEach
+  void leaseTheGroups() {
+    for (int group = 0; group < GROUPS; group++) {
+      double[] center = sim.random().doubles(FEATURES, -3000, 3000).toArray();
+      for (int m = 0; m < BANKS * MEMBERS_A_BANK; m++) {
+        double[] values =
+            Arrays.stream(center).map(x -> x + 1e-3 * sim.random().nextGaussian()).toArray();
+        RecordId id = RecordId.of(FIRST_MEMBER + members.size());
+        members.add(new Member(m % BANKS, group, new Row(id, values, Batch.NO_TIME)));
+      }
+    }
+    loadOrdinaryRecords(200);
+    change(false, _ -> true);
+    assertTrue(membersThatLeave().size() >= GROUPS);
+    // A group's outermost members join its lease in the next run.
+    assertEquals(Set.of(), membersThatLeave());
+    idle();
+    assertEquals(members, witnesses());
+  }
+
+  private void perform(Runnable script) {
+    trial.finish("the script", List.of(trial.fork(script)));
+  }
+
+  private void loadOrdinaryRecords(int each) {
+    trial.loaders.forEach(loader -> perform(() -> loader.store(loader.load(each))));
+  }
+
+  private void change(boolean deletion, Predicate<Member> which) {
+    for (int bank = 0; bank < BANKS; bank++) {
+      int own = bank;
+      Loader loader = trial.loaders.get(bank);
+      List<Row> rows =
+          members.stream()
+              .filter(member -> member.bank == own && which.test(member))
+              .map(Member::row)
+              .map(row -> deletion ? new Row(row.id(), new double[0], row.time()) : row)
+              .toList();
+      perform(() -> loader.store(loader.change(deletion, rows)));
+    }
+  }
+
+  private int placeInGroup(Member member) {
+    return members.indexOf(member) % (BANKS * MEMBERS_A_BANK);
+  }
+
+  /** One of each group in each bank, which leaves more than k. */
+  private boolean isSpare(Member member) {
+    return placeInGroup(member) < BANKS;
+  }
+
+  /** Long enough for a rebuild that waits for calm. */
+  private void idle() {
+    sim.runFor(Duration.ofMinutes(2));
+  }
+
+  private void restart() {
+    restart((_, _) -> {});
+  }
+
+  /** Does something to each file of neighbors while its node is down. */
+  private void restart(BiConsumer<Host, String> harm) {
+    nodes.forEach(Host::cutPower);
+    for (Host node : nodes) {
+      node.indexDisk.names().stream()
+          .filter(name -> name.endsWith(NEIGHBORS))
+          .forEach(name -> harm.accept(node, name));
+    }
+    nodes.forEach(Host::start);
+    // A stand-in has no leases.
+    trial.world.sites.forEach(site -> perform(() -> trial.awaitWhole(site)));
+    sim.runFor(Duration.ofSeconds(10));
+  }
+
+  private void compact() {
+    for (long snapshot : trial.referee.snapshots()) {
+      perform(() -> trial.analyst.client().retire(snapshot));
+    }
+    idle();
+    for (Loader loader : trial.loaders) {
+      perform(
+          () ->
+              assertTrue(loader.attempt(Loader.PATIENCE, Loader::endUndoAndCompact).orElseThrow()));
+    }
+  }
+
+  /** Runs the nightly question, and reads the banks' disclosure logs. */
+  private Set<Long> membersThatLeave() {
+    RunRecord run = trial.checkRunEnds(NIGHTLY);
+    assertEquals(RunRecord.Status.COMMITTED, run.getStatus());
+    return trial.world.sites.stream()
+        .flatMap(site -> site.gateways.values().stream())
+        .flatMap(gateway -> gateway.privacy().limits().ids(run.getQuestion().getRun()).stream())
+        .map(RecordId::asLong)
+        .filter(id -> id >= FIRST_MEMBER && id < FIRST_MEMBER + members.size())
+        .collect(Collectors.toSet());
+  }
+
+  /** Each build of an index names its file anew. */
+  private Set<String> neighborFiles() {
+    return nodes.stream()
+        .flatMap(node -> node.indexDisk.names().stream())
+        .filter(name -> name.endsWith(NEIGHBORS))
+        .collect(Collectors.toSet());
+  }
+
+  /** The members whose digest of their id is in any file of an index folder. */
+  private List<Member> witnesses() {
+    List<byte[]> files =
+        nodes.stream()
+            .flatMap(node -> node.indexDisk.image().values().stream())
+            .map(ByteString::toByteArray)
+            .toList();
+    return members.stream()
+        .filter(
+            member -> {
+              byte[] print =
+                  Hashing.farmHashFingerprint64()
+                      .hashBytes(member.row.id().bytes().toByteArray())
+                      .asBytes();
+              return files.stream().anyMatch(file -> Bytes.indexOf(file, print) >= 0);
+            })
+        .toList();
+  }
+
+  @Test
+  void leasesOutlastARestart() {
+    restart();
+    assertEquals(Set.of(), membersThatLeave());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void leasesOutlastARebuildInTheBackground(boolean restarts) {
+    Set<String> before = neighborFiles();
+    loadOrdinaryRecords(60);
+    idle();
+    assertTrue(Collections.disjoint(before, neighborFiles()));
+    if (restarts) {
+      restart();
+    }
+    assertEquals(Set.of(), membersThatLeave());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void leasesOutlastACompaction(boolean restarts) {
+    Set<String> before = neighborFiles();
+    change(true, this::isSpare);
+    compact();
+    assertTrue(Collections.disjoint(before, neighborFiles()));
+    if (restarts) {
+      restart();
+    }
+    assertEquals(Set.of(), membersThatLeave());
+  }
+
+  @Test
+  void anErasedWitnessIsInNoFileOnceTheCompactionHasEnded() {
+    change(true, this::isSpare);
+    compact();
+    assertEquals(members.stream().filter(member -> !isSpare(member)).toList(), witnesses());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDamagedOrMissingFileCostsOneRunItsLeases(boolean missing) {
+    restart(
+        (node, file) -> {
+          if (missing) {
+            node.indexDisk.lose(file);
+          } else {
+            node.indexDisk.flipBit(file);
+          }
+        });
+    assertNotEquals(Set.of(), membersThatLeave());
+    idle();
+    restart();
+    assertEquals(Set.of(), membersThatLeave());
+  }
+
+  @Test
+  void theDeadWitnessesOfAnOlderFolderDoNotCount() {
+    Map<String, Map<String, ByteString>> older = new TreeMap<>();
+    nodes.forEach(node -> older.put(node.name, node.indexDisk.image()));
+    change(true, member -> member.group == 0 && placeInGroup(member) >= K);
+    idle();
+    restart((node, _) -> node.indexDisk.restore(older.get(node.name)));
+    Set<Long> left = membersThatLeave();
+    assertFalse(left.isEmpty());
+    assertTrue(IntStream.range(0, K).mapToObj(m -> FIRST_MEMBER + m).toList().containsAll(left));
+  }
+}
