@@ -54,6 +54,10 @@ final class Checker {
     if (crossing.getReceived().getSolve().getMeasure().getDepth() > 0) {
       findings.count("deep probes", 1);
     }
+    int confirmed = crossing.getReceived().getSolve().getConfirm().getHandlesCount();
+    if (confirmed > 0) {
+      findings.count("leases confirmed", confirmed);
+    }
     if (!reply.getHopeless().isEmpty()) {
       findings.count("runs that a bank gave up", 1);
     }

@@ -56,6 +56,10 @@ final class Disks {
     return file.getParent().endsWith("index");
   }
 
+  static Path index(Machine machine) {
+    return machine.dataDir().resolve("index");
+  }
+
   /** The files that are not empty. */
   static List<Path> files(Path folder) throws IOException {
     if (!Files.exists(folder)) {

@@ -121,10 +121,13 @@ final class Faults {
   }
 
   private Path saveDisk(Machine machine) throws IOException {
-    Path copy = oldDisks.resolve(machine.name());
+    return save(machine, machine.dataDir(), oldDisks.resolve(machine.name()));
+  }
+
+  private Path save(Machine machine, Path folder, Path copy) throws IOException {
     cluster.pause(machine);
     Waits.sleep(200);
-    Disks.copy(machine.dataDir(), copy);
+    Disks.copy(folder, copy);
     cluster.resume(machine);
     return copy;
   }
@@ -155,7 +158,7 @@ final class Faults {
    * it is then killed as soon as it writes one again.
    */
   void damageIndexes(Machine machine) throws IOException {
-    Path folder = machine.dataDir().resolve("index");
+    Path folder = Disks.index(machine);
     cluster.pause(machine);
     Waits.sleep(200);
     try {
@@ -178,6 +181,23 @@ final class Faults {
       }
       kill(List.of(machine));
     }
+  }
+
+  /**
+   * Restarts a node with older neighbors and hints, alone or with the index that they belong to, or
+   * with damaged ones. They are a few seconds old, or from this machine's last such fault.
+   */
+  void spoilKeptFiles(Machine machine, Recorder history) throws IOException {
+    Path folder = Disks.index(machine);
+    Path copy = oldDisks.resolve(machine.name() + "-index");
+    if (!Files.exists(copy) || random.nextBoolean()) {
+      save(machine, folder, copy);
+      Waits.sleep(2000 + someMillis());
+    }
+    cluster.kill(List.of(machine));
+    List<KeptHarm> harms = List.of(KeptHarm.values());
+    harms.get(random.nextInt(harms.size())).strike(machine, copy, random, history);
+    cluster.start(machine);
   }
 
   private Optional<Disks.Flip> flip(Machine machine, boolean piece) throws IOException {

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.OptionalLong;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -40,7 +41,15 @@ public final class HistoryCheck {
       throws Exception {
     Schema schema = Schema.numbered(features, textIds);
     ConsortiumPlan plan = ConsortiumPlan.local(schema, banks, nodes, OptionalLong.empty(), true);
-    new LocalTrial(Files.createDirectory(out), plan, faults, longPauses, records, seed).record();
+    new LocalTrial(
+            Files.createDirectory(out),
+            plan,
+            faults,
+            longPauses,
+            records,
+            List.of(KeptHarm.values()),
+            seed)
+        .record();
     return check(out);
   }
 

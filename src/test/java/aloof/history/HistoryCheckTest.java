@@ -24,7 +24,8 @@ class HistoryCheckTest {
         ConsortiumPlan.local(Schema.numbered(3, true), 2, 1, OptionalLong.empty(), true),
         4,
         0,
-        600);
+        600,
+        KeptHarm.OLDER_FOLDER);
   }
 
   @Test
@@ -35,13 +36,16 @@ class HistoryCheckTest {
             ConsortiumPlan.local(Schema.numbered(8, false), 3, 4, OptionalLong.empty(), true),
             24,
             1,
-            3000);
+            3000,
+            KeptHarm.OLDER_FOLDER,
+            KeptHarm.DAMAGED_FILES);
     assertTrue(findings.count("records settled: own group") > 0, findings::toString);
   }
 
-  private Findings check(ConsortiumPlan plan, int faults, int longPauses, int records)
+  private Findings check(
+      ConsortiumPlan plan, int faults, int longPauses, int records, KeptHarm... harms)
       throws Exception {
-    new LocalTrial(out, plan, faults, longPauses, records, 1).record();
+    new LocalTrial(out, plan, faults, longPauses, records, List.of(harms), 1).record();
     Findings findings = Checker.check(out);
     assertTrue(findings.violations().isEmpty(), () -> "See " + out + "\n" + findings);
     assertEquals(faults, findings.count("faults"));
@@ -53,6 +57,10 @@ class HistoryCheckTest {
             "disclosure logs compared",
             "caps checked across runs",
             "runs metered",
+            "leases confirmed",
+            "records settled: lease or nominee",
+            "files of neighbors put back",
+            "files of hints put back",
             "runs while a bank was behind",
             "stored files with values")) {
       assertTrue(findings.count(seen) > 0, () -> "No " + seen + "\n" + findings);

@@ -9,7 +9,13 @@ import java.util.function.Supplier;
 
 /** Records a history on a new local cluster, with faults in rounds and a recovery after each. */
 record LocalTrial(
-    Path out, ConsortiumPlan plan, int faults, int longPauses, int records, long seed) {
+    Path out,
+    ConsortiumPlan plan,
+    int faults,
+    int longPauses,
+    int records,
+    List<KeptHarm> harms,
+    long seed) {
   private static final int FAULTS_A_ROUND = 30;
 
   void record() throws Exception {
@@ -38,6 +44,8 @@ record LocalTrial(
         for (String method : List.of("ladder", "classic")) {
           meter(cluster, history, () -> runner.mustCommit(0, false, method));
         }
+        new StaleLeases(cluster, session, workload.banks(), new Random(seed), out.resolve("kept"))
+            .play(harms);
         workload.finish();
         new BankLoss(cluster, session, workload.lastBank(), new Random(seed), out.resolve("backup"))
             .play();

@@ -46,6 +46,7 @@ final class Nemesis {
     FLIP_IN_PIECE,
     FLIP_ELSEWHERE,
     DAMAGE_INDEXES,
+    SPOIL_KEPT_FILES,
     LONG_PAUSE;
 
     boolean damagesDisk() {
@@ -157,6 +158,7 @@ final class Nemesis {
       case WIPE -> faults.wipe(machine);
       case OLD_DISK -> faults.restoreOldDisk(machine);
       case DAMAGE_INDEXES -> faults.damageIndexes(machine);
+      case SPOIL_KEPT_FILES -> faults.spoilKeptFiles(machine, session.history);
       case FLIP_IN_PIECE -> {
         return faults.flipInPiece(machine);
       }
@@ -203,7 +205,8 @@ final class Nemesis {
       case RETIRE_MACHINE -> cluster.site(machine.site()).indexOf(machine) == 3;
       case LONG_PAUSE -> redundant && leaders.contains(machine);
       case SPLIT_PAIR -> redundant;
-      case CUT_OFF_BANK, CUT_OFF_BANK_ONE_WAY, DAMAGE_INDEXES -> !machine.coordinator();
+      case CUT_OFF_BANK, CUT_OFF_BANK_ONE_WAY, DAMAGE_INDEXES, SPOIL_KEPT_FILES ->
+          !machine.coordinator();
       case WIPE, OLD_DISK -> mayDamage;
       case FLIP_IN_PIECE -> mayDamage && !machine.coordinator();
       case FLIP_ELSEWHERE, FORGET_WHILE_ONE_LAGS -> mayDamage && machine.member();

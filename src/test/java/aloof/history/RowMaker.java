@@ -1,5 +1,6 @@
 package aloof.history;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -46,6 +47,16 @@ record RowMaker(Event.Setup setup, int idsPerBank) {
     return IntStream.range(0, setup.scales().length)
         .mapToDouble(_ -> 100 + 10 * center.nextGaussian() + 0.01 * random.nextGaussian())
         .toArray();
+  }
+
+  /** Members of a tight group that lies far beyond all other records and all earlier groups. */
+  double[][] farGroup(int group, int count, Random random) {
+    double center = Math.pow(10, 4 + group);
+    double[][] rows = new double[count][setup.scales().length];
+    for (double[] row : rows) {
+      Arrays.setAll(row, _ -> center + 0.01 * random.nextGaussian());
+    }
+    return rows;
   }
 
   /** A point of one of a few clusters, with a long tail. */

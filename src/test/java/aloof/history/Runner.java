@@ -60,7 +60,15 @@ final class Runner implements Client {
 
   /** Runs with no fault in the way, so that anything but a commit is recorded as stuck. */
   Event.Ask mustCommit(long snapshot, boolean whole, String method) {
-    Event.Ask ask = ask(snapshot, whole ? WHOLE_LIST : 100, 5, method, false, Waits.PATIENCE);
+    return mustCommit(ask(snapshot, whole ? WHOLE_LIST : 100, 5, method, false, Waits.PATIENCE));
+  }
+
+  /** The same for a warm ladder run on a new snapshot. */
+  void mustCommit(int top, int neighbors) {
+    mustCommit(ask(0, top, neighbors, "ladder", false, Waits.PATIENCE));
+  }
+
+  private Event.Ask mustCommit(Event.Ask ask) {
     Optional<Run> run = start(ask).flatMap(started -> await(ask, started));
     if (run.filter(Run::committed).isEmpty()) {
       session.history.add(

@@ -92,6 +92,10 @@ final class Workload implements AutoCloseable {
     banks.forEach(Writes::resolve);
   }
 
+  List<Writes> banks() {
+    return banks;
+  }
+
   /** The bank that a run can best do without. */
   Writes lastBank() {
     return banks.getLast();

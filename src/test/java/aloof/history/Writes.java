@@ -42,6 +42,19 @@ final class Writes {
     return begin(ids, maker.rows(ids.size(), random), false);
   }
 
+  /** Begins a load of some ids, by their numbers, as members of a {@link RowMaker#farGroup}. */
+  Event.Write beginGroup(int group, List<Integer> numbers, Random random) {
+    return begin(ids(numbers), maker.farGroup(group, numbers.size(), random), false);
+  }
+
+  Event.Write beginDeletion(List<Integer> numbers) {
+    return begin(ids(numbers), null, false);
+  }
+
+  private List<String> ids(List<Integer> numbers) {
+    return numbers.stream().map(maker.allIds()::get).toList();
+  }
+
   /** Begins a load or a deletion. One with an event time must be sent until it is acknowledged. */
   Event.Write beginAny(Random random, boolean timed) {
     int dice = random.nextInt(100);
