@@ -5,6 +5,8 @@ import static aloof.kernel.BlockLayout.LANES;
 import java.util.Arrays;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Finds the cells to which a {@link Tree} sends the rows right beside a point: the point's own, and
@@ -27,9 +29,15 @@ public final class Detours {
   private final int stride;
   private final Queue<Path> open = new PriorityQueue<>();
   private final float[] sums = new float[LANES];
-  private final float[] widths = new float[LANES];
+  private final Widths known;
 
-  public Detours(Tree tree) {
+  /** For a fork's child, its squared distances from the others, which all queries can share. */
+  public static final class Widths {
+    private final Map<Long, float[]> byChild = new ConcurrentHashMap<>();
+  }
+
+  public Detours(Tree tree, Widths known) {
+    this.known = known;
     this.tree = tree;
     stride = tree.shape().layout().stride();
   }
@@ -61,7 +69,9 @@ public final class Detours {
     int link = from;
     while (link >= 0) {
       int fan = router.forks()[link + 1];
-      int best = weigh(router.tables(), router.forks()[link], fan, rows, row);
+      int table = router.forks()[link];
+      int best = weigh(router.tables(), table, fan, rows, row);
+      float[] widths = known.byChild.computeIfAbsent(((long) link + best << 24) + bough, _ -> widths(router.tables(), table, fan, best));
       for (int lane = 0; lane < fan; lane++) {
         float gap = sums[lane] - sums[best];
         float cost = path.cost + gap * gap / widths[lane];
@@ -74,7 +84,7 @@ public final class Detours {
     return ~link;
   }
 
-  /** Returns a fork's nearest child, and leaves the squared distances from its center in widths. */
+  /** Returns a fork's nearest child, and leaves each one's sum. */
   private int weigh(float[] tables, int table, int fan, float[] rows, int row) {
     System.arraycopy(tables, table, sums, 0, LANES);
     for (int f = 0, at = table + LANES; f < stride; f++, at += fan) {
@@ -86,13 +96,12 @@ public final class Detours {
     for (int lane = 1; lane < fan; lane++) {
       best = sums[lane] < sums[best] ? lane : best;
     }
-    Arrays.fill(widths, 0);
+    return best; }
+
+ private float[] widths(float[] tables, int table, int fan, int best) {
+ float[] widths = new float[LANES];
     for (int f = 0, at = table + LANES; f < stride; f++, at += fan) {
       float own = tables[at + best];
       for (int lane = 0; lane < LANES; lane++) {
         widths[lane] += (tables[at + lane] - own) * (tables[at + lane] - own);
-      }
-    }
-    return best;
-  }
-}
+      } } return widths; } }

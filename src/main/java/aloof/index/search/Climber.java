@@ -286,6 +286,11 @@ public final class Climber {
     return selected * index.records() / Math.max(1, selection.records());
   }
 
+  /** How many at or over the floor have got as far as their own cell's bound. */
+  public long near(double floor) {
+    return rungs.reversed().stream().limit(3).mapToLong(rung -> rung.waiting.count(floor)).sum();
+  }
+
   public List<Tally> tallies() {
     return everyRung().map(Rung::tally).toList();
   }

@@ -1,5 +1,7 @@
 package aloof.index.search;
 
+import aloof.index.build.Detours;
+
 import static aloof.kernel.BlockLayout.WIDTH;
 
 import aloof.index.build.Frame;
@@ -49,6 +51,7 @@ public final class Index {
 
   final NeighborCache memory;
   final Cells cells;
+ final Detours.Widths widths = new Detours.Widths();
   private final Base base;
   private final Arrivals arrivals;
   private final Workspace space;

@@ -119,7 +119,7 @@ final class Prober {
           QUERIES,
           () -> {
             StretchChooser chooser = new StretchChooser(index, stretches, cells, sizes);
-            Detours detours = new Detours(index.base().tree());
+            Detours detours = new Detours(index.base().tree(), index.widths);
             return q -> {
               queries.set(q, points.get(q));
               nearest[q] = new Nearest(k, radii[q]);

@@ -344,12 +344,13 @@ final class CandidateLadder {
   }
 
   /**
-   * A nominee's group ends well before its k-th neighbor at home. A known radius is the group's.
+   * A nominee's group ends well before its usual neighbor at home. A known radius is the group's.
    */
   private double groupSquare(Pending pending) {
     boolean fromHome =
         pending.candidate.group() && !pending.guessed() && pending.bound == pending.homeBound;
-    return fromHome ? pending.square / 4 : 4 * Math.min(pending.guess, pending.square);
+    double mean = pending.bound / k;
+ return fromHome ? Math.min(pending.square, mean * mean) / 4 : 4 * Math.min(pending.guess, pending.square);
   }
 
   private boolean takes(Search search, Pending pending, double[] prices) {

@@ -186,12 +186,8 @@ final class Dealer {
     // Working down to a committed list's floor is an ordinary night. Stopping short of it only adds
     // passes.
     next = guess > 0 ? Math.min(next, guess) : next;
-    // Each small step down would bring a few more groups, and lone records would never get their
-    // turn. And a bank's only member of a group looks lone and raises the level, until its group
-    // has left.
-    boolean holds =
-        groupsFirst
-            && (next < floor ? highest >= floor && FEW * (floor - next) < floor : groupsGoOn);
+    // A bank's only member of a group looks lone and raises the level, until its group has left.
+    boolean holds = groupsGoOn && next > floor;
     floor = Math.max(standings.score(), holds ? floor : next);
   }
 
@@ -201,10 +197,9 @@ final class Dealer {
    * far each time that the banks were waiting for it.
    */
   private double stepped() {
-    if (!isLadder() || groupsFirst) {
-      return level;
+    if (!isLadder() || groupsGoOn) { return level;
     }
-    if (level < floor && banks.stream().allMatch(bank -> bank.survey.getResting())) {
+    if (level < floor && banks.stream().allMatch(bank -> bank.survey.getResting() && bank.survey.getHighest() < Double.POSITIVE_INFINITY)) {
       stride = Math.clamp(2 * stride, handful(), 4.0 * question.getTop() + handful());
     }
     double low = Math.max(standings.score(), prediction.level(question.getTop() + slack + stride));

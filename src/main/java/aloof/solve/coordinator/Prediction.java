@@ -130,14 +130,15 @@ final class Prediction {
 
   /**
    * The lowest bound that has had a verdict, or infinity. Ordinary groups leave in no order, and a
-   * few have far lower bounds than the rest, so for them it is a typical one.
+   * few have far lower bounds than the rest, so for them it is half a typical one: each further step of
+ * the floor would cost all banks another round of turns.
    */
   double lowestJudged() {
     Kind groups = ofAllBanks(true);
     return Math.min(
         ofAllBanks(false).lowestBound,
         ignoresGroups && !groups.latestBounds.isEmpty()
-            ? Quantiles.median().compute(groups.latestBounds)
+            ? Quantiles.median().compute(groups.latestBounds) / 2
             : groups.lowestBound);
   }
 

@@ -39,6 +39,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -55,6 +56,8 @@ import org.jspecify.annotations.Nullable;
  * bank gives no certificate. Safe for many threads.
  */
 final class BankRun {
+ private static final System.Logger LOG = System.getLogger("aloof.solve");
+
   /** How long a step waits for the news that it needs, which travels beside it. */
   private static final Duration NEWS_WAIT = Duration.ofSeconds(1);
 
@@ -152,7 +155,8 @@ final class BankRun {
   }
 
   BankReply handle(BankRequest request) {
-    Attempt current = hear(request.getNews());
+    long start = view.scheduler().nanos();
+ Attempt current = hear(request.getNews());
     var reply =
         BankReply.newBuilder()
             .setBank(view.bank())
@@ -193,6 +197,10 @@ final class BankRun {
         case CERTIFY -> reply.setCertify(certify(request.getCertify()));
         case STEP_NOT_SET -> {}
       }
+    }
+    if (stepped && !request.hasSurvey()) {
+      LOG.log(System.Logger.Level.DEBUG, () -> String.format(Locale.ROOT, "%s: %s of %,d bytes took %,d ms", view.bank(), request.getStepCase(),
+          request.getSerializedSize() + reply.build().getSerializedSize(), (view.scheduler().nanos() - start) / 1_000_000));
     }
     CandidateLog.Cursor end = current.end();
     return reply.setCandidates(end.candidates()).setVerdicts(end.verdicts()).build();

@@ -59,6 +59,9 @@ final class LadderNominator implements Nominator {
   /** Where climbing all would settle few, the bank first sees what disclosures achieve. */
   private boolean waiting;
 
+/** Whether the regions have all the nominees that are wanted, and more records would only wait. */
+private boolean stocked;
+
   LadderNominator(BankView view, long term, Forecast forecast) {
     this.view = view;
     this.forecast = forecast;
@@ -78,7 +81,8 @@ final class LadderNominator implements Nominator {
 
   @Override
   public Standing pass(Guidance guidance) {
-    if (guidance.getVouching() && leases.any()) {
+    boolean leased = tree.leases() >= RegionMap.SAMPLE;
+    if (guidance.getVouching() && leased) {
       return Standing.of(List.of(), true, Double.POSITIVE_INFINITY);
     }
     double floor = Math.max(guidance.getFloor(), view.cutoff().score());
@@ -87,14 +91,17 @@ final class LadderNominator implements Nominator {
     width = width > 0 ? width : guidance.getPrecedent() ? WIDE : 1;
     boolean gathers =
         guidance.getGroupsFirst()
-            || tree.leases() >= RegionMap.SAMPLE
-            || RARE * report().getTight() > report().getProbed();
+            || leased || isTight();
     // Each pass's nominees spare the rest of their groups the way to a region.
     int beam =
         (int)
             Math.min(
-                gathers ? MAX_BEAM / groups + 1 : MAX_BEAM,
+                gathers ? MAX_BEAM / Math.max(1, tree.climbing(floor)) : MAX_BEAM,
                 (waiting ? 1L : width) * Math.max(4 * Math.min(groups, 64), share));
+    boolean opening = guidance.getOpening() || (guidance.getVouching() && leases.any());
+    if (gathers) {
+      view.shards().bePatient();
+    }
     Optional<CompletableFuture<Boolean>> early = ahead;
     ahead = Optional.empty();
     if (early.isPresent()) {
@@ -104,11 +111,11 @@ final class LadderNominator implements Nominator {
     }
     // The shards climb on while the regions work, unless these records may yet raise the floor
     // much.
-    if (width > WIDE && !guidance.getOpening() && mayClimb(floor)) {
+    if (width > WIDE && !opening && mayClimb(floor)) {
       ahead =
           Optional.of(view.scheduler().fork("climb", () -> climb(floor, guidance, beam, gathers)));
     }
-    if (guidance.getOpening()) {
+    if (opening) {
       return Standing.of(List.of(), true, Double.POSITIVE_INFINITY);
     }
     int met = view.log().end().verdicts();
@@ -119,7 +126,8 @@ final class LadderNominator implements Nominator {
                 // Only disclosures can make room, so a full region offers whatever it has.
                 .setFloor(isRoomy() ? floor : 0)
                 .setLevel(guidance.getLevel())
-                .setBreadth(2 * beam)
+                // The first offers only bring a floor.
+.setBreadth(floor == 0 && view.log().end().candidates() == 0 ? Math.min(2 * beam, 4 * (share + 4)) : 2 * beam)
                 .setDepth((int) Math.min(MAX_BEAM, (long) depth * (share + 4)))
                 .setWanted(guidance.getWanted())
                 .setGroupsFirst(guidance.getGroupsFirst())
@@ -130,7 +138,7 @@ final class LadderNominator implements Nominator {
                     guidance.getGroupsFirst()
                         && tree.rest() >= floor
                         && isRoomy()
-                        && before.getReceived() < MAX_BEAM)
+                        && before.getReceived() + tree.coming() < MAX_BEAM)
                 .build());
     last = standing.reply();
     if (report().getCovered() > 0) {
@@ -152,7 +160,7 @@ final class LadderNominator implements Nominator {
       Guidance guidance, double floor, double rest, boolean absorbed, int met) {
     List<Offer> offers = Offer.from(report().getOffers());
     boolean full = offers.size() == guidance.getWanted();
-    boolean stocked = guidance.getGroupsFirst() && full && offers.getLast().group() && !absorbed;
+    stocked = guidance.getGroupsFirst() && full && offers.getLast().group() && !absorbed;
     boolean climbing = rest >= floor && isRoomy() && !stocked;
     boolean readying =
         report().getFrontier() >= 0
@@ -167,7 +175,9 @@ final class LadderNominator implements Nominator {
             && (view.cutoff().score() == 0 || forecast.crowded());
     // Without a floor, the next pass would likely go far too deep. These offers bring one.
     boolean resting = waiting || !(climbing || readying) || (full && floor == 0);
-    double frontier = loose ? -1 : Math.max(rest, report().getFrontier());
+    // The first groups' verdicts show whether their order matters at all.
+    boolean scouting = isTight() && view.log().end().candidates() == 0;
+    double frontier = loose || scouting ? -1 : Math.max(rest, report().getFrontier());
     if (!climbing && !readying) {
       width = 1;
       depth = Math.max(1, depth / 2);
@@ -223,7 +233,7 @@ final class LadderNominator implements Nominator {
   }
 
   private boolean mayClimb(double floor) {
-    return !waiting && isRoomy() && tree.rest() >= floor;
+    return !waiting && !stocked && isRoomy() && tree.rest() >= floor;
   }
 
   private boolean climb(double floor, Guidance guidance, int beam, boolean gathers) {
@@ -235,7 +245,10 @@ final class LadderNominator implements Nominator {
     return true;
   }
 
-  private RegionReport report() {
+  private boolean isTight() {
+ return RARE * report().getTight() > report().getProbed(); }
+
+ private RegionReport report() {
     return last.getReport();
   }
 

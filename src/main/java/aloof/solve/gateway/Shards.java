@@ -55,7 +55,10 @@ final class Shards implements Cover {
    */
   private static final Duration MIN_LAG = Duration.ofSeconds(5);
 
-  private static final class Group {
+  /** For a stand-in that would also lack the leases and verdicts that settle most open records. */
+ private static final Duration MIN_LAG_WITH_COVERS = Duration.ofSeconds(20);
+
+ private static final class Group {
     /** The first choice, until stand-ins have beaten it. */
     @Nullable Shard whole;
 
@@ -74,6 +77,7 @@ final class Shards implements Cover {
   private final List<Group> groups;
 
   private final Signal answered;
+ private volatile Duration minLag = MIN_LAG;
 
   Shards(Question question, Machines machines, Cutoff cutoff, RunScheduler scheduler) {
     this.question = question.toBuilder().clearAudit().build();
@@ -96,6 +100,11 @@ final class Shards implements Cover {
   @Override
   public int groups() {
     return groups.size();
+  }
+
+  /** From now on, a node that only lags is waited for longer. */
+  void bePatient() {
+    minLag = MIN_LAG_WITH_COVERS;
   }
 
   /** Whether every group has answered once. */
@@ -160,7 +169,7 @@ final class Shards implements Cover {
         // Judged against the bank's own median, so that a bank of slow machines doesn't double its
         // work.
         long median = scheduler.nanos() - start;
-        patience = Math.max(3 * median, median + Math.max(MIN_LAG.toNanos(), indexNanos()));
+        patience = Math.max(3 * median, median + Math.max(minLag.toNanos(), indexNanos()));
       }
       scheduler.await(wake, POLL);
     }

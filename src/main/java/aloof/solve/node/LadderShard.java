@@ -63,6 +63,8 @@ final class LadderShard implements Climber.Plan {
   /** What a probe must bring a bound under to be worth its cost, if that is under the floor. */
   private double level;
 
+ private double floor;
+
   LadderShard(
       Question question,
       ShardClimb order,
@@ -147,7 +149,7 @@ final class LadderShard implements Climber.Plan {
   }
 
   private List<Handed> take(ShardClimb order, int beam) {
-    double floor = Math.max(order.getFloor(), cutoff.score());
+    floor = Math.max(order.getFloor(), cutoff.score());
     List<Handed> taken = new ArrayList<>();
     for (long item :
         order.getSample()
@@ -201,7 +203,7 @@ final class LadderShard implements Climber.Plan {
         .setIncarnation(incarnation)
         .addAllHanded(Lists.transform(logs, List::size))
         .setRest(climber.rest())
-        .setLeases(covers.leases())
+        .setComing(climber.near(floor)).setLeases(covers.leases())
         .setBeyondReach(climber.beyondReach())
         .build();
   }

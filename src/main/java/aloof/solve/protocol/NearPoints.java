@@ -1,5 +1,7 @@
 package aloof.solve.protocol;
 
+import aloof.model.Squares;
+
 import com.google.common.primitives.Doubles;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -41,6 +43,12 @@ public final class NearPoints {
       points[size] = point;
       places[size++] = place;
     }
+  }
+
+  /** A group's spread, from a member's nearest squares: three times as far as those in its reach. */
+  public static double spread(double[] squares, double reach) {
+    double[] inside = Squares.within(squares, reach * reach, squares.length);
+    return inside.length == 0 ? reach : 3 * Math.sqrt(inside[inside.length - 1]);
   }
 
   private final Node root = new Node();
@@ -93,9 +101,10 @@ public final class NearPoints {
 
   /**
    * About the nearest point at under this distance. It crosses a plane only where the offset in
-   * that one feature is no larger than is usual for the distance.
+   * that one feature is no larger than is usual for the distance, or for the {@code spread} of the
+   * point's group if that is less. A miss then takes a tenth as long.
    */
-  public @Nullable Found nearest(double[] point, double reach) {
+  public @Nullable Found nearest(double[] point, double reach, double spread) {
     Found best = null;
     double limit = reach * reach;
     Deque<Node> crossings = new ArrayDeque<>();
@@ -115,7 +124,7 @@ public final class NearPoints {
       while (node == null && !crossings.isEmpty()) {
         Node plane = crossings.pop();
         double gap = point[plane.feature] - plane.threshold;
-        if (gap * gap * point.length < limit) {
+        if (gap * gap * point.length <= Math.min(limit, spread * spread)) {
           node = gap > 0 ? plane.low : plane.high;
         }
       }

@@ -134,6 +134,11 @@ public final class OpenRecord {
     return inner > 1 && home[inner] >= home[k] / 4 && home[1] < patience * patience;
   }
 
+  /** About the least that a probe can make of its bound, since only its group is very near. */
+  double bestCase(int k) {
+    return bound * (k - near.length) / k;
+  }
+
   /** Whether a record of its bank is known to lie within its reach. */
   boolean isAccompanied(int k) {
     double square = reach(k) * reach(k);
@@ -148,8 +153,7 @@ public final class OpenRecord {
   Offer offer(int k) {
     return new Offer(
         new Bounded(id, point, bound),
-        Squares.radius(neighbors(k), k),
-        Squares.withoutSelf(home),
+        Squares.radius(neighbors(k), k), Squares.least(Squares.withoutSelf(home), near),
         reach(k),
         tight(k));
   }

@@ -23,7 +23,9 @@ import com.google.common.collect.Ordering;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -148,30 +150,31 @@ public final class Region {
             queues.add(record);
           });
       update();
-      List<OpenRecord> unplaced = queues.active(record -> order.getGather() && !record.placed);
-      if (!unplaced.isEmpty()) {
-        ladder.group(unplaced, groups);
-        update();
-      }
       if (order.getGather()) {
-        findGroups(
-            queues.active(
-                record ->
-                    record.handle == 0
-                        && isOpen(record)
-                        && planner.takes(
-                            Step.FIND_GROUP, record.bound, floor, SearchCosts.groupSearch())));
-        update();
+        gather();
       }
       List<OpenRecord> ready = order.getPouring() ? List.of() : ready();
       update();
       return report(ready.stream().filter(this::isOpen).toList());
     }
 
-    private void findGroups(List<OpenRecord> records) {
+    /** A group that has settled itself here is searched for all the same, so that it gets a lease. */
+    private void gather() {
+      ladder.group(queues.active(record -> !record.placed), groups);
+      findGroups(
+          queues.active(record -> record.handle == 0 && isOpen(record) && planner.takes(Step.FIND_GROUP, record.bound, floor, SearchCosts.groupSearch())), true);
+      // A seat beside the nominee would be one step farther from the lease's center.
+      findGroups(
+          groups.withMembers().stream()
+              .filter(nominee -> nominee.rung == Rung.LEASE)
+              .flatMap(nominee -> nominee.members.stream())
+              .filter(member -> member.handle == 0)
+              .toList(), false);
+      update();
+    }
 
-      double[] before = records.stream().mapToDouble(OpenRecord::bound).toArray();
-      new GroupSearch(peers, features, k, scheduler).search(records, floor, order.getGather());
+    private void findGroups(List<OpenRecord> records, boolean founding) { double[] before = records.stream().mapToDouble(OpenRecord::bound).toArray();
+      new GroupSearch(peers, features, k, scheduler).search(records, floor, founding);
       for (int r = 0; r < before.length; r++) {
         OpenRecord record = records.get(r);
         planner.observe(Step.FIND_GROUP, before[r], record.near.length > 0 ? 0 : before[r], floor);
@@ -213,20 +216,20 @@ public final class Region {
           order.getGroupsFirst()
               ? best(this::isGroupDue, OpenRecord.GROUPS_ORDER, order.getDepth())
               : List.of();
-      if (best.isEmpty()) {
+      if (!best.isEmpty()) {
+        probeNominees(best.stream().filter(record -> !record.ready).toList());
+      } else {
         probe(best(record -> record.probed < all, OpenRecord.BEST_FIRST, order.getBreadth()));
         best = best(record -> record.probed == all, OpenRecord.BEST_FIRST, order.getDepth());
       }
-      probe(best);
       // A probe finds nearly all of a tight group, and no search gets past the gap around it.
-      ladder.deepen(best.stream().filter(record -> !record.ready && !isGroupDue(record)).toList());
+      ladder.deepen(best.stream().filter(record -> !record.ready && record.probed == all && !isGroupDue(record)).toList());
       ladder.meet(best);
       if (Peers.leases(peers.roster()) > 0) {
         // No record leaves that a lease can settle.
         findGroups(
             best.stream()
-                .filter(record -> record.handle == 0 && isOpen(record) && record.isAccompanied(k))
-                .toList());
+                .filter(record -> record.handle == 0 && isOpen(record) && record.isAccompanied(k)).toList(), order.getGather());
       }
       best.forEach(record -> record.ready |= isOpen(record));
       return best;
@@ -248,6 +251,18 @@ public final class Region {
         }
       }
       return best;
+    }
+
+    private void probeNominees(List<OpenRecord> nominees) {
+      Map<OpenRecord, Double> hopes = new LinkedHashMap<>();
+      for (OpenRecord record : nominees) {
+        double hope = Math.max(floor, record.bestCase(k));
+        if (planner.takes(Step.PROBE_NOMINEE, hope, floor, SearchCosts.nomineeProbe())) {
+          hopes.put(record, hope);
+        }
+      }
+      probe(List.copyOf(hopes.keySet()));
+      hopes.forEach((record, hope) -> planner.observe(Step.PROBE_NOMINEE, hope, isGroupDue(record) ? record.bound : 0, floor));
     }
 
     private void probe(List<OpenRecord> chosen) {

@@ -67,7 +67,7 @@ final class TightGroups {
 
   /** Has a record wait for a nominee in its reach, or become one. */
   void join(OpenRecord record) {
-    NearPoints.Found found = points.nearest(record.point, record.reach(k));
+    NearPoints.Found found = points.nearest(record.point, record.reach(k), record.reach(k));
     if (found == null) {
       points.add(record.point);
       groups.add(new Group(record));

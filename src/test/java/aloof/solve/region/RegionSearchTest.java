@@ -60,8 +60,8 @@ class RegionSearchTest {
       double[] member = near(nominees.get(place), 0.5);
       assertEquals(
           new NearPoints.Found(place, Score.squaredDistance(member, nominees.get(place))),
-          points.nearest(member, 20));
-      missed += points.nearest(member, 6) == null ? 1 : 0;
+          points.nearest(member, 20, 20));
+      missed += points.nearest(member, 6, 6) == null ? 1 : 0;
     }
     // The search is approximate, and misses a few at the reach that keeps strangers out.
     assertTrue(missed <= 5, missed + " missed");
