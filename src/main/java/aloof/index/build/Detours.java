@@ -3,9 +3,9 @@ package aloof.index.build;
 import static aloof.kernel.BlockLayout.LANES;
 
 import java.util.Arrays;
+import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
-import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
@@ -71,7 +71,9 @@ public final class Detours {
       int fan = router.forks()[link + 1];
       int table = router.forks()[link];
       int best = weigh(router.tables(), table, fan, rows, row);
-      float[] widths = known.byChild.computeIfAbsent(((long) link + best << 24) + bough, _ -> widths(router.tables(), table, fan, best));
+      float[] widths =
+          known.byChild.computeIfAbsent(
+              ((long) link + best << 24) + bough, _ -> widths(router.tables(), table, fan, best));
       for (int lane = 0; lane < fan; lane++) {
         float gap = sums[lane] - sums[best];
         float cost = path.cost + gap * gap / widths[lane];
@@ -96,12 +98,17 @@ public final class Detours {
     for (int lane = 1; lane < fan; lane++) {
       best = sums[lane] < sums[best] ? lane : best;
     }
-    return best; }
+    return best;
+  }
 
- private float[] widths(float[] tables, int table, int fan, int best) {
- float[] widths = new float[LANES];
+  private float[] widths(float[] tables, int table, int fan, int best) {
+    float[] widths = new float[LANES];
     for (int f = 0, at = table + LANES; f < stride; f++, at += fan) {
       float own = tables[at + best];
       for (int lane = 0; lane < LANES; lane++) {
         widths[lane] += (tables[at + lane] - own) * (tables[at + lane] - own);
-      } } return widths; } }
+      }
+    }
+    return widths;
+  }
+}

@@ -154,16 +154,22 @@ public final class Climber {
    * first, and returns about {@code beam} from the top as {@link Ranked} items that number slots.
    */
   public long[] climb(double cutoff, double floor, int beam) {
+    return climb(cutoff, floor, beam, beam);
+  }
+
+  /** Returns about {@code wanted}, but looks no further ahead than for a beam. */
+  private long[] climb(double cutoff, double floor, int beam, int wanted) {
     moments.waiting.addAll(covered.waiting.take(floor, Long.MAX_VALUE));
     sweep(floor);
     // Small steps first: once the top holds a beam, nothing under its last needs to climb yet.
     for (double width : WIDTHS) {
-      double bar = Math.max(floor, top.waiting.boundAt(beam));
+      double bar = Math.max(floor, top.waiting.boundAt(wanted));
       for (int r = 1; r < rungs.size(); r++) {
-        long most = (long) Math.ceil(width * beam * rungs.get(r).share);
+        long most = (long) Math.ceil(width * Math.max(wanted, beam * rungs.get(r).share));
         // Nor does anything under what the next rung up already holds for its own next step.
         Rung rung = rungs.get(r);
-        long held = rung == top ? 0 : (long) Math.ceil(beam * rungs.get(r + 1).share);
+        long held =
+            rung == top ? 0 : (long) Math.ceil(Math.max(wanted, beam * rungs.get(r + 1).share));
         lift(
             rungs.get(r - 1),
             rung,
@@ -175,7 +181,7 @@ public final class Climber {
     }
     cover(top.waiting, floor);
     everyRung().forEach(rung -> rung.settle(rung.waiting, cutoff));
-    long[] best = top.waiting.take(floor, beam);
+    long[] best = top.waiting.take(floor, wanted);
     level = Arrays.stream(best).mapToDouble(Ranked::bound).min().orElse(floor);
     return best;
   }
@@ -185,7 +191,7 @@ public final class Climber {
    * group's members have like bounds, so the very best are all from a few groups.
    */
   public long[] sample(double cutoff, double floor, int beam) {
-    long[] best = climb(cutoff, floor, SPREAD * beam);
+    long[] best = climb(cutoff, floor, beam, SPREAD * beam);
     // A slot's neighbors are of other groups, and a cell's records stay together for the disk.
     Ranked.sortByNumber(best);
     long[] drawn = new long[Math.min(beam, best.length)];

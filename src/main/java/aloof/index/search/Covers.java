@@ -41,12 +41,18 @@ public final class Covers {
   /** The covered neighbors that a record is measured against, for a seat beside one. */
   private static final int HOSTS = 4;
 
+  /** Besides the first. Each rounding costs up to 3%. */
+  private static final int COARSE_BITS = 5;
+
   private final Index index;
   private final Leases leases;
   private final long position;
   private final int k;
   private final Scheduler scheduler;
   private final Leases.Held held;
+
+  /** For each of those, its center's bound if it has been confirmed. */
+  private final float[] confirmed;
 
   /** What each search for members has found, until it is granted. */
   private final Map<Long, Witnesses> found = new HashMap<>();
@@ -70,11 +76,20 @@ public final class Covers {
     this.scheduler = scheduler;
     leases = index.base().findings().leases();
     held = leases.among(index.live);
+    confirmed = new float[leases()];
+    Arrays.fill(confirmed, Float.POSITIVE_INFINITY);
   }
 
   /** The next float32 after the nearest one. */
   public static float up(double value) {
     return Math.nextUp((float) value);
+  }
+
+  /** Rounds up to a few bits, which tell little of a distance or a count. */
+  public static float coarse(double value) {
+    float near = (float) value < value ? up(value) : (float) value;
+    int step = 1 << (Float.PRECISION - 1 - COARSE_BITS);
+    return Float.intBitsToFloat((Float.floatToIntBits(near) + step - 1) & -step);
   }
 
   /** How many leases have live witnesses here. */
@@ -104,19 +119,18 @@ public final class Covers {
 
   /** Takes the leases that hold at this snapshot, by rising handle, with their centers' bounds. */
   public synchronized void confirm(long[] handles, float[] centerBounds) {
-    BitSet weak = new BitSet();
     for (int i = 0, at = 0; i < leases(); i++) {
       long handle = held.handles()[i];
       while (at < handles.length && handles[at] < handle) {
         at++;
       }
-      weak.set(i, at == handles.length || handles[at] != handle);
-      for (int w = 0; !weak.get(i) && w < held.leases()[i].size(); w++) {
-        long witness = held.leases()[i].witnesses[w];
-        seat(Ranked.number(witness), new Seat(handle, centerBounds[at], up(Ranked.bound(witness))));
+      if (at < handles.length && handles[at] == handle) {
+        confirmed[i] = centerBounds[at];
+        for (long witness : held.leases()[i].witnesses) {
+          seat(Ranked.number(witness), new Seat(handle, confirmed[i], up(Ranked.bound(witness))));
+        }
       }
     }
-    leases.age(position, held, weak);
   }
 
   /**
@@ -202,25 +216,29 @@ public final class Covers {
   }
 
   /** Seats a record beside one of its neighbors, if that gives it a bound under the floor. */
-  synchronized boolean adopt(int ref, Witnesses near, double floor) {
-    if (seats.isEmpty()) {
+  boolean adopt(int ref, Witnesses near, double floor) {
+    Witnesses hosts = hosts(near);
+    // The index's margins would stay in the lease for good.
+    return hosts.size() > 0 && seatIfUnder(ref, hosts.measured(index, index.point(ref)), floor);
+  }
+
+  private synchronized Witnesses hosts(Witnesses near) {
+    return seats.isEmpty()
+        ? Witnesses.NONE
+        : new Witnesses(
+            Arrays.stream(near.items)
+                .filter(item -> place(Ranked.number(item)) >= 0)
+                .limit(HOSTS)
+                .toArray());
+  }
+
+  private synchronized boolean seatIfUnder(int ref, Witnesses hosts, double floor) {
+    Seat seat = seatBeside(hosts);
+    if (seat == null || seat.bound(k) >= floor) {
       return false;
     }
-    long[] hosts =
-        Arrays.stream(near.items)
-            .filter(item -> place(Ranked.number(item)) >= 0)
-            .limit(HOSTS)
-            .toArray();
-    // The index's margins would stay in the lease for good.
-    Seat seat =
-        hosts.length == 0
-            ? null
-            : seatBeside(new Witnesses(hosts).measured(index, index.point(ref)));
-    boolean seated = seat != null && seat.bound(k) < floor;
-    if (seat != null && seated) {
-      join(new Witnesses(new long[] {Ranked.item(0, ref)}), 0, seat, false);
-    }
-    return seated;
+    join(new Witnesses(new long[] {Ranked.item(0, ref)}), 0, seat, false);
+    return true;
   }
 
   private void join(Witnesses members, double within, Seat seat, boolean founded) {
@@ -236,13 +254,16 @@ public final class Covers {
 
   /**
    * Keeps the run's new witnesses for later runs. None gets a radius under the least, and no lease
-   * is founded with one over the widest.
+   * is founded with one over the widest. Old leases age if they are too thin, or twice that wide.
    */
   public void keep(float least, float widest) {
     List<Added> all;
     synchronized (this) {
       all = added.stream().filter(one -> !one.founded || one.seat.radius <= widest).toList();
       added.clear();
+      BitSet weak = new BitSet();
+      IntStream.range(0, leases()).filter(i -> confirmed[i] > 2.0 * k * widest).forEach(weak::set);
+      leases.age(position, held, weak);
     }
     index.expectIds(all.size());
     new Search(index, scheduler)
@@ -252,7 +273,8 @@ public final class Covers {
               for (Added one : all.subList(from, to)) {
                 long[] witnesses = new long[one.refs.length];
                 Arrays.setAll(
-                    witnesses, w -> Ranked.item(Math.max(least, one.seat.radius), one.refs[w]));
+                    witnesses,
+                    w -> Ranked.item(coarse(Math.max(least, one.seat.radius)), one.refs[w]));
                 leases.add(one.seat.lease, Lease.of(index, witnesses));
               }
             });

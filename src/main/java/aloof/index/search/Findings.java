@@ -1,6 +1,7 @@
 package aloof.index.search;
 
 import aloof.index.build.RowNumbering;
+import java.util.function.Supplier;
 
 /**
  * What searches have found, and the numbers by which it knows the records. It passes from each
@@ -21,9 +22,12 @@ public final class Findings {
     this(new Leases(), new RowNumbering());
   }
 
-  /** With a fresh numbering, which only the leases outlast. */
-  Findings renumbered() {
-    return new Findings(leases.renumbered(), new RowNumbering());
+  /**
+   * Makes findings with a fresh numbering, which only the leases outlast. It holds nothing else.
+   */
+  public Supplier<Findings> heir() {
+    Leases kept = leases;
+    return () -> new Findings(kept.renumbered(), new RowNumbering());
   }
 
   Leases leases() {

@@ -1,9 +1,8 @@
 package aloof.index.search;
 
-import aloof.index.build.Detours;
-
 import static aloof.kernel.BlockLayout.WIDTH;
 
+import aloof.index.build.Detours;
 import aloof.index.build.Frame;
 import aloof.index.build.RowRefs;
 import aloof.index.build.SegmentMaker;
@@ -51,7 +50,7 @@ public final class Index {
 
   final NeighborCache memory;
   final Cells cells;
- final Detours.Widths widths = new Detours.Widths();
+  final Detours.Widths widths = new Detours.Widths();
   private final Base base;
   private final Arrivals arrivals;
   private final Workspace space;
@@ -104,7 +103,7 @@ public final class Index {
     Findings findings =
         earlier == null
             ? new Findings()
-            : earlier.numbering().isSparse(snapshot) ? earlier.renumbered() : earlier;
+            : earlier.numbering().isSparse(snapshot) ? earlier.heir().get() : earlier;
     RowRefs pieces = findings.numbering().at(snapshot);
     findings.memory().nextRun();
     return build(scales, findings, pieces, pieces.live(), space, scheduler);

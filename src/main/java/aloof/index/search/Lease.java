@@ -62,9 +62,10 @@ final class Lease {
 
   /**
    * With another's witnesses too. No record counts twice: one that both have keeps its smaller
-   * radius. They are matched by version, since one may still have its reference from an old piece.
+   * radius. They are matched by version, since one may have its reference from an old piece, and a
+   * live reference is preferred.
    */
-  Lease with(Lease more) {
+  Lease with(Lease more, BitSet live) {
     long[] all = Longs.concat(witnesses, more.witnesses);
     long[] allPrints = Longs.concat(prints, more.prints);
     int count = size();
@@ -73,7 +74,12 @@ final class Lease {
       while (at < count && allPrints[2 * at + 1] != allPrints[2 * m + 1]) {
         at++;
       }
-      all[at] = at < count ? Math.min(all[at], all[m]) : all[m];
+      if (at < count) {
+        int ref = number(live.get(number(all[at])) ? all[at] : all[m]);
+        all[at] = Ranked.item(Ranked.bound(Math.min(all[at], all[m])), ref);
+      } else {
+        all[at] = all[m];
+      }
       System.arraycopy(allPrints, 2 * m, allPrints, 2 * at, 2);
       count = Math.max(count, at + 1);
     }

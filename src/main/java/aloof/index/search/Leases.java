@@ -146,7 +146,7 @@ final class Leases {
   synchronized void add(long handle, Lease more) {
     if (witnesses < MAX_WITNESSES) {
       Lease old = byHandle.get(handle);
-      put(handle, old == null ? more : old.with(more));
+      put(handle, old == null ? more : old.with(more, followed));
     }
   }
 

@@ -144,13 +144,8 @@ public final class IndexStore {
     }
   }
 
-  /** What searches found with the kept base, if it holds for this shard. */
-  static @Nullable Findings findings(Slot.@Nullable Kept kept, Shard shard) {
-    return kept != null && kept.serves(shard.schema()) ? kept.base().findings() : null;
-  }
-
   private Index build(Slot slot, Shard shard, boolean cold) {
-    Findings earlier = cold ? null : findings(slot.kept(), shard);
+    Findings earlier = cold ? null : slot.findings(shard.schema());
     long builtIn = earlier == null ? lastRun() : 0;
     boolean replaces = makeRoom(slot, shard, cold);
     Index index = build(shard, earlier);

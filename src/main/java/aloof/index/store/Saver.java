@@ -100,21 +100,20 @@ final class Saver {
     Base base = kept.base();
     folder.requireRoom(base.segment().blocks() instanceof FileBlocks ? 0 : base.segment().bytes());
     StoredIndex old = slot.stored();
+    long changes = base.neighborChanges();
     slot.store(StoredIndex.save(folder, slot.key, kept, background::check));
     if (old != null) {
       old.deleteBlocks(folder);
     }
     scrubAt = scheduler.nanos() + SCRUB_PERIOD.toNanos();
-    saveNeighbors();
+    savedNeighbors = changes;
   }
 
   private void saveNeighbors() {
     StoredIndex stored = slot.stored();
     if (stored != null) {
       long changes = stored.base().neighborChanges();
-      if (changes > 0) {
-        stored.saveNeighbors(folder);
-      }
+      stored.saveNeighbors(folder);
       savedNeighbors = changes;
     }
   }

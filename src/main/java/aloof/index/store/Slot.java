@@ -1,6 +1,7 @@
 package aloof.index.store;
 
 import aloof.index.search.Base;
+import aloof.index.search.Findings;
 import aloof.index.search.Index;
 import aloof.model.Schema;
 import aloof.task.Scheduler;
@@ -10,6 +11,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** All that a node keeps for one list of partitions. Safe for many threads. */
@@ -64,6 +66,11 @@ final class Slot {
   private @Nullable StoredIndex stored;
   private boolean loaded;
 
+  /** Leases spare disclosures, so they outlast a base that is dropped before the next is built. */
+  private record Legacy(String schema, Supplier<Findings> findings) {}
+
+  private @Nullable Legacy legacy;
+
   Slot(List<Integer> partitions, Memory memory, Scheduler scheduler) {
     this.memory = memory;
     key = StoredIndex.key(partitions);
@@ -94,6 +101,14 @@ final class Slot {
     return kept;
   }
 
+  /** What earlier searches have found under this schema. */
+  synchronized @Nullable Findings findings(Schema schema) {
+    if (kept != null) {
+      return kept.serves(schema) ? kept.base.findings() : null;
+    }
+    return legacy != null && legacy.schema.equals(schema.digest()) ? legacy.findings.get() : null;
+  }
+
   synchronized @Nullable StoredIndex stored() {
     return stored;
   }
@@ -101,6 +116,10 @@ final class Slot {
   synchronized void keep(@Nullable Kept next) {
     Kept old = kept;
     kept = next;
+    legacy =
+        next != null
+            ? null
+            : old == null ? legacy : new Legacy(old.schema, old.base.findings().heir());
     if (old != null) {
       retireIfUnused(old.base);
     }

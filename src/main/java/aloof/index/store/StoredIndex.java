@@ -95,11 +95,14 @@ record StoredIndex(String key, String schema, Base base, FileBlocks blocks, Set<
     }
     // Or a power loss could keep the new manifest and lose its blocks.
     folder.syncNames();
+    var stored = new StoredIndex(key, kept.schema(), base.in(blocks), blocks, base.pieces());
+    // First, or a kill in between would lose the leases.
+    stored.saveNeighbors(folder);
     ArrayWriter out = IndexFolder.header();
     blocks.write(out);
     base.write(out);
     folder.replace(manifest(key), out.text(kept.schema()));
-    return new StoredIndex(key, kept.schema(), base.in(blocks), blocks, base.pieces());
+    return stored;
   }
 
   static FileBlocks copy(Segment segment, IndexFolder folder, Runnable pause) {
@@ -130,6 +133,9 @@ record StoredIndex(String key, String schema, Base base, FileBlocks blocks, Set<
   }
 
   void saveNeighbors(IndexFolder folder) {
+    if (base.neighborChanges() == 0) {
+      return;
+    }
     ArrayWriter out = IndexFolder.header().text(neighborsOf());
     base.writeNeighbors(out);
     folder.replace(neighborFile(), out);

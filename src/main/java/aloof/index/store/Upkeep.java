@@ -190,7 +190,7 @@ final class Upkeep {
           Index.build(
                   shard.schema().scales(),
                   shard.pieces(),
-                  IndexStore.findings(kept, shard),
+                  slot.findings(shard.schema()),
                   space,
                   background)
               .leasedAt(shard.position(), background);

@@ -150,10 +150,7 @@ final class CandidateLadder {
   }
 
   private void queue(Pending pending, Search search) {
-    if (search == Search.GROUP) {
-      // Random, so that no other run's lease has it.
-      pending.handle = (exchange.log.attempt() >>> 3) + 1 + pending.place;
-    }
+    pending.grouped |= search == Search.GROUP;
     queues.computeIfAbsent(search, _ -> new ArrayList<>()).add(pending);
   }
 
@@ -256,7 +253,7 @@ final class CandidateLadder {
   /** A bank's only member of a tight group looks lone. With a lease it needn't come again. */
   private void finish(Pending pending) {
     if (method == Question.Method.LADDER
-        && pending.handle == 0
+        && !pending.grouped
         && !pending.hinted
         && !pending.judged
         && pending.leaseRadius(k)
@@ -350,7 +347,9 @@ final class CandidateLadder {
     boolean fromHome =
         pending.candidate.group() && !pending.guessed() && pending.bound == pending.homeBound;
     double mean = pending.bound / k;
- return fromHome ? Math.min(pending.square, mean * mean) / 4 : 4 * Math.min(pending.guess, pending.square);
+    return fromHome
+        ? Math.min(pending.square, mean * mean) / 4
+        : 4 * Math.min(pending.guess, pending.square);
   }
 
   private boolean takes(Search search, Pending pending, double[] prices) {

@@ -172,8 +172,8 @@ final class Dealer {
         banks.stream().mapToDouble(bank -> bank.survey.getHighest()).reduce(parked, Math::max);
     if (isLadder()
         && (groupsFirst || judged >= top)
-        && prediction.lowestJudged() < Double.POSITIVE_INFINITY) {
-      double reached = Prediction.STRIDE * prediction.lowestJudged();
+        && prediction.lowestJudged(top) < Double.POSITIVE_INFINITY) {
+      double reached = Prediction.STRIDE * prediction.lowestJudged(top);
       limit = limit == 0 ? reached : Math.min(limit, reached);
     }
     boolean through = isThrough();
@@ -197,9 +197,15 @@ final class Dealer {
    * far each time that the banks were waiting for it.
    */
   private double stepped() {
-    if (!isLadder() || groupsGoOn) { return level;
+    if (!isLadder() || groupsGoOn) {
+      return level;
     }
-    if (level < floor && banks.stream().allMatch(bank -> bank.survey.getResting() && bank.survey.getHighest() < Double.POSITIVE_INFINITY)) {
+    if (level < floor
+        && banks.stream()
+            .allMatch(
+                bank ->
+                    bank.survey.getResting()
+                        && bank.survey.getHighest() < Double.POSITIVE_INFINITY)) {
       stride = Math.clamp(2 * stride, handful(), 4.0 * question.getTop() + handful());
     }
     double low = Math.max(standings.score(), prediction.level(question.getTop() + slack + stride));

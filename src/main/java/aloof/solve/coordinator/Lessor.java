@@ -6,6 +6,7 @@ import aloof.proto.Grants;
 import aloof.proto.Vouch;
 import aloof.proto.Vouchers;
 import aloof.solve.protocol.LeaseCounts;
+import aloof.task.Scheduler;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -24,15 +25,29 @@ final class Lessor {
     CONFIRMING
   }
 
+  private static final int SHUFFLED = 1 << 22;
+
   private final Exchange exchange;
   private final int k;
   private final List<Exchange.Calls> granting = new ArrayList<>();
   private State state = State.WAITING;
   private Exchange.@Nullable Calls calls;
 
-  Lessor(Exchange exchange, int k) {
+  private final long firstHandle;
+  private final int shuffle;
+
+  Lessor(Exchange exchange, int k, Scheduler scheduler) {
+    firstHandle = 1 + (scheduler.randomLong() >>> 3);
+    shuffle = (int) scheduler.randomLong() | 1;
     this.exchange = exchange;
     this.k = k;
+  }
+
+  /**
+   * A run's handles lie close together, which keeps the counts short, but not in the log's order.
+   */
+  long handle(int place) {
+    return firstHandle + ((place & -SHUFFLED) | (place * shuffle & (SHUFFLED - 1)));
   }
 
   /** Asks the banks that hold leases for their witnesses. */
@@ -78,7 +93,7 @@ final class Lessor {
   void grant(List<Pending> judged) {
     var grants = Grants.newBuilder();
     for (Pending pending : judged) {
-      if (pending.handle != 0 && !pending.judged) {
+      if (pending.grouped && !pending.judged) {
         pending.leased = pending.hinted ? 0 : pending.leaseRadius(k);
         grants
             .addGrantsBuilder()

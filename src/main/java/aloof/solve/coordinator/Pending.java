@@ -58,8 +58,11 @@ final class Pending {
   /** Whether it is among the first of a run, which get exact scores so that there is a cut-off. */
   boolean founding;
 
-  /** Names the search for its group's members, or is 0 if it has had none. */
+  /** Names the search for its group's members. */
   long handle;
+
+  /** Whether it is to have that search, or has had it. */
+  boolean grouped;
 
   /** The radius of the lease that it has founded, or 0. */
   float leased;

@@ -5,7 +5,7 @@ import aloof.proto.Bins;
 import aloof.proto.SurveyReply;
 import aloof.solve.protocol.Histogram;
 import com.google.common.collect.EvictingQueue;
-import com.google.common.math.Quantiles;
+import com.google.common.math.StatsAccumulator;
 import com.google.common.primitives.Doubles;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -34,7 +34,7 @@ final class Prediction {
     final Queue<Double> shares = EvictingQueue.create(MEMORY);
 
     double lowestBound = Double.POSITIVE_INFINITY;
-    final Queue<Double> latestBounds = EvictingQueue.create(MEMORY);
+    final StatsAccumulator bounds = new StatsAccumulator();
 
     /**
      * Its candidates from the oldest without a verdict on, and their bounds. Poor ones are judged
@@ -103,7 +103,7 @@ final class Prediction {
     if (pending.homeBound > 0 && pending.homeBound < Ranking.NO_BOUND) {
       Kind all = ofAllBanks(pending.candidate.group());
       all.lowestBound = Math.min(all.lowestBound, pending.homeBound);
-      all.latestBounds.add(pending.homeBound);
+      all.bounds.add(pending.homeBound);
     }
     if (!Double.isNaN(pending.counted)) {
       verdicts.add(pending.counted, -1);
@@ -129,16 +129,17 @@ final class Prediction {
   }
 
   /**
-   * The lowest bound that has had a verdict, or infinity. Ordinary groups leave in no order, and a
-   * few have far lower bounds than the rest, so for them it is half a typical one: each further step of
- * the floor would cost all banks another round of turns.
+   * The lowest bound that has had a verdict, or infinity. Ordinary groups leave in no order, so for
+   * them it is their mean. Once there are this many it is half that, since each further step of the
+   * floor costs a round of turns.
    */
-  double lowestJudged() {
+  double lowestJudged(int many) {
     Kind groups = ofAllBanks(true);
+    long count = groups.bounds.count();
     return Math.min(
         ofAllBanks(false).lowestBound,
-        ignoresGroups && !groups.latestBounds.isEmpty()
-            ? Quantiles.median().compute(groups.latestBounds) / 2
+        ignoresGroups && count > 0
+            ? groups.bounds.mean() / (count < many ? 1 : 2)
             : groups.lowestBound);
   }
 

@@ -83,7 +83,7 @@ public final class RunSolver {
     double guess = hasPrecedent ? nextFloor(precedent) : question.getAudit().getFloor();
     dealer = new Dealer(question, exchange, banks, standings, guess);
     ladder = new CandidateLadder(question, exchange, planner, this::cost, dealer::goal);
-    lessor = new Lessor(exchange, question.getNeighbors());
+    lessor = new Lessor(exchange, question.getNeighbors(), scheduler);
     phases = new Phases(scheduler);
   }
 
@@ -155,6 +155,7 @@ public final class RunSolver {
               banks.size(),
               reply.getSquares(c),
               reply.getBounds(c));
+      pending.handle = lessor.handle(pending.place);
       pending.round = progress.getRound() + 1;
       pending.lists[bank] = neighbors.get(c);
       pending.probed.set(bank, neighbors.get(c).length > 0);

@@ -56,7 +56,7 @@ import org.jspecify.annotations.Nullable;
  * bank gives no certificate. Safe for many threads.
  */
 final class BankRun {
- private static final System.Logger LOG = System.getLogger("aloof.solve");
+  private static final System.Logger LOG = System.getLogger("aloof.solve");
 
   /** How long a step waits for the news that it needs, which travels beside it. */
   private static final Duration NEWS_WAIT = Duration.ofSeconds(1);
@@ -156,7 +156,7 @@ final class BankRun {
 
   BankReply handle(BankRequest request) {
     long start = view.scheduler().nanos();
- Attempt current = hear(request.getNews());
+    Attempt current = hear(request.getNews());
     var reply =
         BankReply.newBuilder()
             .setBank(view.bank())
@@ -199,8 +199,16 @@ final class BankRun {
       }
     }
     if (stepped && !request.hasSurvey()) {
-      LOG.log(System.Logger.Level.DEBUG, () -> String.format(Locale.ROOT, "%s: %s of %,d bytes took %,d ms", view.bank(), request.getStepCase(),
-          request.getSerializedSize() + reply.build().getSerializedSize(), (view.scheduler().nanos() - start) / 1_000_000));
+      LOG.log(
+          System.Logger.Level.DEBUG,
+          () ->
+              String.format(
+                  Locale.ROOT,
+                  "%s: %s of %,d bytes took %,d ms",
+                  view.bank(),
+                  request.getStepCase(),
+                  request.getSerializedSize() + reply.build().getSerializedSize(),
+                  (view.scheduler().nanos() - start) / 1_000_000));
     }
     CandidateLog.Cursor end = current.end();
     return reply.setCandidates(end.candidates()).setVerdicts(end.verdicts()).build();

@@ -59,8 +59,10 @@ final class LadderNominator implements Nominator {
   /** Where climbing all would settle few, the bank first sees what disclosures achieve. */
   private boolean waiting;
 
-/** Whether the regions have all the nominees that are wanted, and more records would only wait. */
-private boolean stocked;
+  /**
+   * Whether the regions have all the nominees that are wanted, and more records would only wait.
+   */
+  private boolean stocked;
 
   LadderNominator(BankView view, long term, Forecast forecast) {
     this.view = view;
@@ -89,9 +91,7 @@ private boolean stocked;
     int groups = view.shards().groups();
     int share = Math.ceilDiv(2 * guidance.getWanted(), groups);
     width = width > 0 ? width : guidance.getPrecedent() ? WIDE : 1;
-    boolean gathers =
-        guidance.getGroupsFirst()
-            || leased || isTight();
+    boolean gathers = guidance.getGroupsFirst() || leased || isTight();
     // Each pass's nominees spare the rest of their groups the way to a region.
     int beam =
         (int)
@@ -127,7 +127,10 @@ private boolean stocked;
                 .setFloor(isRoomy() ? floor : 0)
                 .setLevel(guidance.getLevel())
                 // The first offers only bring a floor.
-.setBreadth(floor == 0 && view.log().end().candidates() == 0 ? Math.min(2 * beam, 4 * (share + 4)) : 2 * beam)
+                .setBreadth(
+                    floor == 0 && view.log().end().candidates() == 0
+                        ? Math.min(2 * beam, 4 * (share + 4))
+                        : 2 * beam)
                 .setDepth((int) Math.min(MAX_BEAM, (long) depth * (share + 4)))
                 .setWanted(guidance.getWanted())
                 .setGroupsFirst(guidance.getGroupsFirst())
@@ -246,9 +249,10 @@ private boolean stocked;
   }
 
   private boolean isTight() {
- return RARE * report().getTight() > report().getProbed(); }
+    return RARE * report().getTight() > report().getProbed();
+  }
 
- private RegionReport report() {
+  private RegionReport report() {
     return last.getReport();
   }
 

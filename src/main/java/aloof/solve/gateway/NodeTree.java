@@ -171,12 +171,17 @@ final class NodeTree {
 
   /** How many shards have bounds at or over a floor. */
   int climbing(double floor) {
-    return (int) roster.getMembersList().stream().filter(member -> member.getStand().getRest() >= floor).count();
+    return (int)
+        roster.getMembersList().stream()
+            .filter(member -> member.getStand().getRest() >= floor)
+            .count();
   }
 
   /** About how many more records the shards will set aside, at least. */
   long coming() {
-    return roster.getMembersList().stream().mapToLong(member -> member.getStand().getComing()).sum();
+    return roster.getMembersList().stream()
+        .mapToLong(member -> member.getStand().getComing())
+        .sum();
   }
 
   /** See {@link Peers#leases}. */

@@ -23,7 +23,12 @@ final class Shadows {
 
   /** Whether an offer may leave. If so, it shadows the later ones. */
   boolean admits(Offer offer) {
-    boolean clear = points.nearest(offer.record().point(), offer.reach(), NearPoints.spread(offer.neighbors(), offer.reach())) == null;
+    boolean clear =
+        points.nearest(
+                offer.record().point(),
+                offer.reach(),
+                NearPoints.spread(offer.neighbors(), offer.reach()))
+            == null;
     if (clear) {
       points.add(offer.record().point());
     }

@@ -56,9 +56,9 @@ final class Shards implements Cover {
   private static final Duration MIN_LAG = Duration.ofSeconds(5);
 
   /** For a stand-in that would also lack the leases and verdicts that settle most open records. */
- private static final Duration MIN_LAG_WITH_COVERS = Duration.ofSeconds(20);
+  private static final Duration MIN_LAG_WITH_COVERS = Duration.ofSeconds(20);
 
- private static final class Group {
+  private static final class Group {
     /** The first choice, until stand-ins have beaten it. */
     @Nullable Shard whole;
 
@@ -77,7 +77,7 @@ final class Shards implements Cover {
   private final List<Group> groups;
 
   private final Signal answered;
- private volatile Duration minLag = MIN_LAG;
+  private volatile Duration minLag = MIN_LAG;
 
   Shards(Question question, Machines machines, Cutoff cutoff, RunScheduler scheduler) {
     this.question = question.toBuilder().clearAudit().build();

@@ -63,7 +63,7 @@ final class LadderShard implements Climber.Plan {
   /** What a probe must bring a bound under to be worth its cost, if that is under the floor. */
   private double level;
 
- private double floor;
+  private double floor;
 
   LadderShard(
       Question question,
@@ -203,7 +203,8 @@ final class LadderShard implements Climber.Plan {
         .setIncarnation(incarnation)
         .addAllHanded(Lists.transform(logs, List::size))
         .setRest(climber.rest())
-        .setComing(climber.near(floor)).setLeases(covers.leases())
+        .setComing(climber.near(floor))
+        .setLeases(covers.leases())
         .setBeyondReach(climber.beyondReach())
         .build();
   }

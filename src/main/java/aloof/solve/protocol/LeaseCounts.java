@@ -83,8 +83,9 @@ public final class LeaseCounts implements Covers.Counter {
 
   /**
    * Those of the asked leases that have more than k witnesses in all. Of n witnesses with radii
-   * that add up to s, at least n - 1 are others than any one record. Their k smallest radii are on
-   * average at most s / (n - 1), so k times that bounds what a record pays from the center on.
+   * that add up to s, the k + 1 smallest add up to at most (k + 1) s / n. At least k of those are
+   * others than any one record, so that bounds what it pays from the center on. It tells a bank the
+   * mean radius, but not n.
    */
   public static Confirm confirm(Vouchers all, Vouchers asked, int k) {
     var confirm = Confirm.newBuilder();
@@ -98,7 +99,7 @@ public final class LeaseCounts implements Covers.Counter {
       if (witnesses > k) {
         confirm
             .addHandles(own.handle - last)
-            .addBounds(Covers.up((double) k * all.getRadii(sums.at) / (witnesses - 1)));
+            .addBounds(Covers.coarse(Covers.up((k + 1.0) * all.getRadii(sums.at) / witnesses)));
         last = own.handle;
       }
     }

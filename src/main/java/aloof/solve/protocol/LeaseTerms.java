@@ -1,5 +1,6 @@
 package aloof.solve.protocol;
 
+import aloof.index.search.Covers;
 import aloof.model.Squares;
 import java.util.List;
 
@@ -10,9 +11,6 @@ public final class LeaseTerms {
 
   /** A later member is two radii from the center, and the witnesses are one more. */
   private static final int RADII_TO_NEIGHBORS = 3;
-
-  /** Radii keep this many bits after their first, so that they tell little of a distance. */
-  private static final int BITS = 5;
 
   private LeaseTerms() {}
 
@@ -29,11 +27,8 @@ public final class LeaseTerms {
           Math.max(
               last, inside.length == k ? rim : inside.length == 0 ? 0 : inside[inside.length - 1]);
     }
-    float least = (float) Math.sqrt(last);
-    int step = 1 << (Float.PRECISION - 1 - BITS);
-    return Float.isFinite(least)
-        ? Float.intBitsToFloat((Float.floatToIntBits(least) & -step) + step)
-        : Float.POSITIVE_INFINITY;
+    // A step up, so that the last member is inside and no radius is 0.
+    return Covers.coarse(Covers.up(Math.sqrt(last) * (1 + 0x1p-19)));
   }
 
   /** No wider lease would also settle the members that its group has yet to get. */

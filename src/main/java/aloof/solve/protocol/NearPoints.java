@@ -1,7 +1,6 @@
 package aloof.solve.protocol;
 
 import aloof.model.Squares;
-
 import com.google.common.primitives.Doubles;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -45,7 +44,9 @@ public final class NearPoints {
     }
   }
 
-  /** A group's spread, from a member's nearest squares: three times as far as those in its reach. */
+  /**
+   * A group's spread, from a member's nearest squares: three times as far as those in its reach.
+   */
   public static double spread(double[] squares, double reach) {
     double[] inside = Squares.within(squares, reach * reach, squares.length);
     return inside.length == 0 ? reach : 3 * Math.sqrt(inside[inside.length - 1]);

@@ -144,7 +144,8 @@ public final class JudgedCandidates {
   private void meetGroup(OpenRecord record) {
     record.seenGroups = read;
     double reach = record.bound / (2 * k);
- NearPoints.Found found = groupPoints.nearest(record.point, reach, NearPoints.spread(record.near, reach));
+    NearPoints.Found found =
+        groupPoints.nearest(record.point, reach, NearPoints.spread(record.near, reach));
     if (found != null) {
       int place = groupPlaces.get(found.place());
       lower(

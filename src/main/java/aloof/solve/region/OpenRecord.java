@@ -153,7 +153,8 @@ public final class OpenRecord {
   Offer offer(int k) {
     return new Offer(
         new Bounded(id, point, bound),
-        Squares.radius(neighbors(k), k), Squares.least(Squares.withoutSelf(home), near),
+        Squares.radius(neighbors(k), k),
+        Squares.least(Squares.withoutSelf(home), near),
         reach(k),
         tight(k));
   }

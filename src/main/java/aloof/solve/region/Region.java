@@ -158,22 +158,32 @@ public final class Region {
       return report(ready.stream().filter(this::isOpen).toList());
     }
 
-    /** A group that has settled itself here is searched for all the same, so that it gets a lease. */
+    /**
+     * A group that has settled itself here is searched for all the same, so that it gets a lease.
+     */
     private void gather() {
       ladder.group(queues.active(record -> !record.placed), groups);
       findGroups(
-          queues.active(record -> record.handle == 0 && isOpen(record) && planner.takes(Step.FIND_GROUP, record.bound, floor, SearchCosts.groupSearch())), true);
+          queues.active(
+              record ->
+                  record.handle == 0
+                      && isOpen(record)
+                      && planner.takes(
+                          Step.FIND_GROUP, record.bound, floor, SearchCosts.groupSearch())),
+          true);
       // A seat beside the nominee would be one step farther from the lease's center.
       findGroups(
           groups.withMembers().stream()
               .filter(nominee -> nominee.rung == Rung.LEASE)
               .flatMap(nominee -> nominee.members.stream())
               .filter(member -> member.handle == 0)
-              .toList(), false);
+              .toList(),
+          false);
       update();
     }
 
-    private void findGroups(List<OpenRecord> records, boolean founding) { double[] before = records.stream().mapToDouble(OpenRecord::bound).toArray();
+    private void findGroups(List<OpenRecord> records, boolean founding) {
+      double[] before = records.stream().mapToDouble(OpenRecord::bound).toArray();
       new GroupSearch(peers, features, k, scheduler).search(records, floor, founding);
       for (int r = 0; r < before.length; r++) {
         OpenRecord record = records.get(r);
@@ -223,13 +233,18 @@ public final class Region {
         best = best(record -> record.probed == all, OpenRecord.BEST_FIRST, order.getDepth());
       }
       // A probe finds nearly all of a tight group, and no search gets past the gap around it.
-      ladder.deepen(best.stream().filter(record -> !record.ready && record.probed == all && !isGroupDue(record)).toList());
+      ladder.deepen(
+          best.stream()
+              .filter(record -> !record.ready && record.probed == all && !isGroupDue(record))
+              .toList());
       ladder.meet(best);
       if (Peers.leases(peers.roster()) > 0) {
         // No record leaves that a lease can settle.
         findGroups(
             best.stream()
-                .filter(record -> record.handle == 0 && isOpen(record) && record.isAccompanied(k)).toList(), order.getGather());
+                .filter(record -> record.handle == 0 && isOpen(record) && record.isAccompanied(k))
+                .toList(),
+            order.getGather());
       }
       best.forEach(record -> record.ready |= isOpen(record));
       return best;
@@ -262,7 +277,10 @@ public final class Region {
         }
       }
       probe(List.copyOf(hopes.keySet()));
-      hopes.forEach((record, hope) -> planner.observe(Step.PROBE_NOMINEE, hope, isGroupDue(record) ? record.bound : 0, floor));
+      hopes.forEach(
+          (record, hope) ->
+              planner.observe(
+                  Step.PROBE_NOMINEE, hope, isGroupDue(record) ? record.bound : 0, floor));
     }
 
     private void probe(List<OpenRecord> chosen) {

@@ -65,6 +65,6 @@ class RegionSearchTest {
     }
     // The search is approximate, and misses a few at the reach that keeps strangers out.
     assertTrue(missed <= 5, missed + " missed");
-    centers(50).forEach(stranger -> assertNull(points.nearest(stranger, 6)));
+    centers(50).forEach(stranger -> assertNull(points.nearest(stranger, 6, 6)));
   }
 }
