@@ -343,12 +343,13 @@ final class Dealer {
         Math.max(
             floor, prediction.level(top - (unsure < top ? unsure / FEW : 0) + slack - handful()));
     long room = room(lone);
-    if (standings.isOpen(bar) && bar == prediction.level(top + slack)) {
-      // A wide tie. Only as many go as the list has places left.
-      room =
-          Math.min(
-              room,
-              Math.max(handful(), top - standings.reaching(bar)) - lone.waiting - groups.waiting);
+    boolean tied = standings.breaksTies() && bar == standings.score();
+    if (tied || (standings.isOpen(bar) && bar == prediction.level(top + slack))) {
+      // A wide tie. Only as many go as the list has places left, or a part of those that smaller
+      // ids may take.
+      long places =
+          tied ? (top - standings.reaching(Math.nextUp(bar))) / 4 : top - standings.reaching(bar);
+      room = Math.min(room, Math.max(handful(), places) - lone.waiting - groups.waiting);
     }
     double frontier =
         banks.stream().mapToDouble(bank -> bank.survey.getFrontier()).max().orElseThrow();
