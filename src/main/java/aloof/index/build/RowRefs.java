@@ -100,6 +100,17 @@ public final class RowRefs {
     Arrays.stream(rows).forEach(Rows::expectIds);
   }
 
+  /** The reference of the live record with this id, or -1. */
+  public int find(RecordId id) {
+    for (int piece = rows.length - 1; piece >= 0; piece--) {
+      int row = rows[piece].find(id);
+      if (row >= 0 && live.get(starts[piece] + row)) {
+        return starts[piece] + row;
+      }
+    }
+    return -1;
+  }
+
   public RecordId id(int ref) {
     int piece = pieceOf(ref);
     return rows[piece].id(ref - starts[piece]);

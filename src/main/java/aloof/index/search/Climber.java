@@ -69,9 +69,6 @@ public final class Climber {
   /** The steps of one climb, as multiples of each rung's share. */
   private static final double[] WIDTHS = {0.35, 0.65};
 
-  /** See {@link #sample}. */
-  private static final int SPREAD = 32;
-
   /** Records lifted at once, so that those that settle are never all held. */
   private static final int SLICE = 1 << 17;
 
@@ -154,22 +151,16 @@ public final class Climber {
    * first, and returns about {@code beam} from the top as {@link Ranked} items that number slots.
    */
   public long[] climb(double cutoff, double floor, int beam) {
-    return climb(cutoff, floor, beam, beam);
-  }
-
-  /** Returns about {@code wanted}, but looks no further ahead than for a beam. */
-  private long[] climb(double cutoff, double floor, int beam, int wanted) {
     moments.waiting.addAll(covered.waiting.take(floor, Long.MAX_VALUE));
     sweep(floor);
     // Small steps first: once the top holds a beam, nothing under its last needs to climb yet.
     for (double width : WIDTHS) {
-      double bar = Math.max(floor, top.waiting.boundAt(wanted));
+      double bar = Math.max(floor, top.waiting.boundAt(beam));
       for (int r = 1; r < rungs.size(); r++) {
-        long most = (long) Math.ceil(width * Math.max(wanted, beam * rungs.get(r).share));
+        long most = (long) Math.ceil(width * beam * rungs.get(r).share);
         // Nor does anything under what the next rung up already holds for its own next step.
         Rung rung = rungs.get(r);
-        long held =
-            rung == top ? 0 : (long) Math.ceil(Math.max(wanted, beam * rungs.get(r + 1).share));
+        long held = rung == top ? 0 : (long) Math.ceil(beam * rungs.get(r + 1).share);
         lift(
             rungs.get(r - 1),
             rung,
@@ -181,28 +172,9 @@ public final class Climber {
     }
     cover(top.waiting, floor);
     everyRung().forEach(rung -> rung.settle(rung.waiting, cutoff));
-    long[] best = top.waiting.take(floor, wanted);
+    long[] best = top.waiting.take(floor, beam);
     level = Arrays.stream(best).mapToDouble(Ranked::bound).min().orElse(floor);
     return best;
-  }
-
-  /**
-   * The same, but returns about {@code beam} drawn from many times as many of the best. A tight
-   * group's members have like bounds, so the very best are all from a few groups.
-   */
-  public long[] sample(double cutoff, double floor, int beam) {
-    long[] best = climb(cutoff, floor, beam, SPREAD * beam);
-    // A slot's neighbors are of other groups, and a cell's records stay together for the disk.
-    Ranked.sortByNumber(best);
-    long[] drawn = new long[Math.min(beam, best.length)];
-    for (int i = 0, count = 0; i < best.length; i++) {
-      if ((long) i * drawn.length / best.length == count) {
-        drawn[count++] = best[i];
-      } else {
-        top.waiting.add(Ranked.bound(best[i]), Ranked.number(best[i]));
-      }
-    }
-    return drawn;
   }
 
   private Stream<Rung> everyRung() {

@@ -1,5 +1,6 @@
 package aloof.index.search;
 
+import aloof.model.RecordId;
 import aloof.task.Scheduler;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -203,15 +204,17 @@ public final class Covers {
       lower(Ranked.number(item), up(centerBound + k * Ranked.bound(item)));
     }
     if (radius > 0) {
-      join(members, radius, new Seat(handle, centerBound, radius), true);
+      int inside =
+          (int) Arrays.stream(members.items).filter(item -> Ranked.bound(item) <= radius).count();
+      join(new Seat(handle, centerBound, radius), true, Arrays.copyOf(members.refs(), inside));
     }
   }
 
-  /** Gives a seat to the records at the very point of a search for members. */
-  public synchronized void adopt(long handle, Seat seat) {
-    Witnesses members = found.remove(handle);
-    if (members != null) {
-      join(members, 0, new Seat(seat.lease, seat.centerBound, up(seat.radius)), false);
+  /** Seats a record, if the shard has it. */
+  public void adopt(RecordId id, Seat seat) {
+    int ref = index.pieces.find(id);
+    if (ref >= 0) {
+      join(seat, false, ref);
     }
   }
 
@@ -237,19 +240,15 @@ public final class Covers {
     if (seat == null || seat.bound(k) >= floor) {
       return false;
     }
-    join(new Witnesses(new long[] {Ranked.item(0, ref)}), 0, seat, false);
+    join(seat, false, ref);
     return true;
   }
 
-  private void join(Witnesses members, double within, Seat seat, boolean founded) {
-    int[] refs = members.refs();
-    int count = 0;
-    while (count < refs.length && Ranked.bound(members.items[count]) <= within) {
-      seat(refs[count++], seat);
+  private synchronized void join(Seat seat, boolean founded, int... refs) {
+    for (int ref : refs) {
+      seat(ref, seat);
     }
-    if (count > 0) {
-      added.add(new Added(seat, Arrays.copyOf(refs, count), founded));
-    }
+    added.add(new Added(seat, refs, founded));
   }
 
   /**

@@ -107,13 +107,15 @@ final class LadderNominator implements Nominator {
     if (early.isPresent()) {
       view.scheduler().join(early.get());
     } else if (mayClimb(floor)) {
-      climb(floor, guidance, beam, gathers);
+      climb(floor, guidance.getLevel(), beam, gathers);
     }
     // The shards climb on while the regions work, unless these records may yet raise the floor
     // much.
     if (width > WIDE && !opening && mayClimb(floor)) {
       ahead =
-          Optional.of(view.scheduler().fork("climb", () -> climb(floor, guidance, beam, gathers)));
+          Optional.of(
+              view.scheduler()
+                  .fork("climb", () -> climb(floor, guidance.getLevel(), beam, gathers)));
     }
     if (opening) {
       return Standing.of(List.of(), true, Double.POSITIVE_INFINITY);
@@ -239,12 +241,11 @@ final class LadderNominator implements Nominator {
     return !waiting && !stocked && isRoomy() && tree.rest() >= floor;
   }
 
-  private boolean climb(double floor, Guidance guidance, int beam, boolean gathers) {
+  private boolean climb(double floor, double level, int beam, boolean gathers) {
     if (gathers && view.shards().groups() > 1) {
       tree.divide(floor);
     }
-    // Without a floor, a sample would be of ordinary records.
-    tree.climb(floor, guidance.getLevel(), beam, guidance.getGroupsFirst() && floor > 0);
+    tree.climb(floor, level, beam);
     return true;
   }
 

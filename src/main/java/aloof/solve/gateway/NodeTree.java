@@ -72,7 +72,7 @@ final class NodeTree {
   }
 
   /** Has each shard with bounds at or over the floor set about {@code beam} more records aside. */
-  void climb(double floor, double level, int beam, boolean sample) {
+  void climb(double floor, double level, int beam) {
     turns.take(
         () ->
             ask(
@@ -80,11 +80,7 @@ final class NodeTree {
                     answers.get(group).isEmpty()
                         || answers.get(group).stream()
                             .anyMatch(reply -> reply.message().getStand().getRest() >= floor),
-                ShardClimb.newBuilder()
-                    .setFloor(floor)
-                    .setLevel(level)
-                    .setBeam(beam)
-                    .setSample(sample)));
+                ShardClimb.newBuilder().setFloor(floor).setLevel(level).setBeam(beam)));
   }
 
   /** From now on, records go to the region that they lie in. */

@@ -39,7 +39,7 @@ final class LadderShard implements Climber.Plan {
   private record Handed(int ref, double bound) {}
 
   private final int top;
-  private final int group;
+  final int group;
   private final Index index;
   private final Selection listable;
   private final Covers covers;
@@ -151,10 +151,7 @@ final class LadderShard implements Climber.Plan {
   private List<Handed> take(ShardClimb order, int beam) {
     floor = Math.max(order.getFloor(), cutoff.score());
     List<Handed> taken = new ArrayList<>();
-    for (long item :
-        order.getSample()
-            ? climber.sample(cutoff.score(), floor, beam)
-            : climber.climb(cutoff.score(), floor, beam)) {
+    for (long item : climber.climb(cutoff.score(), floor, beam)) {
       double bound = Ranked.bound(item);
       int[] refs = listable.refs(Ranked.number(item));
       // Equal records have equal scores, so all but the `top` smallest ids have that many ahead of

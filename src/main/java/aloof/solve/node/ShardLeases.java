@@ -2,6 +2,7 @@ package aloof.solve.node;
 
 import aloof.index.search.Covers;
 import aloof.index.search.Search;
+import aloof.model.RecordId;
 import aloof.proto.Adoption;
 import aloof.proto.Grant;
 import aloof.proto.ShardGrant;
@@ -50,7 +51,7 @@ final class ShardLeases {
     return reply.setNeighbors(Codec.points(means));
   }
 
-  static void grant(Covers covers, ShardGrant order, int k) {
+  static void grant(Covers covers, ShardGrant order, int group, int k) {
     if (order.getConfirmsCount() > 0) {
       LeaseCounts.apply(order.getConfirmsList(), covers);
     }
@@ -58,7 +59,9 @@ final class ShardLeases {
       covers.grant(grant.getHandle(), grant.getBound(), grant.getRadius());
     }
     for (Adoption adoption : order.getAdoptionsList()) {
-      covers.adopt(adoption.getHandle(), Codec.seat(adoption));
+      if (adoption.getGroup() == group) {
+        covers.adopt(new RecordId(adoption.getId()), Codec.seat(adoption));
+      }
     }
     if (order.getLastScore() > 0) {
       covers.keep(

@@ -132,7 +132,9 @@ public final class ShardRun {
   private ShardReply.Builder grant(ShardGrant order) {
     return unlessFailed(
         () -> {
-          ShardLeases.grant(covers, order, question.getNeighbors());
+          LadderShard current = ladder;
+          ShardLeases.grant(
+              covers, order, current == null ? -1 : current.group, question.getNeighbors());
           return ShardReply.newBuilder();
         });
   }

@@ -21,6 +21,7 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 
 /**
@@ -63,30 +64,16 @@ public final class GroupSearch {
    * lease.
    */
   public void search(List<OpenRecord> records, double floor, boolean founding) {
-    records.forEach(record -> record.handle = --handle);
     for (List<OpenRecord> part : Lists.partition(records, Codec.batchLimit(features, k))) {
-      List<ShardReply> replies =
-          ask(
-              part.stream()
-                  .map(one -> new Search.Query(one.point, one.reach(k) * one.reach(k), one.handle))
-                  .toList());
+      List<ShardReply> replies = ask(queries(part), _ -> true);
       List<double[]> lists = Codec.merge(replies, part.size(), kind);
-      Map<Long, Adoption> adoptions = new HashMap<>();
-      for (ShardReply reply : replies) {
-        for (Adoption offer : reply.getAdoptionsList()) {
-          adoptions.merge(offer.getHandle(), offer, (a, b) -> bound(a) <= bound(b) ? a : b);
-        }
-      }
       var order = ShardGrant.newBuilder();
+      adopt(part, replies, floor, order);
       List<OpenRecord> wide = new ArrayList<>();
       for (int r = 0; r < part.size(); r++) {
         OpenRecord record = part.get(r);
         record.near = Squares.withoutSelf(lists.get(r));
-        Adoption adoption = adoptions.get(record.handle);
-        if (adoption != null && bound(adoption) < floor) {
-          record.lower(bound(adoption), Rung.LEASE);
-          order.addAdoptions(adoption);
-        } else if (founding && record.near.length == k) {
+        if (founding && record.bound >= floor && record.near.length == k) {
           if (radius(record.near) > LeaseTerms.widest(record.bound, k) / ROOM) {
             wide.add(record);
           } else {
@@ -96,9 +83,54 @@ public final class GroupSearch {
         record.lower(Score.of(record.near, k), Rung.BANK);
       }
       foundAtMeans(wide, order);
-      if (order.hasGrants() || order.getAdoptionsCount() > 0) {
-        var _ = cover.askAll(ShardRequest.newBuilder().setGrant(order.build()));
+      tell(order);
+    }
+  }
+
+  /**
+   * Looks for leased neighbors in only some groups, from {@code first} on. A large bank's few nodes
+   * mostly have one.
+   */
+  void searchFew(List<OpenRecord> records, double floor, int first, int groups) {
+    for (List<OpenRecord> part : Lists.partition(records, Codec.batchLimit(features, k))) {
+      var order = ShardGrant.newBuilder();
+      adopt(
+          part,
+          ask(queries(part), group -> Math.floorMod(group - first, cover.groups()) < groups),
+          floor,
+          order);
+      tell(order);
+    }
+  }
+
+  private List<Search.Query> queries(List<OpenRecord> records) {
+    records.forEach(record -> record.handle = --handle);
+    return records.stream()
+        .map(one -> new Search.Query(one.point, one.reach(k) * one.reach(k), one.handle))
+        .toList();
+  }
+
+  private void adopt(
+      List<OpenRecord> records, List<ShardReply> replies, double floor, ShardGrant.Builder order) {
+    Map<Long, Adoption> best = new HashMap<>();
+    for (ShardReply reply : replies) {
+      for (Adoption offer : reply.getAdoptionsList()) {
+        best.merge(offer.getHandle(), offer, (a, b) -> bound(a) <= bound(b) ? a : b);
       }
+    }
+    for (OpenRecord record : records) {
+      Adoption adoption = best.get(record.handle);
+      if (adoption != null && bound(adoption) < floor) {
+        record.lower(bound(adoption), Rung.LEASE);
+        order.addAdoptions(
+            adoption.toBuilder().clearHandle().setId(record.id.bytes()).setGroup(record.source));
+      }
+    }
+  }
+
+  private void tell(ShardGrant.Builder order) {
+    if (order.hasGrants() || order.getAdoptionsCount() > 0) {
+      var _ = cover.askAll(ShardRequest.newBuilder().setGrant(order.build()));
     }
   }
 
@@ -135,7 +167,7 @@ public final class GroupSearch {
               4 * record.near[k - 1],
               --handle));
     }
-    List<double[]> lists = Codec.merge(ask(queries), queries.size(), kind);
+    List<double[]> lists = Codec.merge(ask(queries, _ -> true), queries.size(), kind);
     for (int r = 0; r < records.size(); r++) {
       // Whichever of these k + 1 a record is, the other k are no farther than the last k.
       if (lists.get(r).length > k) {
@@ -144,8 +176,8 @@ public final class GroupSearch {
     }
   }
 
-  private List<ShardReply> ask(List<Search.Query> queries) {
-    return cover.askAll(ShardRequest.newBuilder().setSearch(Codec.search(queries, kind)));
+  private List<ShardReply> ask(List<Search.Query> queries, IntPredicate groups) {
+    return cover.ask(groups, ShardRequest.newBuilder().setSearch(Codec.search(queries, kind)));
   }
 
   private float radius(double[] near) {

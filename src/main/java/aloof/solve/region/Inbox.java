@@ -85,6 +85,7 @@ final class Inbox {
             repeated++;
           } else {
             OpenRecord open = new OpenRecord(record);
+            open.source = behind.get(m).getGroup();
             known.put(open.id, open);
             receiver.accept(open);
           }

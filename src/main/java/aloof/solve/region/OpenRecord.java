@@ -19,6 +19,10 @@ public final class OpenRecord {
 
   public final RecordId id;
   public final double[] point;
+
+  /** The group of partitions that has it, if it came from a shard's log. */
+  int source = Integer.MIN_VALUE;
+
   double bound;
   Rung rung = Rung.NODE;
 

@@ -184,10 +184,20 @@ public final class Region {
 
     private void findGroups(List<OpenRecord> records, boolean founding) {
       double[] before = records.stream().mapToDouble(OpenRecord::bound).toArray();
-      new GroupSearch(peers, features, k, scheduler).search(records, floor, founding);
+      GroupSearch search = new GroupSearch(peers, features, k, scheduler);
+      int few = 2 * SearchCosts.WAVE;
+      if (Peers.leases(peers.roster()) > 0 && all > few) {
+        search.searchFew(records, floor, number, few);
+      }
+      search.search(
+          records.stream().filter(record -> record.rung != Rung.LEASE).toList(), floor, founding);
       for (int r = 0; r < before.length; r++) {
         OpenRecord record = records.get(r);
-        planner.observe(Step.FIND_GROUP, before[r], record.near.length > 0 ? 0 : before[r], floor);
+        planner.observe(
+            Step.FIND_GROUP,
+            before[r],
+            record.near.length > 0 || record.rung == Rung.LEASE ? 0 : before[r],
+            floor);
         covered += isOpen(record) ? 0 : 1;
       }
     }
