@@ -244,10 +244,13 @@ public final class BankNode {
         schema.scales(),
         sample,
         rows -> {
-          Greetings greetings = new Greetings(follower.view().placement(), network, scheduler);
-          greetings.toPeers();
           Rehearsal.run(rows, schema, pace::inRun, scheduler);
-          greetings.toItself(name, pace::inRun);
+          // Only now, since a node that starts with all of its bank doesn't know its peers at once.
+          Greetings greetings = new Greetings(follower.view().placement(), network, scheduler);
+          if (greetings.placement().partitions() > 0) {
+            greetings.toPeers();
+            greetings.toItself(name, pace::inRun);
+          }
         });
   }
 

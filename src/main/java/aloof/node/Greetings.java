@@ -20,7 +20,7 @@ record Greetings(Placement placement, Network network, Scheduler scheduler) {
 
   /** Regions call all shards, and a handshake with each of 59 takes a fresh process seconds. */
   void toPeers() {
-    for (BankMachine peer : placement.machines()) {
+    for (BankMachine peer : placement.candidates(0)) {
       var _ = greet(peer.getName());
     }
   }

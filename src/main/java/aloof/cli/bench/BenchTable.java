@@ -3,12 +3,13 @@ package aloof.cli.bench;
 import aloof.cli.common.Text;
 import aloof.ledger.RunJson;
 import aloof.ledger.RunResult;
+import aloof.proto.BankTally;
 import aloof.proto.RunRecord;
 
 /** Prints a benchmark's lines. docs/workloads.md explains the columns. */
 final class BenchTable {
   private static final String USAGE = "%-13s %8s %7s %8s %8s %8s %7s %8s";
-  private static final String RUN = " %6s %9s %8s  %s";
+  private static final String RUN = " %6s %9s %7s %8s  %s";
 
   private BenchTable() {}
 
@@ -16,7 +17,7 @@ final class BenchTable {
     System.out.println(
         USAGE.formatted(
                 "step", "seconds", "CPU/M", "node CPU", "gateway", "peak MiB", "own MiB", "disk MB")
-            + RUN.formatted("rounds", "disclosed", "MB", "digest"));
+            + RUN.formatted("rounds", "disclosed", "new", "MB", "digest"));
   }
 
   static void print(String step, long records, Bench.Cost cost) {
@@ -30,6 +31,7 @@ final class BenchTable {
             + RUN.formatted(
                 run.getTally().getProgress().getRound(),
                 RunResult.disclosedRecords(run),
+                run.getTally().getBanksList().stream().mapToLong(BankTally::getNewRecords).sum(),
                 decimal(RunResult.crossSiteBytes(run) / 1e6),
                 result.committed()
                     ? run.getDigest().substring(0, 8)
