@@ -18,7 +18,7 @@ public final class PlantedBugs {
       new Edit(
           "solve/node/LadderShard.java",
           "part.stream()",
-          "part.stream().skip(pull.getFrom() == 0 && pull.getRegion() != group ? 1 : 0)");
+          "part.stream().skip(pull.getFrom() == 0 && pull.getRegion() != section ? 1 : 0)");
 
   static final List<Variant> MISSING_FENCES =
       List.of(
@@ -95,7 +95,7 @@ public void count(Counter counter) {
                   """),
               new Edit(
                   "solve/gateway/Shards.java",
-                  "group.records >= 0 && (group.records != records || group.listable != listable)",
+                  "section.records >= 0 && (section.records != records || section.listable != listable)",
                   "false")),
           new Variant(
               "a commit without one bank",
@@ -241,7 +241,7 @@ List<Piece> pieces = open(view, refs);
               new Edit(
                   "solve/node/LadderShard.java",
                   "incarnation = scheduler.randomLong()",
-                  "incarnation = 31L * index.records() + group")),
+                  "incarnation = 31L * index.records() + section")),
           new Variant(
               "an id that leaves without need",
               new Edit(

@@ -126,7 +126,7 @@ class RandomPlansTest {
           if (request.hasClimb()) {
             List<double[]> poles =
                 new Random(shifting ? random.nextLong() : map)
-                    .ints(RegionMap.poles(request.getClimb().getGroups()), 0, places.size())
+                    .ints(RegionMap.poles(request.getClimb().getSections()), 0, places.size())
                     .mapToObj(places::get)
                     .toList();
             changed.getClimbBuilder().setPoles(Codec.points(poles));

@@ -86,7 +86,7 @@ final class BankRun {
   private final Map<RecordId, Offer> judged = new ConcurrentHashMap<>();
 
   /** Offers of the last pass that must first meet a verdict. */
-  private final Set<Offer> shadowed = Sets.newIdentityHashSet();
+  private final Set<Offer> heldBack = Sets.newIdentityHashSet();
 
   private @Nullable CompletableFuture<Discloser.Recalled> recalled;
   private Attempt attempt;
@@ -313,12 +313,12 @@ final class BankRun {
   private List<Offer> offers(Nominator.Standing standing) {
     Set<RecordId> seen = new HashSet<>();
     return standing.offers().stream()
-        .filter(offer -> seen.add(offer.id()) && !tokens.isLogged(offer.id()) && !isShadowed(offer))
+        .filter(offer -> seen.add(offer.id()) && !tokens.isLogged(offer.id()) && !isHeld(offer))
         .toList();
   }
 
-  private synchronized boolean isShadowed(Offer offer) {
-    return shadowed.contains(offer);
+  private synchronized boolean isHeld(Offer offer) {
+    return heldBack.contains(offer);
   }
 
   /** The bound on a logged record's score. */
@@ -380,7 +380,7 @@ final class BankRun {
     }
   }
 
-  /** A shadowed offer's place goes to another only where the order means nothing. */
+  /** A held-back offer's place goes to another only where the order means nothing. */
   private List<Offer> choose(Nominator.Standing standing, Disclose disclose, Attempt asking) {
     boolean groups = disclose.getSource() == Disclose.Source.GROUP_OFFERS;
     List<Offer> eligible =
@@ -392,19 +392,19 @@ final class BankRun {
             .sorted(Offer.order(groups))
             .limit(groups ? Long.MAX_VALUE : disclose.getCount())
             .toList();
-    Shadows shadows = new Shadows(view.log(), asking.inFlight(), standing.met());
+    NearCandidates near = new NearCandidates(view.log(), asking.inFlight(), standing.met());
     List<Offer> chosen = new ArrayList<>();
     List<Offer> held = new ArrayList<>();
     for (Offer offer : eligible) {
       if (chosen.size() < disclose.getCount()) {
-        (shadows.admits(offer) ? chosen : held).add(offer);
+        (near.admits(offer) ? chosen : held).add(offer);
       }
     }
     synchronized (this) {
       Set<Offer> present = Sets.newIdentityHashSet();
       present.addAll(standing.offers());
-      shadowed.retainAll(present);
-      shadowed.addAll(held);
+      heldBack.retainAll(present);
+      heldBack.addAll(held);
     }
     return chosen;
   }

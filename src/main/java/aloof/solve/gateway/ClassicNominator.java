@@ -73,7 +73,7 @@ final class ClassicNominator implements Nominator {
 
   private List<ShardReply> peek(int wanted) {
     // Each node shows twice its even share, and two so that a tie with the cut-off can't block it.
-    int each = Math.max(2, Math.min(wanted, 2 * wanted / view.shards().groups() + 8));
+    int each = Math.max(2, Math.min(wanted, 2 * wanted / view.shards().count() + 8));
     var peek =
         ShardPeek.newBuilder()
             .setWanted(each)

@@ -197,7 +197,7 @@ final class Forecast {
     List<OpenRecord> drawn = view.sample(SAMPLE, 0).stream().map(OpenRecord::new).toList();
     new GroupSearch(view.shards(), view.schema().size(), view.k(), view.scheduler())
         .search(drawn, view.cutoff().score(), false);
-    view.search().widen(drawn, 0, view.shards().groups(), PROBED_CELLS);
+    view.search().widen(drawn, 0, view.shards().count(), PROBED_CELLS);
     view.search()
         .deepen(
             drawn.stream().filter(record -> !view.settled(record.id, record.bound())).toList(),

@@ -88,8 +88,8 @@ final class LadderNominator implements Nominator {
       return Standing.of(List.of(), true, Double.POSITIVE_INFINITY);
     }
     double floor = Math.max(guidance.getFloor(), view.cutoff().score());
-    int groups = view.shards().groups();
-    int share = Math.ceilDiv(2 * guidance.getWanted(), groups);
+    int sections = view.shards().count();
+    int share = Math.ceilDiv(2 * guidance.getWanted(), sections);
     width = width > 0 ? width : guidance.getPrecedent() ? WIDE : 1;
     boolean gathers = guidance.getGroupsFirst() || leased || isTight();
     // Each pass's nominees spare the rest of their groups the way to a region.
@@ -97,7 +97,7 @@ final class LadderNominator implements Nominator {
         (int)
             Math.min(
                 gathers ? MAX_BEAM / Math.max(1, tree.climbing(floor)) : MAX_BEAM,
-                (waiting ? 1L : width) * Math.max(4 * Math.min(groups, 64), share));
+                (waiting ? 1L : width) * Math.max(4 * Math.min(sections, 64), share));
     boolean opening = guidance.getOpening() || (guidance.getVouching() && leases.any());
     if (gathers) {
       view.shards().bePatient();
@@ -123,28 +123,7 @@ final class LadderNominator implements Nominator {
     int met = view.log().end().verdicts();
     RegionReport before = report();
     NodeTree.Standing standing =
-        tree.refine(
-            Refine.newBuilder()
-                // Only disclosures can make room, so a full region offers whatever it has.
-                .setFloor(isRoomy() ? floor : 0)
-                .setLevel(guidance.getLevel())
-                // The first offers only bring a floor.
-                .setBreadth(
-                    floor == 0 && view.log().end().candidates() == 0
-                        ? Math.min(2 * beam, 4 * (share + 4))
-                        : 2 * beam)
-                .setDepth((int) Math.min(MAX_BEAM, (long) depth * (share + 4)))
-                .setWanted(guidance.getWanted())
-                .setGroupsFirst(guidance.getGroupsFirst())
-                .setGather(gathers)
-                // A group's outermost members arrive first and make poor nominees, so a few groups
-                // are waited for.
-                .setPouring(
-                    guidance.getGroupsFirst()
-                        && tree.rest() >= floor
-                        && isRoomy()
-                        && before.getReceived() + tree.coming() < MAX_BEAM)
-                .build());
+        tree.refine(order(guidance, floor, share, beam).setGather(gathers).build());
     last = standing.reply();
     if (report().getCovered() > 0) {
       leases.noteGrants();
@@ -157,9 +136,29 @@ final class LadderNominator implements Nominator {
     return conclude(guidance, floor, standing.rest(), absorbed, met);
   }
 
+  private Refine.Builder order(Guidance guidance, double floor, int share, int beam) {
+    // The first offers only bring a floor.
+    boolean first = floor == 0 && view.log().end().candidates() == 0;
+    // A group's outermost members arrive first and make poor nominees, so a few groups are waited
+    // for.
+    boolean pouring =
+        guidance.getGroupsFirst()
+            && tree.rest() >= floor
+            && isRoomy()
+            && report().getReceived() + tree.coming() < MAX_BEAM;
+    return Refine.newBuilder()
+        // Only disclosures can make room, so a full region offers whatever it has.
+        .setFloor(isRoomy() ? floor : 0)
+        .setLevel(guidance.getLevel())
+        .setBreadth(first ? Math.min(2 * beam, 4 * (share + 4)) : 2 * beam)
+        .setDepth((int) Math.min(MAX_BEAM, (long) depth * (share + 4)))
+        .setWanted(guidance.getWanted())
+        .setGroupsFirst(guidance.getGroupsFirst())
+        .setPouring(pouring);
+  }
+
   /**
-   * {@code absorbed} says that most of the pass's records joined groups, which costs next to
-   * nothing.
+   * {@code absorbed} says that many of the pass's nominees were settled at home, with their groups.
    */
   private Standing conclude(
       Guidance guidance, double floor, double rest, boolean absorbed, int met) {
@@ -242,7 +241,7 @@ final class LadderNominator implements Nominator {
   }
 
   private boolean climb(double floor, double level, int beam, boolean gathers) {
-    if (gathers && view.shards().groups() > 1) {
+    if (gathers && view.shards().count() > 1) {
       tree.divide(floor);
     }
     tree.climb(floor, level, beam);
@@ -283,7 +282,7 @@ final class LadderNominator implements Nominator {
         .mapToObj(
             depth ->
                 (float)
-                    (costs.groups()
+                    (costs.sections()
                         * (depth == SearchCosts.EXACT
                             ? costs.exact()
                             : SearchCosts.probe(costs.foreignCells(depth)))))

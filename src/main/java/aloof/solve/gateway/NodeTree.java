@@ -55,7 +55,7 @@ final class NodeTree {
             Codec.batchLimit(view.schema().size(), view.k()),
             view.scheduler());
     turns = new SerialQueue(view.scheduler());
-    answers = new ArrayList<>(Collections.nCopies(view.shards().groups(), List.of()));
+    answers = new ArrayList<>(Collections.nCopies(view.shards().count(), List.of()));
   }
 
   /** No record that is still on a shard has a higher bound. */
@@ -76,9 +76,9 @@ final class NodeTree {
     turns.take(
         () ->
             ask(
-                group ->
-                    answers.get(group).isEmpty()
-                        || answers.get(group).stream()
+                section ->
+                    answers.get(section).isEmpty()
+                        || answers.get(section).stream()
                             .anyMatch(reply -> reply.message().getStand().getRest() >= floor),
                 ShardClimb.newBuilder().setFloor(floor).setLevel(level).setBeam(beam)));
   }
@@ -89,25 +89,28 @@ final class NodeTree {
         () ->
             poles.getSerializedSize() > 0
                 ? roster
-                : ask(group -> group == 0, ShardClimb.newBuilder().setFloor(floor).setTrain(true)));
+                : ask(
+                    section -> section == 0,
+                    ShardClimb.newBuilder().setFloor(floor).setTrain(true)));
   }
 
   private ShardRoster ask(IntPredicate chosen, ShardClimb.Builder order) {
-    order.setGroups(answers.size()).setPoles(poles);
+    order.setSections(answers.size()).setPoles(poles);
     List<List<Shards.Reply>> replies =
         view.shards()
             .ask(
                 chosen,
-                (int group) -> ShardRequest.newBuilder().setClimb(order.clone().setGroup(group)));
+                (int section) ->
+                    ShardRequest.newBuilder().setClimb(order.clone().setSection(section)));
     var next = ShardRoster.newBuilder();
-    for (int group = 0; group < answers.size(); group++) {
-      if (!replies.get(group).isEmpty()) {
-        answers.set(group, replies.get(group));
-        poles = order.getTrain() ? replies.get(group).getFirst().message().getPoles() : poles;
+    for (int section = 0; section < answers.size(); section++) {
+      if (!replies.get(section).isEmpty()) {
+        answers.set(section, replies.get(section));
+        poles = order.getTrain() ? replies.get(section).getFirst().message().getPoles() : poles;
       }
-      for (Shards.Reply reply : answers.get(group)) {
+      for (Shards.Reply reply : answers.get(section)) {
         next.addMembersBuilder()
-            .setGroup(group)
+            .setSection(section)
             .setNode(reply.shard().node())
             .addAllPartitions(reply.shard().partitions())
             .setRecords(reply.message().getRecords())

@@ -14,7 +14,7 @@ import aloof.solve.protocol.Cutoff;
 import aloof.solve.protocol.Nodes;
 import aloof.solve.protocol.RunScheduler;
 import aloof.solve.protocol.Tallies;
-import aloof.solve.region.Cover;
+import aloof.solve.region.Sections;
 import aloof.task.Signal;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -33,8 +33,8 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A bank's partitions at one position, and who answers for them. They are split once into groups,
- * one for each first-choice node. A group's answer is either that node's, or one from a stand-in
+ * A bank's partitions at one position, and who answers for them. They are split once into sections,
+ * one for each first-choice node. A section's answer is either that node's, or one from a stand-in
  * for each partition, never a mix, so every partition is covered exactly once whoever fails or
  * lags.
  *
@@ -42,7 +42,7 @@ import org.jspecify.annotations.Nullable;
  * node only becomes a stand-in while it has nothing else to do and the trouble lasts. Safe for many
  * threads.
  */
-final class Shards implements Cover {
+final class Shards implements Sections {
   /** Some partitions on one node. */
   record Shard(String node, List<Integer> partitions) {}
 
@@ -58,7 +58,7 @@ final class Shards implements Cover {
   /** For a stand-in that would also lack the leases and verdicts that settle most open records. */
   private static final Duration MIN_LAG_WITH_COVERS = Duration.ofSeconds(20);
 
-  private static final class Group {
+  private static final class Section {
     /** The first choice, until stand-ins have beaten it. */
     @Nullable Shard whole;
 
@@ -74,7 +74,7 @@ final class Shards implements Cover {
   private final RunScheduler scheduler;
   private final long position;
   private final Cutoff cutoff;
-  private final List<Group> groups;
+  private final List<Section> sections;
 
   private final Signal answered;
   private volatile Duration minLag = MIN_LAG;
@@ -86,20 +86,21 @@ final class Shards implements Cover {
     this.scheduler = scheduler;
     position = machines.position(question.getSnapshot());
     answered = new Signal(scheduler);
-    Map<String, Group> byNode = new LinkedHashMap<>();
+    Map<String, Section> byNode = new LinkedHashMap<>();
     for (int partition = 0; partition < machines.partitions(); partition++) {
       byNode
-          .computeIfAbsent(machines.holders(partition).getFirst(), _ -> new Group())
+          .computeIfAbsent(machines.holders(partition).getFirst(), _ -> new Section())
           .partitions
           .add(partition);
     }
-    byNode.forEach((node, group) -> group.whole = new Shard(node, List.copyOf(group.partitions)));
-    groups = List.copyOf(byNode.values());
+    byNode.forEach(
+        (node, section) -> section.whole = new Shard(node, List.copyOf(section.partitions)));
+    sections = List.copyOf(byNode.values());
   }
 
   @Override
-  public int groups() {
-    return groups.size();
+  public int count() {
+    return sections.size();
   }
 
   /** From now on, a node that only lags is waited for longer. */
@@ -107,25 +108,25 @@ final class Shards implements Cover {
     minLag = MIN_LAG_WITH_COVERS;
   }
 
-  /** Whether every group has answered once. */
+  /** Whether every section has answered once. */
   synchronized boolean counted() {
-    return groups.stream().allMatch(group -> group.records >= 0);
+    return sections.stream().allMatch(section -> section.records >= 0);
   }
 
   /** The bank's records, once they are {@link #counted}. */
   synchronized long records() {
     BrokenInvariant.check(counted(), Invariant.PARTITIONS_MISCOUNTED);
-    return groups.stream().mapToLong(group -> group.records).sum();
+    return sections.stream().mapToLong(section -> section.records).sum();
   }
 
   /** Those of its {@link #records} that the question can list. */
   synchronized long listable() {
-    return groups.stream().mapToLong(group -> group.listable).sum();
+    return sections.stream().mapToLong(section -> section.listable).sum();
   }
 
   synchronized Tallies tallies() {
     Tallies all = new Tallies();
-    groups.forEach(group -> all.addAll(group.tallies));
+    sections.forEach(section -> all.addAll(section.tallies));
     return all;
   }
 
@@ -143,18 +144,18 @@ final class Shards implements Cover {
   }
 
   /**
-   * Asks the chosen groups at once, for as long as it takes. The others get an empty list of
+   * Asks the chosen sections at once, for as long as it takes. The others get an empty list of
    * replies.
    */
   List<List<Reply>> ask(IntPredicate chosen, IntFunction<ShardRequest.Builder> step) {
     long start = scheduler.nanos();
-    List<List<Reply>> replies = new ArrayList<>(Collections.nCopies(groups.size(), List.of()));
+    List<List<Reply>> replies = new ArrayList<>(Collections.nCopies(sections.size(), List.of()));
     List<Asking> open = new ArrayList<>();
     Workload workload = new Workload();
     synchronized (this) {
-      IntStream.range(0, groups.size())
+      IntStream.range(0, sections.size())
           .filter(chosen)
-          .forEach(group -> open.add(new Asking(group, step, workload)));
+          .forEach(section -> open.add(new Asking(section, step, workload)));
     }
     int asked = open.size();
     long patience = Long.MAX_VALUE;
@@ -185,7 +186,7 @@ final class Shards implements Cover {
         List<Reply> answer = asking.poll(patience);
         if (!answer.isEmpty()) {
           replies.set(asking.number, answer);
-          note(asking.group, answer);
+          note(asking.section, answer);
           each.remove();
         }
       }
@@ -198,8 +199,8 @@ final class Shards implements Cover {
    */
   private synchronized long indexNanos() {
     long[] times =
-        groups.stream()
-            .flatMap(group -> group.tallies.stream())
+        sections.stream()
+            .flatMap(section -> section.tallies.stream())
             .filter(rung -> rung.getName().equals(ShardRun.INDEX))
             .mapToLong(rung -> (long) (rung.getSeconds() * 1e9))
             .sorted()
@@ -207,20 +208,20 @@ final class Shards implements Cover {
     return times.length == 0 ? 0 : times[(times.length - 1) / 2];
   }
 
-  private void note(Group group, List<Reply> answer) {
+  private void note(Section section, List<Reply> answer) {
     long records = answer.stream().mapToLong(reply -> reply.message.getRecords()).sum();
     long listable = answer.stream().mapToLong(reply -> reply.message.getListable()).sum();
-    if (group.records >= 0 && (group.records != records || group.listable != listable)) {
+    if (section.records >= 0 && (section.records != records || section.listable != listable)) {
       throw new BrokenInvariant(Invariant.PARTITIONS_MISCOUNTED);
     }
-    group.listable = listable;
-    group.records = records;
+    section.listable = listable;
+    section.records = records;
     Tallies all = new Tallies();
     for (Reply reply : answer) {
       all.addAll(reply.message.getRungsList());
       cutoff.raise(reply.message.getCutoff());
     }
-    group.tallies = all.list().isEmpty() ? group.tallies : all.list();
+    section.tallies = all.list().isEmpty() ? section.tallies : all.list();
   }
 
   /** Tells the nodes that they can drop the run. */
@@ -251,10 +252,10 @@ final class Shards implements Cover {
     }
   }
 
-  /** One group's part of one {@link #ask}. */
+  /** One section's part of one {@link #ask}. */
   private final class Asking {
     final int number;
-    final Group group;
+    final Section section;
     private final IntFunction<ShardRequest.Builder> step;
     private final Workload workload;
     private final @Nullable Calls whole;
@@ -264,13 +265,13 @@ final class Shards implements Cover {
       this.workload = workload;
       this.number = number;
       this.step = step;
-      group = groups.get(number);
-      Shard first = group.whole;
+      section = sections.get(number);
+      Shard first = section.whole;
       whole =
           first == null ? null : new Calls(first.partitions, () -> List.of(first.node), first.node);
     }
 
-    /** The replies that cover the group, or none yet. */
+    /** The replies that cover the section, or none yet. */
     List<Reply> poll(long patience) {
       if (whole != null) {
         Reply reply = whole.poll(Long.MAX_VALUE);
@@ -282,22 +283,22 @@ final class Shards implements Cover {
         }
       }
       if (parts.isEmpty()) {
-        group.partitions.forEach(
+        section.partitions.forEach(
             partition ->
                 parts.add(
                     new Calls(
                         List.of(partition),
                         () -> standIns(partition),
-                        group.standIns.get(partition))));
+                        section.standIns.get(partition))));
       }
       List<Reply> replies =
           parts.stream().map(part -> part.poll(patience)).filter(Objects::nonNull).toList();
       if (replies.size() < parts.size()) {
         return List.of();
       }
-      group.whole = null;
+      section.whole = null;
       replies.forEach(
-          reply -> group.standIns.put(reply.shard.partitions.getFirst(), reply.shard.node));
+          reply -> section.standIns.put(reply.shard.partitions.getFirst(), reply.shard.node));
       return replies;
     }
 
@@ -307,11 +308,11 @@ final class Shards implements Cover {
      */
     private List<String> standIns(int partition) {
       List<String> nodes = new ArrayList<>(machines.holders(partition));
-      Shard first = group.whole;
+      Shard first = section.whole;
       if (first != null) {
         nodes.remove(first.node);
       }
-      String last = group.standIns.get(partition);
+      String last = section.standIns.get(partition);
       if (last != null && nodes.remove(last)) {
         nodes.addFirst(last);
       }

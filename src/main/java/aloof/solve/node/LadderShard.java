@@ -39,7 +39,7 @@ final class LadderShard implements Climber.Plan {
   private record Handed(int ref, double bound) {}
 
   private final int top;
-  final int group;
+  final int section;
   private final Index index;
   private final Selection listable;
   private final Covers covers;
@@ -80,18 +80,18 @@ final class LadderShard implements Climber.Plan {
     this.cutoff = cutoff;
     this.planner = planner;
     top = question.getTop();
-    group = order.getGroup();
+    section = order.getSection();
     k = question.getNeighbors();
     climber = new Climber(listable, covers, k, this, scheduler);
     incarnation = scheduler.randomLong();
-    logs = Stream.<List<Handed>>generate(ArrayList::new).limit(order.getGroups()).toList();
+    logs = Stream.<List<Handed>>generate(ArrayList::new).limit(order.getSections()).toList();
     SearchCosts bank = new SearchCosts(index.records() * logs.size(), logs.size(), k, 1);
     waveCost = (1 + Math.min(SearchCosts.WAVE, logs.size())) * SearchCosts.probe(bank.homeCells(0));
     stand = note();
   }
 
   boolean serves(ShardClimb order) {
-    return order.getGroup() == group && order.getGroups() == logs.size();
+    return order.getSection() == section && order.getSections() == logs.size();
   }
 
   @Override
@@ -180,7 +180,7 @@ final class LadderShard implements Climber.Plan {
 
     int[] regions =
         items.stream()
-            .mapToInt(item -> poles.isEmpty() ? group : map.regionOf(index.point(item.ref)))
+            .mapToInt(item -> poles.isEmpty() ? section : map.regionOf(index.point(item.ref)))
             .toArray();
     synchronized (this) {
       for (int i = 0; i < regions.length; i++) {

@@ -45,7 +45,7 @@ final class NodeRun {
   private final RunScheduler scheduler;
   private final Map<List<Integer>, CompletableFuture<ShardRun>> shards = new HashMap<>();
 
-  /** By the bank's groups of partitions, on which a region's lists depend, and then by number. */
+  /** By the bank's sections of partitions, on which a region's lists depend, and then by number. */
   private final Map<List<Integer>, Map<Integer, Region>> regions = new HashMap<>();
 
   private @Nullable Session session;
@@ -158,17 +158,17 @@ final class NodeRun {
     List<Search.Query> queries = queries(relay.getMeasure().getMeasure(), log);
     List<ShardReply> replies = new ArrayList<>();
     List<ShardReply> regionReplies = new ArrayList<>();
-    int group = -1;
+    int section = -1;
     for (ShardRoster.Member member : relay.getRoster().getMembersList()) {
       if (member.getNode().equals(parts.name())) {
-        if (relay.hasRefine() && member.getGroup() != group) {
-          regionReplies.add(region(request, member.getGroup()).refine(request, nodes, log));
+        if (relay.hasRefine() && member.getSection() != section) {
+          regionReplies.add(region(request, member.getSection()).refine(request, nodes, log));
         }
         replies.add(
             onShard(
                 request, member.getPartitionsList(), shard -> shard.step(relay, queries).build()));
       }
-      group = member.getGroup();
+      section = member.getSection();
     }
     // Rungs are listed in order of first mention.
     replies.addAll(regionReplies);
@@ -190,12 +190,14 @@ final class NodeRun {
   }
 
   private synchronized Region region(ShardRequest request, int number) {
-    Map<Integer, Integer> groupOf = new TreeMap<>();
+    Map<Integer, Integer> sectionOf = new TreeMap<>();
     for (ShardRoster.Member member : request.getRelay().getRoster().getMembersList()) {
-      member.getPartitionsList().forEach(partition -> groupOf.put(partition, member.getGroup()));
+      member
+          .getPartitionsList()
+          .forEach(partition -> sectionOf.put(partition, member.getSection()));
     }
     return regions
-        .computeIfAbsent(List.copyOf(groupOf.values()), _ -> new HashMap<>())
+        .computeIfAbsent(List.copyOf(sectionOf.values()), _ -> new HashMap<>())
         .computeIfAbsent(
             number,
             _ ->

@@ -51,7 +51,7 @@ final class ShardLeases {
     return reply.setNeighbors(Codec.points(means));
   }
 
-  static void grant(Covers covers, ShardGrant order, int group, int k) {
+  static void grant(Covers covers, ShardGrant order, int section, int k) {
     if (order.getConfirmsCount() > 0) {
       LeaseCounts.apply(order.getConfirmsList(), covers);
     }
@@ -59,7 +59,7 @@ final class ShardLeases {
       covers.grant(grant.getHandle(), grant.getBound(), grant.getRadius());
     }
     for (Adoption adoption : order.getAdoptionsList()) {
-      if (adoption.getGroup() == group) {
+      if (adoption.getSection() == section) {
         covers.adopt(new RecordId(adoption.getId()), Codec.seat(adoption));
       }
     }

@@ -134,7 +134,7 @@ public final class ShardRun {
         () -> {
           LadderShard current = ladder;
           ShardLeases.grant(
-              covers, order, current == null ? -1 : current.group, question.getNeighbors());
+              covers, order, current == null ? -1 : current.section, question.getNeighbors());
           return ShardReply.newBuilder();
         });
   }
@@ -163,7 +163,9 @@ public final class ShardRun {
             ? inTurn(() -> shard.train(order))
             : Codec.points(
                 order.getPoles(),
-                order.getPoles().getSerializedSize() == 0 ? 0 : RegionMap.poles(order.getGroups()));
+                order.getPoles().getSerializedSize() == 0
+                    ? 0
+                    : RegionMap.poles(order.getSections()));
     boolean more = true;
     for (int left = order.getBeam(); left > 0 && more; left -= TURN_BEAM) {
       int beam = Math.min(left, TURN_BEAM);
@@ -174,7 +176,7 @@ public final class ShardRun {
         .setPoles(Codec.points(order.getTrain() ? poles : List.of()));
   }
 
-  /** A new gateway may have other groups, and then other regions. */
+  /** A new gateway may have other sections, and then other regions. */
   private LadderShard ladder(ShardClimb order) {
     LadderShard current = ladder;
     if (current == null || !current.serves(order)) {

@@ -8,18 +8,18 @@ import aloof.index.search.Index;
  * work, in microseconds of a typical core, and not timed: a busy or freshly started machine would
  * mislead the plan, and the same snapshot should disclose the same records.
  *
- * @param groups the bank's groups of partitions, which is about its nodes
+ * @param sections the bank's sections of partitions, which is about its nodes
  * @param beyondReach the share of records that their cell's reach can't settle. An exact search
  *     skips about as many rows as that bound does
  */
-public record SearchCosts(long records, int groups, int k, double beyondReach) {
+public record SearchCosts(long records, int sections, int k, double beyondReach) {
   /** Probes have the depths 0 to this. */
   public static final int DEEPEST = 2;
 
   /** The depth of an exact search. */
   public static final int EXACT = DEEPEST + 1;
 
-  /** The groups that a record is probed in first. Each later wave has this many times as many. */
+  /** The sections that a record is probed in first. Each later wave has this many times as many. */
   public static final int WAVE = 4;
 
   /** Exact searches at home that are worth one disclosure. */
@@ -44,12 +44,12 @@ public record SearchCosts(long records, int groups, int k, double beyondReach) {
 
   /** The cells on each node for a probe for one of the bank's own records. */
   public int homeCells(int depth) {
-    return cells(Math.clamp(HOME_CELLS / groups, 5, 24), depth);
+    return cells(Math.clamp(HOME_CELLS / sections, 5, 24), depth);
   }
 
   /** The same for a candidate. */
   public int foreignCells(int depth) {
-    return cells(Math.clamp(FOREIGN_CELLS / groups, 2, 6), depth);
+    return cells(Math.clamp(FOREIGN_CELLS / sections, 2, 6), depth);
   }
 
   /** The same for the members of a tight group. */
@@ -59,7 +59,7 @@ public record SearchCosts(long records, int groups, int k, double beyondReach) {
 
   private int cells(int first, int depth) {
     int least = first * Climber.breadth(k);
-    double all = (double) records / groups / Index.CELL_RECORDS;
+    double all = (double) records / sections / Index.CELL_RECORDS;
     return depth == 0
         ? least
         : Math.max(least + depth, (int) (all / Math.pow(DEEPENING, DEEPEST + 1 - depth)));
@@ -82,7 +82,7 @@ public record SearchCosts(long records, int groups, int k, double beyondReach) {
 
   /** For one query on one node. */
   public double exact() {
-    return PER_QUERY + PER_ROW * beyondReach * records / groups;
+    return PER_QUERY + PER_ROW * beyondReach * records / sections;
   }
 
   /** A call's cost for each of its queries. */
@@ -97,6 +97,6 @@ public record SearchCosts(long records, int groups, int k, double beyondReach) {
 
   /** The dearest step of all. */
   public double disclosure() {
-    return DISCLOSURE * groups * (exact() + PER_CALL);
+    return DISCLOSURE * sections * (exact() + PER_CALL);
   }
 }

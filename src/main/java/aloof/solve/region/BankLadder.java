@@ -1,9 +1,12 @@
 package aloof.solve.region;
 
+import aloof.proto.ShardRoster;
 import aloof.solve.plan.Planner;
 import aloof.solve.plan.SearchCosts;
 import aloof.solve.plan.Step;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.DoubleStream;
@@ -17,6 +20,9 @@ final class BankLadder {
 
   private final int region;
   private final BankSearch search;
+  private final GroupSearch groupSearch;
+  private final int k;
+  private final boolean leased;
   private final SearchCosts costs;
   private final JudgedCandidates verdicts;
   private final Planner planner;
@@ -31,7 +37,9 @@ final class BankLadder {
   BankLadder(
       int region,
       BankSearch search,
-      SearchCosts costs,
+      GroupSearch groupSearch,
+      ShardRoster roster,
+      int k,
       JudgedCandidates verdicts,
       Planner planner,
       double floor,
@@ -39,7 +47,10 @@ final class BankLadder {
       Predicate<OpenRecord> open) {
     this.region = region;
     this.search = search;
-    this.costs = costs;
+    this.groupSearch = groupSearch;
+    this.k = k;
+    leased = Peers.leases(roster) > 0;
+    costs = Peers.costs(roster, k);
     this.verdicts = verdicts;
     this.planner = planner;
     this.floor = floor;
@@ -56,9 +67,52 @@ final class BankLadder {
     }
   }
 
-  /** Probes the bank in widening waves, until a record is under the floor or has had all groups. */
+  boolean takesGroupSearch(OpenRecord record) {
+    return record.handle == 0
+        && open.test(record)
+        && planner.takes(Step.FIND_GROUP, record.bound, floor, SearchCosts.groupSearch());
+  }
+
+  /** See {@link GroupSearch}. Returns how many of the records are no longer open. */
+  long findGroups(List<OpenRecord> records, boolean founding) {
+    double[] before = records.stream().mapToDouble(OpenRecord::bound).toArray();
+    int few = 2 * SearchCosts.WAVE;
+    if (leased && costs.sections() > few) {
+      groupSearch.searchFew(records, floor, region, few);
+    }
+    groupSearch.search(
+        records.stream().filter(record -> record.rung != Rung.LEASE).toList(), floor, founding);
+    for (int r = 0; r < before.length; r++) {
+      boolean found = records.get(r).near.length > 0 || records.get(r).rung == Rung.LEASE;
+      planner.observe(Step.FIND_GROUP, before[r], found ? 0 : before[r], floor);
+    }
+    return records.stream().filter(open.negate()).count();
+  }
+
+  /** Has those nominees probed for that this may keep at home. */
+  void probeNominees(List<OpenRecord> nominees, Consumer<List<OpenRecord>> probe) {
+    Map<OpenRecord, Double> hopes = new LinkedHashMap<>();
+    for (OpenRecord record : nominees) {
+      double hope = Math.max(floor, record.bestCase(k));
+      if (planner.takes(Step.PROBE_NOMINEE, hope, floor, SearchCosts.nomineeProbe())) {
+        hopes.put(record, hope);
+      }
+    }
+    probe.accept(List.copyOf(hopes.keySet()));
+    hopes.forEach(
+        (record, hope) ->
+            planner.observe(
+                Step.PROBE_NOMINEE,
+                hope,
+                open.test(record) && record.tight(k) ? record.bound : 0,
+                floor));
+  }
+
+  /**
+   * Probes the bank in widening waves, until a record is under the floor or has had all sections.
+   */
   void probe(List<OpenRecord> records) {
-    int all = costs.groups();
+    int all = costs.sections();
     int until = SearchCosts.WAVE;
     for (int w = 0; w < WAVES.size() && until < all; w++, until *= SearchCosts.WAVE) {
       int end = until;
@@ -151,14 +205,14 @@ final class BankLadder {
     }
   }
 
-  private double wave(int groups, int queries) {
-    return Math.min(groups, costs.groups())
+  private double wave(int sections, int queries) {
+    return Math.min(sections, costs.sections())
         * (SearchCosts.probe(costs.homeCells(0)) + SearchCosts.call(queries));
   }
 
   private double deep(int depth, int queries) {
     double each =
         depth > SearchCosts.DEEPEST ? costs.exact() : SearchCosts.probe(costs.homeCells(depth));
-    return costs.groups() * (each + SearchCosts.call(queries));
+    return costs.sections() * (each + SearchCosts.call(queries));
   }
 }

@@ -16,13 +16,13 @@ import java.util.stream.Collectors;
 
 /** Searches a bank's partitions, and merges the nodes' neighbor lists. */
 public final class BankSearch {
-  private final Cover cover;
+  private final Sections sections;
   private final int features;
   private final int k;
 
   /** It looks for k + 1 neighbors, since a search for one of the bank's records finds that too. */
-  public BankSearch(Cover cover, int features, int k) {
-    this.cover = cover;
+  public BankSearch(Sections sections, int features, int k) {
+    this.sections = sections;
     this.features = features;
     this.k = k;
   }
@@ -40,17 +40,17 @@ public final class BankSearch {
     return search(queries, kind.build(), _ -> true);
   }
 
-  private List<double[]> search(List<Search.Query> queries, SearchKind kind, IntPredicate groups) {
+  private List<double[]> search(List<Search.Query> queries, SearchKind kind, IntPredicate chosen) {
     List<double[]> lists = new ArrayList<>();
     for (List<Search.Query> part : Lists.partition(queries, Codec.batchLimit(features, k))) {
       var step = ShardRequest.newBuilder().setSearch(Codec.search(part, kind));
-      lists.addAll(Codec.merge(cover.ask(groups, step), part.size(), kind));
+      lists.addAll(Codec.merge(sections.ask(chosen, step), part.size(), kind));
     }
     return lists;
   }
 
   /**
-   * Probes further groups for some records, until each has had {@code until}. They are taken in
+   * Probes further sections for some records, until each has had {@code until}. They are taken in
    * turn from {@code first}, so that none counts twice in a record's list.
    */
   public void widen(List<OpenRecord> records, int first, int until, int cells) {
@@ -62,9 +62,9 @@ public final class BankSearch {
     byStart.forEach(
         (from, part) -> {
           IntPredicate wave =
-              group ->
+              section ->
                   Range.closedOpen(from, until)
-                      .contains(Math.floorMod(group - first, cover.groups()));
+                      .contains(Math.floorMod(section - first, sections.count()));
           List<double[]> found =
               search(
                   Lists.transform(part, record -> record.query(k)),
@@ -78,7 +78,7 @@ public final class BankSearch {
         });
   }
 
-  /** Searches all groups again, harder, for records that all have been probed for. */
+  /** Searches all sections again, harder, for records that all have been probed for. */
   public void deepen(List<OpenRecord> records, SearchKind.Builder kind) {
     List<double[]> found =
         search(Lists.transform(records, record -> record.query(k)), kind.setOwn(true));

@@ -37,7 +37,7 @@ public final class GroupSearch {
    */
   private static final int ROOM = 4;
 
-  private final Cover cover;
+  private final Sections sections;
   private final SearchKind kind;
   private final int features;
   private final int k;
@@ -45,9 +45,9 @@ public final class GroupSearch {
   /** The last handle. See {@link aloof.solve.protocol.LeaseCounts}. */
   private long handle;
 
-  public GroupSearch(Cover cover, int features, int k, Scheduler scheduler) {
+  public GroupSearch(Sections sections, int features, int k, Scheduler scheduler) {
     handle = -(scheduler.randomLong() >>> 3);
-    this.cover = cover;
+    this.sections = sections;
     this.features = features;
     this.k = k;
     kind =
@@ -88,15 +88,15 @@ public final class GroupSearch {
   }
 
   /**
-   * Looks for leased neighbors in only some groups, from {@code first} on. A large bank's few nodes
-   * mostly have one.
+   * Looks for leased neighbors in only some sections, from {@code first} on. A large bank's few
+   * nodes mostly have one.
    */
-  void searchFew(List<OpenRecord> records, double floor, int first, int groups) {
+  void searchFew(List<OpenRecord> records, double floor, int first, int count) {
     for (List<OpenRecord> part : Lists.partition(records, Codec.batchLimit(features, k))) {
       var order = ShardGrant.newBuilder();
       adopt(
           part,
-          ask(queries(part), group -> Math.floorMod(group - first, cover.groups()) < groups),
+          ask(queries(part), section -> Math.floorMod(section - first, sections.count()) < count),
           floor,
           order);
       tell(order);
@@ -123,14 +123,14 @@ public final class GroupSearch {
       if (adoption != null && bound(adoption) < floor) {
         record.lower(bound(adoption), Rung.LEASE);
         order.addAdoptions(
-            adoption.toBuilder().clearHandle().setId(record.id.bytes()).setGroup(record.source));
+            adoption.toBuilder().clearHandle().setId(record.id.bytes()).setSection(record.source));
       }
     }
   }
 
   private void tell(ShardGrant.Builder order) {
     if (order.hasGrants() || order.getAdoptionsCount() > 0) {
-      var _ = cover.askAll(ShardRequest.newBuilder().setGrant(order.build()));
+      var _ = sections.askAll(ShardRequest.newBuilder().setGrant(order.build()));
     }
   }
 
@@ -146,7 +146,7 @@ public final class GroupSearch {
         Stream.<List<double[]>>generate(ArrayList::new).limit(records.size()).toList();
     var handles =
         ShardMeans.newBuilder().addAllHandles(Lists.transform(records, one -> one.handle));
-    for (ShardReply reply : cover.askAll(ShardRequest.newBuilder().setMeans(handles))) {
+    for (ShardReply reply : sections.askAll(ShardRequest.newBuilder().setMeans(handles))) {
       List<Integer> counts = reply.getDistances().getCountsList();
       Iterator<double[]> means =
           Codec.points(
@@ -176,8 +176,8 @@ public final class GroupSearch {
     }
   }
 
-  private List<ShardReply> ask(List<Search.Query> queries, IntPredicate groups) {
-    return cover.ask(groups, ShardRequest.newBuilder().setSearch(Codec.search(queries, kind)));
+  private List<ShardReply> ask(List<Search.Query> queries, IntPredicate chosen) {
+    return sections.ask(chosen, ShardRequest.newBuilder().setSearch(Codec.search(queries, kind)));
   }
 
   private float radius(double[] near) {

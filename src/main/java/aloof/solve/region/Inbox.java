@@ -85,7 +85,7 @@ final class Inbox {
             repeated++;
           } else {
             OpenRecord open = new OpenRecord(record);
-            open.source = behind.get(m).getGroup();
+            open.source = behind.get(m).getSection();
             known.put(open.id, open);
             receiver.accept(open);
           }

@@ -20,13 +20,13 @@ public final class OpenRecord {
   public final RecordId id;
   public final double[] point;
 
-  /** The group of partitions that has it, if it came from a shard's log. */
+  /** The section that has it, if it came from a shard's log. */
   int source = Integer.MIN_VALUE;
 
   double bound;
   Rung rung = Rung.NODE;
 
-  /** Its nearest k + 1 squares in the groups probed so far. One may be its own. */
+  /** Its nearest k + 1 squares in the sections probed so far. One may be its own. */
   double[] home = Squares.NONE;
 
   int probed;
@@ -150,8 +150,8 @@ public final class OpenRecord {
   }
 
   /** Whether more is known of it than its own node could tell. */
-  boolean isKnown(int groups) {
-    return probed == groups || rung != Rung.NODE;
+  boolean isKnown(int sections) {
+    return probed == sections || rung != Rung.NODE;
   }
 
   Offer offer(int k) {

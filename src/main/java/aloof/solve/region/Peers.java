@@ -17,7 +17,7 @@ import java.util.function.IntPredicate;
  * The shards of the gateway's roster, as a region's owner calls them. It doesn't retry: a failure
  * ends its step, and the gateway alone decides who stands in for whom.
  */
-public final class Peers implements Cover {
+public final class Peers implements Sections {
   private final ShardRequest order;
   private final Nodes nodes;
   private final Cutoff cutoff;
@@ -39,11 +39,12 @@ public final class Peers implements Cover {
       records += member.getRecords();
       beyondReach += member.getStand().getBeyondReach();
     }
-    return new SearchCosts(records, groups(roster), k, (double) beyondReach / Math.max(1, records));
+    return new SearchCosts(
+        records, sections(roster), k, (double) beyondReach / Math.max(1, records));
   }
 
-  private static int groups(ShardRoster roster) {
-    return roster.getMembersList().getLast().getGroup() + 1;
+  private static int sections(ShardRoster roster) {
+    return roster.getMembersList().getLast().getSection() + 1;
   }
 
   /** No record that is still on a shard has a higher bound. */
@@ -67,15 +68,15 @@ public final class Peers implements Cover {
   }
 
   @Override
-  public int groups() {
-    return groups(roster());
+  public int count() {
+    return sections(roster());
   }
 
   @Override
   public List<ShardReply> ask(IntPredicate chosen, ShardRequest.Builder step) {
     return ask(
         roster().getMembersList().stream()
-            .filter(member -> chosen.test(member.getGroup()))
+            .filter(member -> chosen.test(member.getSection()))
             .toList(),
         _ -> step);
   }

@@ -7,8 +7,6 @@ import aloof.proto.RegionReport;
 import aloof.proto.ShardReply;
 import aloof.proto.ShardRequest;
 import aloof.solve.plan.Planner;
-import aloof.solve.plan.SearchCosts;
-import aloof.solve.plan.Step;
 import aloof.solve.protocol.CandidateLog;
 import aloof.solve.protocol.Codec;
 import aloof.solve.protocol.Cutoff;
@@ -23,9 +21,7 @@ import com.google.common.collect.Ordering;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -119,12 +115,14 @@ public final class Region {
       this.peers = peers;
       this.verdicts = verdicts;
       floor = Math.max(order.getFloor(), cutoff.score());
-      all = peers.groups();
+      all = peers.count();
       ladder =
           new BankLadder(
               number,
               new BankSearch(peers, features, k),
-              Peers.costs(peers.roster(), k),
+              new GroupSearch(peers, features, k, scheduler),
+              peers.roster(),
+              k,
               verdicts,
               planner,
               floor,
@@ -163,43 +161,17 @@ public final class Region {
      */
     private void gather() {
       ladder.group(queues.active(record -> !record.placed), groups);
-      findGroups(
-          queues.active(
-              record ->
-                  record.handle == 0
-                      && isOpen(record)
-                      && planner.takes(
-                          Step.FIND_GROUP, record.bound, floor, SearchCosts.groupSearch())),
-          true);
+      covered += ladder.findGroups(queues.active(ladder::takesGroupSearch), true);
       // A seat beside the nominee would be one step farther from the lease's center.
-      findGroups(
-          groups.withMembers().stream()
-              .filter(nominee -> nominee.rung == Rung.LEASE)
-              .flatMap(nominee -> nominee.members.stream())
-              .filter(member -> member.handle == 0)
-              .toList(),
-          false);
+      covered +=
+          ladder.findGroups(
+              groups.withMembers().stream()
+                  .filter(nominee -> nominee.rung == Rung.LEASE)
+                  .flatMap(nominee -> nominee.members.stream())
+                  .filter(member -> member.handle == 0)
+                  .toList(),
+              false);
       update();
-    }
-
-    private void findGroups(List<OpenRecord> records, boolean founding) {
-      double[] before = records.stream().mapToDouble(OpenRecord::bound).toArray();
-      GroupSearch search = new GroupSearch(peers, features, k, scheduler);
-      int few = 2 * SearchCosts.WAVE;
-      if (Peers.leases(peers.roster()) > 0 && all > few) {
-        search.searchFew(records, floor, number, few);
-      }
-      search.search(
-          records.stream().filter(record -> record.rung != Rung.LEASE).toList(), floor, founding);
-      for (int r = 0; r < before.length; r++) {
-        OpenRecord record = records.get(r);
-        planner.observe(
-            Step.FIND_GROUP,
-            before[r],
-            record.near.length > 0 || record.rung == Rung.LEASE ? 0 : before[r],
-            floor);
-        covered += isOpen(record) ? 0 : 1;
-      }
     }
 
     /** Lets go of the members that have nothing more to wait for, and sorts the queues. */
@@ -237,7 +209,7 @@ public final class Region {
               ? best(this::isGroupDue, OpenRecord.GROUPS_ORDER, order.getDepth())
               : List.of();
       if (!best.isEmpty()) {
-        probeNominees(best.stream().filter(record -> !record.ready).toList());
+        ladder.probeNominees(best.stream().filter(record -> !record.ready).toList(), this::probe);
       } else {
         probe(best(record -> record.probed < all, OpenRecord.BEST_FIRST, order.getBreadth()));
         best = best(record -> record.probed == all, OpenRecord.BEST_FIRST, order.getDepth());
@@ -250,11 +222,13 @@ public final class Region {
       ladder.meet(best);
       if (Peers.leases(peers.roster()) > 0) {
         // No record leaves that a lease can settle.
-        findGroups(
-            best.stream()
-                .filter(record -> record.handle == 0 && isOpen(record) && record.isAccompanied(k))
-                .toList(),
-            order.getGather());
+        covered +=
+            ladder.findGroups(
+                best.stream()
+                    .filter(
+                        record -> record.handle == 0 && isOpen(record) && record.isAccompanied(k))
+                    .toList(),
+                order.getGather());
       }
       best.forEach(record -> record.ready |= isOpen(record));
       return best;
@@ -276,21 +250,6 @@ public final class Region {
         }
       }
       return best;
-    }
-
-    private void probeNominees(List<OpenRecord> nominees) {
-      Map<OpenRecord, Double> hopes = new LinkedHashMap<>();
-      for (OpenRecord record : nominees) {
-        double hope = Math.max(floor, record.bestCase(k));
-        if (planner.takes(Step.PROBE_NOMINEE, hope, floor, SearchCosts.nomineeProbe())) {
-          hopes.put(record, hope);
-        }
-      }
-      probe(List.copyOf(hopes.keySet()));
-      hopes.forEach(
-          (record, hope) ->
-              planner.observe(
-                  Step.PROBE_NOMINEE, hope, isGroupDue(record) ? record.bound : 0, floor));
     }
 
     private void probe(List<OpenRecord> chosen) {

@@ -26,7 +26,7 @@ import net.jqwik.api.ShrinkingMode;
 import org.junit.jupiter.api.Test;
 
 /** Searches that build on earlier ones, against brute force, while snapshots move to and fro. */
-class RevisitsTest {
+class CachedSearchTest {
   private static final Scheduler SCHEDULER = new ThreadScheduler(2);
 
   @Property(tries = 60, seed = "20270106", shrinking = ShrinkingMode.OFF)

@@ -11,17 +11,17 @@ import java.util.stream.IntStream;
  * do that for their own groups. This catches a group that another bank has just nominated, or that
  * two regions share.
  */
-final class Shadows {
+final class NearCandidates {
   private final NearPoints points = new NearPoints();
 
   /** Of the candidates in flight, and of the verdicts from number {@code met} on. */
-  Shadows(CandidateLog log, BitSet inFlight, int met) {
+  NearCandidates(CandidateLog log, BitSet inFlight, int met) {
     BitSet places = (BitSet) inFlight.clone();
     IntStream.range(met, log.end().verdicts()).forEach(v -> places.set(log.verdict(v).place()));
     places.stream().forEach(place -> points.add(log.get(place).point()));
   }
 
-  /** Whether an offer may leave. If so, it shadows the later ones. */
+  /** Whether an offer may leave. If so, it holds back later ones near it. */
   boolean admits(Offer offer) {
     boolean clear =
         points.nearest(
