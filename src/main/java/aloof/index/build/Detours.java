@@ -73,7 +73,7 @@ public final class Detours {
       int best = weigh(router.tables(), table, fan, rows, row);
       float[] widths =
           known.byChild.computeIfAbsent(
-              ((long) link + best << 24) + bough, _ -> widths(router.tables(), table, fan, best));
+              (((long) link + best) << 24) + bough, _ -> widths(router.tables(), table, fan, best));
       for (int lane = 0; lane < fan; lane++) {
         float gap = sums[lane] - sums[best];
         float cost = path.cost + gap * gap / widths[lane];

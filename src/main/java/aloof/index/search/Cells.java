@@ -230,7 +230,7 @@ final class Cells {
         read = address;
       }
       boolean twinned =
-          (twins[address & PART].rows(address >>> PART_BITS) >>> slot % WIDTH & 1) != 0;
+          (twins[address & PART].rows(address >>> PART_BITS) >>> (slot % WIDTH) & 1) != 0;
       found[i] = twinned ? refs(slot, 1)[0] : refs[slot % WIDTH];
     }
     return found;

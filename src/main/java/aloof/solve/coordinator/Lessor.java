@@ -47,7 +47,7 @@ final class Lessor {
    * A run's handles lie close together, which keeps the counts short, but not in the log's order.
    */
   long handle(int place) {
-    return firstHandle + ((place & -SHUFFLED) | (place * shuffle & (SHUFFLED - 1)));
+    return firstHandle + ((place & -SHUFFLED) | ((place * shuffle) & (SHUFFLED - 1)));
   }
 
   /** Asks the banks that hold leases for their witnesses. */

@@ -28,7 +28,7 @@ import org.junit.jupiter.api.Test;
 /** A shard whose piece fails one read. */
 class ShardRunTest {
   private static final ShardRequest CLIMB =
-      ShardRequest.newBuilder().setClimb(ShardClimb.newBuilder().setGroups(1).setBeam(4)).build();
+      ShardRequest.newBuilder().setClimb(ShardClimb.newBuilder().setSections(1).setBeam(4)).build();
 
   private final AtomicBoolean damaged = new AtomicBoolean();
 
