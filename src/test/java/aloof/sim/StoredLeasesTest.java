@@ -140,10 +140,18 @@ class StoredLeasesTest {
   }
 
   private void compact() {
+    retireSnapshots();
+    compactNow();
+  }
+
+  private void retireSnapshots() {
     for (long snapshot : trial.referee.snapshots()) {
       perform(() -> trial.analyst.client().retire(snapshot));
     }
     idle();
+  }
+
+  private void compactNow() {
     for (Loader loader : trial.loaders) {
       perform(
           () ->
@@ -219,6 +227,18 @@ class StoredLeasesTest {
     if (restarts) {
       restart();
     }
+    assertEquals(Set.of(), membersThatLeave());
+  }
+
+  /** The rebuild gives way to the run, so the index is dropped. */
+  @Test
+  void leasesOutlastACompactionRightAfterARun() {
+    change(true, this::isSpare);
+    retireSnapshots();
+    assertEquals(Set.of(), membersThatLeave());
+    compactNow();
+    assertTrue(witnesses().stream().noneMatch(this::isSpare));
+    idle();
     assertEquals(Set.of(), membersThatLeave());
   }
 
