@@ -225,6 +225,18 @@ class SolverNightsTest {
   }
 
   @Test
+  void settlesTiesAroundLeasedGroupsWithoutNewRecords() {
+    MemoryConsortium consortium = consortium("copies", 40_000, 4, 2);
+    var question = Question.newBuilder().setTop(400).setNeighbors(50);
+    var first = consortium.run(question);
+    long before = consortium.everDisclosed();
+    assertEquals(first.list(), consortium.run(question).list());
+    assertTrue(
+        consortium.everDisclosed() <= 1.1 * before,
+        consortium.everDisclosed() + " after " + before);
+  }
+
+  @Test
   void settlesThinlySpreadRecordsInTheirRegions() {
     MemoryConsortium consortium = consortium("planted", 9000, 1, 40);
     var result = run(consortium);

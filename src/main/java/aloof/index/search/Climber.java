@@ -151,7 +151,9 @@ public final class Climber {
    * first, and returns about {@code beam} from the top as {@link Ranked} items that number slots.
    */
   public long[] climb(double cutoff, double floor, int beam) {
-    moments.waiting.addAll(covered.waiting.take(floor, Long.MAX_VALUE));
+    for (long item : covered.waiting.take(floor, Long.MAX_VALUE)) {
+      moments.waiting.add(Double.POSITIVE_INFINITY, Ranked.number(item));
+    }
     sweep(floor);
     // Small steps first: once the top holds a beam, nothing under its last needs to climb yet.
     for (double width : WIDTHS) {
@@ -192,7 +194,11 @@ public final class Climber {
     }
   }
 
-  /** Takes the covered records out of those that are at or over the floor. */
+  /**
+   * Takes the covered records out of those that are at or over the floor. One that climbs on does
+   * so without its cover: only its own bound tells its region how far to look for the verdict that
+   * may settle a tie.
+   */
   private void cover(Ranking ranking, double floor) {
     if (covers.changes() == 0) {
       return;
@@ -201,8 +207,12 @@ public final class Climber {
     Ranked.sortByNumber(items);
     int[] refs = index.cells.refs(items);
     for (int i = 0; i < items.length; i++) {
-      double bound = Math.min(Ranked.bound(items[i]), covers.bound(refs[i]));
-      (bound < floor ? covered.waiting : ranking).add(bound, Ranked.number(items[i]));
+      double cover = covers.bound(refs[i]);
+      if (cover < floor) {
+        covered.waiting.add(cover, Ranked.number(items[i]));
+      } else {
+        ranking.add(Ranked.bound(items[i]), Ranked.number(items[i]));
+      }
     }
   }
 
@@ -220,7 +230,7 @@ public final class Climber {
       long[] part = Arrays.copyOfRange(items, from, Math.min(items.length, from + slice));
       for (Ranking result : rung.step.run(part, floor)) {
         rung.settle(result, cutoff);
-        if (rung == moments) {
+        if (rung == moments || rung == near) {
           cover(result, floor);
         }
         rung.waiting.addAll(result);
@@ -288,7 +298,9 @@ public final class Climber {
       double[] bounds =
           probes.probe(Arrays.copyOf(chosen, count), probeCells(probe, k), floor, probe == 1);
       for (int i = 0; i < count; i++) {
-        plan.observe(probe, Ranked.bound(chosen[i]), bounds[i], floor);
+        double cover =
+            covers.changes() == 0 ? bounds[i] : covers.bound(index.ref(Ranked.number(chosen[i])));
+        plan.observe(probe, Ranked.bound(chosen[i]), Math.min(cover, bounds[i]), floor);
         result.add(Math.min(Ranked.bound(chosen[i]), bounds[i]), Ranked.number(chosen[i]));
       }
       return List.of(result);

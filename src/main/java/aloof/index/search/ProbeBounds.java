@@ -53,7 +53,7 @@ final class ProbeBounds {
         (q, found) -> {
           double bound = found.score(k);
           if (bound >= floor && covers.adopt(refs.get(q), found, floor)) {
-            bounds[q] = covers.bound(refs.get(q));
+            bounds[q] = bound;
             return;
           }
           boolean nearMiss = last && bound >= floor && bound < floor * Search.LOOSENESS;

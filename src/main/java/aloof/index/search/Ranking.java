@@ -48,12 +48,6 @@ public final class Ranking {
     items[size++] = item;
   }
 
-  void addAll(long[] more) {
-    for (long item : more) {
-      add(item);
-    }
-  }
-
   void addAll(Ranking other) {
     for (int i = 0; i < other.size; i++) {
       add(other.items[i]);

@@ -70,11 +70,6 @@ public record SearchCosts(long records, int sections, int k, double beyondReach)
     return new double[] {1, 8};
   }
 
-  /** Of a nominee's probe, and of its disclosure. One in this many may leave that needn't. */
-  public static double[] nomineeProbe() {
-    return new double[] {1, DISCLOSURE};
-  }
-
   /** For one query on one node. */
   public static double probe(int cells) {
     return PER_QUERY + PER_CELL * cells;

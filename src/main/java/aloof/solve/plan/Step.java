@@ -22,7 +22,7 @@ public enum Step {
   // A region, before any search.
   JOIN_GROUP,
   FIND_GROUP,
-  PROBE_NOMINEE,
+
   MEET_CANDIDATES,
 
   // The coordinator, before it probes all banks.

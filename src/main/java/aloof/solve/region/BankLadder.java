@@ -4,9 +4,7 @@ import aloof.proto.ShardRoster;
 import aloof.solve.plan.Planner;
 import aloof.solve.plan.SearchCosts;
 import aloof.solve.plan.Step;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.DoubleStream;
@@ -21,7 +19,6 @@ final class BankLadder {
   private final int region;
   private final BankSearch search;
   private final GroupSearch groupSearch;
-  private final int k;
   private final boolean leased;
   private final SearchCosts costs;
   private final JudgedCandidates verdicts;
@@ -48,7 +45,6 @@ final class BankLadder {
     this.region = region;
     this.search = search;
     this.groupSearch = groupSearch;
-    this.k = k;
     leased = Peers.leases(roster) > 0;
     costs = Peers.costs(roster, k);
     this.verdicts = verdicts;
@@ -87,25 +83,6 @@ final class BankLadder {
       planner.observe(Step.FIND_GROUP, before[r], found ? 0 : before[r], floor);
     }
     return records.stream().filter(open.negate()).count();
-  }
-
-  /** Has those nominees probed for that this may keep at home. */
-  void probeNominees(List<OpenRecord> nominees, Consumer<List<OpenRecord>> probe) {
-    Map<OpenRecord, Double> hopes = new LinkedHashMap<>();
-    for (OpenRecord record : nominees) {
-      double hope = Math.max(floor, record.bestCase(k));
-      if (planner.takes(Step.PROBE_NOMINEE, hope, floor, SearchCosts.nomineeProbe())) {
-        hopes.put(record, hope);
-      }
-    }
-    probe.accept(List.copyOf(hopes.keySet()));
-    hopes.forEach(
-        (record, hope) ->
-            planner.observe(
-                Step.PROBE_NOMINEE,
-                hope,
-                open.test(record) && record.tight(k) ? record.bound : 0,
-                floor));
   }
 
   /**

@@ -143,7 +143,8 @@ public final class JudgedCandidates {
 
   private void meetGroup(OpenRecord record) {
     record.seenGroups = read;
-    double reach = record.bound / (2 * k);
+    // A lease bounds a tie with a margin, and then only its center can settle it.
+    double reach = record.first / (2 * k);
     NearPoints.Found found =
         groupPoints.nearest(record.point, reach, NearPoints.spread(record.near, reach));
     if (found != null) {

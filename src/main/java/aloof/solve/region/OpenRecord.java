@@ -26,6 +26,9 @@ public final class OpenRecord {
   double bound;
   Rung rung = Rung.NODE;
 
+  /** The bound that it came with. */
+  final double first;
+
   /** Its nearest k + 1 squares in the sections probed so far. One may be its own. */
   double[] home = Squares.NONE;
 
@@ -75,6 +78,7 @@ public final class OpenRecord {
     id = record.id();
     point = record.point();
     bound = record.bound();
+    first = bound;
   }
 
   /**
@@ -136,11 +140,6 @@ public final class OpenRecord {
       inner++;
     }
     return inner > 1 && home[inner] >= home[k] / 4 && home[1] < patience * patience;
-  }
-
-  /** About the least that a probe can make of its bound, since only its group is very near. */
-  double bestCase(int k) {
-    return bound * (k - near.length) / k;
   }
 
   /** Whether a record of its bank is known to lie within its reach. */

@@ -208,17 +208,21 @@ public final class Region {
           order.getGroupsFirst()
               ? best(this::isGroupDue, OpenRecord.GROUPS_ORDER, order.getDepth())
               : List.of();
-      if (!best.isEmpty()) {
-        ladder.probeNominees(best.stream().filter(record -> !record.ready).toList(), this::probe);
-      } else {
-        probe(best(record -> record.probed < all, OpenRecord.BEST_FIRST, order.getBreadth()));
+      probe(best);
+      // Once there is a cut-off, few groups are left, and the others' probes needn't wait for their
+      // turns.
+      if (best.isEmpty() || cutoff.score() > 0) {
+        probe(
+            best(
+                record -> record.probed < all && !isGroupDue(record),
+                OpenRecord.BEST_FIRST,
+                order.getBreadth()));
+      }
+      if (best.isEmpty()) {
         best = best(record -> record.probed == all, OpenRecord.BEST_FIRST, order.getDepth());
       }
       // A probe finds nearly all of a tight group, and no search gets past the gap around it.
-      ladder.deepen(
-          best.stream()
-              .filter(record -> !record.ready && record.probed == all && !isGroupDue(record))
-              .toList());
+      ladder.deepen(best.stream().filter(record -> !record.ready && !isGroupDue(record)).toList());
       ladder.meet(best);
       if (Peers.leases(peers.roster()) > 0) {
         // No record leaves that a lease can settle.
