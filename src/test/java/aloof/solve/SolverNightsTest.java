@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import aloof.model.Entry;
 import aloof.model.LiveRows;
+import aloof.model.RecordId;
 import aloof.model.Score;
 import aloof.proto.News;
 import aloof.proto.Question;
@@ -19,6 +20,7 @@ import com.google.common.primitives.Doubles;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -225,7 +227,7 @@ class SolverNightsTest {
   }
 
   @Test
-  void settlesTiesAroundLeasedGroupsWithoutNewRecords() {
+  void settlesTiesAroundEqualRecordsAlsoAfterTheirNomineeIsDeleted() {
     MemoryConsortium consortium = consortium("copies", 40_000, 4, 2);
     var question = Question.newBuilder().setTop(400).setNeighbors(50);
     var first = consortium.run(question);
@@ -234,6 +236,24 @@ class SolverNightsTest {
     assertTrue(
         consortium.everDisclosed() <= 1.1 * before,
         consortium.everDisclosed() + " after " + before);
+
+    Set<RecordId> gone = new HashSet<>(consortium.disclosedIds());
+    first.list().forEach(entry -> gone.remove(entry.id()));
+    for (List<List<LiveRows>> bank : consortium.data) {
+      for (List<LiveRows> node : bank) {
+        node.replaceAll(
+            piece -> {
+              BitSet dead = (BitSet) piece.dead().clone();
+              gone.stream().mapToInt(piece.rows()::find).filter(row -> row >= 0).forEach(dead::set);
+              return new LiveRows(piece.rows(), dead);
+            });
+      }
+    }
+    long left = consortium.everDisclosed();
+    consortium.run(question);
+    // 2,000 records tie the cut-off, and all would leave without a new nominee of their group.
+    assertTrue(
+        consortium.everDisclosed() < left + 800, consortium.everDisclosed() + " after " + left);
   }
 
   @Test

@@ -88,13 +88,15 @@ final class Lessor {
 
   /**
    * Tells the shards the verdicts of those candidates whose groups they were searched for. One that
-   * comes again each night needs no lease.
+   * comes again each night needs no lease. Equal records get none: a lease has a margin, so only
+   * one of them can settle the ties around them, and under a lease none would follow a deleted one.
    */
   void grant(List<Pending> judged) {
     var grants = Grants.newBuilder();
     for (Pending pending : judged) {
       if (pending.grouped && !pending.judged) {
-        pending.leased = pending.hinted ? 0 : pending.leaseRadius(k);
+        pending.leased =
+            pending.hinted || pending.twinned || pending.bound == 0 ? 0 : pending.leaseRadius(k);
         grants
             .addGrantsBuilder()
             .setHandle(pending.handle)

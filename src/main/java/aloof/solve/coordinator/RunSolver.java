@@ -351,11 +351,9 @@ public final class RunSolver {
         .toList();
   }
 
-  /** Leases carry a margin, so only the candidates themselves can settle ties around them. */
   private boolean isLeased(Pending pending, double floor) {
     return pending.leased > 0
-        && pending.leased <= LeaseTerms.widest(floor, question.getNeighbors())
-        && !(pending.bound == 0 && standings.breaksTies());
+        && pending.leased <= LeaseTerms.widest(floor, question.getNeighbors());
   }
 
   private void tally(List<List<RungCount>> byBank) {
