@@ -39,9 +39,8 @@ and it then goes the usual way. Hints may take only half of a run's room, since 
 ## Leases
 
 Sending the same nominees again makes a night's *new* disclosure follow the changes, but not its time or its traffic: every nominee is measured by every node, and every
-member of a group is gathered again. Leases, by which each bank would vouch for a group's witnesses until a deletion touches them, avoid both. They were not built, so the
-two designs have not been compared.
+member of a group is gathered again. Leases, by which each bank would vouch for a group's witnesses until a deletion touches them, avoid both. [They were built later](leases.md),
+and compared with these figures.
 
 On 720 million records and 144 machines, a `niches` night takes 171 s against 398 cold, with 5,711 new records of 189,503. Judging the hinted groups takes 75 s, and gathering the members most of the rest.
 A `gauss` night takes 101 s against 200, with 596 new of 28,526. Its cut-off is known after 20 s, and the large bank then probes the same 120,000 near misses as the night before.
-Without leases, shards could settle members by the hinted verdicts themselves, and so skip the gathering.

@@ -284,7 +284,7 @@ final class Analyst {
           referee.ranking(question).contains(new Entry(site.name, id, run.getScore())),
           "A score differs from brute force: %s",
           run);
-    } else if (lacksItsRecord(run)) {
+    } else if (lacksItsRecord(run) && books.hasPinned(question.getSnapshot())) {
       sim.check(
           !books.pinnedRows(question.getSnapshot()).containsKey(id),
           "A stored record was not scored: %s",

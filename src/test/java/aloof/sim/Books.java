@@ -200,6 +200,11 @@ final class Books {
     return rows(pinned, position);
   }
 
+  /** False if the bank was removed before the snapshot was taken. */
+  boolean hasPinned(long snapshot) {
+    return pinnedSteps.containsKey(snapshot);
+  }
+
   /** What the bank pinned for a snapshot, which the ledger may not have heard yet. */
   Map<RecordId, Row> pinnedRows(long snapshot) {
     return rows(pinnedSteps.get(snapshot), Long.MAX_VALUE);
