@@ -17,7 +17,7 @@ Both ran on 144 one-core machines, on the same generator with different seeds. T
 | Of those, new | 5,711 | 1,100 to 1,300 |
 | Between sites | 883 MB | 92 to 98 MB |
 
-Leases win on every line. Hints stay for lone candidates, for ties and for the widest groups.
+On `niches` leases win on every line. Hints stay for lone candidates, for ties and for the widest groups.
 
 ## The search that does it all
 
@@ -91,7 +91,8 @@ A lease's bound has a margin, so it can't settle a record that ties the cut-off.
 | `copies`, sent | 4,352, 4,178, 4,106 | 4,424, 5,485, 6,484 | 3,359, 3,413, 3,261 |
 | `copies`, new | | 1,330, 1,325, 1,212 | 243, 324, 74 |
 
-A deleted nominee still lets some of its neighbors out, probably because they are offered before its successor's verdict is in.
+A deleted nominee still lets some of its neighbors out, probably because they are offered before its successor's verdict is in. On 715 million records three nights of `plans`
+let out 189, 362 and 456 new records, where hints alone let out 11 to 24. They took 20 to 26 s against 7 to 10, though with a machine lost and the load barely over. So on this data the run with leases is still the worse one.
 
 ## Sixty nights
 
