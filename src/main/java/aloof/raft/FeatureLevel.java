@@ -22,8 +22,11 @@ public final class FeatureLevel extends ValueMachine {
   /** The commands that release 0.3.0 added. */
   public static final int THIRD = 3;
 
+  /** The commands that release 0.4.0 added. */
+  public static final int FOURTH = 4;
+
   /** The highest level that this release can apply. */
-  public static final int SUPPORTED = THIRD;
+  public static final int SUPPORTED = FOURTH;
 
   private final int supported;
   private volatile int level = FIRST;
