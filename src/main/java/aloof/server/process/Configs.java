@@ -3,6 +3,7 @@ package aloof.server.process;
 import aloof.model.Refusal;
 import aloof.proto.DialRoute;
 import aloof.proto.ProcessConfig;
+import aloof.raft.FileSync;
 import com.google.common.net.HostAndPort;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
@@ -12,7 +13,6 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -54,16 +54,14 @@ public final class Configs {
     writeText(file, printer.printToString(config));
   }
 
-  /** Replaces a file in one step. Only its owner may read it, as with any temporary file. */
+  /** Replaces a file in one durable step. Only its owner may read it. */
   public static void writeText(Path file, String text) {
     writeBytes(file, text.getBytes(StandardCharsets.UTF_8));
   }
 
   static void writeBytes(Path file, byte[] bytes) {
     try {
-      Path folder = Files.createDirectories(file.toAbsolutePath().resolveSibling(""));
-      Path draft = Files.write(Files.createTempFile(folder, ".new", ""), bytes);
-      Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+      FileSync.replace(file, bytes);
     } catch (IOException e) {
       throw new UncheckedIOException("Can't write " + file, e);
     }
