@@ -1,5 +1,11 @@
 package aloof.ingest;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.nio.file.Files;
+import java.nio.charset.Charset;
+import java.io.OutputStreamWriter;
+import java.io.Writer;
+import aloof.ingest.table.Listener;
 import aloof.ingest.table.FileErrors;
 import aloof.ingest.table.Table;
 import com.google.common.base.CharMatcher;
@@ -19,7 +25,7 @@ final class RejectsFile implements AutoCloseable {
   private static final List<String> OWN_COLUMNS =
       List.of("reject_source", "reject_row", "reject_column", "reject_reason", "reject_text");
   private static final Pattern FORMULA =
-      Pattern.compile("(?s)(?![+-]([\\d.]+([eE][+-]?\\d+)?|Infinity)$)[=+\\-@\\t\\r'].*");
+      Pattern.compile("(?s)(?![+-]([\\d.,]+([eE][+-]?\\d+)?|Infinity)$)[=+\\-@\\t\\r'].*");
 
   /** The reader trims a field that has no quotes. */
   private static final QuoteStrategy KEEP_SPACES =
@@ -31,18 +37,27 @@ final class RejectsFile implements AutoCloseable {
       };
 
   private final Path file;
+  private final DraftFile draft;
+  private final Listener listener;
   private final CsvWriter writer;
   private final int width;
 
-  RejectsFile(Path file, List<String> columns) {
+  RejectsFile(Path file, List<String> columns, Charset sourceEncoding, Listener listener) {
     this.file = file;
+    this.listener = listener;
     width = columns.size();
     try {
+      draft = DraftFile.of(file);
+      Writer text = new OutputStreamWriter(Files.newOutputStream(draft.path()), UTF_8);
+      if (!sourceEncoding.equals(UTF_8)) {
+        // The mark overrules --encoding when the mended file is loaded with the same options.
+        text.write('\ufeff');
+      }
       writer =
           CsvWriter.builder()
               .lineDelimiter(LineDelimiter.LF)
               .quoteStrategy(KEEP_SPACES)
-              .build(file);
+              .build(text);
     } catch (IOException e) {
       throw FileErrors.unwritable(file, e);
     }
@@ -83,6 +98,11 @@ final class RejectsFile implements AutoCloseable {
   public void close() {
     try {
       writer.close();
+      // A watermark has passed the earlier rows, so no load will offer them again.
+      draft
+          .publish()
+          .ifPresent(
+              kept -> listener.note("Note: the rows rejected earlier are now in " + kept + "."));
     } catch (IOException e) {
       throw FileErrors.unwritable(file, e);
     }
