@@ -1,5 +1,6 @@
 package aloof.ingest.sql;
 
+import java.util.Optional;
 import aloof.ingest.sql.Database.Tls;
 import aloof.model.Refusal;
 import java.util.HashMap;
@@ -20,6 +21,14 @@ final class AddressTls {
               + "|(?:trust|verify)ServerCertificate|disableSslHostnameVerification)"
               + "\\s*(?:=([^&;]*))?(?:[&;]|$)");
 
+  // Settings that the included drivers put above the loader's own.
+  private static final String HOSTS_MODE = "(?<=\\()\\s*ssl[-_]?mode";
+  private static final String OWN_CHECK =
+      "sslhostnameverifier|tlsSocketType|sslfactory"
+          + "(?!=org\\.postgresql\\.ssl\\.(DefaultJavaSSL|LibPQ)Factory(&|$))";
+  private static final String OWN_AUTHORITIES =
+      "sslfactory|sslrootcert|serverSslCert|trustStore|trustCertificateKeyStoreUrl";
+
   private final String url;
   private final Map<String, String> settings = new HashMap<>();
 
@@ -38,6 +47,19 @@ final class AddressTls {
   /** The address without these settings. */
   String rest() {
     return SETTING.matcher(url).replaceAll("").replaceFirst("[?&]$", "");
+  }
+
+  /** The name of a setting by which an included driver would do less than this mode asks. */
+  Optional<String> overruling(Tls mode, boolean givenAuthorities) {
+    String names =
+        HOSTS_MODE
+            + (mode == Tls.ENCRYPT ? "" : "|" + OWN_CHECK)
+            + (givenAuthorities ? "|" + OWN_AUTHORITIES : "");
+    return Pattern.compile("(?i)(?<=[?&;(])\\s*(" + names + ")\\s*=")
+        .matcher(url)
+        .results()
+        .map(found -> found.group(1).strip())
+        .findFirst();
   }
 
   /** Null if the address leaves it open. A wish for TLS is never met without it. */

@@ -1,5 +1,6 @@
 package aloof.ingest.sql;
 
+import java.util.Optional;
 import aloof.ingest.table.FileErrors;
 import aloof.model.Refusal;
 import aloof.model.Unavailable;
@@ -98,6 +99,12 @@ public record Database(
     Tls mode = effectiveTls();
     if (mode == null || mode == Tls.OFF) {
       return open();
+    }
+    Optional<String> overruling = new AddressTls(url).overruling(mode, authorities != null);
+    if (overruling.isPresent() && INCLUDED.matcher(url).matches()) {
+      throw new Refusal(
+          "With '%s' in the JDBC address, the driver could connect without TLS or without the check that is asked for. Remove it, and use --jdbc-tls and --jdbc-ca."
+              .formatted(overruling.get()));
     }
     try (var watch = new SocketWatch()) {
       Connection connection = open();

@@ -1,5 +1,7 @@
 package aloof.ingest.sql;
 
+import java.util.Set;
+import aloof.model.Unavailable;
 import com.google.common.primitives.Ints;
 import java.math.BigDecimal;
 import java.sql.Connection;
@@ -22,6 +24,28 @@ final class Session implements AutoCloseable {
   private static final DateTimeFormatter TIMESTAMP =
       DateTimeFormatter.ofPattern("uuuu-MM-dd HH:mm:ss.SSSSSS", Locale.ROOT);
 
+  /**
+   * PostgreSQL's tables that this transaction has read, and that were rewritten, refilled or swapped
+   * in after its snapshot, to which they look empty. The functions see the present, and the
+   * catalog's tables the snapshot. A lock stops any later change.
+   */
+  private static final String REPLACED_TABLES =
+      """
+      SELECT now.identity
+      FROM (SELECT relation FROM pg_locks WHERE pid = pg_backend_pid() AND locktype = 'relation') held
+      CROSS JOIN pg_identify_object('pg_class'::regclass, held.relation, 0) now
+      LEFT JOIN pg_class was ON was.oid = held.relation
+      LEFT JOIN pg_namespace space ON space.oid = was.relnamespace
+      WHERE now.type IN ('table', 'materialized view') AND (
+        was.oid IS NULL
+        OR was.relfilenode NOT IN (0, pg_relation_filenode(was.oid))
+        OR quote_ident(space.nspname) || '.' || quote_ident(was.relname) <> now.identity
+        OR NOT was.relispartition AND pg_get_partition_constraintdef(was.oid) IS NOT NULL)
+      """;
+
+  /** MySQL's warnings that concern only a query's spelling or its plan. */
+  private static final Set<Integer> HARMLESS = Set.of(1287, 1681, 1739, 3170, 3719, 3778);
+
   private final Connection connection;
   private final String query;
   private final Dialect dialect;
@@ -37,16 +61,31 @@ final class Session implements AutoCloseable {
       // With auto-commit on, PostgreSQL's driver ignores the fetch size and reads everything.
       connection.setAutoCommit(false);
       connection.setReadOnly(true);
-      try (Statement statement = connection.createStatement()) {
-        for (String setting : dialect.opening()) {
-          statement.execute(setting);
-        }
+      begin();
+      if (dialect == Dialect.POSTGRESQL) {
+        // A query takes its snapshot before its locks, so it would miss a change that it waits for.
+        run("SELECT * " + noRows()).close();
+        connection.rollback();
+        begin();
       }
       describe();
     } catch (SQLException e) {
       connection.close();
       throw e;
     }
+  }
+
+  private void begin() throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      for (String setting : dialect.opening()) {
+        statement.execute(setting);
+      }
+    }
+  }
+
+  /** Under a false condition, PostgreSQL would lock no partition. */
+  private String noRows() {
+    return from(dialect == Dialect.POSTGRESQL ? "1 = 1 LIMIT 0" : "1 = 0");
   }
 
   private void limitSilence(Duration timeout) throws SQLException {
@@ -61,7 +100,7 @@ final class Session implements AutoCloseable {
 
   private void describe() throws SQLException {
     String quote = connection.getMetaData().getIdentifierQuoteString().strip();
-    try (ResultSet none = run("SELECT * " + from("1 = 0"))) {
+    try (ResultSet none = run("SELECT * " + noRows())) {
       ResultSetMetaData described = none.getMetaData();
       for (int at = 1; at <= described.getColumnCount(); at++) {
         columns.add(SqlColumn.of(described, at, quote, dialect));
@@ -107,6 +146,7 @@ final class Session implements AutoCloseable {
 
   /** The statement is closed with the connection. */
   ResultSet run(String sql, int fetchRows) throws SQLException {
+    requireNoWarning();
     if (parameters.isEmpty()) {
       Statement statement = connection.createStatement();
       statement.setFetchSize(fetchRows);
@@ -119,6 +159,37 @@ final class Session implements AutoCloseable {
     }
     parameters.clear();
     return statement.executeQuery();
+  }
+
+  /** Once all is read: fails if the database gave less, or other, than the source holds. */
+  void requireWhole() throws SQLException {
+    requireNoWarning();
+    if (dialect == Dialect.POSTGRESQL) {
+      try (ResultSet replaced = run(REPLACED_TABLES)) {
+        if (replaced.next()) {
+          throw new Unavailable(
+              "The table %s was replaced while it was being read; repeat the load."
+                  .formatted(replaced.getString(1)));
+        }
+      }
+    }
+  }
+
+  /** Where other databases fail, MySQL cuts a result or a value and warns. */
+  private void requireNoWarning() throws SQLException {
+    if (dialect != Dialect.MYSQL) {
+      return;
+    }
+    try (Statement statement = connection.createStatement();
+        ResultSet warnings = statement.executeQuery("SHOW WARNINGS")) {
+      while (warnings.next()) {
+        if (!warnings.getString(1).equals("Note") && !HARMLESS.contains(warnings.getInt(2))) {
+          // As an error in the data, so that a value in it is left out.
+          throw new SQLException(
+              "it warns that the result may be cut or altered: " + warnings.getString(3), "22000");
+        }
+      }
+    }
   }
 
   @Override

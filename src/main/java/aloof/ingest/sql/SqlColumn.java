@@ -1,5 +1,7 @@
 package aloof.ingest.sql;
 
+import java.math.BigInteger;
+import java.math.BigDecimal;
 import aloof.ingest.table.Values;
 import java.sql.Array;
 import java.sql.ResultSet;
@@ -22,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param quoted its name in SQL
  * @param type from {@link Types}
  * @param conversion what to select, with %s for the column
- * @param asText whether the conversion turns a time into text
+ * @param asText whether the conversion turns a time or bits into text
  */
 record SqlColumn(String name, String quoted, int type, String conversion, boolean asText) {
   static SqlColumn of(ResultSetMetaData columns, int at, String quote, Dialect dialect)
@@ -47,6 +49,7 @@ record SqlColumn(String name, String quoted, int type, String conversion, boolea
       // The driver gives both kinds of timestamp one type code.
       case "timestamptz" -> as(Types.TIMESTAMP_WITH_TIMEZONE, "%s", false);
       case "money" -> surely ? as(Types.NUMERIC, "%s::numeric", false) : this;
+      case "bit", "varbit" -> surely ? as(Types.BIT, "%s::text", true) : this;
       case "_money" -> as(Types.ARRAY, "%s::numeric[]", false);
       default -> this;
     };
@@ -86,7 +89,7 @@ record SqlColumn(String name, String quoted, int type, String conversion, boolea
   @Nullable Object read(ResultSet row, int at) throws SQLException {
     if (asText) {
       String text = row.getString(at);
-      return text == null ? null : time(text);
+      return text == null ? null : type == Types.BIT ? bits(text) : time(text);
     }
     return switch (type) {
       case Types.TIMESTAMP_WITH_TIMEZONE -> row.getObject(at, OffsetDateTime.class);
@@ -110,6 +113,10 @@ record SqlColumn(String name, String quoted, int type, String conversion, boolea
             default -> row.getString(at);
           };
     };
+  }
+
+  private static Object bits(String text) {
+    return text.isEmpty() ? text : new BigDecimal(new BigInteger(text, 2));
   }
 
   /** A zero date stays text. */
