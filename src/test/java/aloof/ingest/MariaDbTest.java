@@ -1,5 +1,10 @@
 package aloof.ingest;
 
+import aloof.model.Refusal;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import java.io.IOException;
+import aloof.testing.Relay;
 import static aloof.ingest.Scanned.AB;
 import static aloof.ingest.Scanned.options;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -40,6 +45,36 @@ class MariaDbTest extends ServerCases {
   @Override
   String series(int count) {
     return "(SELECT CAST(seq AS SIGNED) AS g FROM seq_1_to_" + count + ") s";
+  }
+
+  @Override
+  String retype(String column, String type) {
+    return "ALTER TABLE t MODIFY " + column + " " + type + " NULL";
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "WITH RECURSIVE c AS (SELECT 1 AS id UNION ALL SELECT id + 1 FROM c WHERE id < 3000) SELECT id, 1 AS a, 2 AS b FROM c",
+        "SELECT 1 AS id, CAST(concat('12', 'secret') AS SIGNED) AS a, 2 AS b"
+      })
+  void aResultThatTheServerWarnsAboutIsRefused(String sql) {
+    String message =
+        assertThrows(Refusal.class, () -> inBerlin(sql, AB, options())).getMessage();
+    assertTrue(message.contains("cut or altered") && !message.contains("secret"), message);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"disable", "trust"})
+  void aHostsOwnTlsModeIsRefusedBeforeTheLogin(String mode) throws IOException {
+    try (var relay = new Relay(database.port)) {
+      String host = "address=(host=" + relay.address().replace(":", ")(port=") + ")(sslMode=%s)";
+      Database undermined = TestDatabase.at(database.url(host.formatted(mode)));
+      Scanned.assertRefused(
+          "sslMode",
+          () -> TestDatabase.read(undermined, "SELECT 1 AS id, 2 AS a, 3 AS b", AB, options()));
+      assertEquals(0, relay.fromTarget.bytes.get());
+    }
   }
 
   @Test

@@ -1,5 +1,15 @@
 package aloof.ingest;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import com.google.common.hash.Hashing;
+import aloof.proto.WatermarkNote.Hashes;
+import aloof.proto.WatermarkNote;
+import java.time.Duration;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import org.junit.jupiter.params.provider.ValueSource;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.CompletableFuture;
+import aloof.ingest.sql.Database;
 import static aloof.ingest.Scanned.AB;
 import static aloof.ingest.Scanned.assertRefused;
 import static aloof.ingest.Scanned.options;
@@ -102,5 +112,139 @@ class PostgresTest extends ServerCases {
     // Only the query for keys has an ORDER BY.
     query = "SELECT * FROM t WHERE id > 0 OR current_query() LIKE '%ORDER' || ' BY%'";
     assertThrows(Unavailable.class, this::night);
+  }
+
+  @Test
+  void rowsThatAreCountedButNotFetchedFailTheLoad() throws SQLException {
+    table("int");
+    insert("SELECT g, g FROM " + series(100));
+    // As without a snapshot: the query for rows has another one in place of 50.
+    query =
+        "SELECT CASE WHEN id = 50 AND current_query() LIKE '%IS' || ' NULL%' THEN 0 ELSE id END AS id,"
+            + " mark, a, b FROM t";
+    assertThrows(Unavailable.class, this::night);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TABLE t ALTER a TYPE numeric",
+        "TRUNCATE t; INSERT INTO t VALUES (1, 1, 1, 2), (2, 2, 1, 2)",
+        "CREATE TABLE fresh AS TABLE t; DROP TABLE t; ALTER TABLE fresh RENAME TO t"
+      })
+  void aTableThatIsRewrittenAsTheLoadStartsIsReadWhole(String change) throws Exception {
+    table("int");
+    insert("(1, 1), (2, 2)");
+    assertEquals(2, readAcross(change).join().rows.size());
+  }
+
+  @Test
+  void soIsAPartition() throws Exception {
+    database.execute(
+        "CREATE TABLE whole (id int, a real, b real) PARTITION BY LIST (id)",
+        "CREATE TABLE one PARTITION OF whole FOR VALUES IN (1)",
+        "CREATE TABLE two PARTITION OF whole FOR VALUES IN (2)",
+        "INSERT INTO whole VALUES (1, 1, 2), (2, 1, 2)");
+    query = "SELECT * FROM whole";
+    assertEquals(2, readAcross("TRUNCATE two; INSERT INTO two VALUES (2, 1, 2)").join().rows.size());
+  }
+
+  /** A function locks its tables only when it runs, and so after the snapshot. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "TRUNCATE t; INSERT INTO t VALUES (1, 1, 1, 2)",
+        "CREATE TABLE fresh AS TABLE t; DROP TABLE t; ALTER TABLE fresh RENAME TO t",
+        "INSERT INTO stage SELECT * FROM t; DROP TABLE t; ALTER TABLE stage RENAME TO t"
+      })
+  void aTableThatIsRewrittenAfterTheSnapshotFailsTheLoad(String change) throws Exception {
+    table("int");
+    insert("(1, 1)");
+    database.execute(
+        "CREATE TABLE IF NOT EXISTS stage (LIKE t)",
+        """
+        CREATE OR REPLACE FUNCTION rows_of_t() RETURNS TABLE (id int, a real, b real) LANGUAGE plpgsql
+        AS 'BEGIN RETURN QUERY SELECT t.id, t.a, t.b FROM t; END'
+        """);
+    query = "SELECT * FROM rows_of_t()";
+    assertInstanceOf(
+        Unavailable.class,
+        assertThrows(CompletionException.class, readAcross(change)::join).getCause());
+  }
+
+  /** Starts reading during the change, and commits that once the reader waits for it. */
+  private CompletableFuture<Scanned> readAcross(String change) throws Exception {
+    try (var job = database.connect();
+        var statement = job.createStatement()) {
+      job.setAutoCommit(false);
+      statement.execute(change);
+      var reading =
+          CompletableFuture.supplyAsync(
+              () -> TestDatabase.read(TestDatabase.at(database.url()), query, AB, options()));
+      while (!reading.isDone()
+          && !statement.executeQuery("SELECT 1 FROM pg_locks WHERE NOT granted").next()) {
+        Thread.sleep(Duration.ofMillis(10));
+      }
+      job.commit();
+      return reading;
+    }
+  }
+
+  @Test
+  void aBitStringIsABinaryNumber() {
+    String sql = "SELECT 1 AS id, 5::bit(8) AS a, '11'::varbit AS b";
+    assertEquals(List.of("1:[5.0, 3.0]"), inBerlin(sql, AB, options()).rows);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "sslfactory=org.postgresql.ssl.NonValidatingFactory",
+        "sslhostnameverifier=org.postgresql.ssl.PGjdbcHostnameVerifier",
+        "sslrootcert=other.pem"
+      })
+  void anAddressCannotOverruleTheCheckOfTheCertificate(String setting) {
+    var overruled =
+        new Database(
+            database.url("localhost:" + database.port) + "?" + setting,
+            TestDatabase.USER,
+            TestDatabase.PASSWORD,
+            null,
+            Database.Tls.VERIFY,
+            database.authority,
+            Database.DEFAULT_TIMEOUT);
+    assertRefused(
+        "'" + setting.replaceFirst("=.*", "'"),
+        () -> TestDatabase.read(overruled, "SELECT 1 AS id, 2 AS a, 3 AS b", AB, options()));
+  }
+
+  @Test
+  void aNoteOfTheThirdVersionGoesOn() throws SQLException {
+    table("numeric(5, 2)");
+    insert("(1, 1), (2, 2), (3, 5)");
+    var keys = Hashes.newBuilder().setCount(2);
+    try (var connection = database.connect();
+        var rows =
+            connection
+                .createStatement()
+                .executeQuery("SELECT hashtextextended(id || ' ' || mark, 0) FROM t WHERE id < 3")) {
+      while (rows.next()) {
+        keys.addListed(rows.getLong(1)).setSum(keys.getSum() + rows.getLong(1));
+      }
+    }
+    long open = Hashing.sha256().hashString("[3, 5.00, 1.0, 2.0]", UTF_8).asLong();
+    note =
+        WatermarkNote.newBuilder()
+            .setKind("NUMBER")
+            .setValue("5.00")
+            .setHighest("5.00")
+            .setOpen(Hashes.newBuilder().setCount(1).setSum(open).addListed(open))
+            .addRanges(WatermarkNote.Range.newBuilder().setLast("2").setKeys(keys))
+            .build()
+            .toByteString();
+    insert("(4, 2), (5, 5)");
+    assertEquals(List.of(4, 5), night());
+    database.execute(retype("mark", "numeric(9, 4)"));
+    assertEquals(List.of(), night());
   }
 }

@@ -1,5 +1,14 @@
 package aloof.ingest;
 
+import java.util.stream.Stream;
+import java.util.Arrays;
+import java.util.ArrayList;
+import java.nio.file.attribute.FileTime;
+import java.nio.file.Files;
+import java.io.IOException;
+import aloof.testing.KnownBug;
+import aloof.storage.piece.Batch;
+import aloof.model.Schema;
 import static aloof.ingest.Scanned.AB;
 import static aloof.ingest.Scanned.assertRefused;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -46,6 +55,8 @@ abstract class WatermarkCases {
   Path marks;
   private Path dir;
   List<String> notes;
+  private Schema schema;
+  private boolean deleting;
 
   abstract TestDatabase start(Path folder) throws Exception;
 
@@ -70,6 +81,8 @@ abstract class WatermarkCases {
     dir = folder;
     marks = folder.resolve("marks");
     note = null;
+    schema = AB;
+    deleting = false;
     query = "SELECT * FROM t";
   }
 
@@ -89,19 +102,39 @@ abstract class WatermarkCases {
 
   /** The ids that a load takes. */
   List<Integer> night(String url, String overlap) {
-    var scanned = new Scanned();
-    notes = scanned.notes;
+    List<Integer> ids = new ArrayList<>();
+    notes = new ArrayList<>();
     var source = new SqlSource(TestDatabase.at(url), query, "mark", overlap, false);
     try (var watermark = new Watermark(source, note, marks, false, notes::add);
-        var scan = new Scan(AB, false, ReadOptions.DEFAULT, null, Listener.SILENT);
+        var scan = new Scan(schema, deleting, ReadOptions.DEFAULT, null, Listener.SILENT);
         var table = new SqlTable(source, "id", watermark)) {
-      scan.read(table, scanned);
+      scan.read(table, batch -> ids.addAll(ids(batch)));
       note = watermark.toNote();
     }
-    return scanned.rows.stream()
-        .map(row -> Integer.valueOf(row.substring(0, row.indexOf(':'))))
-        .sorted()
-        .toList();
+    return ids.stream().sorted().toList();
+  }
+
+  private static List<Integer> ids(Batch batch) {
+    return Arrays.stream(batch.ids(), 0, batch.rows()).mapToObj(id -> (int) id).toList();
+  }
+
+  private List<Path> hashFiles() throws IOException {
+    try (Stream<Path> files = Files.list(marks)) {
+      return files.toList();
+    }
+  }
+
+  /** A night long after the one before. */
+  private List<Integer> laterNight() throws IOException {
+    for (Path file : hashFiles()) {
+      Files.setLastModifiedTime(file, FileTime.fromMillis(0));
+    }
+    return night();
+  }
+
+  /** Gives a column of t another type. */
+  String retype(String column, String type) {
+    return "ALTER TABLE t ALTER COLUMN " + column + " SET DATA TYPE " + type;
   }
 
   void takesExactlyTheNewRows(String type, String low, String high) throws SQLException {
@@ -218,7 +251,7 @@ abstract class WatermarkCases {
   }
 
   @Test
-  void anotherMachineMissesNothingAndRepeatsAtMostARange() throws SQLException {
+  void anotherMachineTakesExactlyTheNewRowsOrRefuses() throws SQLException {
     table("int");
     insert("SELECT g, g FROM " + series(MANY));
     night();
@@ -227,9 +260,156 @@ abstract class WatermarkCases {
     assertEquals(List.of(-1), night());
     marks = dir.resolve("a third machine");
     insert("(-2, 5000)");
-    List<Integer> taken = night();
-    assertTrue(taken.contains(-2) && taken.size() < 2100, taken.size() + " rows");
-    assertTrue(notes.getFirst().contains("taken again"));
+    assertRefused("missing or damaged", this::night);
+    marks = dir.resolve("elsewhere");
+    assertEquals(List.of(-2), night());
+  }
+
+  @Test
+  void deletionsAreNotReplayedWithoutTheirFiles() throws SQLException {
+    deleting = true;
+    table("int");
+    insert("SELECT g, g FROM " + series(6000));
+    night();
+    marks = dir.resolve("elsewhere");
+    database.execute("DELETE FROM t WHERE mark <= 100");
+    assertRefused("missing or damaged", this::night);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aDamagedFileIsNotTrusted(int mark) throws Exception {
+    table("int");
+    insert("SELECT g, MOD(g, 2) FROM " + series(6000));
+    night();
+    zeroHashFiles();
+    assertEquals(List.of(), night());
+    zeroHashFiles();
+    insert("(0, " + mark + ")");
+    assertRefused("missing or damaged", this::night);
+  }
+
+  private void zeroHashFiles() throws IOException {
+    for (Path file : hashFiles()) {
+      Files.write(file, new byte[(int) Files.size(file)]);
+    }
+  }
+
+  @Test
+  void aLoadThatCannotKeepItsFilesIsRefused() throws Exception {
+    table("int");
+    insert("SELECT g, g FROM " + series(6000));
+    Files.createFile(marks);
+    assertRefused("Cannot write", this::night);
+  }
+
+  @Test
+  void filesAreKeptAsLongAsTheirLoadsCanBeUndoneAndNoLonger() throws Exception {
+    table("int");
+    insert("SELECT g, g FROM " + series(3000));
+    night();
+    ByteString first = note;
+    List<Path> firstFiles = hashFiles();
+    List<Integer> since = new ArrayList<>();
+    for (int id = -1; id >= -15; id--) {
+      insert("(" + id + ", 7)");
+      since.addFirst(id);
+      laterNight();
+    }
+    ByteString newest = note;
+    laterNight();
+    note = first;
+    assertEquals(since, laterNight(), "after 15 undos");
+    note = newest;
+    for (int night = 0; night < 5; night++) {
+      assertEquals(List.of(), laterNight());
+    }
+    assertTrue(firstFiles.stream().noneMatch(Files::exists));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {10, 6000})
+  void aSecondDeletionOfAnIdUnderOneValueIsTaken(int others) throws SQLException {
+    deleting = true;
+    table("int");
+    insert("SELECT g, 1 FROM " + series(others));
+    night();
+    insert("(1, 1)");
+    assertEquals(List.of(1), night());
+    insert("(2, 2)");
+    assertEquals(List.of(2), night());
+    insert("(1, 1)");
+    assertEquals(List.of(1), night(), "behind the watermark");
+    assertEquals(List.of(), night());
+  }
+
+  @Test
+  void widerTypesMakeNoRowNew() throws SQLException {
+    table("int");
+    insert("(1, 10), (2, 20), (3, 30)");
+    night();
+    for (String type : List.of("decimal(12, 2)", "decimal(20, 6)")) {
+      database.execute(retype("mark", type), retype("id", type), retype("a", type));
+      assertEquals(List.of(), night());
+    }
+    table("TIMESTAMP(0)");
+    note = null;
+    insert("(1, '2024-01-01 10:00:00'), (2, '2024-01-02 10:00:00')");
+    night();
+    database.execute(retype("mark", "TIMESTAMP(6)"));
+    assertEquals(List.of(), night());
+  }
+
+  @Test
+  void otherFeaturesMakeNoRowNew() throws SQLException {
+    table("int");
+    insert("(1, 1), (2, 5), (3, 5)");
+    night();
+    schema = Scanned.schema(false, "a");
+    assertEquals(List.of(), night());
+    schema = AB;
+    database.execute("UPDATE t SET a = 5 WHERE id = 3");
+    assertEquals(List.of(3), night());
+    query = "SELECT b, a, mark, id FROM t";
+    assertEquals(List.of(), night());
+    schema = Scanned.schema(false, "a");
+    database.execute("ALTER TABLE t DROP COLUMN b");
+    query = "SELECT * FROM t";
+    assertRefused("lacks a column", this::night);
+  }
+
+  @Test
+  void anOverlapThatIsAddedLaterCoversItsWholeSpan() throws SQLException {
+    table("int");
+    insert("SELECT g, g FROM " + series(MANY));
+    night();
+    insert("(-1, 16000)");
+    assertEquals(List.of(-1), night(database.url(), "5000"));
+    database.execute("UPDATE t SET a = 7 WHERE id = 15001");
+    insert("(-2, 14999)");
+    assertEquals(List.of(-2, 15001), night(database.url(), "5000"));
+    assertEquals(List.of(), night());
+  }
+
+  @Test
+  void theNewestValueIsOpenAgainOnceAStrayRowIsGone() throws SQLException {
+    table("int");
+    insert("(1, 1), (2, 2), (3, 999999)");
+    night();
+    database.execute("DELETE FROM t WHERE id = 3");
+    assertEquals(List.of(), night());
+    database.execute("UPDATE t SET a = 7 WHERE id = 2");
+    assertEquals(List.of(2), night());
+  }
+
+  @Test
+  @KnownBug("loaders-K4-watermark-misses-and-revives")
+  void aRowThatChangesUnderAnOldValueIsTaken() throws SQLException {
+    table("int");
+    insert("(1, 1), (2, 2)");
+    night();
+    database.execute("UPDATE t SET a = 7 WHERE id = 1");
+    assertEquals(List.of(1), night());
   }
 
   @Test

@@ -1,5 +1,6 @@
 package aloof.ingest.sql;
 
+import aloof.model.Unavailable;
 import aloof.ingest.table.Table;
 import aloof.proto.WatermarkNote.Hashes;
 import aloof.proto.WatermarkNote.Range;
@@ -13,7 +14,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.function.LongPredicate;
 
 /**
  * Finds the rows that have appeared behind a watermark. The values there are cut into ranges, each
@@ -30,34 +30,52 @@ final class ClosedRanges {
   /** Without an index, the database tries each term of a condition on each row. */
   private static final int MAX_TERMS = 32;
 
-  /** The values between which a range has this many unknown keys. */
-  private record Span(BigDecimal from, BigDecimal to, long rows, LongPredicate known) {}
+  /** The values between which a range has unknown keys. */
+  private record Span(BigDecimal from, BigDecimal to, TakenRows taken) {}
 
   private final Session session;
   private final MarkColumn mark;
+  private final RowKey wasKey;
+  private final RowKey key;
   private final HashFiles files;
   private final List<Range> before;
+  private final List<TakenRows> taken;
   private final List<BigDecimal> lasts;
   private final BigDecimal wasOpenFrom;
+  private final BigDecimal openFrom;
   private final NavigableMap<BigDecimal, Span> spans = new TreeMap<>();
   private final List<Range> after = new ArrayList<>();
+
+  // The keys that change their standing, as the survey and then the query for rows saw them.
+  private final Tally surveyed = new Tally();
+  private final Tally fetched = new Tally();
+
   private HashFiles.Builder keys;
   private BigDecimal lastValue;
   private long rangeRows;
-  private long guessedRows;
 
-  /** With no range {@code before}, the rows below {@code wasOpenFrom} count as taken. */
+  /**
+   * With no range {@code before}, the rows below {@code wasOpenFrom} count as taken.
+   *
+   * @param wasKey that of the ranges before
+   */
   ClosedRanges(
       Session session,
       MarkColumn mark,
+      RowKey wasKey,
       HashFiles files,
       List<Range> before,
-      BigDecimal wasOpenFrom) {
+      BigDecimal wasOpenFrom,
+      BigDecimal openFrom) {
     this.session = session;
     this.mark = mark;
+    this.wasKey = wasKey;
     this.files = files;
     this.before = before;
     this.wasOpenFrom = wasOpenFrom;
+    this.openFrom = openFrom;
+    key = new RowKey(wasKey.dialect(), wasKey.id(), wasKey.mark(), false);
+    taken = before.stream().map(range -> files.taken(range.getKeys(), wasKey.legacy())).toList();
     // The last range reaches up to the open values.
     lasts =
         before.stream()
@@ -69,14 +87,15 @@ final class ClosedRanges {
   }
 
   /** Looks for late rows, and returns the ranges of all values that are now closed. */
-  List<Range> survey(BigDecimal openFrom) throws SQLException {
-    BitSet changed = compare(openFrom);
+  List<Range> survey() throws SQLException {
+    BigDecimal end = openFrom.max(wasOpenFrom);
+    BitSet changed = compare(end);
     String sql =
         "SELECT %s, %s %s ORDER BY aloof_source.%s"
             .formatted(
                 mark.column().selected(),
-                mark.selectedKey(),
-                session.from(within(changed, openFrom)),
+                wasKey.legacy() ? key.selected() + ", " + wasKey.selected() : key.selected(),
+                session.from(within(changed, end)),
                 mark.column().quoted());
     try (ResultSet rows = session.run(sql, Table.blockRows(2))) {
       var cursor = new Cursor(rows);
@@ -98,27 +117,34 @@ final class ClosedRanges {
     return after;
   }
 
-  /** The ranges to read again. The last is always among them, so that it can grow. */
-  private BitSet compare(BigDecimal openFrom) throws SQLException {
+  /**
+   * The ranges to read again: also those that open or whose files are lost. The last is always
+   * among them, so that it can grow.
+   */
+  private BitSet compare(BigDecimal end) throws SQLException {
     var changed = new BitSet();
     changed.set(0, lasts.size() + 1);
-    String key = mark.keyInSql();
-    boolean byRange = key != null && !lasts.isEmpty() && before.size() <= MAX_RANGES;
+    String keySql = key.inSql();
+    boolean byRange =
+        keySql != null && !wasKey.legacy() && !lasts.isEmpty() && before.size() <= MAX_RANGES;
     String sql =
         byRange
             ? "SELECT count(*), r, sum(k) FROM (SELECT %s AS r, %s AS k %s) aloof_keys GROUP BY r"
-                .formatted(rangeOf(0, lasts.size()), key, session.from(mark.below(openFrom)))
-            : "SELECT count(*) " + session.from(mark.below(openFrom));
+                .formatted(rangeOf(0, lasts.size()), keySql, session.from(mark.below(end)))
+            : "SELECT count(*) " + session.from(mark.below(end));
     long total = 0;
     try (ResultSet rows = session.run(sql)) {
       while (rows.next()) {
         total += rows.getLong(1);
         if (byRange && rows.getInt(2) < lasts.size()) {
-          Hashes known = before.get(rows.getInt(2)).getKeys();
+          int range = rows.getInt(2);
+          Hashes known = before.get(range).getKeys();
           changed.set(
-              rows.getInt(2),
+              range,
               known.getCount() != rows.getLong(1)
-                  || known.getSum() != rows.getBigDecimal(3).longValue());
+                  || known.getSum() != rows.getBigDecimal(3).longValue()
+                  || lasts.get(range).compareTo(openFrom) >= 0
+                  || taken.get(range).isLost());
         }
       }
     }
@@ -139,43 +165,42 @@ final class ClosedRanges {
                 mark.atMost(lasts.get(middle)), rangeOf(first, middle), rangeOf(middle + 1, last));
   }
 
-  private String within(BitSet ranges, BigDecimal openFrom) {
+  private String within(BitSet ranges, BigDecimal end) {
     List<String> terms = new ArrayList<>();
     for (int first = ranges.nextSetBit(0); first >= 0; ) {
       int last = ranges.nextClearBit(first) - 1;
       terms.add(
           (first == 0 ? "" : mark.above(lasts.get(first - 1)) + " AND ")
-              + (last == lasts.size() ? mark.below(openFrom) : mark.atMost(lasts.get(last))));
+              + (last == lasts.size() ? mark.below(end) : mark.atMost(lasts.get(last))));
       first = ranges.nextSetBit(last + 1);
     }
     return String.join(" OR ", terms);
   }
 
   private void reread(int range, Cursor cursor) throws SQLException {
-    Hashes set = before.get(range).getKeys();
-    LongPredicate members = files.members(set);
-    LongPredicate known = members == null ? _ -> false : members;
+    TakenRows known = taken.get(range);
     Span unknown = null;
-    long count = 0;
-    long sum = 0;
     while (cursor.more
         && (range < lasts.size()
             ? cursor.value.compareTo(lasts.get(range)) <= 0
             : cursor.value.compareTo(wasOpenFrom) < 0)) {
-      if (!known.test(cursor.key)) {
+      if (known.isNew(cursor.was)) {
+        surveyed.add(cursor.was);
         unknown =
             unknown == null
-                ? new Span(cursor.value, cursor.value, 1, known)
-                : new Span(unknown.from(), cursor.value, unknown.rows() + 1, known);
+                ? new Span(cursor.value, cursor.value, known.again())
+                : new Span(unknown.from(), cursor.value, unknown.taken());
       }
-      count++;
-      sum += cursor.key;
       cursor.keep();
     }
-    if (unknown != null && (count != set.getCount() || sum != set.getSum())) {
+    known.finish();
+    if (unknown != null) {
       spans.put(unknown.from(), unknown);
-      guessedRows += members == null ? unknown.rows() : 0;
     }
+  }
+
+  private boolean closesOrOpens(BigDecimal value) {
+    return (value.compareTo(wasOpenFrom) < 0) != (value.compareTo(openFrom) < 0);
   }
 
   private void cut(BigDecimal last, boolean mayList) {
@@ -192,20 +217,26 @@ final class ClosedRanges {
     private final ResultSet rows;
     boolean more;
     BigDecimal value = lastValue;
-    long key;
+    long was;
+    private long now;
 
     Cursor(ResultSet rows) throws SQLException {
       this.rows = rows;
       advance();
     }
 
-    /** Adds this key to the new ranges, and moves on. */
+    /** Adds this key to the new ranges unless its value is open now, and moves on. */
     void keep() throws SQLException {
-      if (keys.count() >= rangeRows && value.compareTo(lastValue) > 0) {
-        cut(lastValue, false);
+      if (closesOrOpens(value)) {
+        surveyed.add(was);
       }
-      keys.add(key);
-      lastValue = value;
+      if (value.compareTo(openFrom) < 0) {
+        if (keys.count() >= rangeRows && value.compareTo(lastValue) > 0) {
+          cut(lastValue, false);
+        }
+        keys.add(now);
+        lastValue = value;
+      }
       advance();
     }
 
@@ -213,7 +244,8 @@ final class ClosedRanges {
       more = rows.next();
       if (more) {
         value = mark.read(rows, 1);
-        key = mark.readKey(rows, 2, value);
+        now = key.read(rows, 2, value);
+        was = wasKey.legacy() ? wasKey.read(rows, 3, value) : now;
       }
     }
   }
@@ -228,24 +260,26 @@ final class ClosedRanges {
         .toList();
   }
 
-  /** Whether no row is late. */
-  boolean noneLate() {
-    return spans.isEmpty();
-  }
-
-  boolean isLate(BigDecimal value, long key) {
+  /** Each fetched row that is or was closed must pass through here. */
+  boolean isLate(BigDecimal value, long oldKey) {
+    if (closesOrOpens(value)) {
+      fetched.add(oldKey);
+    }
     Map.Entry<BigDecimal, Span> span = spans.floorEntry(value);
-    return span != null
-        && value.compareTo(span.getValue().to()) <= 0
-        && !span.getValue().known().test(key);
+    boolean late =
+        span != null
+            && value.compareTo(span.getValue().to()) <= 0
+            && span.getValue().taken().isNew(oldKey);
+    if (late) {
+      fetched.add(oldKey);
+    }
+    return late;
   }
 
-  long lateRows() {
-    return spans.values().stream().mapToLong(Span::rows).sum();
-  }
-
-  /** How many of the late rows count as such only because their range's file is lost. */
-  long guessedRows() {
-    return guessedRows;
+  /** The new ranges count the surveyed rows as taken, and a source need not have a snapshot. */
+  void requireAllFetched() {
+    if (!fetched.matches(surveyed.toSet())) {
+      throw new Unavailable("The query's rows changed while they were being read; repeat the load.");
+    }
   }
 }

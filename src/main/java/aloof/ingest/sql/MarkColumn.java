@@ -1,9 +1,6 @@
 package aloof.ingest.sql;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import aloof.model.Refusal;
-import com.google.common.hash.Hashing;
 import java.math.BigDecimal;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -35,15 +32,13 @@ final class MarkColumn {
 
   private final Session session;
   private final SqlColumn column;
-  private final SqlColumn id;
   private final Kind kind;
   private final BigDecimal lowest;
   private final BigDecimal highest;
 
-  MarkColumn(Session session, SqlColumn column, SqlColumn id) {
+  MarkColumn(Session session, SqlColumn column) {
     this.session = session;
     this.column = column;
-    this.id = id;
     kind =
         switch (column.type()) {
           case Types.TINYINT,
@@ -166,22 +161,6 @@ final class MarkColumn {
           case ZONED_TIME -> time(value);
         };
     return column.quoted() + " " + operator + " " + session.value(typed);
-  }
-
-  /** The hash of a row's id and value in SQL, or null if the database can't make it. */
-  @Nullable String keyInSql() {
-    return session.dialect().hash(id.selected(), column.selected());
-  }
-
-  /** What to select for {@link #readKey}. */
-  String selectedKey() {
-    return Objects.requireNonNullElse(keyInSql(), id.selected());
-  }
-
-  long readKey(ResultSet row, int at, BigDecimal value) throws SQLException {
-    return session.dialect() == Dialect.OTHER
-        ? Hashing.farmHashFingerprint64().hashString(id.read(row, at) + " " + value, UTF_8).asLong()
-        : row.getLong(at);
   }
 
   private static BigDecimal seconds(Instant time) {

@@ -1,5 +1,6 @@
 package aloof.ingest.sql;
 
+import java.util.Collections;
 import aloof.ingest.table.ColumnCells;
 import aloof.ingest.table.ColumnMap;
 import aloof.ingest.table.RowBlock;
@@ -79,9 +80,9 @@ public final class SqlTable implements Table {
     if (watermark != null) {
       all.add(mark);
       SqlColumn id = columns.get(ColumnMap.require(this, idColumn, "--id-column"));
-      pass = watermark.start(session, new MarkColumn(session, columns.get(mark), id));
+      pass = watermark.start(session, new MarkColumn(session, columns.get(mark)), id, List.copyOf(all));
     }
-    List<Integer> selected = List.copyOf(all);
+    List<Integer> selected = pass == null ? List.copyOf(all) : pass.selected();
     String what =
         Stream.concat(
                 selected.stream().map(at -> columns.get(at).selected()),
@@ -105,13 +106,19 @@ public final class SqlTable implements Table {
       while (!ended && rows.size() < size) {
         ended = !results.next();
         if (ended) {
+          session.requireWhole();
           break;
         }
         List<@Nullable Object> row = new ArrayList<>(selected.size());
         for (int column : selected) {
           row.add(session.columns().get(column).read(results, row.size() + 1));
         }
-        if (pass == null || pass.isNew(row.get(mark), row, results)) {
+        if (pass == null
+            || pass.isNew(
+                row.get(mark),
+                column -> row.get(Collections.binarySearch(selected, column)),
+                results,
+                row.size() + 1)) {
           rows.add(row);
         }
       }

@@ -1,13 +1,10 @@
 package aloof.ingest.sql;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import aloof.ingest.table.Listener;
 import aloof.model.Refusal;
-import aloof.model.Unavailable;
 import aloof.proto.WatermarkNote;
 import aloof.proto.WatermarkNote.Range;
-import com.google.common.hash.Hashing;
+import com.google.common.collect.ImmutableSortedSet;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.math.BigDecimal;
@@ -17,9 +14,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
-import java.util.function.LongPredicate;
-import java.util.stream.Stream;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,51 +29,69 @@ public final class Watermark implements AutoCloseable {
 
   private final SqlSource source;
   private final WatermarkNote last;
+  private final long generation;
+  private final Path folder;
+  private final boolean dryRun;
   private final Listener listener;
   private final HashFiles files;
   private @Nullable Pass pass;
 
   /**
-   * @param note what the last committed load left, or null to take all rows
+   * @param note what the last committed load left, or null if there is none
    * @param folder this source's own, for what doesn't fit the note
    */
   public Watermark(
       SqlSource source, @Nullable ByteString note, Path folder, boolean dryRun, Listener listener) {
     this.source = source;
+    this.folder = folder;
+    this.dryRun = dryRun;
     this.listener = listener;
+    WatermarkNote committed;
     try {
-      last = WatermarkNote.parseFrom(note == null ? ByteString.EMPTY : note);
+      committed = WatermarkNote.parseFrom(note == null ? ByteString.EMPTY : note);
     } catch (InvalidProtocolBufferException e) {
       throw new IllegalStateException("The catalog's watermark is unreadable", e);
     }
-    files = new HashFiles(folder, !dryRun, listener);
-    if (note != null) {
-      files.keepOnly(
-          Stream.concat(
-              Stream.of(last.getOpen()), last.getRangesList().stream().map(Range::getKeys)));
+    last = source.fromStart() ? WatermarkNote.getDefaultInstance() : committed;
+    generation = committed.getGeneration() + 1;
+    if (note != null && !dryRun) {
+      KeptFiles.sweep(folder, committed);
     }
+    files = new HashFiles(folder, !dryRun);
   }
 
-  Pass start(Session session, MarkColumn mark) throws SQLException {
+  /**
+   * @param wanted the columns that the load reads
+   */
+  Pass start(Session session, MarkColumn mark, SqlColumn id, List<Integer> wanted)
+      throws SQLException {
     if (!last.getKind().isEmpty() && !last.getKind().equals(mark.kind().name())) {
       throw new Refusal(
           "The type of '" + mark.column().name() + "' has changed; load once with --from-start.");
     }
-    pass = new Pass(session, mark);
+    pass = new Pass(session, mark, id, wanted);
     return pass;
   }
 
   /** The note to commit with the rows, once all have been read. */
   public ByteString toNote() {
-    return Objects.requireNonNull(pass).finish().toByteString();
+    WatermarkNote note = Objects.requireNonNull(pass).finish();
+    if (!dryRun) {
+      KeptFiles.keep(folder, note);
+    }
+    return note.toByteString();
   }
 
   /** One load's reading of the source. */
   final class Pass {
     private final MarkColumn mark;
+    private final List<SqlColumn> columns;
+    private final RowKey wasKey;
+    private final RowHash wasHash;
+    private final RowHash hash;
     private final BigDecimal wasOpenFrom;
     private final BigDecimal openFrom;
-    private final @Nullable LongPredicate wasOpen;
+    private final TakenRows wasOpen;
     private final HashFiles.Builder open = files.builder();
     private final ClosedRanges closed;
     private final List<Range> ranges;
@@ -86,24 +99,42 @@ public final class Watermark implements AutoCloseable {
     private BigDecimal highest;
     private long lateRows;
 
-    private Pass(Session session, MarkColumn mark) throws SQLException {
+    private Pass(Session session, MarkColumn mark, SqlColumn id, List<Integer> wanted)
+        throws SQLException {
       this.mark = mark;
+      columns = session.columns();
+      boolean legacy = !last.getKind().isEmpty() && last.getGeneration() == 0;
+      wasKey = new RowKey(session.dialect(), id, mark.column(), legacy);
+      hash = new RowHash(wanted, false);
+      // A row has changed only if it differs in the columns that were read of it.
+      RowHash earlier =
+          legacy ? new RowHash(wanted, true) : RowHash.named(last.getColumnsList(), columns);
+      wasHash = Objects.requireNonNullElse(earlier, hash);
       BigDecimal overlap = mark.overlap(source.overlap());
       BigDecimal stored =
           last.getValue().isEmpty() ? mark.lowest() : new BigDecimal(last.getValue());
-      // A note of 0.1.0 knows only the rows at its value.
-      wasOpenFrom = last.hasOpen() ? stored : stored.subtract(overlap).max(mark.lowest());
-      wasOpen =
-          last.hasOpen()
-              ? files.members(last.getOpen())
-              : Set.copyOf(last.getTakenList())::contains;
-      wasHighest = last.hasOpen() ? new BigDecimal(last.getHighest()) : stored;
+      if (last.hasOpen()) {
+        wasOpenFrom = stored;
+        wasHighest = new BigDecimal(last.getHighest());
+        wasOpen =
+            earlier == null
+                ? TakenRows.lost(last.getOpen(), "the source lacks a column that the last load read")
+                : files.taken(last.getOpen(), legacy);
+      } else {
+        // A note of 0.1.0 knows only the rows at its value.
+        wasOpenFrom = stored.subtract(overlap).max(mark.lowest());
+        wasHighest = stored;
+        HashTable taken = HashTable.of(last.getTakenList());
+        wasOpen = row -> !taken.contains(row);
+      }
       highest = mark.lowest();
       BigDecimal newest = mark.newest();
       boolean bulk = overlap.signum() == 0 && isBulkStamp(session, newest);
-      openFrom = wasOpenFrom.max(bulk ? newest.add(MICROSECOND) : newest.subtract(overlap));
-      closed = new ClosedRanges(session, mark, files, last.getRangesList(), wasOpenFrom);
-      ranges = closed.survey(openFrom);
+      openFrom = mark.lowest().max(bulk ? newest.add(MICROSECOND) : newest.subtract(overlap));
+      closed =
+          new ClosedRanges(
+              session, mark, wasKey, files, last.getRangesList(), wasOpenFrom, openFrom);
+      ranges = closed.survey();
     }
 
     /** Left open, all rows that one statement stamped would be fetched again by the next load. */
@@ -122,55 +153,60 @@ public final class Watermark implements AutoCloseable {
     /** Covers every row that may be new, and those without a value. */
     String condition() {
       List<String> terms = new ArrayList<>(closed.lateConditions());
-      terms.add(mark.atLeast(wasOpenFrom));
+      terms.add(mark.atLeast(wasOpenFrom.min(openFrom)));
       terms.add(mark.column().quoted() + " IS NULL");
       return String.join(" OR ", terms);
     }
 
-    /** What to select besides a row's cells, or null. */
-    @Nullable String selectedKey() {
-      return closed.noneLate() ? null : mark.selectedKey();
+    /** The columns to read: those that are wanted, and those to compare. */
+    List<Integer> selected() {
+      return ImmutableSortedSet.<Integer>naturalOrder()
+          .addAll(hash.columns())
+          .addAll(wasHash.columns())
+          .build()
+          .asList();
     }
 
-    /** Every row that meets the condition must pass through here. Its key follows its cells. */
-    boolean isNew(@Nullable Object cell, List<?> cells, ResultSet row) throws SQLException {
+    /** What to select after them. */
+    String selectedKey() {
+      return wasKey.selected();
+    }
+
+    /**
+     * Every row that meets the condition must pass through here.
+     *
+     * @param cell its watermark
+     * @param cells by the source's column
+     */
+    boolean isNew(
+        @Nullable Object cell, IntFunction<@Nullable Object> cells, ResultSet row, int keyAt)
+        throws SQLException {
       if (cell == null) {
         return true;
       }
       BigDecimal value = mark.number(cell);
-      if (value.compareTo(wasOpenFrom) < 0) {
-        boolean late =
-            !closed.noneLate() && closed.isLate(value, mark.readKey(row, cells.size() + 1, value));
-        lateRows += late ? 1 : 0;
-        return late;
-      }
-      boolean staysOpen = value.compareTo(openFrom) >= 0;
-      // Spares most of a night's rows their hash.
-      if (!staysOpen && value.compareTo(wasHighest) > 0) {
-        return true;
-      }
-      long hash = Hashing.sha256().hashString(cells.toString(), UTF_8).asLong();
-      if (staysOpen) {
-        open.add(hash);
+      boolean wasClosed = value.compareTo(wasOpenFrom) < 0;
+      boolean isClosed = value.compareTo(openFrom) < 0;
+      boolean late =
+          (wasClosed || isClosed) && closed.isLate(value, wasKey.read(row, keyAt, value));
+      lateRows += late ? 1 : 0;
+      if (!isClosed) {
+        open.add(hash.of(cells));
         highest = highest.max(value);
       }
-      return wasOpen == null || !wasOpen.test(hash);
+      return wasClosed ? late : value.compareTo(wasHighest) > 0 || wasOpen.isNew(wasHash.of(cells));
     }
 
     private WatermarkNote finish() {
-      // The new ranges count these rows as taken.
-      if (lateRows < closed.lateRows()) {
-        throw new Unavailable(
-            "The query's rows changed while they were being read; repeat the load.");
-      }
-      if (closed.guessedRows() > 0 || wasOpen == null) {
-        listener.note(
-            "Note: the record of the rows taken so far is not all on this machine, so some are taken again.");
-      } else if (lateRows > 0) {
+      closed.requireAllFetched();
+      wasOpen.finish();
+      if (lateRows > 0) {
         listener.note(
             "Note: %s of the rows had appeared behind the watermark.".formatted(lateRows));
       }
       return WatermarkNote.newBuilder()
+          .setGeneration(generation)
+          .addAllColumns(hash.names(columns))
           .setKind(mark.kind().name())
           .setValue(openFrom.toPlainString())
           .setHighest(highest.toPlainString())

@@ -1,0 +1,90 @@
+package aloof.ingest.sql;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import aloof.ingest.table.FileErrors;
+import aloof.proto.WatermarkNote;
+import aloof.proto.WatermarkNote.Range;
+import aloof.raft.FileSync;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Keeps the {@link HashFiles} of every note that an undo can bring back, and deletes the rest. Each
+ * such note has a list of its files in their folder.
+ */
+final class KeptFiles {
+  /** As many as the catalog keeps of a note. */
+  private static final int GENERATIONS = 16;
+
+  /** A younger file may be that of a load under way. */
+  private static final Duration GRACE = Duration.ofDays(2);
+
+  private static final Pattern LIST = Pattern.compile("note-(\\d{1,18})-\\w+");
+
+  private KeptFiles() {}
+
+  static void keep(Path folder, WatermarkNote note) {
+    String names =
+        Stream.concat(Stream.of(note.getOpen()), note.getRangesList().stream().map(Range::getKeys))
+            .filter(set -> !HashFiles.isListed(set))
+            .map(HashFiles::name)
+            .collect(Collectors.joining("\n"));
+    if (names.isEmpty()) {
+      return;
+    }
+    try {
+      FileSync.replace(
+          folder.resolve("note-" + note.getGeneration() + "-" + Integer.toHexString(names.hashCode())),
+          names.getBytes(ISO_8859_1));
+    } catch (IOException e) {
+      throw FileErrors.unwritable(folder, e);
+    }
+  }
+
+  /** Goes by a committed note, so that failed loads age nothing. */
+  static void sweep(Path folder, WatermarkNote committed) {
+    keep(folder, committed);
+    if (!Files.isDirectory(folder)) {
+      return;
+    }
+    try (Stream<Path> listing = Files.list(folder)) {
+      List<Path> files = listing.toList();
+      Set<String> kept = new HashSet<>();
+      for (Path file : files) {
+        Matcher list = LIST.matcher(name(file));
+        if (list.matches()
+            && Long.parseLong(list.group(1)) >= committed.getGeneration() - GENERATIONS) {
+          kept.add(name(file));
+          kept.addAll(Files.readAllLines(file, ISO_8859_1));
+        }
+      }
+      Instant old = Instant.now().minus(GRACE);
+      for (Path file : files) {
+        if (!kept.contains(name(file))
+            && Files.getLastModifiedTime(file).toInstant().isBefore(old)) {
+          Files.delete(file);
+        }
+      }
+    } catch (NoSuchFileException _) {
+      // Another load is at work here. The next one sweeps.
+    } catch (IOException e) {
+      throw FileErrors.unwritable(folder, e);
+    }
+  }
+
+  private static String name(Path file) {
+    return String.valueOf(file.getFileName());
+  }
+}
