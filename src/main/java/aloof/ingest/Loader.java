@@ -78,7 +78,7 @@ public final class Loader {
     return load(
         fingerprint + options,
         options,
-        true,
+        OptionalLong.empty(),
         (scan, sink) -> {
           scan.read(input, sink);
           if (!input.fingerprint().equals(fingerprint)) {
@@ -97,7 +97,7 @@ public final class Loader {
     return load(
         UUID.randomUUID().toString(),
         options,
-        false,
+        OptionalLong.of(source.identity(options.delete()).asLong()),
         (scan, sink) -> {
           String note = source.noteName(options.delete());
           try (Watermark watermark =
@@ -111,7 +111,7 @@ public final class Loader {
   }
 
   private Watermark watermark(SqlSource source, String note, Path folder, LoadOptions options) {
-    ByteString last = source.fromStart() ? null : bank.note(note).orElse(null);
+    ByteString last = bank.note(note).orElse(null);
     return new Watermark(
         source, last, folder.resolve(note.replace('/', '-')), options.dryRun(), listener);
   }
@@ -154,10 +154,10 @@ public final class Loader {
   }
 
   /** An announced feature is stored if the whole source has it. */
-  private Receipt load(String fingerprint, LoadOptions options, boolean repeatable, Source source) {
+  private Receipt load(String fingerprint, LoadOptions options, OptionalLong query, Source source) {
     Columns columns = bank.columns();
     try {
-      return load(fingerprint, options, repeatable, source, columns);
+      return load(fingerprint, options, query, source, columns);
     } catch (Scan.OptionalMissing _) {
       listener.note(
           "Note: loading without the announced "
@@ -166,15 +166,19 @@ public final class Loader {
       return load(
           fingerprint,
           options,
-          repeatable,
+          query,
           source,
           new Columns(columns.founding(), columns.required(), columns.required()));
     }
   }
 
-  /** Under a key that is used up, only a {@code repeatable} source is read, to compare its rows. */
+  /**
+   * Under a key that is used up, files are read again to compare their rows.
+   *
+   * @param query the identity of a query, which is compared instead, since its rows move on
+   */
   private Receipt load(
-      String fingerprint, LoadOptions options, boolean repeatable, Source source, Columns columns) {
+      String fingerprint, LoadOptions options, OptionalLong query, Source source, Columns columns) {
     Schema schema = columns.wanted();
     if (options.dryRun()) {
       try (var ids = new DuplicateIds()) {
@@ -190,18 +194,57 @@ public final class Loader {
         options.delete(),
         schema,
         load -> {
-          if (!repeatable && load.committed().isPresent()) {
-            LoadReceipt first = load.committed().get();
-            return new Receipt(first.getRows(), 0, List.of(), first, true);
+          if (load.committed().isPresent()) {
+            return query.isPresent()
+                ? repeatQuery(load.committed().get(), query.getAsLong(), options)
+                : repeatFiles(load, options, source);
           }
           Checked checked = check(load.schema(), columns, options, source, load::add, load::note);
+          load.describe(
+              LoadReceipt.newBuilder()
+                  .setRejected(checked.rejected())
+                  .setQuery(query.orElse(0))
+                  .build());
           return new Receipt(
-              checked.accepted(),
-              checked.rejected(),
-              checked.warnings(),
-              load.commit(),
-              load.committed().isPresent());
+              checked.accepted(), checked.rejected(), checked.warnings(), load.commit(), false);
         });
+  }
+
+  private Receipt repeatQuery(LoadReceipt first, long query, LoadOptions options) {
+    // A receipt from before 0.4.0 tells only its kind, and that it came from a database.
+    boolean same =
+        first.hasRejected()
+            ? first.getQuery() == query
+            : first.getDeletion() == options.delete()
+                && first.getUndoes() == 0
+                && !first.getExpiry()
+                && (first.getSource().isEmpty() || first.getSource().startsWith("jdbc:"));
+    if (!same) {
+      throw new Refusal("The key '" + first.getKey() + "' was already used for other rows.");
+    }
+    List<String> warnings = judgeRejects(first.getRows(), first.getRejected(), options);
+    return new Receipt(first.getRows(), first.getRejected(), warnings, first, true);
+  }
+
+  /** The load stands, so its rows are not judged against what the bank has had since. */
+  private Receipt repeatFiles(Load load, LoadOptions options, Source source) {
+    try (var scan = scan(load.schema(), options)) {
+      source.read(scan, load::add);
+      LoadReceipt first = load.commit();
+      List<String> warnings =
+          new ArrayList<>(judgeRejects(scan.accepted(), scan.rejected(), options));
+      warnings.addAll(ownWarnings(scan, load.schema()));
+      return new Receipt(scan.accepted(), scan.rejected(), warnings, first, true);
+    }
+  }
+
+  private Scan scan(Schema schema, LoadOptions options) {
+    return new Scan(schema, options.delete(), options.read(), options.rejects(), listener);
+  }
+
+  /** Those that need no earlier rows. */
+  private static List<String> ownWarnings(Scan scan, Schema schema) {
+    return scan.warnings(new Profile(schema.size()));
   }
 
   /** The rejects file is whole by the time this returns, and so before any commit. */
@@ -212,15 +255,15 @@ public final class Loader {
       Source source,
       Consumer<Batch> rows,
       BiConsumer<String, ByteString> notes) {
-    try (var scan =
-        new Scan(schema, options.delete(), options.read(), options.rejects(), listener)) {
-
+    try (var scan = scan(schema, options)) {
       if (!options.delete() && schema.equals(columns.wanted())) {
         scan.setOptional(columns.required().lacks(schema));
       }
       source.read(scan, rows).forEach(notes);
-      List<String> warnings = new ArrayList<>(judgeRejects(scan, options));
+      List<String> warnings =
+          new ArrayList<>(judgeRejects(scan.accepted(), scan.rejected(), options));
       if (options.delete()) {
+        warnings.addAll(ownWarnings(scan, schema));
         return new Checked(scan.accepted(), scan.rejected(), warnings);
       }
       if (options.read().timeColumn() != null) {
@@ -248,19 +291,19 @@ public final class Loader {
   }
 
   /** A day that is called complete is listed at once, and no later window has its records. */
-  private List<String> judgeRejects(Scan scan, LoadOptions options) {
-    boolean most = scan.rejected() > 0 && scan.rejected() >= scan.accepted();
-    String rejected =
+  private List<String> judgeRejects(long accepted, long rejected, LoadOptions options) {
+    boolean most = rejected > 0 && rejected >= accepted;
+    String sentence =
         String.format(
             Locale.ROOT,
             "%,d of the %,d rows were rejected. %s says why.",
-            scan.rejected(),
-            scan.rejected() + scan.accepted(),
-            options.rejects());
-    if (completesDay && (most || (options.strict() && scan.rejected() > 0))) {
-      throw new Refusal("Nothing is stored, and the day is not complete: " + rejected);
+            rejected,
+            rejected + accepted,
+            options.rejects() == null ? "The first load's rejects file" : options.rejects());
+    if (completesDay && (most || (options.strict() && rejected > 0))) {
+      throw new Refusal("Nothing changed, and the day is not complete: " + sentence);
     }
-    return most ? List.of(rejected) : List.of();
+    return most ? List.of(sentence) : List.of();
   }
 
   /** The note spares a bank without times a count of all its records at each load. */

@@ -1,19 +1,20 @@
 package aloof.ingest;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.nio.file.Files;
-import java.nio.charset.Charset;
-import java.io.OutputStreamWriter;
-import java.io.Writer;
-import aloof.ingest.table.Listener;
+
 import aloof.ingest.table.FileErrors;
+import aloof.ingest.table.Listener;
 import aloof.ingest.table.Table;
 import com.google.common.base.CharMatcher;
 import de.siegmar.fastcsv.writer.CsvWriter;
 import de.siegmar.fastcsv.writer.LineDelimiter;
 import de.siegmar.fastcsv.writer.QuoteStrategy;
 import java.io.IOException;
+import java.io.OutputStreamWriter;
 import java.io.UncheckedIOException;
+import java.io.Writer;
+import java.nio.charset.Charset;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;

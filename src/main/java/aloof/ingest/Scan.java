@@ -58,7 +58,10 @@ final class Scan implements AutoCloseable {
     profile = new Profile(features.size());
     transformed = new Profile(features.size());
     rejects =
-        rejectsFile == null ? null : new RejectsFile(rejectsFile, columnNames(features, options), options.encoding(), listener);
+        rejectsFile == null
+            ? null
+            : new RejectsFile(
+                rejectsFile, columnNames(features, options), options.encoding(), listener);
   }
 
   private static List<String> columnNames(List<String> features, ReadOptions options) {

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import aloof.ingest.sql.SqlSource;
 import aloof.ingest.table.Listener;
 import aloof.ingest.table.ReadOptions;
 import aloof.model.Refusal;
@@ -18,6 +19,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -205,6 +207,56 @@ class LoadingTest {
     Result down = feed(database);
     assertEquals(1, down.exit());
     assertFalse(down.err().contains(Postgres.PASSWORD));
+  }
+
+  @Test
+  void aStrictRepeatGetsTheFirstReceiptWhateverWasLoadedSince() throws IOException {
+    Path file = csv("cents.csv", 8000, 50, 100, "");
+    added(csv("euros.csv", 20_000, 5000, 1, ""));
+    load(LoadKeys.given("cents"), file, LoadOptions.INGEST);
+    var strict = new LoadOptions(ReadOptions.DEFAULT, false, false, true, null);
+    assertEquals(true, load(LoadKeys.given("cents"), file, strict).repeated());
+    client.undo("cents");
+  }
+
+  @Test
+  void aQuerysKeyGivesItsFirstReceiptToThatQueryAlone() throws Exception {
+    var database = new Postgres(dir);
+    try {
+      String sql =
+          "SELECT g AS id, NULLIF(g / 9008, 0) AS a, 2 AS b FROM generate_series(9000, 9009) g";
+      Function<String, SqlSource> source =
+          text -> new SqlSource(TestDatabase.at(database.url()), text, null, null, false);
+      var options =
+          new LoadOptions(ReadOptions.DEFAULT, false, false, false, dir.resolve("rejects.csv"));
+      var loader = new Loader(client, LoadKeys.given("tuesday"), Listener.SILENT);
+      Receipt first = loader.query(source.apply(sql), dir, options);
+      Receipt again = loader.query(source.apply(sql), dir, options);
+      assertEquals(
+          new Receipt(2, 8, first.warnings(), first.stored(), true), again, "the true counts");
+      var completing = new Loader(client, LoadKeys.given("tuesday"), Listener.SILENT, true);
+      Scanned.assertRefused(
+          "not complete", () -> completing.query(source.apply(sql), dir, options));
+      Scanned.assertRefused(
+          "other rows", () -> loader.query(source.apply(sql + " WHERE g > 0"), dir, options));
+      Scanned.assertRefused(
+          "other rows", () -> loader.query(source.apply(sql), dir, LoadOptions.DELETE));
+      load(LoadKeys.given("a file"), csv("a.csv", 9100, 1, 1, ""), LoadOptions.INGEST);
+      var afterFile = new Loader(client, LoadKeys.given("a file"), Listener.SILENT);
+      Scanned.assertRefused("other rows", () -> afterFile.query(source.apply(sql), dir, options));
+    } finally {
+      database.stop();
+    }
+  }
+
+  @Test
+  void aDeletionWarnsOfIdsThatAnExportHasChanged() throws IOException {
+    Path schema = Files.writeString(dir.resolve("schema.json"), SchemaFile.format(Scanned.TEXT));
+    Path ids = Files.writeString(dir.resolve("ids.csv"), "id\n101\n102\n103.0\n");
+    try (TestCluster texts = TestCluster.start(dir, 1, 1, "--schema", schema)) {
+      JsonNode receipt = texts.run("delete", "--bank", BANK, ids, "--json").ok().json();
+      assertTrue(receipt.get("warnings").toString().contains("like 101.0"), receipt.toString());
+    }
   }
 
   private static Result feed(Postgres database, String... more) {

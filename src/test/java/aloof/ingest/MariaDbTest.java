@@ -1,20 +1,20 @@
 package aloof.ingest;
 
-import aloof.model.Refusal;
-import static org.junit.jupiter.api.Assertions.assertTrue;
-import static org.junit.jupiter.api.Assertions.assertThrows;
-import java.io.IOException;
-import aloof.testing.Relay;
 import static aloof.ingest.Scanned.AB;
 import static aloof.ingest.Scanned.options;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import aloof.ingest.sql.Database;
+import aloof.model.Refusal;
 import aloof.model.Schema;
 import aloof.server.local.Launcher;
 import aloof.storage.piece.Batch;
 import aloof.testing.Aloof;
+import aloof.testing.Relay;
 import aloof.testing.TestCluster;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Instant;
@@ -59,8 +59,7 @@ class MariaDbTest extends ServerCases {
         "SELECT 1 AS id, CAST(concat('12', 'secret') AS SIGNED) AS a, 2 AS b"
       })
   void aResultThatTheServerWarnsAboutIsRefused(String sql) {
-    String message =
-        assertThrows(Refusal.class, () -> inBerlin(sql, AB, options())).getMessage();
+    String message = assertThrows(Refusal.class, () -> inBerlin(sql, AB, options())).getMessage();
     assertTrue(message.contains("cut or altered") && !message.contains("secret"), message);
   }
 

@@ -1,28 +1,28 @@
 package aloof.ingest;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-import com.google.common.hash.Hashing;
-import aloof.proto.WatermarkNote.Hashes;
-import aloof.proto.WatermarkNote;
-import java.time.Duration;
-import static org.junit.jupiter.api.Assertions.assertInstanceOf;
-import org.junit.jupiter.params.provider.ValueSource;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.CompletableFuture;
-import aloof.ingest.sql.Database;
 import static aloof.ingest.Scanned.AB;
 import static aloof.ingest.Scanned.assertRefused;
 import static aloof.ingest.Scanned.options;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
+import aloof.ingest.sql.Database;
 import aloof.model.Unavailable;
+import aloof.proto.WatermarkNote;
+import aloof.proto.WatermarkNote.Hashes;
+import com.google.common.hash.Hashing;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PostgresTest extends ServerCases {
   @Override
@@ -146,7 +146,8 @@ class PostgresTest extends ServerCases {
         "CREATE TABLE two PARTITION OF whole FOR VALUES IN (2)",
         "INSERT INTO whole VALUES (1, 1, 2), (2, 1, 2)");
     query = "SELECT * FROM whole";
-    assertEquals(2, readAcross("TRUNCATE two; INSERT INTO two VALUES (2, 1, 2)").join().rows.size());
+    assertEquals(
+        2, readAcross("TRUNCATE two; INSERT INTO two VALUES (2, 1, 2)").join().rows.size());
   }
 
   /** A function locks its tables only when it runs, and so after the snapshot. */
@@ -227,7 +228,8 @@ class PostgresTest extends ServerCases {
         var rows =
             connection
                 .createStatement()
-                .executeQuery("SELECT hashtextextended(id || ' ' || mark, 0) FROM t WHERE id < 3")) {
+                .executeQuery(
+                    "SELECT hashtextextended(id || ' ' || mark, 0) FROM t WHERE id < 3")) {
       while (rows.next()) {
         keys.addListed(rows.getLong(1)).setSum(keys.getSum() + rows.getLong(1));
       }

@@ -9,6 +9,7 @@ import aloof.ingest.Loader;
 import aloof.ingest.Receipt;
 import aloof.ingest.sql.SqlSource;
 import aloof.model.Refusal;
+import aloof.model.Unavailable;
 import aloof.server.setup.ClusterFolder;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -109,6 +110,10 @@ abstract class LoadCommand implements Runnable {
       if (!day.isEmpty()) {
         try (ClusterFolder folder = cluster.open()) {
           System.err.println(FeedCommand.sentence(bank, FeedCommand.tell(folder, bank, day)));
+        } catch (Refusal refusal) {
+          // A refusal would say that nothing is stored.
+          throw new Unavailable(
+              "The load stands, but the day is not complete. " + refusal.getMessage());
         }
       }
       ClassArchive.saveIfAsked();

@@ -1,11 +1,11 @@
 package aloof.ingest.sql;
 
-import java.util.Optional;
 import aloof.ingest.sql.Database.Tls;
 import aloof.model.Refusal;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;

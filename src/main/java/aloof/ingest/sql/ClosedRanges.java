@@ -1,7 +1,7 @@
 package aloof.ingest.sql;
 
-import aloof.model.Unavailable;
 import aloof.ingest.table.Table;
+import aloof.model.Unavailable;
 import aloof.proto.WatermarkNote.Hashes;
 import aloof.proto.WatermarkNote.Range;
 import com.google.common.collect.Lists;
@@ -279,7 +279,8 @@ final class ClosedRanges {
   /** The new ranges count the surveyed rows as taken, and a source need not have a snapshot. */
   void requireAllFetched() {
     if (!fetched.matches(surveyed.toSet())) {
-      throw new Unavailable("The query's rows changed while they were being read; repeat the load.");
+      throw new Unavailable(
+          "The query's rows changed while they were being read; repeat the load.");
     }
   }
 }

@@ -1,6 +1,5 @@
 package aloof.ingest.sql;
 
-import java.util.Optional;
 import aloof.ingest.table.FileErrors;
 import aloof.model.Refusal;
 import aloof.model.Unavailable;
@@ -21,6 +20,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Properties;
 import java.util.ServiceLoader;
 import java.util.regex.Pattern;

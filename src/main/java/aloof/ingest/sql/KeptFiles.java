@@ -46,7 +46,8 @@ final class KeptFiles {
     }
     try {
       FileSync.replace(
-          folder.resolve("note-" + note.getGeneration() + "-" + Integer.toHexString(names.hashCode())),
+          folder.resolve(
+              "note-" + note.getGeneration() + "-" + Integer.toHexString(names.hashCode())),
           names.getBytes(ISO_8859_1));
     } catch (IOException e) {
       throw FileErrors.unwritable(folder, e);

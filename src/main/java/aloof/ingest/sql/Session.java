@@ -1,6 +1,5 @@
 package aloof.ingest.sql;
 
-import java.util.Set;
 import aloof.model.Unavailable;
 import com.google.common.primitives.Ints;
 import java.math.BigDecimal;
@@ -18,6 +17,7 @@ import java.time.temporal.Temporal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 
 /** One read-only transaction, in which queries on the source's rows stream through cursors. */
 final class Session implements AutoCloseable {
@@ -25,8 +25,8 @@ final class Session implements AutoCloseable {
       DateTimeFormatter.ofPattern("uuuu-MM-dd HH:mm:ss.SSSSSS", Locale.ROOT);
 
   /**
-   * PostgreSQL's tables that this transaction has read, and that were rewritten, refilled or swapped
-   * in after its snapshot, to which they look empty. The functions see the present, and the
+   * PostgreSQL's tables that this transaction has read, and that were rewritten, refilled or
+   * swapped in after its snapshot, to which they look empty. The functions see the present, and the
    * catalog's tables the snapshot. A lock stops any later change.
    */
   private static final String REPLACED_TABLES =

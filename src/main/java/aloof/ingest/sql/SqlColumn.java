@@ -1,8 +1,8 @@
 package aloof.ingest.sql;
 
-import java.math.BigInteger;
-import java.math.BigDecimal;
 import aloof.ingest.table.Values;
+import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.sql.Array;
 import java.sql.ResultSet;
 import java.sql.ResultSetMetaData;

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import aloof.ingest.table.ColumnMap;
 import aloof.model.Refusal;
+import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -40,8 +41,13 @@ public record SqlSource(
     return "SELECT * FROM " + table;
   }
 
-  /** Each source has its own watermark. The user counts, since it can decide what a name means. */
+  /** Each source has its own watermark. */
   public String noteName(boolean delete) {
+    return "watermark/1/" + identity(delete);
+  }
+
+  /** The user counts, since it can decide what a name means. */
+  public HashCode identity(boolean delete) {
     String identity =
         String.join(
             "\0",
@@ -50,6 +56,6 @@ public record SqlSource(
             query,
             ColumnMap.key("" + watermarkColumn),
             Boolean.toString(delete));
-    return "watermark/1/" + Hashing.sha256().hashString(identity, UTF_8);
+    return Hashing.sha256().hashString(identity, UTF_8);
   }
 }

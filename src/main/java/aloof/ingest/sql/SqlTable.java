@@ -1,6 +1,5 @@
 package aloof.ingest.sql;
 
-import java.util.Collections;
 import aloof.ingest.table.ColumnCells;
 import aloof.ingest.table.ColumnMap;
 import aloof.ingest.table.RowBlock;
@@ -9,6 +8,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Types;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.SortedSet;
@@ -80,7 +80,9 @@ public final class SqlTable implements Table {
     if (watermark != null) {
       all.add(mark);
       SqlColumn id = columns.get(ColumnMap.require(this, idColumn, "--id-column"));
-      pass = watermark.start(session, new MarkColumn(session, columns.get(mark)), id, List.copyOf(all));
+      pass =
+          watermark.start(
+              session, new MarkColumn(session, columns.get(mark)), id, List.copyOf(all));
     }
     List<Integer> selected = pass == null ? List.copyOf(all) : pass.selected();
     String what =

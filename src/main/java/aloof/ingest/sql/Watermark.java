@@ -118,7 +118,8 @@ public final class Watermark implements AutoCloseable {
         wasHighest = new BigDecimal(last.getHighest());
         wasOpen =
             earlier == null
-                ? TakenRows.lost(last.getOpen(), "the source lacks a column that the last load read")
+                ? TakenRows.lost(
+                    last.getOpen(), "the source lacks a column that the last load read")
                 : files.taken(last.getOpen(), legacy);
       } else {
         // A note of 0.1.0 knows only the rows at its value.

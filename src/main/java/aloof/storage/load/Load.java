@@ -69,7 +69,6 @@ public final class Load implements AutoCloseable {
 
   private record Sending(CompletableFuture<Sent> task, long bytes) {}
 
-  private final LoadReceipt claim;
   private final String key;
   private final boolean deletion;
   private final BankCaller peers;
@@ -85,6 +84,7 @@ public final class Load implements AutoCloseable {
   private final List<PieceRef> pieces = new ArrayList<>();
   private final List<PieceRef> files = new ArrayList<>();
   private final Map<String, LoadNote> notes = new TreeMap<>();
+  private LoadReceipt claim;
   private long renewedNanos;
   private boolean ended;
 
@@ -166,6 +166,11 @@ public final class Load implements AutoCloseable {
           router.add(batch);
           return batch;
         });
+  }
+
+  /** Adds what only the loader knows to the receipt. */
+  public void describe(LoadReceipt part) {
+    claim = claim.toBuilder().mergeFrom(part).build();
   }
 
   /** Keeps a small value in the catalog, if and when this load commits. */
