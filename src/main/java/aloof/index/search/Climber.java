@@ -1,5 +1,6 @@
 package aloof.index.search;
 
+import static com.google.common.base.Preconditions.checkState;
 import static aloof.kernel.BlockLayout.WIDTH;
 
 import aloof.task.Scheduler;
@@ -151,6 +152,7 @@ public final class Climber {
    * first, and returns about {@code beam} from the top as {@link Ranked} items that number slots.
    */
   public long[] climb(double cutoff, double floor, int beam) {
+    List<Integer> before = floor == sweptFloor ? sizes() : List.of();
     for (long item : covered.waiting.take(floor, Long.MAX_VALUE)) {
       moments.waiting.add(Double.POSITIVE_INFINITY, Ranked.number(item));
     }
@@ -176,7 +178,15 @@ public final class Climber {
     everyRung().forEach(rung -> rung.settle(rung.waiting, cutoff));
     long[] best = top.waiting.take(floor, beam);
     level = Arrays.stream(best).mapToDouble(Ranked::bound).min().orElse(floor);
+    // Under an unchanged floor items only go up or aside, so the lowest rung that any leaves
+    // shrinks. And some item at or over the floor moves: the highest rung that has one lifts it.
+    checkState(
+        best.length > 0 || !sizes().equals(before) || rest() < floor, "A climb moved no record.");
     return best;
+  }
+
+  private List<Integer> sizes() {
+    return everyRung().map(rung -> rung.waiting.size()).toList();
   }
 
   private Stream<Rung> everyRung() {
@@ -207,7 +217,8 @@ public final class Climber {
     Ranked.sortByNumber(items);
     int[] refs = index.cells.refs(items);
     for (int i = 0; i < items.length; i++) {
-      double cover = covers.bound(refs[i]);
+      // Rounded up to the floor, it would come back with each climb and never reach the top.
+      double cover = Ranked.rounded(covers.bound(refs[i]));
       if (cover < floor) {
         covered.waiting.add(cover, Ranked.number(items[i]));
       } else {

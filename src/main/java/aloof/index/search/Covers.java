@@ -1,5 +1,6 @@
 package aloof.index.search;
 
+import org.apache.lucene.internal.hppc.IntIntHashMap;
 import aloof.model.RecordId;
 import aloof.task.Scheduler;
 import java.util.ArrayList;
@@ -58,8 +59,8 @@ public final class Covers {
   /** What each search for members has found, until it is granted. */
   private final Map<Long, Witnesses> found = new HashMap<>();
 
-  /** For each reference, one more than its place in the two lists that follow, or 0. */
-  private int[] places = {};
+  /** Each covered reference's place in the two lists that follow. Most records have none. */
+  private final IntIntHashMap places = new IntIntHashMap();
 
   private float[] bounds = {};
   private final List<@Nullable Seat> seats = new ArrayList<>();
@@ -237,7 +238,7 @@ public final class Covers {
 
   private synchronized boolean seatIfUnder(int ref, Witnesses hosts, double floor) {
     Seat seat = seatBeside(hosts);
-    if (seat == null || seat.bound(k) >= floor) {
+    if (seat == null || Ranked.rounded(seat.bound(k)) >= floor) {
       return false;
     }
     join(seat, false, ref);
@@ -290,13 +291,12 @@ public final class Covers {
   /** Returns the record's place. */
   private int lower(int ref, float bound) {
     if (place(ref) < 0) {
-      places = places.length > 0 ? places : new int[index.live.length()];
       if (bounds.length == seats.size()) {
         bounds = Arrays.copyOf(bounds, 2 * bounds.length + 16);
       }
       bounds[seats.size()] = bound;
+      places.put(ref, seats.size());
       seats.add(null);
-      places[ref] = seats.size();
     }
     int place = place(ref);
     bounds[place] = Math.min(bounds[place], bound);
@@ -305,7 +305,7 @@ public final class Covers {
   }
 
   private int place(int ref) {
-    return places.length == 0 ? -1 : places[ref] - 1;
+    return places.getOrDefault(ref, -1);
   }
 
   /** Infinite if nothing covers the record. */

@@ -17,6 +17,11 @@ public final class Ranked {
     return ((Double.doubleToRawLongBits(bound) + LOW_HALF) & ~LOW_HALF) | number;
   }
 
+  /** A bound as an item would hold it. Test this, if the item is to pass the same test later. */
+  static double rounded(double bound) {
+    return bound(item(bound, 0));
+  }
+
   public static double bound(long item) {
     return Double.longBitsToDouble(item & ~LOW_HALF);
   }

@@ -1,0 +1,76 @@
+package aloof.index.search;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import aloof.model.LiveRows;
+import aloof.model.Schema;
+import aloof.solve.MemoryRows;
+import aloof.task.ThreadScheduler;
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/** Records on a line, and one far from them that a nominee's verdict covers. */
+class CoveredRecordsTest {
+  private static final int RECORDS = 200_000;
+  private static final int K = 5;
+  private static final double FAR = -1e6;
+  private static final long HANDLE = 1;
+
+  @AutoClose private final ThreadScheduler scheduler = new ThreadScheduler(2);
+
+  private final Index index =
+      Index.build(
+          Schema.numbered(1, false).scales(),
+          List.of(
+              new LiveRows(
+                  MemoryRows.of(
+                      "all",
+                      1,
+                      LongStream.range(0, RECORDS).toArray(),
+                      IntStream.range(0, RECORDS).mapToDouble(i -> i == 0 ? FAR : i).toArray()),
+                  new BitSet())),
+          scheduler);
+
+  private Covers withTheFarRecordFound() {
+    Covers covers = new Covers(index, 0, K, scheduler);
+    var _ = covers.findMembers(List.of(new Search.Query(new double[] {FAR}, 1, HANDLE)), K, 4);
+    return covers;
+  }
+
+  @Test
+  void aRecordWhoseCoverRoundsUpToTheCutoffLeavesFromTheTop() {
+    Covers covers = withTheFarRecordFound();
+    covers.grant(HANDLE, 500_000, 0);
+    double cutoff = Math.nextUp(covers.bound(0));
+    assertTrue(cutoff < 500_001 && Ranked.bound(Ranked.item(covers.bound(0), 0)) >= cutoff);
+    var climber = new Climber(Selection.all(index), covers, K, Climber.Plan.EVERY_PROBE, scheduler);
+    int left = 0;
+    for (int climb = 0; climb < 20; climb++) {
+      for (long item : climber.climb(cutoff, cutoff, 1000)) {
+        left += index.ref(Ranked.number(item)) == 0 ? 1 : 0;
+      }
+    }
+    assertEquals(1, left);
+    assertEquals(-1, climber.rest());
+  }
+
+  @Test
+  void aCoverTakesNoMemoryForTheOtherRecords() {
+    // Loads the classes.
+    withTheFarRecordFound().grant(HANDLE, 1, 0);
+    Covers covers = withTheFarRecordFound();
+    var thread = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long before = thread.getCurrentThreadAllocatedBytes();
+    covers.grant(HANDLE, 1, 0);
+    long bytes = thread.getCurrentThreadAllocatedBytes() - before;
+    assertTrue(covers.bound(0) < 2);
+    assertTrue(bytes < RECORDS, bytes + " bytes");
+  }
+}
