@@ -27,7 +27,13 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] args) {
-    System.exit(execute(args));
+    int code = execute(args);
+    // System.out throws nothing when a write fails.
+    if (System.out.checkError()) {
+      System.err.println("The output is cut short: its disk is full, or its reader has gone.");
+      code = code == 0 ? ExitCodes.FAILED : code;
+    }
+    System.exit(code);
   }
 
   static int execute(String... args) {

@@ -122,4 +122,10 @@ class LauncherTest {
         ProcessHandle.allProcesses()
             .noneMatch(p -> p.info().commandLine().orElse("").contains(temp + "/scratch")));
   }
+
+  @Test
+  void aCommandWhoseOutputCannotBeWrittenFails() {
+    String said = shell("bash \"$BUILD/aloof\" --version > /dev/full").join().exits(1).err();
+    assertTrue(said.contains("The output is cut short"), said);
+  }
 }
