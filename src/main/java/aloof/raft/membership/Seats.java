@@ -1,5 +1,6 @@
 package aloof.raft.membership;
 
+import java.util.function.Predicate;
 import aloof.proto.SeatHolder;
 import aloof.proto.Seating;
 import java.util.List;
@@ -11,11 +12,23 @@ import java.util.concurrent.CompletableFuture;
  * it may be learned from anyone who has it, ahead of the log or without one. Thread-safe.
  */
 public final class Seats {
+  private final Predicate<Seating> store;
   private volatile Seating current;
   private CompletableFuture<Void> change = new CompletableFuture<>();
 
   /** Starts with the members that the config names. */
   public Seats(List<Member> configured) {
+    this(configured, _ -> true);
+  }
+
+  /** Goes on from the seating in a file, and keeps each newer one there. */
+  public Seats(List<Member> configured, SeatingFile file) {
+    this(configured, file::write);
+    learn(file.read());
+  }
+
+  private Seats(List<Member> configured, Predicate<Seating> store) {
+    this.store = store;
     var first = Seating.newBuilder();
     configured.forEach(m -> first.addHoldersBuilder().setName(m.name()).setAddress(m.address()));
     current = first.build();
@@ -49,11 +62,18 @@ public final class Seats {
 
   public synchronized void learn(Seating committed) {
     if (committed.getVersion() > current.getVersion()) {
+      // Stored first, since whoever hears of it from here may switch the old holder off.
+      var _ = store.test(committed);
       current = committed;
       CompletableFuture<Void> awaited = change;
       change = new CompletableFuture<>();
       awaited.complete(null);
     }
+  }
+
+  /** Stores the seating if a disk fault has kept it from that, and says whether it is stored. */
+  public synchronized boolean store() {
+    return store.test(committed());
   }
 
   /** Completes when a newer seating is learned. Take it before reading the current one. */

@@ -82,15 +82,13 @@ public final class ProcessContext {
     endpoint = new GrpcEndpoint(credentials, config.getListenHost(), port, traffic);
     endpoint.serve(DataFolder.WAS_USED, (_, _) -> BoolValue.of(used));
     scheduler.start("heap", () -> HeapTrimmer.trimForever(scheduler));
-    SeatingFile seating = seatingFile(data);
-    seats = new Seats(members(config.getMembersList()));
-    seats.learn(seating.read());
+    seats = new Seats(members(config.getMembersList()), seatingFile(data));
     gossip = new SeatGossip(seats, network);
     gossip.serve(endpoint, self.bank().isEmpty() ? Role.COORDINATOR : Role.GATEWAY);
     scheduler.start(
         "gossip",
         () -> gossip.spreadForever(member(), addresses(config.getFoundersList()), scheduler));
-    scheduler.start("note the seating", () -> keepWritten(seats, seating));
+    scheduler.start("note the seating", () -> keepWritten(seats));
     trust =
         new TrustKeeper(
             credentials, data.resolve("revocations"), seats::addresses, network, endpoint);
@@ -175,11 +173,10 @@ public final class ProcessContext {
     scheduler.await(gossip.exchangeAll(others), RELOAD);
   }
 
-  private void keepWritten(Seats followed, SeatingFile file) {
+  private void keepWritten(Seats followed) {
     while (true) {
       CompletableFuture<Void> change = followed.nextChange();
-      Seating known = followed.committed();
-      if (known.equals(file.read()) || file.write(known)) {
+      if (followed.store()) {
         scheduler.join(change);
       } else {
         scheduler.sleep(RELOAD);
