@@ -1,5 +1,12 @@
 package aloof.gateway;
 
+import static java.nio.file.StandardOpenOption.WRITE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.CREATE;
+import java.util.stream.Stream;
+import java.nio.channels.Channels;
+import java.lang.System.Logger.Level;
+import aloof.raft.FileSync;
 import aloof.proto.Crossing;
 import aloof.proto.Points;
 import com.google.common.collect.Lists;
@@ -13,7 +20,6 @@ import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -23,32 +29,66 @@ import java.util.function.Consumer;
  * banks' candidates are left out: they may be held only in memory, and only for their run.
  */
 public final class TrafficRecord implements Consumer<Crossing> {
+  private static final System.Logger LOG = System.getLogger("aloof.gateway");
+
   private final Path file;
+
+  /** The file's length when it was last known to end with a whole message. */
+  private long end;
 
   public TrafficRecord(Path file) {
     this.file = file;
-    try {
-      Files.createDirectories(file.toAbsolutePath().getParent());
-      if (Files.exists(file)) {
-        // A crash can leave half a message, which would hide all that follow it.
-        try (var channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
-          channel.truncate(forEach(file, _ -> {}));
-        }
-      }
+    try (FileChannel channel = open()) {
+      mend(channel);
     } catch (IOException e) {
-      throw new UncheckedIOException(e);
+      LOG.log(Level.WARNING, "Nothing crosses until " + file + " can be written: " + e);
     }
   }
 
   @Override
   public synchronized void accept(Crossing crossing) {
     // Opened each time, so that the file can be moved away while the gateway runs.
-    try (var out =
-        Files.newOutputStream(file, StandardOpenOption.CREATE, StandardOpenOption.APPEND)) {
-      (crossing.hasReceived() ? withoutCandidates(crossing) : crossing).writeDelimitedTo(out);
+    try (FileChannel channel = open()) {
+      mend(channel);
+      try {
+        (crossing.hasReceived() ? withoutCandidates(crossing) : crossing)
+            .writeDelimitedTo(Channels.newOutputStream(channel.position(end)));
+        end = channel.position();
+      } finally {
+        // A message that was only partly written is not sent.
+        channel.truncate(end);
+      }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  private FileChannel open() throws IOException {
+    FileSync.createFolders(file.toAbsolutePath().resolveSibling(""));
+    return FileChannel.open(file, CREATE, READ, WRITE);
+  }
+
+  /**
+   * Half a message, as a crash leaves it, would hide all that follow. It can't be told from damage
+   * with whole messages behind it, so all from there on is moved to a file of its own.
+   */
+  private void mend(FileChannel channel) throws IOException {
+    if (channel.size() == end) {
+      return;
+    }
+    long whole = scan(file, _ -> {}).whole();
+    if (whole < channel.size()) {
+      Path aside =
+          Stream.iterate(1, number -> number + 1)
+              .map(number -> Path.of(file + ".damaged-" + number))
+              .filter(path -> !Files.exists(path))
+              .findFirst()
+              .orElseThrow();
+      FileSync.replace(aside, Channels.newInputStream(channel.position(whole))::transferTo);
+      channel.truncate(whole);
+      LOG.log(Level.WARNING, "The unreadable end of " + file + " is now in " + aside + ".");
+    }
+    end = whole;
   }
 
   /**
@@ -90,8 +130,18 @@ public final class TrafficRecord implements Consumer<Crossing> {
     return crossings;
   }
 
-  /** Visits the whole messages in a file, and returns how many bytes they take. */
-  public static long forEach(Path file, Consumer<Crossing> visitor) throws IOException {
+  /** Visits the messages in a file. The last may be half written. */
+  public static void forEach(Path file, Consumer<Crossing> visitor) throws IOException {
+    Scan scan = scan(file, visitor);
+    if (scan.damaged()) {
+      throw new IOException(file + " is damaged after byte " + scan.whole());
+    }
+  }
+
+  /** The bytes of a file's first whole messages, and whether more than half of one follows. */
+  private record Scan(long whole, boolean damaged) {}
+
+  private static Scan scan(Path file, Consumer<Crossing> visitor) throws IOException {
     long whole = 0;
     try (var in = new CountingInputStream(new BufferedInputStream(Files.newInputStream(file)))) {
       try {
@@ -99,12 +149,10 @@ public final class TrafficRecord implements Consumer<Crossing> {
           whole = in.getCount();
           visitor.accept(next);
         }
-      } catch (InvalidProtocolBufferException e) {
-        if (in.read() >= 0) {
-          throw new IOException(file + " is damaged after byte " + whole, e);
-        }
+      } catch (InvalidProtocolBufferException _) {
+        return new Scan(whole, in.read() >= 0);
       }
     }
-    return whole;
+    return new Scan(whole, false);
   }
 }

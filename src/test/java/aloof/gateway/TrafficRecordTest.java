@@ -1,5 +1,7 @@
 package aloof.gateway;
 
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import com.google.common.primitives.Bytes;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import aloof.proto.BankRequest;
@@ -45,5 +47,29 @@ class TrafficRecordTest {
     assertEquals(List.of(first), TrafficRecord.read(file));
     new TrafficRecord(file).accept(second);
     assertEquals(List.of(first, second), TrafficRecord.read(file));
+  }
+
+  @Test
+  void halfAMessageLeftByAFailedWriteHidesNothing(@TempDir Path dir) throws IOException {
+    Path file = dir.resolve("log");
+    Crossing crossing = Crossing.newBuilder().setBank("north").build();
+    var record = new TrafficRecord(file);
+    record.accept(crossing);
+    Files.write(file, new byte[] {40, 8}, StandardOpenOption.APPEND);
+    record.accept(crossing);
+    assertEquals(List.of(crossing, crossing), TrafficRecord.read(file));
+  }
+
+  @Test
+  void damageStopsNoStartAndNoByteIsThrownAway(@TempDir Path dir) throws IOException {
+    Path file = dir.resolve("log");
+    Crossing crossing = Crossing.newBuilder().setBank("north").build();
+    new TrafficRecord(file).accept(crossing);
+    byte[] whole = Files.readAllBytes(file);
+    byte[] rest = Bytes.concat(new byte[] {2, 0, 0}, whole);
+    Files.write(file, rest, StandardOpenOption.APPEND);
+    new TrafficRecord(file).accept(crossing);
+    assertEquals(List.of(crossing, crossing), TrafficRecord.read(file));
+    assertArrayEquals(rest, Files.readAllBytes(dir.resolve("log.damaged-1")));
   }
 }
