@@ -61,7 +61,7 @@ public final class Authority {
     KeyPair keys = newKeys();
     Subject subject = new Subject("aloof", Subject.AUTHORITY, bank);
     X509Certificate certificate =
-        sign(subject, keys, subject, keys.getPublic(), List.of(), AUTHORITY_LIFE);
+        sign(subject, keys, subject, keys.getPublic(), List.of(), startNow(), AUTHORITY_LIFE);
     return new Authority(new KeyChain(keys.getPrivate(), List.of(certificate)), List.of());
   }
 
@@ -77,6 +77,7 @@ public final class Authority {
             subject,
             next.certificate().getPublicKey(),
             List.of(),
+            startNow(),
             AUTHORITY_LIFE));
     return new Authority(next, longer);
   }
@@ -95,6 +96,10 @@ public final class Authority {
     return issued.minus(CLOCK_SLACK);
   }
 
+  private static Instant startNow() {
+    return startOf(Instant.now());
+  }
+
   /** Its key and its self-signed certificate. */
   public KeyChain own() {
     return own;
@@ -106,12 +111,16 @@ public final class Authority {
 
   /** The certificate's life counts from its start, a day ago. */
   public KeyChain issue(Caller holder, Duration life) {
-    return issue(Subject.of(holder), List.of(), life);
+    return issue(holder, startNow(), life);
+  }
+
+  public KeyChain issue(Caller holder, Instant start, Duration life) {
+    return issue(Subject.of(holder), List.of(), start, life);
   }
 
   /** Issues a web server's certificate, which is of no use for calls between processes. */
   public KeyChain issueHttps(String name, List<String> hosts, Duration life) {
-    return issue(new Subject(name, Subject.HTTPS, bankOf(own.certificate())), hosts, life);
+    return issue(new Subject(name, Subject.HTTPS, bankOf(own.certificate())), hosts, startNow(), life);
   }
 
   /** Issues credentials that are held in memory only. */
@@ -141,11 +150,11 @@ public final class Authority {
     }
   }
 
-  private KeyChain issue(Subject subject, List<String> hosts, Duration life) {
+  private KeyChain issue(Subject subject, List<String> hosts, Instant start, Duration life) {
     KeyPair keys = newKeys();
     List<X509Certificate> chain = new ArrayList<>(lineage);
     chain.addFirst(
-        sign(Subject.of(own.certificate()), keys(), subject, keys.getPublic(), hosts, life));
+        sign(Subject.of(own.certificate()), keys(), subject, keys.getPublic(), hosts, start, life));
     return new KeyChain(keys.getPrivate(), chain);
   }
 
@@ -169,9 +178,9 @@ public final class Authority {
       Subject subject,
       PublicKey key,
       List<String> hosts,
+      Instant start,
       Duration life) {
     boolean authority = subject.equals(issuer);
-    Instant start = startOf(Instant.now());
     try {
       var keyIds = new JcaX509ExtensionUtils();
       var builder =

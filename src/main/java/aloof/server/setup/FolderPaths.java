@@ -25,6 +25,11 @@ public record FolderPaths(Path dir) {
       return Path.of(stem + ".key");
     }
 
+    /** What leads from a rotated authority back to the earlier ones. */
+    Path lineage() {
+      return Path.of(stem + ".lineage");
+    }
+
     boolean exist() {
       return Files.exists(key());
     }
@@ -102,9 +107,9 @@ public record FolderPaths(Path dir) {
     return new KeyFiles(dir.resolve("authority").resolve(site.isEmpty() ? "consortium" : site));
   }
 
-  /** What leads from a rotated authority back to the earlier ones. */
-  Path lineage(String site) {
-    return Path.of(authority(site).stem() + ".lineage");
+  /** Where a rotation puts the new authority, until it has replaced all of the old one's files. */
+  KeyFiles nextAuthority(String site) {
+    return new KeyFiles(Path.of(authority(site).stem() + ".next"));
   }
 
   /** What the authority has revoked from this folder. */

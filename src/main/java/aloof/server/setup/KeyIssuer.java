@@ -1,5 +1,10 @@
 package aloof.server.setup;
 
+import java.util.Optional;
+import java.time.Instant;
+import com.google.common.collect.Lists;
+import aloof.rpc.Trust;
+import aloof.raft.FileSync;
 import aloof.model.Refusal;
 import aloof.proto.ClusterConfig;
 import aloof.proto.ProcessEntry;
@@ -51,6 +56,8 @@ public final class KeyIssuer {
     if (!holds(site)) {
       write(layout.authority(site), Authority.create(site).own());
     }
+    // Damaged files must not pass for an authority.
+    authority(site);
     return certificateOf(site);
   }
 
@@ -72,13 +79,19 @@ public final class KeyIssuer {
   }
 
   private Stream<String> revoked(String site, List<ProcessEntry> processes) {
-    Credentials credentials = temporaryCredentials(site);
-    TrustKeeper.load(layout.revocations(site), credentials);
+    Trust trust = trust(site);
     return ownCertificates(site, processes).stream()
         .filter(Files::exists)
         .map(file -> Pem.readCertificates(file).getFirst())
-        .filter(credentials.trust()::revokes)
+        .filter(trust::revokes)
         .map(certificate -> Subject.of(certificate).name());
+  }
+
+  /** With what has been revoked from this folder. */
+  private Trust trust(String site) {
+    Credentials credentials = temporaryCredentials(site);
+    TrustKeeper.load(layout.revocations(site), credentials);
+    return credentials.trust();
   }
 
   /** Replaces the keys of one process, or one of the folder's own, even if revoked. */
@@ -97,7 +110,7 @@ public final class KeyIssuer {
               .formatted(layout.dir(), name));
     }
     named.forEach(entry -> issue(entry, cluster.getLocal()));
-    clients.forEach(client -> write(layout.keyOf(client), issue(client)));
+    clients.forEach(client -> reissue(client, layout.keyOf(client)));
     return named;
   }
 
@@ -109,12 +122,31 @@ public final class KeyIssuer {
     List<X509Certificate> trusted = new ArrayList<>(Pem.readCertificates(layout.authorities()));
     for (String site : sites(ClusterFolder.readConfig(layout))) {
       Authority next = authority(site).successor();
-      Configs.writeText(layout.lineage(site), Pem.of(next.lineage()));
-      write(layout.authority(site), next.own());
+      write(layout.nextAuthority(site), next);
+      finishRotation(site);
       authorities.put(site, next);
       trusted.add(next.own().certificate());
     }
     Configs.writeText(layout.authorities(), Pem.of(trusted));
+  }
+
+  /**
+   * An authority's files can't be replaced in one step, and a mix of old and new ones is useless.
+   * So the new ones are first written beside them, and a rotation that was cut short is finished.
+   */
+  private void finishRotation(String site) {
+    KeyFiles next = layout.nextAuthority(site);
+    if (next.exist()) {
+      write(layout.authority(site), readAuthority(next));
+      try {
+        for (Path file : List.of(next.key(), next.certificate(), next.lineage())) {
+          Files.delete(file);
+          FileSync.sync(file.resolveSibling(""));
+        }
+      } catch (IOException e) {
+        throw new UncheckedIOException("Can't remove " + next.key(), e);
+      }
+    }
   }
 
   /** Writes a cluster's folder that holds one new key, and nothing else that is secret. */
@@ -132,7 +164,7 @@ public final class KeyIssuer {
         && !(Files.exists(record) && Subject.of(namesake).caller().equals(holder))) {
       throw new Refusal("The name '" + holder.name() + "' is taken by a key of another kind.");
     }
-    KeyChain issued = issue(holder);
+    KeyChain issued = issueAfter(record, holder);
     Configs.writeText(record, Pem.of(issued.chain()));
     write(folder.keyOf(holder), issued);
     Configs.writeText(folder.authorities(), Pem.of(Pem.readCertificates(layout.authorities())));
@@ -168,7 +200,7 @@ public final class KeyIssuer {
     sites(cluster).stream()
         .flatMap(site -> clients(site).stream())
         .filter(client -> !skipped.contains(client.name()))
-        .forEach(client -> write(layout.keyOf(client), issue(client)));
+        .forEach(client -> reissue(client, layout.keyOf(client)));
     return own;
   }
 
@@ -176,7 +208,7 @@ public final class KeyIssuer {
   public void addAuditors(ClusterConfig cluster) {
     for (String site : sites(cluster)) {
       if (!site.isEmpty() && !layout.auditor(site).exist()) {
-        write(layout.auditor(site), issue(auditor(site)));
+        reissue(auditor(site), layout.auditor(site));
       }
     }
   }
@@ -200,8 +232,7 @@ public final class KeyIssuer {
   }
 
   void issue(ProcessEntry entry, Role role, boolean local) {
-    write(
-        layout.process(entry.getName()), issue(new Caller(role, entry.getBank(), entry.getName())));
+    reissue(new Caller(role, entry.getBank(), entry.getName()), layout.process(entry.getName()));
     if (role == Role.GATEWAY) {
       issueHttps(entry, local);
     }
@@ -225,7 +256,7 @@ public final class KeyIssuer {
   }
 
   Credentials temporaryCredentials(Caller holder) {
-    return new Credentials(issue(holder), Pem.readCertificates(layout.authorities()));
+    return new Credentials(authority(holder.bank()).issue(holder, life), Pem.readCertificates(layout.authorities()));
   }
 
   /** The newest certificate that the site has given to each holder, by name. */
@@ -268,14 +299,18 @@ public final class KeyIssuer {
               .formatted(
                   layout.dir(), site.isEmpty() ? "the consortium" : "a bank '" + site + "'"));
     }
-    KeyFiles files = layout.authority(site);
-    Path lineage = layout.lineage(site);
     return authorities.computeIfAbsent(
         site,
-        _ ->
-            new Authority(
-                KeyChain.read(files.certificate(), files.key()),
-                Files.exists(lineage) ? Pem.readCertificates(lineage) : List.of()));
+        _ -> {
+          finishRotation(site);
+          return readAuthority(layout.authority(site));
+        });
+  }
+
+  private static Authority readAuthority(KeyFiles files) {
+    return new Authority(
+        KeyChain.read(files.certificate(), files.key()),
+        Files.exists(files.lineage()) ? Pem.readCertificates(files.lineage()) : List.of());
   }
 
   List<ProcessEntry> held(ClusterConfig cluster) {
@@ -302,10 +337,35 @@ public final class KeyIssuer {
     return new Caller(Role.AUDITOR, bank, layout.auditor(bank).name());
   }
 
-  private KeyChain issue(Caller holder) {
-    return authority(holder.bank()).issue(holder, life);
+  private void reissue(Caller holder, KeyFiles files) {
+    write(files, issueAfter(files.certificate(), holder));
   }
 
+  /** {@code last} is the file of the holder's last certificate, if it has had one. */
+  private KeyChain issueAfter(Path last, Caller holder) {
+    String site = holder.bank();
+    List<Trust.Note> notes =
+        Files.exists(layout.revocations(site))
+            ? Lists.transform(trust(site).notes(), Trust.Note::of)
+            : List.of();
+    Instant start = CertificateStarts.next(holder.name(), readIfSound(last), notes, Instant.now());
+    return authority(site).issue(holder, start, life);
+  }
+
+  private static Optional<X509Certificate> readIfSound(Path file) {
+    try {
+      return Optional.of(Pem.readCertificates(file).getFirst());
+    } catch (Refusal _) {
+      return Optional.empty();
+    }
+  }
+
+  private static void write(KeyFiles files, Authority authority) {
+    Configs.writeText(files.lineage(), Pem.of(authority.lineage()));
+    write(files, authority.own());
+  }
+
+  /** The key comes last, since it says that the files exist. */
   private static void write(KeyFiles files, KeyChain issued) {
     Configs.writeText(files.certificate(), Pem.of(issued.chain()));
     Configs.writeText(files.key(), Pem.of(issued.key()));

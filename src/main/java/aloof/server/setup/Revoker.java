@@ -4,7 +4,6 @@ import aloof.model.Refusal;
 import aloof.model.Unavailable;
 import aloof.proto.CertificateReport;
 import aloof.proto.ProcessEntry;
-import aloof.proto.Revocation;
 import aloof.proto.SignedNote;
 import aloof.proto.TrustNote;
 import aloof.proto.TrustRequest;
@@ -18,9 +17,7 @@ import aloof.server.process.TrustKeeper;
 import com.google.protobuf.Empty;
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;
-import java.time.Duration;
 import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -71,18 +68,12 @@ public final class Revoker {
   /** Every certificate that the holder has been given so far. */
   public List<String> revoke(String name) {
     // A mistyped name must not pass for a key that is shut out.
-    if (!keys.current(site, processes).containsKey(name)) {
+    X509Certificate newest = keys.current(site, processes).get(name);
+    if (newest == null) {
       throw new Refusal("%s has issued no certificate to '%s'.".formatted(folder.dir(), name));
     }
-    // Certificates count in whole seconds, so the holder's next one must start after this second.
-    Instant next = Instant.now().truncatedTo(ChronoUnit.SECONDS).plusSeconds(1);
-    var revoked =
-        Revocation.newBuilder()
-            .setName(name)
-            .setStartingBefore(Authority.startOf(next).toEpochMilli());
-    List<String> away = publish(List.of(note(isProcess(name)).addRevoked(revoked)));
-    folder.scheduler().sleep(Duration.between(Instant.now(), next));
-    return away;
+    return publish(
+        List.of(note(isProcess(name)).addAllRevoked(CertificateStarts.upTo(newest, Instant.now()))));
   }
 
   /** This certificate alone. */
@@ -92,13 +83,7 @@ public final class Revoker {
     if (!holder.bank().equals(site)) {
       throw new Refusal(file + " is another site's certificate.");
     }
-    return publish(
-        List.of(
-            note(holder.role().serves())
-                .addRevoked(
-                    Revocation.newBuilder()
-                        .setName(holder.name())
-                        .setSerial(Authority.serialOf(certificate)))));
+    return publish(List.of(note(holder.role().serves()).addRevoked(CertificateStarts.only(certificate))));
   }
 
   /** Every certificate that a newer one has replaced, and the site's earlier authorities. */
@@ -116,12 +101,11 @@ public final class Revoker {
     return publish(List.of(people, machines));
   }
 
-  /** Refuses to lock out a running process that hasn't been given its new files. */
+  /** Refuses to lock out a process that may not have been given its new files. */
   private void checkInstalled(Map<String, X509Certificate> current) {
     List<String> behind = new ArrayList<>();
-    folder
-        .askAll(processes, Expiries.REPORT, Empty.getDefaultInstance())
-        .forEach(
+    var reports = folder.askAll(processes, Expiries.REPORT, Empty.getDefaultInstance());
+    reports.forEach(
             (entry, report) -> {
               long starts =
                   Objects.requireNonNull(current.get(entry.getName()))
@@ -140,6 +124,18 @@ public final class Revoker {
       throw new Unavailable(
           "Nothing was revoked, because these still use their old certificates: %s. Copy their new files first."
               .formatted(String.join(", ", behind)));
+    }
+    List<String> shutOut = keys.revoked();
+    List<String> silent =
+        processes.stream()
+            .filter(entry -> !reports.containsKey(entry))
+            .map(ProcessEntry::getName)
+            .filter(name -> !shutOut.contains(name))
+            .toList();
+    if (!silent.isEmpty()) {
+      throw new Unavailable(
+          "Nothing was revoked, because these didn't say which certificates they use: %s. Repeat this when they are back, or first shut out each that is gone with --name."
+              .formatted(String.join(", ", silent)));
     }
   }
 

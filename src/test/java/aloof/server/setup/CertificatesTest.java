@@ -322,4 +322,18 @@ class CertificatesTest {
       }
     }
   }
+
+  @Test
+  void noMachineIsLockedOutUnasked() {
+    try (TestCluster cluster = create(4)) {
+      cluster.up();
+      cluster.kill(NODE);
+      assertHas(
+          cluster.run("revoke", "--bank", BANK, "--superseded").exits(1).err(),
+          "didn't say which certificates they use: " + NODE + ".");
+      assertHas(cluster.run("revoke", "--bank", BANK, "--list").ok().out(), "Nothing is revoked.");
+      cluster.run("revoke", "--bank", BANK, "--name", NODE).ok();
+      cluster.run("revoke", "--bank", BANK, "--superseded").ok();
+    }
+  }
 }

@@ -1,0 +1,149 @@
+package aloof.server.setup;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import aloof.model.Refusal;
+import aloof.model.Schema;
+import aloof.proto.Revocation;
+import aloof.proto.TrustNote;
+import aloof.rpc.Authority;
+import aloof.rpc.Caller;
+import aloof.rpc.Credentials;
+import aloof.rpc.Pem;
+import aloof.rpc.Role;
+import aloof.server.process.Configs;
+import aloof.server.process.TrustKeeper;
+import aloof.testing.Syncs;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.OptionalLong;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Keys under wrong clocks and power cuts. */
+class KeyIssuerTest {
+  private static final String BANK = "north";
+  private static final Caller ANN = new Caller(Role.AUDITOR, BANK, "ann");
+
+  @TempDir Path temp;
+
+  private FolderPaths layout() {
+    return new FolderPaths(temp.resolve("site"));
+  }
+
+  private KeyIssuer keys() {
+    return new KeyIssuer(layout());
+  }
+
+  @BeforeEach
+  void setUp() throws IOException {
+    Path hosts =
+        Files.writeString(
+            temp.resolve("hosts"), "127.0.0.1:17000 coordinator\n127.0.0.1:18000 north\n");
+    new Setup(layout().dir())
+        .writeAllSites(
+            new ConsortiumPlan(
+                Schema.numbered(1, false),
+                HostsFile.read(hosts),
+                false,
+                OptionalLong.empty(),
+                false));
+  }
+
+  private Path record() {
+    return layout().issued(BANK).resolve("ann.crt");
+  }
+
+  private X509Certificate issue() {
+    keys().writeKeyFolder(ANN, temp.resolve("ann"));
+    return Pem.readCertificates(record()).getFirst();
+  }
+
+  private X509Certificate issueWithAClockAhead(Duration ahead) {
+    Instant start = Authority.startOf(Instant.now().plus(ahead));
+    var issued = keys().authority(BANK).issue(ANN, start, Authority.HOLDER_LIFE);
+    Configs.writeText(record(), Pem.of(issued.chain()));
+    return issued.certificate();
+  }
+
+  private void revoke(X509Certificate newest, Instant now) {
+    List<Revocation> revoked = CertificateStarts.upTo(newest, now);
+    TrustKeeper.store(
+        layout().revocations(BANK),
+        List.of(keys().authority(BANK).sign(TrustNote.newBuilder().addAllRevoked(revoked).build())));
+  }
+
+  private boolean isRevoked(X509Certificate certificate) {
+    Credentials credentials = keys().temporaryCredentials(BANK);
+    TrustKeeper.load(layout().revocations(BANK), credentials);
+    return credentials.trust().revokes(certificate);
+  }
+
+  @Test
+  void aRevocationTakesInAllKeysSoFarThoughOneCameFromAFastClock() {
+    X509Certificate fast = issueWithAClockAhead(Duration.ofHours(2));
+    X509Certificate later = issue();
+    revoke(later, Instant.now());
+    assertTrue(isRevoked(fast));
+    assertTrue(isRevoked(later));
+    assertFalse(isRevoked(issue()));
+  }
+
+  @Test
+  void aKeyFromAClockThatWasYearsAheadIsRevokedAndItsSuccessorWorks() throws Exception {
+    X509Certificate future = issueWithAClockAhead(Duration.ofDays(1000));
+    revoke(future, Instant.now());
+    assertTrue(isRevoked(future));
+    X509Certificate next = issue();
+    next.checkValidity();
+    assertFalse(isRevoked(next));
+  }
+
+  @Test
+  void aRevocationByAFastClockSparesTheNextKey() {
+    revoke(issue(), Instant.now().plus(Duration.ofHours(2)));
+    assertFalse(isRevoked(issue()));
+  }
+
+  @Test
+  void aNewAuthorityIsOnDiskWhenItIsConfirmed() throws IOException {
+    Path folder = temp.resolve("new/authority");
+    List<Path> synced =
+        Syncs.during(() -> new KeyIssuer(new FolderPaths(temp.resolve("new"))).createAuthority(""));
+    assertEquals(2, synced.stream().filter(path -> folder.equals(path.getParent())).count());
+    assertEquals(folder, synced.getLast());
+  }
+
+  @Test
+  void anEmptyKeyPassesForNoAuthority() throws IOException {
+    Files.writeString(layout().authority(BANK).key(), "");
+    assertThrows(Refusal.class, () -> keys().createAuthority(BANK));
+  }
+
+  @Test
+  void aRotationThatStopsBetweenTheCertificateAndTheKeyIsFinished() throws IOException {
+    KeyIssuer stopping = keys();
+    X509Certificate old = stopping.authority(BANK).own().certificate();
+    // Nothing can be renamed over a folder.
+    Path key = layout().authority(BANK).key();
+    Path kept = Files.move(key, temp.resolve("kept"));
+    Files.createDirectory(key);
+    assertThrows(UncheckedIOException.class, stopping::rotateAuthorities);
+    Files.delete(key);
+    Files.move(kept, key);
+    Authority next = keys().authority(BANK);
+    assertNotEquals(old, next.own().certificate());
+    assertEquals(next.own().certificate().getPublicKey(), next.lineage().getFirst().getPublicKey());
+  }
+}
