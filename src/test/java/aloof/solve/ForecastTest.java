@@ -1,5 +1,7 @@
 package aloof.solve;
 
+import java.util.ArrayList;
+import java.util.List;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -98,6 +100,52 @@ class ForecastTest {
     var unlimited = run(consortium);
     consortium.cap = consortium.mostDisclosed() * 3L / 2;
     assertEquals(unlimited.list(), run(consortium).list());
+  }
+
+  /**
+   * Lone records go first, so the forecast has seen no verdict settle a group when it finds a third
+   * of the records open. They lie in tight groups, each of which takes one disclosure.
+   */
+  @Test
+  void countsOneDisclosureForATightGroup() {
+    int features = 8;
+    SplittableRandom random = new SplittableRandom(6);
+    List<List<double[]>> banks = List.of(new ArrayList<>(), new ArrayList<>());
+    for (int bank = 0; bank < 2; bank++) {
+      // 520 outliers lie beside a cluster of the other bank, and 1,500 visitors inside one.
+      for (int site = 0; site < 2020; site++) {
+        double[] center = around(new double[features], site < 520 ? 1e5 : 1e4, random);
+        for (int member = 0; member < 52; member++) {
+          banks.get(1 - bank).add(around(center, 0.1, random));
+        }
+        center[0] += site < 520 ? random.nextDouble(10, 20) : 0;
+        banks.get(bank).add(center);
+      }
+    }
+    for (int group = 0; group < 1500; group++) {
+      double[] center = around(new double[features], 1e3, random);
+      for (int member = 0; member < 60; member++) {
+        banks.get(member % 2).add(around(center, 0.1, random));
+      }
+    }
+    var consortium =
+        new MemoryConsortium(Schema.numbered(features, false), 2, 1, new ThreadScheduler(2));
+    for (int bank = 0; bank < 2; bank++) {
+      List<double[]> points = banks.get(bank);
+      var rows =
+          MemoryRows.of(
+              "all",
+              features,
+              LongStream.range(0, points.size()).toArray(),
+              points.stream().flatMapToDouble(Arrays::stream).toArray());
+      consortium.data.get(bank).getFirst().add(new LiveRows(rows, new BitSet()));
+    }
+    Outcome outcome = consortium.run(Question.newBuilder().setTop(1000).setNeighbors(50)).outcome();
+    assertInstanceOf(Outcome.Proposal.class, outcome, outcome::toString);
+  }
+
+  private static double[] around(double[] center, double spread, SplittableRandom random) {
+    return Arrays.stream(center).map(value -> random.nextGaussian(value, spread)).toArray();
   }
 
   @Test

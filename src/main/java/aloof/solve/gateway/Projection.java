@@ -1,5 +1,6 @@
 package aloof.solve.gateway;
 
+import java.util.ArrayList;
 import aloof.kernel.FilteredPoints;
 import aloof.model.Score;
 import aloof.model.Squares;
@@ -17,8 +18,12 @@ import java.util.stream.IntStream;
  * even then can only be settled by disclosing them. Every count is read in the run's favor.
  */
 final class Projection {
-  /** A sampled record that was open when the window began, and its nearest squares at that time. */
-  record Open(double[] point, double bound, double[] neighbors) {}
+  /**
+   * A sampled record that was open when the window began, and its nearest squares at that time.
+   *
+   * @param group how many of the bank's records are in its tight group, or 1
+   */
+  record Open(double[] point, double bound, double[] neighbors, int group) {}
 
   /**
    * A window's beginning: the sample's open records, how many of the bank's records each stands
@@ -77,6 +82,7 @@ final class Projection {
   private static final int FEW = 15;
 
   private final int k;
+  private final int senders;
   private final double weight;
   private final List<Helped> helped;
   private final double[] listed;
@@ -90,6 +96,7 @@ final class Projection {
     int from = start.judged();
     int end = judged.size();
     k = view.k();
+    this.senders = Math.max(1, senders);
     weight = start.weight();
     listed = verdicts(judged, 0, view.cutoff().score());
     recent = verdicts(judged, from, view.cutoff().score());
@@ -148,8 +155,18 @@ final class Projection {
     // The share that no triangle bound reaches is smallest if no two of them reach the same record,
     // as when each candidate stands for a tight group of its own.
     double uncovered = Math.max(0, 1 - windows * high(covers) / open.size());
-    return low(stillOpen(open, NEIGHBOR_GROWTH * windows, cutoff)) * uncovered * weight
+    return low(disclosures(stillOpen(open, NEIGHBOR_GROWTH * windows, cutoff))) * uncovered * weight
         > left(budget);
+  }
+
+  /**
+   * One nominee settles a whole tight group, and any bank may send it. The window can't show that
+   * while lone records go first.
+   */
+  private double disclosures(List<Open> open) {
+    return open.stream()
+        .mapToDouble(one -> one.group() == 1 ? 1 : 1.0 / one.group() / senders)
+        .sum();
   }
 
   private double left(double budget) {
@@ -174,14 +191,14 @@ final class Projection {
     return Double.POSITIVE_INFINITY;
   }
 
-  /** How many of the records that many windows of foreign neighbors leave over the cut-off. */
-  private long stillOpen(List<Helped> open, double windows, double cutoff) {
+  /** The records that so many windows of foreign neighbors leave over the cut-off. */
+  private List<Open> stillOpen(List<Helped> open, double windows, double cutoff) {
     long met = open.stream().mapToLong(one -> one.nearer.list().length).sum();
     if (windows * high(met) >= (double) k * open.size() && met < FEW) {
-      return 0;
+      return List.of();
     }
     double repeats = windows * high(met) / Math.max(1, met);
-    long count = 0;
+    List<Open> still = new ArrayList<>();
     int pools = Math.max(1, open.size() / POOL);
     for (List<Helped> pool : Lists.partition(open, Math.ceilDiv(open.size(), pools))) {
       double[] squares =
@@ -192,18 +209,17 @@ final class Projection {
               .filter(place -> place < squares.length)
               .mapToDouble(place -> squares[(int) place])
               .toArray();
-      count +=
-          pool.stream()
-              .map(one -> Squares.merge(one.record.neighbors(), coming, k))
-              .filter(neighbors -> Score.of(neighbors, k) > cutoff)
-              .count();
+      pool.stream()
+          .map(one -> one.record)
+          .filter(one -> Score.of(Squares.merge(one.neighbors(), coming, k), k) > cutoff)
+          .forEach(still::add);
     }
-    return count;
+    return still;
   }
 
   /** A count less three standard deviations. */
-  static double low(long count) {
-    return count - 3 * Math.sqrt((double) count);
+  static double low(double count) {
+    return count - 3 * Math.sqrt(count);
   }
 
   /** A count plus three standard deviations, and what chance could hide in a count of none. */

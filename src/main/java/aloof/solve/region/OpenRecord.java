@@ -135,11 +135,21 @@ public final class OpenRecord {
     if (home.length <= k) {
       return !members.isEmpty() || isAccompanied(k);
     }
+    int inner = inner(k);
+    return inner > 1 && home[inner] >= home[k] / 4 && home[1] < patience * patience;
+  }
+
+  private int inner(int k) {
     int inner = 1;
     while (inner < k && home[inner] < home[k] / 16) {
       inner++;
     }
-    return inner > 1 && home[inner] >= home[k] / 4 && home[1] < patience * patience;
+    return inner;
+  }
+
+  /** How many of its bank's records, with itself, a probe has shown to share its tight group. */
+  public int groupSize(int k) {
+    return home.length > k && tight(k) ? inner(k) : 1;
   }
 
   /** Whether a record of its bank is known to lie within its reach. */
