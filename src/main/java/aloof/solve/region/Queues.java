@@ -129,7 +129,8 @@ final class Queues {
     return left.size();
   }
 
-  int size() {
-    return active.size() + dormant.size() + left.size();
+  /** The records that haven't left. Only these can fill a region: candidates stay for the run. */
+  int open() {
+    return active.size() + dormant.size();
   }
 }

@@ -310,9 +310,9 @@ public final class Region {
                   .setHighest(highest)
                   .setLone(census.lone.toMessage())
                   .setGrouped(census.grouped.toMessage())
-                  .setFullest(queues.size() + held)
+                  .setFullest(queues.open() + held)
                   .setReceived(
-                      inbox.received(peers.roster(), queues.size() + held + queues.settled.size()))
+                      inbox.received(peers.roster(), queues.open() + held + queues.left() + queues.settled.size()))
                   .setProbed(probed)
                   .setTight(tight)
                   .setJoined(groups.joined())
