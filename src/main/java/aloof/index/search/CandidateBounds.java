@@ -3,7 +3,6 @@ package aloof.index.search;
 import static aloof.kernel.BlockLayout.WIDTH;
 
 import aloof.kernel.Kernel;
-import aloof.model.Refusal;
 import aloof.task.Scheduler;
 import java.util.BitSet;
 import java.util.List;
@@ -50,14 +49,6 @@ public final class CandidateBounds {
     this.scheduler = scheduler;
     search = new Search(index, scheduler);
     cells = index.cells;
-    long blocks =
-        IntStream.range(0, cells.blockCount()).filter(b -> selection.rows(b) != 0).count();
-    long bytes = blocks * WIDTH * (Float.BYTES * (k + 3) + Double.BYTES);
-    if (bytes > Runtime.getRuntime().maxMemory() * 0.8) {
-      throw new Refusal(
-          "The classic method needs %,d MB of memory on one machine, which has too little. The ladder needs next to none."
-              .formatted(bytes / 1_000_000));
-    }
     states = new State[cells.blockCount()];
     scheduler.parallel(
         cells.count(),
@@ -65,6 +56,15 @@ public final class CandidateBounds {
             IntStream.range(cells.first(cell), cells.end(cell))
                 .filter(b -> selection.rows(b) != 0)
                 .forEach(b -> states[b] = start(b, selection.rows(b))));
+  }
+
+  /** The heap that the bounds of these records take. */
+  public static long bytes(Selection selection, int k) {
+    long blocks =
+        IntStream.range(0, selection.index.cells.blockCount())
+            .filter(b -> selection.rows(b) != 0)
+            .count();
+    return blocks * WIDTH * (Float.BYTES * (k + 3L) + Double.BYTES);
   }
 
   private State start(int block, int rows) {

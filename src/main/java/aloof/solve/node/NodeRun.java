@@ -1,5 +1,6 @@
 package aloof.solve.node;
 
+import java.util.function.ObjLongConsumer;
 import aloof.index.search.Covers;
 import aloof.index.search.Index;
 import aloof.index.search.Search;
@@ -42,6 +43,10 @@ final class NodeRun {
   private final Schema schema;
   private final Nodes nodes;
   private final Planner planner;
+
+  /** Claims bytes for the shard of some partitions. */
+  private final ObjLongConsumer<List<Integer>> heap;
+
   private final RunScheduler scheduler;
   private final Map<List<Integer>, CompletableFuture<ShardRun>> shards = new HashMap<>();
 
@@ -50,7 +55,8 @@ final class NodeRun {
 
   private @Nullable Session session;
 
-  NodeRun(NodeSolver.Parts parts, Schema schema, Nodes nodes, RunScheduler scheduler) {
+  NodeRun(NodeSolver.Parts parts, Schema schema, Nodes nodes, ObjLongConsumer<List<Integer>> heap, RunScheduler scheduler) {
+    this.heap = heap;
     this.parts = parts;
     this.schema = schema;
     this.nodes = nodes;
@@ -121,6 +127,7 @@ final class NodeRun {
         new Covers(index, request.getPosition(), question.getNeighbors(), scheduler),
         scheduler.nanos() - start,
         planner,
+        bytes -> heap.accept(partitions, bytes),
         scheduler);
   }
 

@@ -1,5 +1,9 @@
 package aloof.solve.node;
 
+import java.util.List;
+import java.util.HashMap;
+import aloof.model.Unavailable;
+import aloof.model.Refusal;
 import aloof.index.store.IndexStore;
 import aloof.model.Schema;
 import aloof.proto.Invariant;
@@ -38,6 +42,10 @@ public final class NodeSolver {
 
   private static final class Session {
     final NodeRun run;
+
+    /** The bytes that each shard has claimed, by its partitions. */
+    final Map<List<Integer>, Long> claims = new HashMap<>();
+
     int calls;
     long usedAt;
 
@@ -50,12 +58,21 @@ public final class NodeSolver {
   }
 
   private final Parts parts;
+
+  /** What the classic method may hold, in all runs and for all stand-ins together. */
+  private final long heapBytes;
+
   private final Scheduler scheduler;
   private final Map<Long, Session> sessions = new LinkedHashMap<>();
   private final EndedRuns ended = new EndedRuns();
   private long lastRun;
 
   public NodeSolver(Parts parts, Scheduler scheduler) {
+    this(parts, Runtime.getRuntime().maxMemory() / 5 * 4, scheduler);
+  }
+
+  NodeSolver(Parts parts, long heapBytes, Scheduler scheduler) {
+    this.heapBytes = heapBytes;
     this.parts = parts;
     this.scheduler = scheduler;
   }
@@ -122,7 +139,29 @@ public final class NodeSolver {
             node.equals(parts.name)
                 ? scheduler.fork("own share", () -> handle(request))
                 : parts.peers.call(node, request),
+        (partitions, bytes) -> claim(first.getQuestion().getRun(), partitions, bytes),
         new RunScheduler(scheduler));
+  }
+
+  /** A claim replaces its shard's last one, and ends with its session. */
+  private synchronized void claim(long run, List<Integer> partitions, long bytes) {
+    Session own = sessions.get(run);
+    if (own == null) {
+      throw new Unavailable("The run has ended.");
+    }
+    own.claims.remove(partitions);
+    long all =
+        sessions.values().stream()
+            .flatMap(session -> session.claims.values().stream())
+            .reduce(bytes, Long::sum);
+    if (all > heapBytes) {
+      throw new Refusal(
+          "The classic method needs %,d MB of memory on one machine, which has too little.%s The ladder needs next to none."
+              .formatted(
+                  all / 1_000_000,
+                  all > bytes ? " That counts other runs, and the machines that it stands in for." : ""));
+    }
+    own.claims.put(partitions, bytes);
   }
 
   private synchronized Session enter(long run, ShardRequest request) {

@@ -1,5 +1,7 @@
 package aloof.solve.node;
 
+import aloof.index.search.CandidateBounds;
+import java.util.function.LongConsumer;
 import aloof.index.search.Covers;
 import aloof.index.search.Index;
 import aloof.index.search.Search;
@@ -49,6 +51,10 @@ public final class ShardRun {
 
   private final long indexNanos;
   private final Planner planner;
+
+  /** Takes the bytes that it is about to hold, and refuses if the node lacks them. */
+  private final LongConsumer heap;
+
   private final RunScheduler scheduler;
   private final SerialQueue turns;
   private final ShardSearches searches;
@@ -65,6 +71,7 @@ public final class ShardRun {
       Covers covers,
       long indexNanos,
       Planner planner,
+      LongConsumer heap,
       RunScheduler scheduler) {
     this.question = question;
     this.schema = schema;
@@ -77,6 +84,7 @@ public final class ShardRun {
             : Selection.all(index);
     this.indexNanos = indexNanos;
     this.planner = planner;
+    this.heap = heap;
     this.scheduler = scheduler;
     turns = new SerialQueue(scheduler);
     searches = new ShardSearches(index, covers, scheduler);
@@ -197,6 +205,9 @@ public final class ShardRun {
 
   private ClassicShard classic(long attempt) {
     if (classic == null || classic.attempt != attempt) {
+      // Another attempt's bounds must go first: there may be no room for both.
+      classic = null;
+      heap.accept(CandidateBounds.bytes(listable, question.getNeighbors()));
       classic = new ClassicShard(question, attempt, index, listable, cutoff, scheduler);
     }
     return classic;

@@ -64,6 +64,7 @@ class ShardRunTest {
         new Covers(index, 0, 50, scheduler),
         0,
         new MeasuredPlanner(),
+        _ -> {},
         scheduler);
   }
 

@@ -1,0 +1,86 @@
+package aloof.solve.node;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import aloof.index.store.IndexStore;
+import aloof.model.LiveRows;
+import aloof.model.Refusal;
+import aloof.model.Schema;
+import aloof.model.Unavailable;
+import aloof.proto.Question;
+import aloof.proto.ShardPeek;
+import aloof.proto.ShardRequest;
+import aloof.solve.MemoryRows;
+import aloof.solve.plan.MeasuredPlanner;
+import aloof.task.ThreadScheduler;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/** A node whose heap has room for one shard's classic bounds, and not for two. */
+class NodeSolverTest {
+  private static final int RECORDS = 1000;
+  private static final int K = 50;
+
+  @AutoClose private final ThreadScheduler scheduler = new ThreadScheduler(2);
+
+  private final NodeSolver node =
+      new NodeSolver(
+          new NodeSolver.Parts(
+              "node",
+              (_, partitions, _) -> List.of(rows("piece " + partitions)),
+              IndexStore.inMemory(scheduler),
+              (_, _) -> CompletableFuture.failedFuture(new Unavailable("It has no peers.")),
+              MeasuredPlanner::new),
+          RECORDS * (4 * K + 20) * 3L / 2,
+          scheduler);
+
+  private static LiveRows rows(String name) {
+    return new LiveRows(
+        MemoryRows.of(
+            name,
+            1,
+            LongStream.range(0, RECORDS).toArray(),
+            IntStream.range(0, RECORDS).asDoubleStream().toArray()),
+        new BitSet());
+  }
+
+  private static ShardRequest.Builder request(long run) {
+    return ShardRequest.newBuilder()
+        .setQuestion(
+            Question.newBuilder()
+                .setRun(run)
+                .setMethod(Question.Method.CLASSIC)
+                .setTop(1)
+                .setNeighbors(K)
+                .setSchema(Schema.numbered(1, false).toMessage()));
+  }
+
+  private void peek(long run, int partition, long attempt) {
+    var peek = ShardPeek.newBuilder().setAttempt(attempt).setWanted(1);
+    var reply = node.handle(request(run).addPartitions(partition).setPeek(peek).build());
+    assertEquals(1, reply.getItems().getIdsCount());
+  }
+
+  @Test
+  void aStandInCountsBesideTheNodesOwnShard() {
+    peek(1, 0, 1);
+    peek(1, 0, 2);
+    String reason = assertThrows(Refusal.class, () -> peek(1, 1, 2)).getMessage();
+    assertTrue(reason.contains("memory"), reason);
+  }
+
+  @Test
+  void anotherRunCountsUntilItHasEnded() {
+    peek(1, 0, 1);
+    assertThrows(Refusal.class, () -> peek(2, 0, 1));
+    var _ = node.handle(request(1).setForget(true).build());
+    peek(3, 0, 1);
+  }
+}
