@@ -1,14 +1,12 @@
 package aloof.gateway;
 
-import static java.nio.file.StandardOpenOption.WRITE;
-import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.CREATE;
-import java.util.stream.Stream;
-import java.nio.channels.Channels;
-import java.lang.System.Logger.Level;
-import aloof.raft.FileSync;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
 import aloof.proto.Crossing;
 import aloof.proto.Points;
+import aloof.raft.FileSync;
 import com.google.common.collect.Lists;
 import com.google.common.io.CountingInputStream;
 import com.google.protobuf.Descriptors.FieldDescriptor;
@@ -17,12 +15,15 @@ import com.google.protobuf.Message;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.System.Logger.Level;
+import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * Appends every message that a gateway sends to or receives from another site to a file. Other

@@ -120,7 +120,8 @@ public final class Authority {
 
   /** Issues a web server's certificate, which is of no use for calls between processes. */
   public KeyChain issueHttps(String name, List<String> hosts, Duration life) {
-    return issue(new Subject(name, Subject.HTTPS, bankOf(own.certificate())), hosts, startNow(), life);
+    return issue(
+        new Subject(name, Subject.HTTPS, bankOf(own.certificate())), hosts, startNow(), life);
   }
 
   /** Issues credentials that are held in memory only. */

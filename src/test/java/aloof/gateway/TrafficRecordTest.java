@@ -1,12 +1,12 @@
 package aloof.gateway;
 
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
-import com.google.common.primitives.Bytes;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import aloof.proto.BankRequest;
 import aloof.proto.Crossing;
 import aloof.proto.Points;
+import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Files;

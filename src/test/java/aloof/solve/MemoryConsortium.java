@@ -103,6 +103,9 @@ final class MemoryConsortium implements Banks {
   /** May change each request to a bank. */
   UnaryOperator<BankRequest> steerer = request -> request;
 
+  /** Every gateway's Raft term. A higher one makes them start afresh. */
+  volatile long term = 1;
+
   /** Ends the run, as a deadline does. */
   volatile boolean stopped;
 
@@ -175,6 +178,11 @@ final class MemoryConsortium implements Banks {
       @Override
       public long position(long snapshot) {
         return positions.applyAsLong(snapshot);
+      }
+
+      @Override
+      public long term() {
+        return term;
       }
 
       @Override
@@ -347,6 +355,11 @@ final class MemoryConsortium implements Banks {
   /** How many different records have left in all runs. */
   long everDisclosed() {
     return leftNow.values().stream().mapToLong(Set::size).sum();
+  }
+
+  /** Cuts each bank's log of the present run short, as putting an old folder back does. */
+  void forgetDisclosures() {
+    disclosed.clear();
   }
 
   /** Those of the last run. */

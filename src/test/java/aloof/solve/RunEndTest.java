@@ -128,6 +128,29 @@ class RunEndTest {
     assertEquals(Invariant.UNEXPECTED_ERROR, broken());
   }
 
+  @Test
+  void aBankThatHasLostPartOfTheRunsLogEndsItAndSaysSo() {
+    AtomicBoolean lost = new AtomicBoolean();
+    consortium.listener =
+        (_, reply) -> {
+          if (reply.getDisclose().getTokensCount() > 0 && !lost.getAndSet(true)) {
+            consortium.forgetDisclosures();
+            consortium.term = 2;
+          }
+        };
+    AtomicInteger repeats = new AtomicInteger();
+    consortium.steerer =
+        request -> {
+          consortium.stopped = lost.get() && repeats.incrementAndGet() > 100;
+          return request;
+        };
+    assertEquals(
+        new Outcome.OutOfReach(
+            "bank-01 has lost its log of some records that left in this run, as when it is"
+                + " restored or its folders are put back. Start a new run."),
+        consortium.run(question()).outcome());
+  }
+
   @ParameterizedTest
   @EnumSource(names = {"LADDER", "CLASSIC", "AUDIT"})
   void noComputingBeginsOnceARunHasEnded(Question.Method method) {

@@ -1,7 +1,7 @@
 package aloof.index.search;
 
-import static com.google.common.base.Preconditions.checkState;
 import static aloof.kernel.BlockLayout.WIDTH;
+import static com.google.common.base.Preconditions.checkState;
 
 import aloof.task.Scheduler;
 import java.util.Arrays;

@@ -1,6 +1,5 @@
 package aloof.index.search;
 
-import org.apache.lucene.internal.hppc.IntIntHashMap;
 import aloof.model.RecordId;
 import aloof.task.Scheduler;
 import java.util.ArrayList;
@@ -10,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.apache.lucene.internal.hppc.IntIntHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**

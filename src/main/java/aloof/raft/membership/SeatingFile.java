@@ -1,15 +1,15 @@
 package aloof.raft.membership;
 
-import aloof.raft.FileSync;
 import aloof.proto.Seating;
 import aloof.raft.Checksummed;
+import aloof.raft.FileSync;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
 /**
- * A {@link Checksummed} {@link Seating}, which says where to look after a start. Without it a member
- * would wait for retired ones, so it is synced. An unreadable one counts as none.
+ * A {@link Checksummed} {@link Seating}, which says where to look after a start. Without it a
+ * member would wait for retired ones, so it is synced. An unreadable one counts as none.
  */
 public record SeatingFile(Path path) {
   public Seating read() {

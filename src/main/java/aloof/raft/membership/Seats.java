@@ -1,11 +1,11 @@
 package aloof.raft.membership;
 
-import java.util.function.Predicate;
 import aloof.proto.SeatHolder;
 import aloof.proto.Seating;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /**
  * The newest seating of a Raft group that one process knows of. What was committed stays true, so

@@ -1,13 +1,9 @@
 package aloof.server.setup;
 
-import java.util.Optional;
-import java.time.Instant;
-import com.google.common.collect.Lists;
-import aloof.rpc.Trust;
-import aloof.raft.FileSync;
 import aloof.model.Refusal;
 import aloof.proto.ClusterConfig;
 import aloof.proto.ProcessEntry;
+import aloof.raft.FileSync;
 import aloof.rpc.Authority;
 import aloof.rpc.Caller;
 import aloof.rpc.Credentials;
@@ -15,9 +11,11 @@ import aloof.rpc.KeyChain;
 import aloof.rpc.Pem;
 import aloof.rpc.Role;
 import aloof.rpc.Subject;
+import aloof.rpc.Trust;
 import aloof.server.process.Configs;
 import aloof.server.process.TrustKeeper;
 import aloof.server.setup.FolderPaths.KeyFiles;
+import com.google.common.collect.Lists;
 import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -25,9 +23,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -256,7 +256,8 @@ public final class KeyIssuer {
   }
 
   Credentials temporaryCredentials(Caller holder) {
-    return new Credentials(authority(holder.bank()).issue(holder, life), Pem.readCertificates(layout.authorities()));
+    return new Credentials(
+        authority(holder.bank()).issue(holder, life), Pem.readCertificates(layout.authorities()));
   }
 
   /** The newest certificate that the site has given to each holder, by name. */

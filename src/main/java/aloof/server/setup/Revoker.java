@@ -73,7 +73,8 @@ public final class Revoker {
       throw new Refusal("%s has issued no certificate to '%s'.".formatted(folder.dir(), name));
     }
     return publish(
-        List.of(note(isProcess(name)).addAllRevoked(CertificateStarts.upTo(newest, Instant.now()))));
+        List.of(
+            note(isProcess(name)).addAllRevoked(CertificateStarts.upTo(newest, Instant.now()))));
   }
 
   /** This certificate alone. */
@@ -83,7 +84,8 @@ public final class Revoker {
     if (!holder.bank().equals(site)) {
       throw new Refusal(file + " is another site's certificate.");
     }
-    return publish(List.of(note(holder.role().serves()).addRevoked(CertificateStarts.only(certificate))));
+    return publish(
+        List.of(note(holder.role().serves()).addRevoked(CertificateStarts.only(certificate))));
   }
 
   /** Every certificate that a newer one has replaced, and the site's earlier authorities. */
@@ -106,20 +108,20 @@ public final class Revoker {
     List<String> behind = new ArrayList<>();
     var reports = folder.askAll(processes, Expiries.REPORT, Empty.getDefaultInstance());
     reports.forEach(
-            (entry, report) -> {
-              long starts =
-                  Objects.requireNonNull(current.get(entry.getName()))
-                      .getNotBefore()
-                      .toInstant()
-                      .toEpochMilli();
-              if (report.getCertificatesList().stream()
-                  .anyMatch(
-                      own ->
-                          own.getUse() == CertificateReport.Certificate.Use.OWN
-                              && own.getStarts() < starts)) {
-                behind.add(entry.getName());
-              }
-            });
+        (entry, report) -> {
+          long starts =
+              Objects.requireNonNull(current.get(entry.getName()))
+                  .getNotBefore()
+                  .toInstant()
+                  .toEpochMilli();
+          if (report.getCertificatesList().stream()
+              .anyMatch(
+                  own ->
+                      own.getUse() == CertificateReport.Certificate.Use.OWN
+                          && own.getStarts() < starts)) {
+            behind.add(entry.getName());
+          }
+        });
     if (!behind.isEmpty()) {
       throw new Unavailable(
           "Nothing was revoked, because these still use their old certificates: %s. Copy their new files first."

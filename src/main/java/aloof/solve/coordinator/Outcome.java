@@ -9,7 +9,7 @@ public sealed interface Outcome {
   /** A list that every bank has certified, ready for the ledger. */
   record Proposal(List<Entry> list, List<Certificate> certificates) implements Outcome {}
 
-  /** A bank's disclosure cap is reached, or clearly will be. The run is incomplete. */
+  /** A bank can't go on, as when its disclosure cap is reached. The run is incomplete. */
   record OutOfReach(String reason) implements Outcome {}
 
   /** The keeper said to stop while these banks had not answered. */

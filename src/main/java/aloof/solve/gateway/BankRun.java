@@ -107,7 +107,7 @@ final class BankRun {
     this.view = view;
     this.term = term;
     this.log = log;
-    tokens = new RunTokens(log, question.getRun());
+    tokens = new RunTokens(log, view.machines(), question.getRun());
     forecast = new Forecast(view, this::room, allowed);
     nominator =
         switch (question.getMethod()) {
@@ -155,6 +155,24 @@ final class BankRun {
   }
 
   BankReply handle(BankRequest request) {
+    try {
+      return answer(request);
+    } catch (RunTokens.Lost _) {
+      // To begin again would log other records in the lost ones' places, and hide the loss from
+      // the limits, which count a run's lost entries by the ledger's tally.
+      return BankReply.newBuilder()
+          .setBank(view.bank())
+          .setAttempt(request.getNews().getAttempt())
+          .setSerial(request.getSerial())
+          .setHopeless(
+              view.bank()
+                  + " has lost its log of some records that left in this run, as when it is"
+                  + " restored or its folders are put back. Start a new run.")
+          .build();
+    }
+  }
+
+  private BankReply answer(BankRequest request) {
     long start = view.scheduler().nanos();
     Attempt current = hear(request.getNews());
     var reply =
@@ -346,7 +364,7 @@ final class BankRun {
       hinted = recalled;
     }
     try {
-      if (tokens.logged().size() == disclose.getFrom()) {
+      if (tokens.atLeast(disclose.getFrom()).size() == disclose.getFrom()) {
         switch (disclose.getSource()) {
           case HINTS -> {
             if (hinted != null && disclose.getFrom() == 0) {

@@ -119,7 +119,13 @@ final class Forecast {
     starts.add(
         new Projection.Start(
             open.stream()
-                .map(one -> new Projection.Open(one.point, one.bound(), one.neighbors(view.k()), one.groupSize(view.k())))
+                .map(
+                    one ->
+                        new Projection.Open(
+                            one.point,
+                            one.bound(),
+                            one.neighbors(view.k()),
+                            one.groupSize(view.k())))
                 .toList(),
             (double) records / Math.max(1, sample.size()),
             judged));

@@ -24,6 +24,9 @@ public interface Machines extends Nodes {
   /** False once a node has missed its heartbeats for about three seconds. Never blocks. */
   boolean isUp(String node);
 
+  /** Returns once this member has applied all that its bank had committed before the call. */
+  default void catchUp() {}
+
   /** The Raft term in which this member is the bank's active gateway, or 0. Never blocks. */
   default long term() {
     return 1;

@@ -1,11 +1,11 @@
 package aloof.solve.gateway;
 
-import java.util.ArrayList;
 import aloof.kernel.FilteredPoints;
 import aloof.model.Score;
 import aloof.model.Squares;
 import aloof.solve.region.JudgedCandidates;
 import com.google.common.collect.Lists;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;

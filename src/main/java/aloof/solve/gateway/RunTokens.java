@@ -14,12 +14,17 @@ import java.util.Map;
  * failover, and no record has one before it is logged.
  */
 final class RunTokens {
+  /** The coordinator holds tokens that the bank's log has lost, so their records are unknown. */
+  static final class Lost extends RuntimeException {}
+
   private final DisclosureLog log;
+  private final Machines machines;
   private final long run;
   private List<RecordId> ids = List.of();
   private final Map<RecordId, Integer> places = new HashMap<>();
 
-  RunTokens(DisclosureLog log, long run) {
+  RunTokens(DisclosureLog log, Machines machines, long run) {
+    this.machines = machines;
     this.log = log;
     this.run = run;
   }
@@ -48,11 +53,24 @@ final class RunTokens {
     return ByteString.copyFrom(Ints.toByteArray(place));
   }
 
-  synchronized RecordId id(ByteString token) {
+  RecordId id(ByteString token) {
     int place = Ints.fromByteArray(token.toByteArray());
-    if (place >= ids.size() && place >= logged().size()) {
-      throw new Unavailable("This member's copy of the disclosure log is behind.");
+    return atLeast(place + 1).get(place);
+  }
+
+  /**
+   * The logged records, of which the coordinator has had this many. Each was committed before it
+   * left, so a member that has caught up lacks one only if the bank has lost it.
+   */
+  List<RecordId> atLeast(int count) {
+    List<RecordId> known = logged();
+    if (known.size() < count) {
+      machines.catchUp();
+      known = logged();
     }
-    return ids.get(place);
+    if (known.size() < count) {
+      throw new Lost();
+    }
+    return known;
   }
 }

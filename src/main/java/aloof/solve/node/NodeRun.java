@@ -1,6 +1,5 @@
 package aloof.solve.node;
 
-import java.util.function.ObjLongConsumer;
 import aloof.index.search.Covers;
 import aloof.index.search.Index;
 import aloof.index.search.Search;
@@ -28,6 +27,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.ObjLongConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -55,7 +55,12 @@ final class NodeRun {
 
   private @Nullable Session session;
 
-  NodeRun(NodeSolver.Parts parts, Schema schema, Nodes nodes, ObjLongConsumer<List<Integer>> heap, RunScheduler scheduler) {
+  NodeRun(
+      NodeSolver.Parts parts,
+      Schema schema,
+      Nodes nodes,
+      ObjLongConsumer<List<Integer>> heap,
+      RunScheduler scheduler) {
     this.heap = heap;
     this.parts = parts;
     this.schema = schema;

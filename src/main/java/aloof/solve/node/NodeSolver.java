@@ -1,11 +1,9 @@
 package aloof.solve.node;
 
-import java.util.List;
-import java.util.HashMap;
-import aloof.model.Unavailable;
-import aloof.model.Refusal;
 import aloof.index.store.IndexStore;
+import aloof.model.Refusal;
 import aloof.model.Schema;
+import aloof.model.Unavailable;
 import aloof.proto.Invariant;
 import aloof.proto.ShardReply;
 import aloof.proto.ShardRequest;
@@ -16,7 +14,9 @@ import aloof.solve.protocol.Nodes;
 import aloof.solve.protocol.RunScheduler;
 import aloof.task.Scheduler;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Supplier;
@@ -159,7 +159,9 @@ public final class NodeSolver {
           "The classic method needs %,d MB of memory on one machine, which has too little.%s The ladder needs next to none."
               .formatted(
                   all / 1_000_000,
-                  all > bytes ? " That counts other runs, and the machines that it stands in for." : ""));
+                  all > bytes
+                      ? " That counts other runs, and the machines that it stands in for."
+                      : ""));
     }
     own.claims.put(partitions, bytes);
   }

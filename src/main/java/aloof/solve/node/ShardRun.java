@@ -1,7 +1,6 @@
 package aloof.solve.node;
 
 import aloof.index.search.CandidateBounds;
-import java.util.function.LongConsumer;
 import aloof.index.search.Covers;
 import aloof.index.search.Index;
 import aloof.index.search.Search;
@@ -29,6 +28,7 @@ import aloof.solve.region.RegionMap;
 import aloof.task.SerialQueue;
 import com.google.common.collect.Lists;
 import java.util.List;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 

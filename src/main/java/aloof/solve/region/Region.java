@@ -312,7 +312,9 @@ public final class Region {
                   .setGrouped(census.grouped.toMessage())
                   .setFullest(queues.open() + held)
                   .setReceived(
-                      inbox.received(peers.roster(), queues.open() + held + queues.left() + queues.settled.size()))
+                      inbox.received(
+                          peers.roster(),
+                          queues.open() + held + queues.left() + queues.settled.size()))
                   .setProbed(probed)
                   .setTight(tight)
                   .setJoined(groups.joined())

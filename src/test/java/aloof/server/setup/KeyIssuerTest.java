@@ -81,7 +81,8 @@ class KeyIssuerTest {
     List<Revocation> revoked = CertificateStarts.upTo(newest, now);
     TrustKeeper.store(
         layout().revocations(BANK),
-        List.of(keys().authority(BANK).sign(TrustNote.newBuilder().addAllRevoked(revoked).build())));
+        List.of(
+            keys().authority(BANK).sign(TrustNote.newBuilder().addAllRevoked(revoked).build())));
   }
 
   private boolean isRevoked(X509Certificate certificate) {
