@@ -4,6 +4,7 @@ import aloof.ledger.Authors;
 import aloof.ledger.Ledger;
 import aloof.ledger.Stored;
 import aloof.proto.BackupManifest;
+import aloof.proto.BackupStamps;
 import aloof.proto.LedgerState;
 import aloof.proto.LoadReceipt;
 import aloof.proto.PieceRef;
@@ -66,6 +67,10 @@ record SiteState(ByteString bytes, RaftSnapshot snapshot) {
     return (digest().asReadOnlyByteBuffer().getLong() & UPPER_HALF) | (random >>> 32) | 1;
   }
 
+  private List<Long> stamps() {
+    return Stored.parse(BackupStamps.parser(), machine(BackupService.STAMPS)).getStampsList();
+  }
+
   private long lastRestore() {
     ByteString saved = machine(BackupService.RESTORER);
     return saved.isEmpty() ? 0 : saved.asReadOnlyByteBuffer().getLong();
@@ -76,6 +81,10 @@ record SiteState(ByteString bytes, RaftSnapshot snapshot) {
    * can't tell: a restore sets them back, and they rise again.
    */
   boolean continues(SiteState earlier) {
+    // A backup from before release 0.4.0 has no stamp, and only the checks below.
+    if (!earlier.stamps().isEmpty() && !stamps().contains(earlier.stamps().getLast())) {
+      return false;
+    }
     if (lastRestore() != earlier.lastRestore()) {
       return (lastRestore() & UPPER_HALF) == (earlier.restoreKey(0) & UPPER_HALF)
           && holdsLoadsOf(earlier);

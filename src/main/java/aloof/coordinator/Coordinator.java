@@ -37,8 +37,7 @@ public final class Coordinator {
   private static final Duration TERM_CHECK = Duration.ofMillis(50);
 
   /**
-   * The schema counts only when the ledger is founded, and a bank only if the ledger has never
-   * known it.
+   * The schema and the banks count only when the ledger is founded.
    *
    * @param banks the PEM certificates of each bank's authority
    */
@@ -50,6 +49,7 @@ public final class Coordinator {
   private final Scheduler scheduler;
   private final Signal changed;
   private final Ledger ledger;
+  private final GroupClock clock;
   private volatile @Nullable Leader leader;
 
   /** Construct it before the log starts. */
@@ -60,6 +60,7 @@ public final class Coordinator {
     this.trust = trust;
     this.scheduler = scheduler;
     changed = new Signal(scheduler);
+    clock = new GroupClock(log, scheduler);
     ledger = new Ledger(log.files(Ledger.NAME), changed::fire);
     log.register(ledger);
     endpoint.serve(ConsortiumClient.LEADER, (_, request) -> answer(request));
@@ -67,6 +68,7 @@ public final class Coordinator {
 
   public void start() {
     scheduler.start("lead", this::leadWhenElected);
+    scheduler.start("compare clocks", clock::compareForever);
   }
 
   /** Takes a gateway's new link, and returns its receiver. */
@@ -138,7 +140,8 @@ public final class Coordinator {
     while (true) {
       long term = log.leaderTerm();
       if (term != 0 && ledger.shutOut().isEmpty()) {
-        LeaderTerm lead = new LeaderTerm(term, log, ledger, changed, scheduler);
+        clock.compareIfNew();
+        LeaderTerm lead = new LeaderTerm(term, log, ledger, changed, clock, scheduler);
         try {
           lead(lead);
         } catch (Unavailable e) {

@@ -5,6 +5,7 @@ import aloof.ledger.Schemas;
 import aloof.model.Refusal;
 import aloof.model.Unavailable;
 import aloof.proto.FromBank;
+import aloof.proto.LedgerCommand;
 import aloof.proto.LinkHello;
 import aloof.proto.SchemaVersion;
 import aloof.proto.Seating;
@@ -133,6 +134,13 @@ final class InboundLink implements Consumer<FromBank> {
 
   /** A bank whose history is not the start of this ledger's has met another copy of the ledger. */
   private void checkHistory(LinkHello hello, BankSession line, LeaderTerm lead) {
+    if (lead.ledger.isUnmet(bank) && line.fence.isLive(hello)) {
+      // Revisions follow the clock from a restore on. One from the future shows a wrong clock, and
+      // not a ledger that was restored after this one.
+      boolean ahead = !hasHistory(hello, lead) && hello.getRevision() > lead.now();
+      var meet = LedgerCommand.Meet.newBuilder().setBank(bank);
+      lead.write(LeaderTerm.command().setMeet(meet.setAheadAt(ahead ? hello.getRevision() : 0)));
+    }
     if (hasHistory(hello, lead)) {
       return;
     }

@@ -111,7 +111,11 @@ final class Leader {
   }
 
   private Duration retireSnapshots() {
-    long retention = lead.ledger.settings().getRetentionMillis();
+    LedgerSettings settings = lead.ledger.settings();
+    if (lead.now() < settings.getRetireFrom()) {
+      return LeaderTerm.IDLE;
+    }
+    long retention = settings.getRetentionMillis();
     for (SnapshotRecord snapshot : lead.history.kept(SnapshotRecord.State.READY)) {
       long left = retention - (lead.now() - snapshot.getRequestedAt());
       if (left > 0) {
@@ -133,6 +137,10 @@ final class Leader {
     boolean waits = lead.ledger.members().feeds(fire.getFeedDay()).getLateCount() > 0;
     // A bank that finished during a failover gets the time to tell the new leader.
     long start = waits ? Math.max(fire.getWaitsUntil(), lead.settledAt()) : fire.getDueAt();
+    if (settings.getSchedule().getHeld()) {
+      // The night is only recorded, once it is too late for it.
+      start = Math.max(start, Nightly.deadline(settings.getSchedule(), fire, Long.MAX_VALUE));
+    }
     if (lead.now() >= start) {
       lead.write(LeaderTerm.command().setFire(fire));
     }

@@ -35,12 +35,19 @@ public final class LeaderTerm {
   final Signal changed;
 
   private final ReplicatedLog log;
+  private final GroupClock clock;
   private final long term;
   private final long lastRestore;
-  private final long settledAt;
+  private final long beganNanos;
   private volatile boolean ended;
 
-  LeaderTerm(long term, ReplicatedLog log, Ledger ledger, Signal changed, Scheduler scheduler) {
+  LeaderTerm(
+      long term,
+      ReplicatedLog log,
+      Ledger ledger,
+      Signal changed,
+      GroupClock clock,
+      Scheduler scheduler) {
     this.term = term;
     this.log = log;
     this.lastRestore = log.lastRestore();
@@ -48,8 +55,8 @@ public final class LeaderTerm {
     this.history = ledger.history();
     this.changed = changed;
     this.scheduler = scheduler;
-
-    this.settledAt = scheduler.now().plus(SETTLING).toEpochMilli();
+    this.clock = clock;
+    this.beganNanos = scheduler.nanos();
   }
 
   Seating seating() {
@@ -69,12 +76,12 @@ public final class LeaderTerm {
   }
 
   long now() {
-    return scheduler.now().toEpochMilli();
+    return clock.now();
   }
 
   /** From when a missing bank is to blame for being missing. */
   long settledAt() {
-    return settledAt;
+    return now() + SETTLING.minusNanos(scheduler.nanos() - beganNanos).toMillis();
   }
 
   /** The wait from now until a time, but at most {@link #IDLE}. */
@@ -97,7 +104,7 @@ public final class LeaderTerm {
     }
     command.setFormat(Ledger.FORMAT).setTerm(term).setNow(now());
     try {
-      return log.submit(ledger, FeatureLevel.THIRD, command.build().toByteString(), WRITE_TIMEOUT)
+      return log.submit(ledger, FeatureLevel.FOURTH, command.build().toByteString(), WRITE_TIMEOUT)
           .asReadOnlyByteBuffer()
           .getLong();
     } catch (Refusal e) {

@@ -5,12 +5,13 @@ import aloof.model.Entry;
 import aloof.proto.Question;
 import aloof.proto.RunRecord;
 import aloof.proto.TimeWindow;
+import java.time.Duration;
 import java.util.List;
 
 /** Finds a committed list whose cut-off is likely near a run's. A poor choice only costs time. */
 final class Precedents {
-  /** Nightly questions recur well within this many runs. */
-  private static final int RECENT = 64;
+  /** Nightly questions recur well within this time. */
+  private static final Duration RECENT = Duration.ofDays(64);
 
   /** Windows whose lengths differ by less than this share hold about as many records. */
   private static final double ALIKE = 0.1;
@@ -19,9 +20,10 @@ final class Precedents {
 
   /** Empty if there is none. */
   static List<Entry> list(RunRecord run, History history) {
-    return history.runs(RECENT).stream()
-        .filter(earlier -> earlier.getStatus() == RunRecord.Status.COMMITTED && alike(earlier, run))
-        .findFirst()
+    return history
+        .newestRun(
+            run.getRequestedAt() - RECENT.toMillis(),
+            earlier -> earlier.getStatus() == RunRecord.Status.COMMITTED && alike(earlier, run))
         .map(history::list)
         .orElse(List.of());
   }

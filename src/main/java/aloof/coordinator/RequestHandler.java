@@ -1,22 +1,28 @@
 package aloof.coordinator;
 
+import aloof.gateway.ConsortiumClient;
 import aloof.ledger.AuditRules;
 import aloof.ledger.Ledger;
 import aloof.ledger.Nightly;
+import aloof.ledger.Records;
 import aloof.ledger.StandingQuestions;
 import aloof.model.Refusal;
+import aloof.model.Unavailable;
 import aloof.proto.AdmitBank;
 import aloof.proto.ChangeSettings;
 import aloof.proto.ConsortiumOverview;
+import aloof.proto.ConsortiumStatus;
 import aloof.proto.LeaderReply;
 import aloof.proto.LeaderRequest;
 import aloof.proto.LedgerCommand;
 import aloof.proto.LedgerSettings;
+import aloof.proto.NightlySchedule;
 import aloof.proto.RunRecord;
 import aloof.proto.SnapshotRecord;
 import aloof.proto.TakeOver;
 import aloof.rpc.Authority;
 import aloof.rpc.Pem;
+import com.google.protobuf.Message;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -82,7 +88,7 @@ final class RequestHandler {
       }
       case RETIRE -> lead.write(command.setRetire(request.getRetire()));
       case SETTINGS -> {
-        lead.write(command.setSettings(planned(request.getSettings())));
+        change(command.setSettings(planned(request.getSettings())));
         // Whoever made the change will next look for it at a bank.
         long revision = lead.history.revision();
         lead.changed.until(() -> leader.isCopied(revision), COPY_WAIT);
@@ -91,7 +97,42 @@ final class RequestHandler {
       case OVERVIEW -> reply.setOverview(overview());
       case KIND_NOT_SET -> throw new Refusal("The coordinator does not know this request.");
     }
-    return reply.build();
+    return operator ? reply.build() : forBank(asker, request, reply);
+  }
+
+  /** A bank hears only of the runs and snapshots that cover it. */
+  private static LeaderReply forBank(
+      String bank, LeaderRequest request, LeaderReply.Builder reply) {
+    List<RunRecord> runs = covering(bank, reply.getRunsList());
+    List<SnapshotRecord> snapshots = covering(bank, reply.getSnapshotsList());
+    if (runs.isEmpty()) {
+      long named = Math.max(request.getWatchRun(), request.getResult());
+      if (named > 0) {
+        throw new Refusal("There is no run " + named + ".");
+      }
+      reply.clearList();
+    }
+    if (snapshots.isEmpty() && request.hasWatchSnapshot()) {
+      throw new Refusal("There is no snapshot " + request.getWatchSnapshot() + ".");
+    }
+    if (reply.hasOverview()) {
+      List<RunRecord> running = covering(bank, reply.getOverview().getRunningList());
+      reply.getOverviewBuilder().clearRunning().addAllRunning(running);
+    }
+    return reply.clearRuns().addAllRuns(runs).clearSnapshots().addAllSnapshots(snapshots).build();
+  }
+
+  private static <R extends Message> List<R> covering(String bank, List<R> records) {
+    return records.stream().filter(record -> Records.covers(record, bank)).toList();
+  }
+
+  private void change(LedgerCommand.Builder command) {
+    try {
+      lead.write(command);
+    } catch (Refusal e) {
+      // The client asks again, and the schedule is worked out anew.
+      throw Ledger.NIGHT_BEGAN.equals(e.getMessage()) ? new Unavailable(Ledger.NIGHT_BEGAN, e) : e;
+    }
   }
 
   private static int limit(int asked) {
@@ -127,6 +168,9 @@ final class RequestHandler {
 
   private Optional<RunRecord> result(long run) {
     lead.catchUp();
+    if (run == ConsortiumClient.COMMITTED_LAST) {
+      return lead.history.committedLast();
+    }
     return run == 0 ? lead.history.latest() : Optional.of(ledger.run(run));
   }
 
@@ -184,9 +228,11 @@ final class RequestHandler {
           .setTakeOver(word.setIncarnation(waitingCopy(word.getBank())))
           .build();
     }
+    NightlySchedule old = ledger.settings().getSchedule();
     return change.hasSchedule()
         ? change.toBuilder()
-            .setSchedule(Nightly.planned(change.getSchedule(), lead.history, lead.now()))
+            .setSchedule(Nightly.planned(change.getSchedule(), old, lead.history, lead.now()))
+            .setIfNextAt(old.getNextAt())
             .build()
         : change;
   }
@@ -206,6 +252,8 @@ final class RequestHandler {
   }
 
   private ConsortiumOverview overview() {
+    // First, so that a change that builds on the settings never names a later version than theirs.
+    ConsortiumStatus status = lead.history.status();
     LedgerSettings settings = ledger.settings();
     ConsortiumOverview.Builder overview = ConsortiumOverview.newBuilder();
     if (!settings.getSchedule().getWaitUntil().isEmpty()) {
@@ -217,7 +265,7 @@ final class RequestHandler {
         .addAllUnreachable(leader.unreachable())
         .setSettings(settings)
         .setFoundingSchema(ledger.schema())
-        .setStatus(lead.history.status())
+        .setStatus(status)
         .addAllRunning(lead.history.running().stream().map(this::live).toList())
         .build();
   }

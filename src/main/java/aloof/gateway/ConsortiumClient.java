@@ -1,5 +1,6 @@
 package aloof.gateway;
 
+import aloof.ledger.Ledger;
 import aloof.ledger.RunResult;
 import aloof.ledger.Stored;
 import aloof.model.Entry;
@@ -41,6 +42,9 @@ public final class ConsortiumClient {
           LeaderRequest.getDefaultInstance(),
           LeaderReply.getDefaultInstance(),
           Set.of(Role.OPERATOR));
+
+  /** In place of a run's number, asks for the list that was committed last. */
+  public static final long COMMITTED_LAST = -1;
 
   private final LeaderFinder asker;
   private final Scheduler scheduler;
@@ -94,7 +98,13 @@ public final class ConsortiumClient {
    * @param question snapshot 0 asks for a new snapshot
    */
   public RunRecord start(String key, Question question, Duration deadline) {
-    StartRun.Builder start = StartRun.newBuilder().setKey(hashed(key)).setQuestion(question);
+    return start(key, "", question, deadline);
+  }
+
+  /** The same for the standing question of this name, under which the run is then filed. */
+  public RunRecord start(String key, String name, Question question, Duration deadline) {
+    StartRun.Builder start =
+        StartRun.newBuilder().setKey(hashed(key)).setStanding(name).setQuestion(question);
     return begin(deadline, millis -> request().setStart(start.setDeadlineMillis(millis)))
         .getRuns(0);
   }
@@ -145,6 +155,7 @@ public final class ConsortiumClient {
                 + " is unknown.",
             e);
       }
+      requireSame(started.getKey(), reply.getRuns(0).getKey(), "run " + run);
       if (reply.getRuns(0).getStatus() != RunRecord.Status.RUNNING) {
         return result(reply);
       }
@@ -162,6 +173,11 @@ public final class ConsortiumClient {
   /** The latest list. See {@link aloof.ledger.History#latest()}. */
   public Optional<RunResult> latest() {
     return latest(request().setResult(0));
+  }
+
+  /** The list that was committed last, of any question. */
+  public Optional<RunResult> committedLast() {
+    return latest(request().setResult(COMMITTED_LAST));
   }
 
   /** The latest list of a standing question. */
@@ -189,12 +205,22 @@ public final class ConsortiumClient {
     CutSnapshot.Builder cut = CutSnapshot.newBuilder().setKey(hashed(key));
     SnapshotRecord snapshot =
         begin(deadline, millis -> request().setCut(cut.setDeadlineMillis(millis))).getSnapshots(0);
+    String asked = snapshot.getKey();
     while (snapshot.getState() == SnapshotRecord.State.CUTTING) {
       snapshot =
           watch(request().setWatchSnapshot(snapshot.getVersion()), snapshot.getDeadline())
               .getSnapshots(0);
+      requireSame(asked, snapshot.getKey(), "snapshot " + snapshot.getVersion());
     }
     return snapshot;
+  }
+
+  /** Emptied coordinators count from 1, and a restore gives those numbers to the backup's. */
+  private static void requireSame(String askedKey, String foundKey, String what) {
+    if (!askedKey.equals(foundKey)) {
+      throw new Unavailable(
+          "The ledger was restored meanwhile, and " + what + " is lost. Ask again.");
+    }
   }
 
   /** Newest first. */
@@ -207,11 +233,32 @@ public final class ConsortiumClient {
     ask(request().setRetire(snapshot));
   }
 
-  /** Changes the retention, the schedule or the members, once for each key. For operators only. */
+  /**
+   * Changes the retention, the schedule or the members, once for each key. If this call gives up,
+   * its request can't take effect after any later change. For operators only.
+   */
   public ConsortiumOverview change(ChangeSettings change) {
-    ChangeSettings keyed =
-        change.getKey().isEmpty() ? change.toBuilder().setKey(newKey()).build() : change;
-    return ask(request().setSettings(keyed)).getOverview();
+    while (true) {
+      try {
+        return change(change, overview());
+      } catch (Refusal e) {
+        if (!Ledger.OUTDATED.equals(e.getMessage())) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  /** The same, but refused unless the settings, and any loss that it accepts, are as were seen. */
+  public ConsortiumOverview change(ChangeSettings change, ConsortiumOverview seen) {
+    ChangeSettings.Builder guarded =
+        change.toBuilder()
+            .setKey(change.getKey().isEmpty() ? newKey() : change.getKey())
+            .setIfVersion(seen.getStatus().getSettingsVersion());
+    if (change.hasAcceptLoss()) {
+      guarded.setIfLosses(seen.getStatus().getLosses());
+    }
+    return ask(request().setSettings(guarded)).getOverview();
   }
 
   public ConsortiumOverview overview() {

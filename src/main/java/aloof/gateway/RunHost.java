@@ -40,7 +40,7 @@ final class RunHost {
   private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration TIDY_INTERVAL = Duration.ofSeconds(5);
 
-  /** How long past a run's deadline a bank that hears nothing holds its state. Clocks differ. */
+  /** How long past a run's time a bank that hears nothing holds its state. */
   private static final Duration OVERDUE = Duration.ofMinutes(5);
 
   private final ReplicatedLog log;
@@ -56,6 +56,12 @@ final class RunHost {
 
   /** The runs for which the solver may hold something. Guarded by this. */
   private final Set<Long> held = new TreeSet<>();
+
+  /**
+   * When each running run was first asked about here, in nanoseconds. Its deadline is by the
+   * coordinators' clock, and can't be compared with this machine's.
+   */
+  private final Map<Long, Long> firstAskedAt = new ConcurrentHashMap<>();
 
   /**
    * Those that have met a bug. Its report may be lost with the link, and their state is in doubt.
@@ -133,7 +139,7 @@ final class RunHost {
             () ->
                 log.submit(
                     copy,
-                    FeatureLevel.THIRD,
+                    FeatureLevel.FOURTH,
                     HistoryCopy.command(request.getPage()),
                     WRITE_TIMEOUT));
     SyncReply.Builder reply = SyncReply.newBuilder();
@@ -213,8 +219,13 @@ final class RunHost {
   }
 
   private boolean isOpen(RunRecord run) {
-    return run.getStatus() == RunRecord.Status.RUNNING
-        && scheduler.now().toEpochMilli() < run.getDeadline() + OVERDUE.toMillis();
+    if (run.getStatus() != RunRecord.Status.RUNNING) {
+      return false;
+    }
+    long now = scheduler.nanos();
+    long since = firstAskedAt.computeIfAbsent(run.getQuestion().getRun(), _ -> now);
+    return Duration.ofNanos(now - since).minus(OVERDUE).toMillis()
+        < run.getDeadline() - run.getRequestedAt();
   }
 
   private synchronized void hold(long run) {
@@ -226,6 +237,7 @@ final class RunHost {
         held.stream().filter(run -> history.run(run).filter(this::isOpen).isEmpty()).toList();
     ended.forEach(held::remove);
     ended.forEach(broken::remove);
+    firstAskedAt.keySet().removeIf(run -> !history.isRunning(run));
     return ended;
   }
 

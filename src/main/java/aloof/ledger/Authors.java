@@ -33,6 +33,13 @@ public final class Authors {
     }
   }
 
+  /** The present leader goes on after revisions that another copy of the ledger may have made. */
+  void forgetUpTo(long revision) {
+    long present = oldestFirst.getLast().getId();
+    oldestFirst.clear();
+    begin(present, revision);
+  }
+
   List<Author> all() {
     return List.copyOf(oldestFirst);
   }

@@ -133,9 +133,12 @@ public final class History {
     return Optional.ofNullable(found.pollLast());
   }
 
-  synchronized boolean hasList(StandingQuestion question) {
-    return archive.hasList(question)
-        || runs.values().stream().anyMatch(run -> answers(run, question));
+  /** See {@link ConsortiumStatus#getUsualListed}. */
+  synchronized boolean isUsualListed() {
+    return status.hasUsualListed()
+        ? status.getUsualListed()
+        : archive.hasList(StandingQuestions.USUAL)
+            || runs.values().stream().anyMatch(run -> answers(run, StandingQuestions.USUAL));
   }
 
   public static boolean makesList(Question question) {
@@ -156,9 +159,9 @@ public final class History {
   }
 
   /**
-   * The last attempt at a latest list that has ended, with a list or without. Reruns of older
-   * snapshots don't count, nor do other questions, except the operator's while there is no
-   * schedule.
+   * The last attempt at a latest list that has ended, with a list or without. Reruns of listed
+   * snapshots don't count. While there is no schedule, the operator's other questions do, and so do
+   * members' runs that the banks have joined.
    */
   public synchronized Optional<RunRecord> lastEnded() {
     return lastEnded(StandingQuestions.main(standing()));
@@ -168,19 +171,44 @@ public final class History {
   public synchronized Optional<RunRecord> lastEnded(StandingQuestion nightly) {
     Optional<RunRecord> latest = latest(nightly);
     long listed = latest.map(run -> run.getQuestion().getSnapshot()).orElse(0L);
-
-    boolean mayChange = !status.getScheduled() && !hasList(StandingQuestions.USUAL);
-    return runs.values().stream()
-        .filter(run -> run.getStatus() != RunRecord.Status.RUNNING && makesList(run.getQuestion()))
-        .filter(run -> run.getQuestion().getSnapshot() >= listed)
+    boolean mayChange = !status.getScheduled() && !isUsualListed();
+    Set<Long> nights = new HashSet<>();
+    return newestRuns()
+        // The runs before one that cut its own snapshot are on no later snapshot.
+        .takeWhile(run -> !run.getOwnSnapshot() || run.getQuestion().getSnapshot() > listed)
+        // Nor does a question that a whole night has left out have a last night before that.
+        .takeWhile(run -> countNight(run, nights) < 3)
+        .filter(run -> isSettled(run) && makesList(run.getQuestion()))
+        .filter(run -> run.getQuestion().getSnapshot() > listed)
+        .filter(
+            run ->
+                !Records.isMembers(run)
+                    || (!status.getScheduled() && run.getStatus() != RunRecord.Status.REFUSED))
         .filter(
             run ->
                 asks(run, nightly)
                     || (mayChange
                         && !run.getQuestion().hasWindow()
                         && run.getRequestedBy().equals(Ledger.OPERATOR)))
-        .max(Comparator.comparingLong(RunRecord::getRevision))
+        .findFirst()
         .or(() -> latest);
+  }
+
+  private static int countNight(RunRecord run, Set<Long> nights) {
+    if (run.getRequestedBy().equals(Ledger.SCHEDULE) && isSettled(run)) {
+      nights.add(run.getQuestion().getSnapshot());
+    }
+    return nights.size();
+  }
+
+  /** Of any question. */
+  public synchronized Optional<RunRecord> committedLast() {
+    Predicate<RunRecord> committed = run -> run.getStatus() == RunRecord.Status.COMMITTED;
+    Comparator<RunRecord> byEnd = Comparator.comparingLong(RunRecord::getRevision);
+    return runs.values().stream()
+        .filter(committed)
+        .max(byEnd)
+        .or(() -> archive.lastWithLists().filter(committed).max(byEnd));
   }
 
   public synchronized Optional<RunRecord> run(long run) {
@@ -206,10 +234,17 @@ public final class History {
 
   /** Visits the runs, newest first, for as long as the visitor returns true. */
   public synchronized void walkRuns(Predicate<RunRecord> visitor) {
-    var _ =
-        newest(runs.keySet(), archive.runIds(), Integer.MAX_VALUE)
-            .flatMap(id -> run(id).stream())
-            .allMatch(visitor);
+    var _ = newestRuns().allMatch(visitor);
+  }
+
+  /** The newest run that is wanted, of those that were requested since a time. */
+  public synchronized Optional<RunRecord> newestRun(long since, Predicate<RunRecord> wanted) {
+    return newestRuns().takeWhile(run -> run.getRequestedAt() >= since).filter(wanted).findFirst();
+  }
+
+  private Stream<RunRecord> newestRuns() {
+    return newest(runs.keySet(), archive.runIds(), Integer.MAX_VALUE)
+        .flatMap(id -> run(id).stream());
   }
 
   /** Why the bank is behind, if it is. See {@link Members}. */

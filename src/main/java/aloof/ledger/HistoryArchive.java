@@ -129,6 +129,13 @@ final class HistoryArchive {
         .flatMap(page -> page.getRunsList().stream());
   }
 
+  /** The runs of the newest page that holds a list. */
+  Stream<RunRecord> lastWithLists() {
+    return pages(entry -> entry.getListsCount() > 0)
+        .limit(1)
+        .flatMap(page -> page.getRunsList().stream());
+  }
+
   boolean hasList(StandingQuestion question) {
     return index.stream()
         .flatMap(entry -> entry.getListsList().stream())

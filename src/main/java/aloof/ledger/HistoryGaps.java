@@ -11,22 +11,34 @@ import java.util.stream.Stream;
 
 /**
  * Lets a history go on from a backup although the banks' copies are ahead of it. They have used
- * later revisions, runs and snapshots, so the restored ledger skips to numbers taken from the
- * clock: a revision for each millisecond, and a run and a snapshot for each second. A fixed jump
- * would not do, since one backup may be restored twice.
+ * later revisions, runs and snapshots, so the restored ledger skips to the clock's milliseconds. A
+ * fixed jump would not do, since one backup may be restored twice.
+ *
+ * <p>Each new run or snapshot raises the revision, so no number is above the revision that made it.
+ * A ledger that goes on from above a bank's revision therefore uses none of that bank's numbers.
  */
 final class HistoryGaps {
   static final String REASON = "The ledger was restored from a backup.";
 
+  /** Covers what the other ledger did that the bank had not copied yet, or had only pinned. */
+  private static final long MARGIN = 60_000;
+
   private HistoryGaps() {}
 
-  static void open(History history, long nowMillis) {
+  static void open(History history, long nowMillis, int format) {
+    history.skipTo(nowMillis);
     var gap =
         HistoryGap.newBuilder()
             .setLastRun(lastRun(history))
             .setLastSnapshot(lastSnapshot(history))
-            .setResumedAt(nowMillis / 1000);
-    history.skipTo(nowMillis);
+            .setResumedAt(format > 3 ? history.revision() : nowMillis / 1000);
+    history.change(history.status().toBuilder().addGaps(gap));
+  }
+
+  /** Makes the last gap reach past a revision of a ledger that was restored by a faster clock. */
+  static void widen(History history, long revision) {
+    history.skipTo(revision + MARGIN);
+    var gap = history.status().getGapsList().getLast().toBuilder().setResumedAt(history.revision());
     history.change(history.status().toBuilder().addGaps(gap));
   }
 

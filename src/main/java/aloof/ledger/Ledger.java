@@ -7,7 +7,6 @@ import aloof.model.Schema;
 import aloof.model.TimeWindows;
 import aloof.proto.BankTally;
 import aloof.proto.ChangeSettings;
-import aloof.proto.ConsortiumStatus;
 import aloof.proto.CutSnapshot;
 import aloof.proto.Feeds;
 import aloof.proto.LedgerCommand;
@@ -30,6 +29,7 @@ import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -52,11 +52,17 @@ public final class Ledger implements StateMachine {
 
   public static final String SCHEDULE = "schedule";
 
-  /**
-   * Of commands and saved states, the ledger's and its copies'. Release 0.1.0 wrote format 1, and
-   * 0.2.0 format 2.
-   */
-  public static final int FORMAT = 3;
+  /** Of commands and saved states, the ledger's and its copies'. Release 0.N.0 wrote format N. */
+  public static final int FORMAT = 4;
+
+  public static final String OUTDATED =
+      "Another change has reached the ledger since this one was sent, so nothing was changed. Look again, and repeat it if it is still wanted.";
+  public static final String NIGHT_BEGAN = "A night began while the schedule was being set.";
+  public static final String HELD =
+      "The ledger was restored from a backup, and the schedule waits for its operator to check the members and run aloof schedule --resume.";
+
+  /** How long the operator has to repeat a longer retention after a restore. */
+  private static final Duration RETENTION_GRACE = Duration.ofDays(7);
 
   static final Duration DEFAULT_RETENTION = Duration.ofDays(30);
   static final int MAX_RUNNING = 64;
@@ -78,6 +84,7 @@ public final class Ledger implements StateMachine {
   private final Map<Long, Saved> saved = new TreeMap<>();
   private final List<String> settingsKeys = new ArrayList<>();
   private final Authors authors = new Authors();
+  private final List<String> unmet = new ArrayList<>();
 
   private SchemaMessage schema = SchemaMessage.getDefaultInstance();
   private LedgerSettings settings =
@@ -111,6 +118,11 @@ public final class Ledger implements StateMachine {
   /** See {@link Authors#of}. */
   public synchronized long authorOf(long revision) {
     return authors.of(revision);
+  }
+
+  /** Whether the ledger was restored, and has neither heard from the bank nor cut a snapshot. */
+  public synchronized boolean isUnmet(String bank) {
+    return unmet.contains(bank);
   }
 
   /** Why this copy of the ledger has stopped for good, if it has. */
@@ -167,10 +179,13 @@ public final class Ledger implements StateMachine {
       if (command.getFormat() > 1) {
         schemas.review(members, Schemas.era(history.status()), command.getNow());
         history.change(
-            ConsortiumStatus.newBuilder()
+            history.status().toBuilder()
+                .clearStanding()
+                .clearSchemas()
+                .clearBehind()
+                .setLosses(command.getFormat() > 3 ? members.losses() : 0)
                 .addAllStanding(StandingQuestions.of(settings, history))
                 .setScheduled(settings.hasSchedule())
-                .addAllGaps(history.status().getGapsList())
                 .addAllSchemas(schemas.listed())
                 .putAllBehind(members.behind()));
       }
@@ -186,7 +201,7 @@ public final class Ledger implements StateMachine {
     long now = command.getNow();
     switch (command.getKindCase()) {
       case START -> {
-        return start(command.getStart(), command.getRequestedBy(), now);
+        return start(command.getStart(), command.getRequestedBy(), now, command.getFormat());
       }
       case CUT -> {
         return cut(command.getCut(), command.getRequestedBy(), now);
@@ -201,8 +216,9 @@ public final class Ledger implements StateMachine {
       case SAVE -> saveRound(command.getSave());
       case COMMIT -> commit(command.getCommit(), now);
       case END -> end(command.getEnd(), now);
-      case SETTINGS -> change(command.getSettings(), now);
+      case SETTINGS -> change(command.getSettings(), now, command.getFormat());
       case FIRE -> fire(command.getFire(), now);
+      case MEET -> meet(command.getMeet(), now);
       case KIND_NOT_SET -> throw StateMachine.unknownCommand();
     }
     return 0;
@@ -211,16 +227,20 @@ public final class Ledger implements StateMachine {
   private void lead(LedgerCommand command) {
     LedgerCommand.Lead lead = command.getLead();
     term = command.getTerm();
-    if (history.ledgerId() == 0) {
+    boolean founds = history.ledgerId() == 0;
+    if (founds) {
       history.found(lead.getLedgerId());
       schema = lead.getSchema();
     }
     for (int i = 0; i < lead.getBanksCount(); i++) {
-      members.seed(lead.getBanks(i), i < lead.getAuthoritiesCount() ? lead.getAuthorities(i) : "");
+      String bank = lead.getBanks(i);
+      if (founds || command.getFormat() < 4 || members.find(bank).isPresent()) {
+        members.seed(bank, i < lead.getAuthoritiesCount() ? lead.getAuthorities(i) : "");
+      }
     }
     if (restored) {
       restored = false;
-      resume(command.getNow());
+      resume(command.getNow(), command.getFormat());
     }
     if (command.getFormat() > 2) {
       authors.begin(lead.getLedgerId(), history.revision());
@@ -232,11 +252,38 @@ public final class Ledger implements StateMachine {
           .findFirst()
           .ifPresent(members::seed);
     }
+    if (command.getFormat() > 3) {
+      history.change(history.status().toBuilder().setUsualListed(history.isUsualListed()));
+    }
   }
 
-  /** Ends what was under way in a backup. It may have ended otherwise since. */
-  private void resume(long now) {
-    HistoryGaps.open(history, now);
+  /** The operator may have changed the members and the retention since the backup. */
+  private void resume(long now, int format) {
+    HistoryGaps.open(history, now, format);
+    endAll(now);
+    if (format > 3) {
+      LedgerSettings.Builder held =
+          settings.toBuilder().setRetireFrom(now + RETENTION_GRACE.toMillis());
+      if (held.hasSchedule()) {
+        held.getScheduleBuilder().setHeld(true);
+      }
+      settings = held.build();
+      raiseSettingsVersion();
+      unmet.clear();
+      unmet.addAll(members.names());
+    }
+  }
+
+  private void meet(LedgerCommand.Meet meet, long now) {
+    if (unmet.remove(meet.getBank()) && meet.getAheadAt() != 0) {
+      HistoryGaps.widen(history, meet.getAheadAt());
+      authors.forgetUpTo(history.revision());
+      endAll(now);
+    }
+  }
+
+  /** Ends what was under way in a backup, or in a gap. It may have ended otherwise elsewhere. */
+  private void endAll(long now) {
     for (RunRecord run : history.running()) {
       end(
           LedgerCommand.End.newBuilder()
@@ -299,6 +346,7 @@ public final class Ledger implements StateMachine {
       for (int i = 0; i < snapshot.getBanksCount(); i++) {
         members.pinned(snapshot.getBanks(i), pinned.getPositions(i));
       }
+      unmet.clear();
     }
   }
 
@@ -340,7 +388,7 @@ public final class Ledger implements StateMachine {
     }
   }
 
-  private long start(StartRun start, String requestedBy, long now) {
+  private long start(StartRun start, String requestedBy, long now, int format) {
     String key = scoped(requestedBy, start.getKey());
     Question question = start.getQuestion().toBuilder().clearRun().clearSchema().build();
     RunRecord run = history.runWithKey(key).orElse(null);
@@ -363,6 +411,14 @@ public final class Ledger implements StateMachine {
       throw new Refusal("At most " + MAX_RUNNING + " runs can be running at once.");
     }
     long version = question.getSnapshot();
+    if (format > 3 && !requestedBy.equals(OPERATOR)) {
+      if (settings.getSchedule().getHeld()) {
+        throw new Refusal(HELD);
+      }
+      if (version != 0 && !snapshot(version).getBanksList().contains(requestedBy)) {
+        throw new Refusal("There is no snapshot " + version + " that holds " + requestedBy + ".");
+      }
+    }
     if (version != 0 && snapshot(version).getState() == State.RETIRED) {
       throw new Refusal("Snapshot " + version + " was retired and can't be run again.");
     }
@@ -383,7 +439,7 @@ public final class Ledger implements StateMachine {
         snapshot(version == 0 ? newSnapshot("", now, fresh.getDeadline(), null) : version);
     settings.getSchedule().getQuestionsList().stream()
         .filter(standing -> StandingQuestions.fits(standing, question, snapshot.getRequestedAt()))
-        .findFirst()
+        .min(Comparator.comparing(standing -> !standing.getName().equals(start.getStanding())))
         .ifPresent(fresh::setStanding);
     return newRun(fresh, question, snapshot);
   }
@@ -438,6 +494,11 @@ public final class Ledger implements StateMachine {
             .setDigest(digest)
             .setTally(certifiedTally(commit)),
         commit.getList());
+    if (history.status().hasUsualListed()
+        && !Records.isMembers(run)
+        && StandingQuestions.of(question).equals(StandingQuestions.USUAL)) {
+      history.change(history.status().toBuilder().setUsualListed(true));
+    }
   }
 
   private static RunTally certifiedTally(LedgerCommand.Commit commit) {
@@ -508,14 +569,26 @@ public final class Ledger implements StateMachine {
     }
   }
 
-  private void change(ChangeSettings change, long now) {
+  private void change(ChangeSettings change, long now, int format) {
     if (settingsKeys.contains(change.getKey())) {
       return;
     }
+    if ((change.hasIfVersion() && change.getIfVersion() != history.status().getSettingsVersion())
+        || (change.hasIfLosses() && change.getIfLosses() != members.losses())) {
+      throw new Refusal(OUTDATED);
+    }
+    if (change.hasIfNextAt() && change.getIfNextAt() != settings.getSchedule().getNextAt()) {
+      throw new Refusal(NIGHT_BEGAN);
+    }
     LedgerSettings.Builder next = settings.toBuilder();
     switch (change.getChangeCase()) {
-      case RETENTION_MILLIS -> next.setRetentionMillis(change.getRetentionMillis());
-      case SCHEDULE -> next.setSchedule(replacing(settings.getSchedule(), change.getSchedule()));
+      case RETENTION_MILLIS ->
+          next.setRetentionMillis(change.getRetentionMillis()).clearRetireFrom();
+      case SCHEDULE ->
+          next.setSchedule(
+              format > 3
+                  ? change.getSchedule()
+                  : replacing(settings.getSchedule(), change.getSchedule()));
       case NO_SCHEDULE -> next.clearSchedule();
       case ADMIT -> members.admit(change.getAdmit());
       case REMOVE -> remove(change.getRemove());
@@ -532,6 +605,14 @@ public final class Ledger implements StateMachine {
     if (settingsKeys.size() > SETTINGS_KEYS_KEPT) {
       settingsKeys.removeFirst();
     }
+    if (format > 3) {
+      raiseSettingsVersion();
+    }
+  }
+
+  /** It is a revision, because a restore doesn't set those back. */
+  private void raiseSettingsVersion() {
+    history.change(history.status().toBuilder().setSettingsVersion(history.revision() + 1));
   }
 
   /** The runs on the bank's snapshots are ended by their drivers, which have their counts. */
@@ -550,7 +631,7 @@ public final class Ledger implements StateMachine {
     }
   }
 
-  /** A night that is waiting for feeds isn't skipped because the schedule is set again. */
+  /** Before format 4, the ledger and not the leader kept a night that was waiting for feeds. */
   private static NightlySchedule replacing(NightlySchedule old, NightlySchedule next) {
     return !old.getWaitUntil().isEmpty()
             && old.getTime().equals(next.getTime())
@@ -572,16 +653,16 @@ public final class Ledger implements StateMachine {
     if (feeds != null && feeds.getLateCount() > 0 && now < fire.getWaitsUntil()) {
       return;
     }
+    long deadline = Nightly.deadline(schedule, fire, now);
+    if (schedule.getHeld() && now < deadline) {
+      return;
+    }
     NightlySchedule.Builder next =
         schedule.toBuilder()
             .setNextAt(fire.getNextAt())
             .clearQuestions()
             .addAllQuestions(fire.getQuestionsList());
     settings = settings.toBuilder().setSchedule(next).build();
-    // Waiting for feeds takes nothing from the runs' time.
-    long deadline =
-        Math.max(fire.getDueAt(), Math.min(now, fire.getWaitsUntil()))
-            + schedule.getDeadlineMillis();
     SnapshotRecord snapshot = snapshot(newSnapshot("", now, deadline, feeds));
     List<Long> runs = new ArrayList<>();
     for (StandingQuestion standing : StandingQuestions.of(settings, history)) {
@@ -602,9 +683,11 @@ public final class Ledger implements StateMachine {
           LedgerCommand.End.newBuilder()
               .setStatus(Status.INCOMPLETE)
               .setReason(
-                  "No coordinator led between the scheduled time, "
-                      + Instant.ofEpochMilli(fire.getDueAt())
-                      + ", and the deadline.");
+                  schedule.getHeld()
+                      ? HELD
+                      : "No coordinator led between the scheduled time, "
+                          + Instant.ofEpochMilli(fire.getDueAt())
+                          + ", and the deadline.");
       runs.forEach(run -> end(missed.setRun(run).build(), now));
     }
   }
@@ -618,6 +701,7 @@ public final class Ledger implements StateMachine {
             .setRestored(restored)
             .addAllAuthors(authors.all())
             .setShutOutBy(shutOutBy)
+            .addAllUnmet(unmet)
             .setSchema(schema)
             .addAllMembers(members.all())
             .setSettings(settings)
@@ -668,6 +752,8 @@ public final class Ledger implements StateMachine {
     restored = state.getRestored();
     authors.restore(state.getAuthorsList());
     shutOutBy = state.getShutOutBy();
+    unmet.clear();
+    unmet.addAll(state.getUnmetList());
     schema = state.getSchema();
     members.restore(state.getMembersList());
     state.getBanksList().forEach(bank -> members.seed(bank, ""));

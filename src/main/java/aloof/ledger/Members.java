@@ -14,6 +14,8 @@ import aloof.proto.SnapshotRecord;
 import aloof.proto.TakeOver;
 import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.collect.Maps;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -147,6 +149,20 @@ public final class Members {
     while (known.getSettledCount() > SETTLED_MARKS_KEPT) {
       known.removeSettled(0);
     }
+  }
+
+  /** A digest of all that {@link #acceptLoss} would accept now, or 0 if nothing is lost. */
+  long losses() {
+    SortedMap<String, String> behind = behind();
+    Hasher digest = Hashing.sha256().newHasher();
+    for (String bank : behind.keySet()) {
+      BankProgress progress = member(bank).getProgress();
+      digest.putUnencodedChars(bank).putLong(progress.getIncarnations().getLinked());
+      progress
+          .getLostList()
+          .forEach(mark -> digest.putLong(mark.getPosition()).putLong(mark.getStamp()));
+    }
+    return behind.isEmpty() ? 0 : digest.hash().asLong();
   }
 
   /** A sentence for each member that is behind. */

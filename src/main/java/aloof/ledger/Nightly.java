@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * The calendar arithmetic of the nightly schedule. Only the leader does it, and its commands carry
@@ -31,8 +32,13 @@ public final class Nightly {
 
   private Nightly() {}
 
-  /** Refuses a bad schedule, and returns a good one with its first time. */
-  public static NightlySchedule planned(NightlySchedule schedule, History history, long now) {
+  /**
+   * Refuses a bad schedule, and returns a good one with its first time.
+   *
+   * @param old the one that it replaces, or the default instance
+   */
+  public static NightlySchedule planned(
+      NightlySchedule schedule, NightlySchedule old, History history, long now) {
     Ledger.check(schedule.getQuestion());
     if (AuditRules.isAudit(schedule.getQuestion())) {
       throw new Refusal("An audit can't be scheduled.");
@@ -48,15 +54,19 @@ public final class Nightly {
     if (waitOf(schedule).compareTo(MAX_WAIT) > 0) {
       throw new Refusal("A schedule can wait for feeds for at most 10 hours after its time.");
     }
-    long next = after(schedule, now);
+    // A night that is due and has not begun moves to the nearest of the new times.
+    boolean waiting = old.getNextAt() != 0 && old.getNextAt() <= now;
+    long next = after(schedule, waiting ? old.getNextAt() - DAY.toMillis() / 2 : now);
     NightlySchedule.Builder planned =
         schedule.toBuilder()
             .setQuestion(schedule.getQuestion().toBuilder().clearRun().clearSnapshot())
             .clearQuestions()
+            .clearHeld()
+            .setWaitedUntil(waiting ? now : 0)
             .setNextAt(next);
     for (StandingQuestion rule : questionsAt(schedule, before(schedule, next))) {
       planned.addQuestions(
-          lastWindow(rule, history, now)
+          lastWindow(rule, old, history, now)
               .map(window -> rule.toBuilder().setWindow(window).build())
               .orElse(rule));
     }
@@ -71,14 +81,23 @@ public final class Nightly {
             .setBasis(schedule)
             .setDueAt(due)
             .setNextAt(after(schedule, due))
+            .setWaitsUntil(Math.max(due, schedule.getWaitedUntil()))
             .addAllQuestions(questionsAt(schedule, due));
     if (!schedule.getWaitUntil().isEmpty()) {
-      LocalDateTime local = local(schedule, due).toLocalDate().atTime(time(schedule.getTime()));
+      LocalDateTime local = dayOf(schedule, due).atTime(time(schedule.getTime()));
       fire.setFeedDay(feedDay(schedule, local.toLocalDate()).toString())
           .setWaitsUntil(
-              Math.max(due, millis(local.plus(waitOf(schedule)).atZone(zone(schedule)))));
+              Math.max(
+                  fire.getWaitsUntil(),
+                  millis(local.plus(waitOf(schedule)).atZone(zone(schedule)))));
     }
     return fire.build();
+  }
+
+  /** When a night's runs must end, if they start now. Waiting takes nothing from their time. */
+  public static long deadline(NightlySchedule schedule, LedgerCommand.Fire fire, long now) {
+    return Math.max(fire.getDueAt(), Math.min(now, fire.getWaitsUntil()))
+        + schedule.getDeadlineMillis();
   }
 
   /**
@@ -94,11 +113,16 @@ public final class Nightly {
   }
 
   private static long before(NightlySchedule schedule, long millis) {
+    return on(schedule, dayOf(schedule, millis - 1));
+  }
+
+  /** The day of the last night that is due by this time. The clocks may move one past midnight. */
+  private static LocalDate dayOf(NightlySchedule schedule, long millis) {
     LocalDate day = local(schedule, millis).toLocalDate();
-    while (on(schedule, day) >= millis) {
+    while (on(schedule, day) > millis) {
       day = day.minusDays(1);
     }
-    return on(schedule, day);
+    return day;
   }
 
   private static long on(NightlySchedule schedule, LocalDate day) {
@@ -107,7 +131,7 @@ public final class Nightly {
 
   /** The named questions, with the windows of the night that is due at this time. */
   private static List<StandingQuestion> questionsAt(NightlySchedule schedule, long due) {
-    LocalDate today = local(schedule, due).toLocalDate();
+    LocalDate today = dayOf(schedule, due);
     return schedule.getQuestionsList().stream()
         .map(
             rule ->
@@ -126,9 +150,8 @@ public final class Nightly {
         end(schedule, rule, day.minusDays(length.toDays()))
             - length.minusDays(length.toDays()).toMillis();
     // The schedule's time or zone may have changed since the last night.
-    long lastEnd = rule.getWindow().getUntil();
-    if (length.toDays() > 0 && rule.hasWindow() && since - lastEnd < DAY.toMillis()) {
-      since = Math.min(since, lastEnd);
+    if (length.toDays() > 0 && rule.hasWindow()) {
+      since = Math.min(since, rule.getWindow().getUntil());
     }
     return TimeWindow.newBuilder().setSince(since).setUntil(end(schedule, rule, day)).build();
   }
@@ -149,13 +172,16 @@ public final class Nightly {
         : day;
   }
 
-  /** The window with which the schedule has lately asked such a question. */
-  private static Optional<TimeWindow> lastWindow(StandingQuestion rule, History history, long now) {
+  /** Such a question's window in the old schedule or, if that lacks it, in a recent night. */
+  private static Optional<TimeWindow> lastWindow(
+      StandingQuestion rule, NightlySchedule old, History history, long now) {
     List<RunRecord> recent = new ArrayList<>();
     history.walkRuns(run -> run.getRequestedAt() > now - 2 * DAY.toMillis() && recent.add(run));
-    return recent.stream()
-        .filter(run -> run.getRequestedBy().equals(Ledger.SCHEDULE))
-        .map(RunRecord::getStanding)
+    return Stream.concat(
+            old.getQuestionsList().stream(),
+            recent.stream()
+                .filter(run -> run.getRequestedBy().equals(Ledger.SCHEDULE))
+                .map(RunRecord::getStanding))
         .filter(asked -> asked.hasWindow() && asked.getDays() == rule.getDays())
         .filter(asked -> asked.getLastMillis() == rule.getLastMillis())
         .map(StandingQuestion::getWindow)

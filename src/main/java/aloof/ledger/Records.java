@@ -5,13 +5,14 @@ import aloof.proto.HistoryPage;
 import aloof.proto.RunRecord;
 import aloof.proto.SnapshotRecord;
 import com.google.protobuf.Message;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /**
  * What a {@link History} needs to know of its three kinds of records: runs, snapshots, the status.
  */
-final class Records {
+public final class Records {
   private Records() {}
 
   static long revisionOf(Message record) {
@@ -33,7 +34,13 @@ final class Records {
     };
   }
 
-  static boolean covers(Message record, String bank) {
+  /** Whether a member bank asked for it. */
+  static boolean isMembers(RunRecord run) {
+    return !List.of(Ledger.OPERATOR, Ledger.SCHEDULE).contains(run.getRequestedBy());
+  }
+
+  /** Whether the bank may hear of it. */
+  public static boolean covers(Message record, String bank) {
     return switch (record) {
       case RunRecord run ->
           run.getTally().getBanksList().stream().anyMatch(b -> b.getBank().equals(bank));

@@ -16,8 +16,8 @@ import java.util.regex.Pattern;
 
 /**
  * Which questions the consortium asks night after night. They are the schedule's. Without one it is
- * the top 1,000 with 50 neighbors or, until that has a list, the question of the operator's newest
- * committed run without a window. So no bank's run can change them.
+ * the top 1,000 with 50 neighbors or, until the operator has had that list, the question of the
+ * operator's newest committed run without a window. So no bank's run can change them.
  */
 public final class StandingQuestions {
   static final StandingQuestion USUAL =
@@ -138,7 +138,7 @@ public final class StandingQuestions {
   }
 
   static StandingQuestion unscheduled(History history) {
-    return history.hasList(USUAL)
+    return history.isUsualListed()
         ? USUAL
         : history.operatorsNewest().map(run -> of(run.getQuestion())).orElse(USUAL);
   }

@@ -3,6 +3,8 @@ package aloof.raft;
 import aloof.proto.Seating;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -43,6 +45,11 @@ public interface ReplicatedLog {
    */
   default long replicationBytes() {
     return 0;
+  }
+
+  /** By seat, the wall clocks of the other members that answer in time. */
+  default Map<Integer, Instant> peerClocks(Duration timeout) {
+    return Map.of();
   }
 
   /** Who holds the group's seats, or an empty seating if they are as it was founded. */

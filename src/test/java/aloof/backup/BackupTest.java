@@ -334,6 +334,7 @@ class BackupTest {
       cluster.up();
       IntStream.range(2, 12).forEach(number -> load(cluster, number));
       assertHas(save.apply("nightly").exits(2).err(), "left as it is");
+      assertHas(save.apply("noon").exits(2).err(), "left as it is");
 
       cluster.wipe(node);
       cluster.up();

@@ -8,15 +8,19 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import aloof.gateway.ConsortiumClient;
 import aloof.gateway.HeldLink;
 import aloof.gateway.TrustLog;
+import aloof.ledger.Ledger;
 import aloof.ledger.RunResult;
+import aloof.ledger.TestLedger;
 import aloof.model.Refusal;
 import aloof.model.Schema;
 import aloof.model.Unavailable;
+import aloof.proto.AdmitBank;
 import aloof.proto.BankReport;
 import aloof.proto.ChangeSettings;
 import aloof.proto.FromBank;
 import aloof.proto.HistoryPage;
 import aloof.proto.Invariant;
+import aloof.proto.LeaderReply;
 import aloof.proto.LeaderRequest;
 import aloof.proto.LinkHello;
 import aloof.proto.Question;
@@ -35,7 +39,10 @@ import aloof.rpc.Role;
 import aloof.sim.SimNetwork;
 import aloof.sim.SimProcess;
 import aloof.sim.Simulation;
+import com.google.protobuf.ByteString;
 import java.time.Duration;
+import java.time.ZoneOffset;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -53,6 +60,8 @@ class CoordinatorTest {
   private final Simulation sim = new Simulation(1);
   private final SimNetwork network = new SimNetwork(sim);
   private final SimProcess client = sim.process("client");
+  private final SimProcess process = sim.process("coordinator");
+  private final MemoryLog log = new MemoryLog();
   private Coordinator coordinator;
   private ConsortiumClient operator;
 
@@ -99,11 +108,9 @@ class CoordinatorTest {
 
   @BeforeEach
   void start() {
-    SimProcess process = sim.process("coordinator");
     var config =
         new Coordinator.Config("coordinator", SCHEMA, new TreeMap<>(Map.of("a", "", "b", "")));
     var port = network.attach(process, "coordinator:1", new Caller(Role.COORDINATOR, "", "c"));
-    var log = new MemoryLog();
     coordinator = new Coordinator(config, log, new TrustLog(log, _ -> true), port, process);
     coordinator.start();
     operator =
@@ -329,5 +336,112 @@ class CoordinatorTest {
     assertEquals(2, operator.overview().getRunningCount());
     a.ask(LeaderRequest.newBuilder().setCancel(own));
     assertEquals("a cancelled the run.", operator.result(own).run().getReason());
+  }
+
+  private void restore(ByteString backup) {
+    log.lastRestore++;
+    coordinator.ledger().restore(coordinator.ledger().merge(backup));
+    sim.runFor(Duration.ofSeconds(2));
+  }
+
+  private ByteString backupWithASnapshot() {
+    var cut = cut(Duration.ofMinutes(1));
+    List<Played> banks = List.of(new Played("a"), new Played("b"));
+    banks.forEach(bank -> bank.sync(1));
+    client.join(cut);
+    banks.forEach(bank -> bank.link.close());
+    return coordinator.ledger().save();
+  }
+
+  @Test
+  void aSnapshotThatARestoreHasReplacedIsNotTakenForTheBackups() {
+    operator.overview();
+    ByteString empty = coordinator.ledger().save();
+    ByteString backup = backupWithASnapshot();
+    coordinator.ledger().restore(empty);
+    var cut = cut(Duration.ofMinutes(1));
+    restore(backup);
+    assertThrows(Unavailable.class, () -> client.join(cut));
+  }
+
+  @Test
+  void aRestoreRetiresNothingBeforeTheOperatorHasSetTheRetention() {
+    ChangeSettings minute = ChangeSettings.newBuilder().setRetentionMillis(60_000).build();
+    operator.change(minute);
+    restore(backupWithASnapshot());
+    sim.runFor(Duration.ofMinutes(5));
+    assertEquals(State.READY, operator.snapshots(1).getFirst().getState());
+    operator.change(minute);
+    sim.runFor(Duration.ofSeconds(1));
+    assertEquals(State.RETIRED, operator.snapshots(1).getFirst().getState());
+  }
+
+  @Test
+  void aRestoredLedgerTakesABankFromOneWhoseClockWasAhead() {
+    operator.overview();
+    restore(coordinator.ledger().save());
+    long ahead = process.now().plus(Duration.ofHours(1)).toEpochMilli();
+    Played a = new Played("a", hello -> hello.setRevision(ahead).setAuthor(77));
+    assertTrue(a.link.take(sim, ToBank::hasWelcome).getRevision() > ahead);
+  }
+
+  @Test
+  void aRestoredLedgerStillGivesWayToOneThatWasRestoredLater() {
+    operator.overview();
+    restore(coordinator.ledger().save());
+    sim.runFor(Duration.ofMinutes(1));
+    assertShutOutBy(hello -> hello.setRevision(process.now().minusSeconds(5).toEpochMilli()));
+  }
+
+  @Test
+  void aLeaderWhoseClockIsAheadOfTheOthersNeitherBeginsTheNightNorEndsARun() {
+    log.peerClocks = () -> Map.of(1, client.now(), 2, client.now());
+    var time = client.now().plus(Duration.ofHours(2)).truncatedTo(ChronoUnit.MINUTES);
+    var change = ChangeSettings.newBuilder();
+    change
+        .getScheduleBuilder()
+        .setTime(time.atZone(ZoneOffset.UTC).toLocalTime().toString())
+        .setZone("UTC")
+        .setDeadlineMillis(60_000)
+        .setQuestion(Question.newBuilder().setTop(1).setNeighbors(1));
+    operator.change(change.build());
+    startRun();
+    sim.runFor(Duration.ofSeconds(2));
+    process.skew(Duration.ofHours(9));
+    sim.runFor(Duration.ofSeconds(30));
+    assertEquals(
+        List.of(RunRecord.Status.RUNNING),
+        operator.runs(9).stream().map(RunRecord::getStatus).toList());
+    sim.runFor(Duration.ofHours(2));
+    assertEquals(time.getEpochSecond(), operator.runs(1).getFirst().getRequestedAt() / 1000);
+  }
+
+  @Test
+  void aNewMemberIsToldNothingOfEarlierRuns() {
+    long run = startRun().getQuestion().getRun();
+    operator.change(
+        ChangeSettings.newBuilder().setAdmit(AdmitBank.newBuilder().setName("c")).build());
+    Played c = new Played("c");
+    assertTrue(c.ask(LeaderRequest.newBuilder().setResult(run)).hasRefusal());
+    assertTrue(c.ask(LeaderRequest.newBuilder().setWatchRun(run)).hasRefusal());
+    assertTrue(c.ask(LeaderRequest.newBuilder().setWatchSnapshot(1)).hasRefusal());
+    assertEquals(
+        LeaderReply.getDefaultInstance(), c.ask(LeaderRequest.newBuilder().setRuns(9)).getReply());
+    assertEquals(
+        0,
+        c.ask(LeaderRequest.newBuilder().setOverview(true))
+            .getReply()
+            .getOverview()
+            .getRunningCount());
+  }
+
+  @Test
+  void theListCommittedLastIsFoundBehindManyRuns() {
+    operator.overview();
+    TestLedger other = new TestLedger(log.files(Ledger.NAME));
+    long listed = other.commit(other.start(Ledger.OPERATOR, TestLedger.top(2)));
+    other.crowd();
+    restore(other.ledger.save());
+    assertEquals(listed, operator.committedLast().orElseThrow().run().getQuestion().getRun());
   }
 }

@@ -159,6 +159,7 @@ class GatewayTest {
         .setQuestion(QUESTION)
         .setRequestedBy(Ledger.OPERATOR)
         .setTally(RunTally.newBuilder().addBanks(BankTally.newBuilder().setBank("a")))
+        .setRequestedAt(process.now().toEpochMilli())
         .setDeadline(process.now().plusSeconds(60).toEpochMilli());
   }
 
@@ -216,6 +217,29 @@ class GatewayTest {
         BankFault.RUN_NOT_REGISTERED, solve(QUESTION.toBuilder().setTop(9).build()).getFault());
     ledger.change(run().setStatus(RunRecord.Status.CANCELLED));
     sync();
+    assertEquals(BankFault.RUN_NOT_REGISTERED, solve(QUESTION).getFault());
+  }
+
+  @Test
+  void aRunGoesOnWhileTheGatewaysClockIsAheadAndAfterward() {
+    ledger.change(SnapshotRecord.newBuilder().setVersion(1).addBanks("a"));
+    ledger.change(run());
+    sync(1L);
+    assertTrue(solve(QUESTION).hasSolved());
+    for (Duration skew : List.of(Duration.ofHours(7), Duration.ZERO)) {
+      process.skew(skew);
+      sim.runFor(Duration.ofSeconds(12));
+      assertTrue(solve(QUESTION).hasSolved());
+    }
+  }
+
+  @Test
+  void aRunThatTheLedgerNeverEndsIsGivenUpAfterItsTime() {
+    ledger.change(SnapshotRecord.newBuilder().setVersion(1).addBanks("a"));
+    ledger.change(run());
+    sync(1L);
+    assertTrue(solve(QUESTION).hasSolved());
+    sim.runFor(Duration.ofMinutes(7));
     assertEquals(BankFault.RUN_NOT_REGISTERED, solve(QUESTION).getFault());
   }
 

@@ -416,7 +416,9 @@ class LedgerTest {
             .setQuestion(Question.newBuilder().setTop(2).setNeighbors(3))
             .addQuestions(asked.setName("full"))
             .addQuestions(asked.setName("yesterday").setDays(1));
-    NightlySchedule planned = Nightly.planned(schedule.build(), ledger.history(), 0);
+    NightlySchedule planned =
+        Nightly.planned(
+            schedule.build(), NightlySchedule.getDefaultInstance(), ledger.history(), 0);
     apply(
         LeaderTerm.command()
             .setSettings(ChangeSettings.newBuilder().setKey("s").setSchedule(planned)));
@@ -456,7 +458,9 @@ class LedgerTest {
             .setZone("UTC")
             .setDeadlineMillis(1000)
             .setQuestion(Question.newBuilder().setTop(2).setNeighbors(3));
-    NightlySchedule planned = Nightly.planned(schedule.build(), ledger.history(), 0);
+    NightlySchedule planned =
+        Nightly.planned(
+            schedule.build(), NightlySchedule.getDefaultInstance(), ledger.history(), 0);
     apply(
         LeaderTerm.command()
             .setSettings(ChangeSettings.newBuilder().setKey("s").setSchedule(planned)));
@@ -540,7 +544,7 @@ class LedgerTest {
     refused("last member", change(settings -> settings.setRemove("a")));
     term = 2;
     lead("a", "b", "c");
-    assertEquals(List.of("a", "c"), ledger.members().names());
+    assertEquals(List.of("a"), ledger.members().names());
   }
 
   @Test

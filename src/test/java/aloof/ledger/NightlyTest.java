@@ -59,7 +59,10 @@ class NightlyTest {
     schedule.getQuestionBuilder().setTop(1).setNeighbors(1);
     Stream.of(questions).forEach(schedule::addQuestions);
     return Nightly.planned(
-        schedule.build(), new History(new MemoryFiles()), millis("2027-03-28T12:00:00Z"));
+        schedule.build(),
+        NightlySchedule.getDefaultInstance(),
+        new History(new MemoryFiles()),
+        millis("2027-03-28T12:00:00Z"));
   }
 
   private static StandingQuestion.Builder named(String name) {
@@ -88,7 +91,7 @@ class NightlyTest {
     NightlySchedule.Builder schedule =
         at(time, "Europe/Berlin").toBuilder().setWaitUntil(waitUntil).setDeadlineMillis(1000);
     schedule.addQuestions(rule).getQuestionBuilder().setTop(1).setNeighbors(1);
-    return Nightly.planned(schedule.build(), history, now);
+    return Nightly.planned(schedule.build(), NightlySchedule.getDefaultInstance(), history, now);
   }
 
   @Test

@@ -2,9 +2,11 @@ package aloof.raft;
 
 import com.google.protobuf.ByteString;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
 
 /** A log of one member, in memory, that leads unless told otherwise. For unit tests. */
 public final class MemoryLog implements ReplicatedLog {
@@ -17,6 +19,13 @@ public final class MemoryLog implements ReplicatedLog {
 
   /** What has yet to happen when someone catches up. */
   public Runnable unapplied = () -> {};
+
+  public Supplier<Map<Integer, Instant>> peerClocks = Map::of;
+
+  @Override
+  public Map<Integer, Instant> peerClocks(Duration timeout) {
+    return peerClocks.get();
+  }
 
   @Override
   public void register(StateMachine machine) {}

@@ -7,7 +7,6 @@ import aloof.ledger.RunResult;
 import aloof.model.Entry;
 import aloof.model.Refusal;
 import aloof.model.Schema;
-import aloof.model.Unavailable;
 import aloof.proto.BankTally;
 import aloof.proto.RunRecord;
 import de.siegmar.fastcsv.reader.CsvParseException;
@@ -18,7 +17,6 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -28,8 +26,6 @@ import picocli.CommandLine.Option;
     name = "audit",
     description = "Rescores a committed list by a plain scan, with a sample of unlisted records.")
 final class AuditCommand extends OperatorCommand {
-  private static final int RECENT_RUNS = 200;
-
   @Option(names = "--run", paramLabel = "ID", description = "Default: the run committed last.")
   @Nullable Long run;
 
@@ -62,7 +58,10 @@ final class AuditCommand extends OperatorCommand {
 
   @Override
   int call(ConsortiumClient client) {
-    RunResult audited = client.result(run == null ? committedLast(client) : run);
+    RunResult audited =
+        run == null
+            ? client.committedLast().orElseThrow(() -> new Refusal("No run is committed yet."))
+            : client.result(run);
     List<Entry> named = suspects == null ? List.of() : read(suspects, audited);
     RunResult audit =
         RunCommands.follow(client, client.startAudit(audited, sample, named, deadline));
@@ -74,15 +73,6 @@ final class AuditCommand extends OperatorCommand {
               audited.list().size(), audited.run().getQuestion().getRun(), named.size(), sample));
     }
     return RunPrinter.print(audit, json);
-  }
-
-  private static long committedLast(ConsortiumClient client) {
-    return client.runs(RECENT_RUNS).stream()
-        .filter(recent -> recent.getStatus() == RunRecord.Status.COMMITTED)
-        .max(Comparator.comparingLong(RunRecord::getRevision))
-        .orElseThrow(() -> new Unavailable("No recent run is committed. Name one with --run."))
-        .getQuestion()
-        .getRun();
   }
 
   private static List<Entry> read(Path file, RunResult audited) {

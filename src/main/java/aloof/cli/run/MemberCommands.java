@@ -140,7 +140,7 @@ public final class MemberCommands {
         throw new Unavailable(
             bank + " has no link, so what it has lost is not known. Start it, then repeat this.");
       }
-      client.change(ChangeSettings.newBuilder().setAcceptLoss(bank).build());
+      client.change(ChangeSettings.newBuilder().setAcceptLoss(bank).build(), before);
       System.out.println(
           behind
               ? "Runs go on with the data that " + bank + " has now."

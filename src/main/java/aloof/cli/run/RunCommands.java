@@ -115,7 +115,11 @@ public final class RunCommands {
         question = StandingQuestions.ask(standing(client, name), question);
       }
       RunRecord started =
-          client.start(key == null ? client.newKey() : key, question, asked.deadline);
+          client.start(
+              key == null ? client.newKey() : key,
+              name == null ? "" : name,
+              question,
+              asked.deadline);
       if (detach) {
         System.out.println(
             json ? RunJson.text(RunJson.summary(started)) : started.getQuestion().getRun());

@@ -3,6 +3,7 @@ package aloof.cli.run;
 import aloof.cli.common.Span;
 import aloof.cli.common.Text;
 import aloof.gateway.ConsortiumClient;
+import aloof.ledger.Ledger;
 import aloof.ledger.RunJson;
 import aloof.ledger.StandingQuestions;
 import aloof.model.Refusal;
@@ -46,6 +47,12 @@ final class ScheduleCommand extends OperatorCommand {
   @Option(names = "--off", description = "Remove the schedule.")
   boolean off;
 
+  @Option(
+      names = "--resume",
+      description =
+          "After a restore of the ledger, once the members are right: let the nights go on.")
+  boolean resume;
+
   @Mixin QuestionOptions asked = new QuestionOptions();
 
   @Override
@@ -58,6 +65,9 @@ final class ScheduleCommand extends OperatorCommand {
             || !questions.isEmpty();
     if ((time != null || zone != null || asks) && (time == null || zone == null || off)) {
       throw new Refusal("To set the schedule give both --at and --zone; --off stands alone.");
+    }
+    if (resume && (time != null || off)) {
+      throw new Refusal("--resume stands alone.");
     }
   }
 
@@ -78,6 +88,10 @@ final class ScheduleCommand extends OperatorCommand {
     }
     ConsortiumOverview overview =
         time != null || off ? client.change(change.build()) : client.overview();
+    NightlySchedule found = overview.getSettings().getSchedule();
+    if (resume && found.getHeld()) {
+      overview = client.change(change.setSchedule(found).build(), overview);
+    }
     System.out.println(
         overview.getSettings().hasSchedule() ? describe(overview) : "No run is scheduled.");
     return 0;
@@ -141,6 +155,9 @@ final class ScheduleCommand extends OperatorCommand {
               feeds.getLateCount() == 0
                   ? "All are complete."
                   : "Not yet complete: " + String.join(", ", feeds.getLateList()) + "."));
+    }
+    if (schedule.getHeld()) {
+      lines.add(Ledger.HELD);
     }
     return String.join("\n", lines);
   }

@@ -27,6 +27,9 @@ public final class BackupService {
   /** The machine whose saved state is the key of the last restore, in eight bytes. */
   public static final String RESTORER = Restorer.NAME;
 
+  /** The machine whose saved state is a {@link aloof.proto.BackupStamps}. */
+  public static final String STAMPS = Stamps.NAME;
+
   /** Saves all that is committed as a {@link RaftSnapshot}, and answers with its digest. */
   public static final Method<Empty, BackupPart> SAVE =
       method("Save", Empty.getDefaultInstance(), BackupPart.getDefaultInstance());
@@ -46,6 +49,7 @@ public final class BackupService {
 
   private final RatisLog log;
   private final LastBackup last = new LastBackup();
+  private final Stamps stamps = new Stamps();
 
   /** Bounded, since a client may never come for its state. */
   private final Cache<ByteString, ByteString> saved =
@@ -54,6 +58,7 @@ public final class BackupService {
   private BackupService(RatisLog log) {
     this.log = log;
     log.register(last);
+    log.register(stamps);
   }
 
   /** Call it before the log starts. */
@@ -81,7 +86,8 @@ public final class BackupService {
   }
 
   private BackupPart save() {
-    log.catchUp(TIMEOUT);
+    // This also waits for all that was committed before.
+    log.submit(stamps, FeatureLevel.FOURTH, Stamps.command(log.scheduler().randomLong()), TIMEOUT);
     ByteString state = log.machines().save().toByteString();
     ByteString digest = digest(state);
     saved.put(digest, state);

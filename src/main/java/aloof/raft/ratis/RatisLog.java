@@ -29,9 +29,12 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
@@ -94,7 +97,11 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     peers.serve(
         endpoint,
         MemberCalls.STANDING,
-        _ -> replica().standing().toBuilder().setSupportedLevel(level.supported()).build());
+        _ ->
+            replica().standing().toBuilder()
+                .setSupportedLevel(level.supported())
+                .setNow(scheduler.now().toEpochMilli())
+                .build());
     peers.serve(endpoint, MemberCalls.READ, _ -> readPoint());
     peers.serve(
         endpoint,
@@ -111,6 +118,10 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
   @Override
   public BulkFiles files(String machine) {
     return machines.files().of(machine);
+  }
+
+  Scheduler scheduler() {
+    return scheduler;
   }
 
   StateMachines machines() {
@@ -352,6 +363,21 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
   @Override
   public long replicationBytes() {
     return socketBytes.getAsLong();
+  }
+
+  @Override
+  public Map<Integer, Instant> peerClocks(Duration timeout) {
+    Map<Integer, Instant> clocks = new ConcurrentHashMap<>();
+    CompletableFuture<?>[] asked =
+        peers.others().stream()
+            .map(
+                seat ->
+                    peers
+                        .standing(seat, ATTEMPT)
+                        .thenAccept(peer -> clocks.put(seat, Instant.ofEpochMilli(peer.getNow()))))
+            .toArray(CompletableFuture<?>[]::new);
+    scheduler.await(CompletableFuture.allOf(asked), timeout);
+    return Map.copyOf(clocks);
   }
 
   @Override

@@ -1,0 +1,68 @@
+package aloof.coordinator;
+
+import aloof.raft.ReplicatedLog;
+import aloof.task.Scheduler;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.LongStream;
+
+/**
+ * The median of the coordinators' wall clocks, so that no single one begins a night, ends a run or
+ * retires a snapshot before its time. Of two it is the earlier, since late can be made good and
+ * early can't. A peer's last reading runs on by this process's steady clock, also while that peer
+ * is down.
+ */
+final class GroupClock {
+  private static final Duration INTERVAL = Duration.ofMillis(500);
+  private static final Duration TIMEOUT = Duration.ofMillis(250);
+
+  /** Within this of the median, the own clock is taken, which doesn't jitter with the network. */
+  private static final Duration CLOSE = Duration.ofSeconds(2);
+
+  private final ReplicatedLog log;
+  private final Scheduler scheduler;
+
+  /** By seat, each peer's wall clock less the steady clock here, in milliseconds. */
+  private final Map<Integer, Long> offsets = new ConcurrentHashMap<>();
+
+  GroupClock(ReplicatedLog log, Scheduler scheduler) {
+    this.log = log;
+    this.scheduler = scheduler;
+  }
+
+  long now() {
+    long own = scheduler.now().toEpochMilli();
+    long steady = steady();
+    long[] clocks =
+        LongStream.concat(
+                LongStream.of(own), offsets.values().stream().mapToLong(offset -> steady + offset))
+            .sorted()
+            .toArray();
+    long median = clocks[(clocks.length - 1) / 2];
+    return Math.abs(own - median) < CLOSE.toMillis() ? own : median;
+  }
+
+  /** A process that has just started may lead before it has heard of any other clock. */
+  void compareIfNew() {
+    if (offsets.isEmpty()) {
+      compare();
+    }
+  }
+
+  void compareForever() {
+    while (true) {
+      compare();
+      scheduler.sleep(INTERVAL);
+    }
+  }
+
+  private void compare() {
+    log.peerClocks(TIMEOUT)
+        .forEach((seat, clock) -> offsets.put(seat, clock.toEpochMilli() - steady()));
+  }
+
+  private long steady() {
+    return Math.floorDiv(scheduler.nanos(), 1_000_000);
+  }
+}

@@ -1,0 +1,19 @@
+package aloof.coordinator;
+
+import static aloof.ledger.TestLedger.top;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import aloof.ledger.Ledger;
+import aloof.ledger.TestLedger;
+import org.junit.jupiter.api.Test;
+
+class PrecedentsTest {
+  @Test
+  void lastNightsListIsFoundBehindManySmallRuns() {
+    TestLedger test = new TestLedger();
+    test.commit(test.start(Ledger.OPERATOR, top(2)));
+    test.crowd();
+    long run = test.start(Ledger.OPERATOR, top(2));
+    assertEquals(2, Precedents.list(test.ledger.run(run), test.history).size());
+  }
+}

@@ -1,0 +1,65 @@
+package aloof.ledger;
+
+import static aloof.ledger.TestLedger.top;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import aloof.coordinator.LeaderTerm;
+import aloof.proto.LedgerCommand;
+import aloof.proto.RunRecord.Status;
+import com.google.protobuf.ByteString;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+/** One backup, restored twice. */
+class HistoryGapsTest {
+  private final TestLedger test = new TestLedger();
+  private final ByteString backup = test.ledger.save();
+
+  private long snapshotOfARun() {
+    long run = test.end(test.start(Ledger.OPERATOR, top(2)), Status.CANCELLED);
+    return test.ledger.run(run).getQuestion().getSnapshot();
+  }
+
+  private void meet(String bank, long aheadAt) {
+    test.apply(
+        LeaderTerm.command()
+            .setMeet(LedgerCommand.Meet.newBuilder().setBank(bank).setAheadAt(aheadAt)));
+  }
+
+  @Test
+  void moreSnapshotsThanSecondsUseNoNumberTwice() {
+    test.restore(backup);
+    test.crowd();
+    long used = snapshotOfARun();
+    test.now += 10_000;
+    test.restore(backup);
+    assertTrue(snapshotOfARun() > used);
+  }
+
+  @Test
+  void aRestoreSkipsPastOneThatWasMadeByAFasterClock() {
+    test.restore(backup);
+    long used = snapshotOfARun();
+    long revision = test.history.revision();
+    test.now -= Duration.ofHours(1).toMillis();
+    test.restore(backup);
+    long early = test.start(Ledger.OPERATOR, top(2));
+    meet("a", revision);
+    assertTrue(test.history.revision() > revision);
+    assertEquals(0, test.ledger.authorOf(revision));
+    assertEquals(Status.INCOMPLETE, test.ledger.run(early).getStatus());
+    assertTrue(snapshotOfARun() > used);
+  }
+
+  @Test
+  void aLedgerThatHasMetTheBankOrCutASnapshotSkipsNoMore() {
+    test.restore(backup);
+    long ahead = test.now + Duration.ofHours(1).toMillis();
+    meet("a", 0);
+    meet("a", ahead);
+    test.commit(test.start(Ledger.OPERATOR, top(2)));
+    meet("b", ahead);
+    assertTrue(test.history.revision() < ahead);
+  }
+}

@@ -1,0 +1,152 @@
+package aloof.ledger;
+
+import static aloof.ledger.TestLedger.top;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import aloof.coordinator.LeaderTerm;
+import aloof.model.Refusal;
+import aloof.model.TimeWindows;
+import aloof.proto.ChangeSettings;
+import aloof.proto.NightlySchedule;
+import aloof.proto.RunRecord;
+import aloof.proto.RunRecord.Status;
+import aloof.proto.StandingQuestion;
+import aloof.proto.StartRun;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The nights through changes of the schedule, of the clocks and of the ledger itself. */
+class ScheduleChangeTest {
+  private static final Duration DEADLINE = Duration.ofHours(6);
+
+  private final TestLedger test = new TestLedger();
+
+  private static NightlySchedule.Builder daily(String time, String zone) {
+    return NightlySchedule.newBuilder()
+        .setTime(time)
+        .setZone(zone)
+        .setDeadlineMillis(DEADLINE.toMillis())
+        .setQuestion(top(2))
+        .addQuestions(named("yesterday").setDays(1));
+  }
+
+  private static StandingQuestion.Builder named(String name) {
+    return StandingQuestion.newBuilder().setName(name).setTop(2).setNeighbors(50);
+  }
+
+  private NightlySchedule current() {
+    return test.ledger.settings().getSchedule();
+  }
+
+  private void set(String when, NightlySchedule.Builder schedule) {
+    test.at(when);
+    test.change(
+        ChangeSettings.newBuilder()
+            .setSchedule(Nightly.planned(schedule.build(), current(), test.history, test.now)));
+  }
+
+  /** Begins the next night, once it is due, and returns the newest run. */
+  private RunRecord night() {
+    test.now = Math.max(test.now, current().getNextAt());
+    test.apply(LeaderTerm.command().setFire(Nightly.next(current())));
+    return test.history.runs(1).getFirst();
+  }
+
+  private String window() {
+    return TimeWindows.words(night().getQuestion().getWindow());
+  }
+
+  @Test
+  void aMovePastMidnightSkipsNoDay() {
+    set("2027-03-02T12:00:00Z", daily("23:00", "UTC"));
+    night();
+    set("2027-03-03T15:00:00Z", daily("02:00", "UTC"));
+    assertEquals("since 2027-03-02T00:00:00Z and before 2027-03-04T00:00:00Z", window());
+    assertEquals("since 2027-03-04T00:00:00Z and before 2027-03-05T00:00:00Z", window());
+  }
+
+  @Test
+  void movesThatPutOffNightAfterNightSkipNoDay() {
+    set("2027-03-01T12:00:00Z", daily("04:00", "UTC"));
+    night();
+    set("2027-03-03T03:30:00Z", daily("03:00", "UTC"));
+    set("2027-03-04T02:30:00Z", daily("02:00", "UTC"));
+    set("2027-03-04T12:00:00Z", daily("01:00", "UTC"));
+    assertEquals("since 2027-03-02T00:00:00Z and before 2027-03-05T00:00:00Z", window());
+  }
+
+  @Test
+  void aWaitingNightOutlastsAChangeOfTimeOrZone() {
+    set("2027-03-01T12:00:00Z", daily("02:00", "UTC").setWaitUntil("10:00"));
+    set("2027-03-02T03:00:00Z", daily("01:00", "Etc/UTC").setWaitUntil("10:00"));
+    assertEquals("2027-03-02T01:00:00Z", Instant.ofEpochMilli(current().getNextAt()).toString());
+  }
+
+  @Test
+  void endingAWaitLeavesTheRunsAllTheirTime() {
+    for (String waitUntil : List.of("02:00", "")) {
+      test.change(ChangeSettings.newBuilder().setNoSchedule(true));
+      set("2027-03-01T12:00:00Z", daily("02:00", "UTC").setWaitUntil("12:00"));
+      set("2027-03-02T08:30:00Z", daily("02:00", "UTC").setWaitUntil(waitUntil));
+      RunRecord run = night();
+      assertEquals(Status.RUNNING, run.getStatus());
+      assertEquals("2027-03-02T14:30:00Z", Instant.ofEpochMilli(run.getDeadline()).toString());
+    }
+  }
+
+  @Test
+  void aNightThatTheClocksMovePastMidnightKeepsItsDay() {
+    set("2027-03-26T12:00:00Z", daily("23:30", "America/Nuuk"));
+    night();
+    assertEquals("since 2027-03-26T02:00:00Z and before 2027-03-27T02:00:00Z", window());
+    assertEquals("since 2027-03-27T02:00:00Z and before 2027-03-28T01:00:00Z", window());
+  }
+
+  @Test
+  void aScheduleThatWasWorkedOutBeforeANightBeganIsRefused() {
+    set("2027-03-01T12:00:00Z", daily("02:00", "UTC"));
+    NightlySchedule before = current();
+    night();
+    var late = ChangeSettings.newBuilder().setSchedule(before).setIfNextAt(before.getNextAt());
+    assertThrows(Refusal.class, () -> test.change(late));
+  }
+
+  @Test
+  void aRerunIsFiledUnderTheQuestionThatItNames() {
+    set(
+        "2027-03-01T12:00:00Z",
+        daily("00:00", "UTC").addQuestions(named("recent").setLastMillis(86_400_000)));
+    night();
+    for (StandingQuestion standing : test.history.standing()) {
+      var start =
+          StartRun.newBuilder()
+              .setStanding(standing.getName())
+              .setQuestion(StandingQuestions.ask(standing, top(2).build()));
+      assertEquals(standing, test.ledger.run(test.start(Ledger.OPERATOR, start)).getStanding());
+    }
+  }
+
+  @Test
+  void aRestoredScheduleStartsNothingUntilItIsSetAgain() {
+    set("2027-03-01T12:00:00Z", daily("02:00", "UTC"));
+    test.at("2027-03-02T03:00:00Z");
+    test.restore(test.ledger.save());
+    test.apply(LeaderTerm.command().setFire(Nightly.next(current())));
+    assertEquals(List.of(), test.history.runs(1));
+    assertThrows(Refusal.class, () -> test.start("b", top(2)));
+
+    test.at("2027-03-02T08:00:00Z");
+    RunRecord missed = night();
+    assertEquals(Status.INCOMPLETE, missed.getStatus());
+    assertTrue(missed.getReason().contains("--resume"), missed::getReason);
+
+    set("2027-03-03T07:00:00Z", current().toBuilder());
+    RunRecord run = night();
+    assertEquals(Status.RUNNING, run.getStatus());
+    assertEquals(test.now + DEADLINE.toMillis(), run.getDeadline());
+  }
+}

@@ -1,0 +1,100 @@
+package aloof.ledger;
+
+import static aloof.ledger.TestLedger.top;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import aloof.coordinator.LeaderTerm;
+import aloof.model.Refusal;
+import aloof.proto.ChangeSettings;
+import aloof.proto.LedgerCommand;
+import aloof.proto.PositionMark;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The operator's changes, when they come late and when the ledger goes back. */
+class SettingsTest {
+  private final TestLedger test = new TestLedger();
+  private long reports;
+
+  /** A change as its sender makes it, from the status of this moment. */
+  private ChangeSettings.Builder read() {
+    return ChangeSettings.newBuilder().setIfVersion(test.history.status().getSettingsVersion());
+  }
+
+  private static PositionMark mark(long position) {
+    return PositionMark.newBuilder().setPosition(position).setStamp(position).build();
+  }
+
+  private void report(long position, long lacking) {
+    var report =
+        LedgerCommand.Report.newBuilder().setBank("a").setAfter(reports).setVersion(++reports);
+    report.getReportBuilder().setMark(mark(position)).addLacking(mark(lacking));
+    test.apply(LeaderTerm.command().setReport(report));
+  }
+
+  @Test
+  void aLateChangeDoesNotUndoALaterOneThatChangedNothing() {
+    ChangeSettings.Builder late = read().setRetentionMillis(1000);
+    test.change(read().setRetentionMillis(Ledger.DEFAULT_RETENTION.toMillis()));
+    assertThrows(Refusal.class, () -> test.change(late));
+    assertEquals(Ledger.DEFAULT_RETENTION.toMillis(), test.ledger.settings().getRetentionMillis());
+  }
+
+  @Test
+  void aChangeFromBeforeARestoreIsRefused() {
+    ChangeSettings.Builder late = read().setRemove("b");
+    test.restore(test.ledger.save());
+    assertThrows(Refusal.class, () -> test.change(late));
+  }
+
+  @Test
+  void onlyTheLossThatWasSeenIsAccepted() {
+    report(5, 0);
+    report(6, 5);
+    ChangeSettings.Builder late =
+        read().setAcceptLoss("a").setIfLosses(test.history.status().getLosses());
+    report(1, 6);
+    assertThrows(Refusal.class, () -> test.change(late));
+    assertTrue(test.history.behind("a").isPresent());
+    test.change(read().setAcceptLoss("a").setIfLosses(test.history.status().getLosses()));
+    assertFalse(test.history.behind("a").isPresent());
+  }
+
+  /** That is how a bank, or a backup, tells a ledger that has forgotten one. */
+  @Test
+  void anAdmissionRaisesTheRevision() {
+    long before = test.history.revision();
+    ChangeSettings.Builder admit = read();
+    admit.getAdmitBuilder().setName("c");
+    test.change(admit);
+    assertTrue(test.history.revision() > before);
+  }
+
+  @Test
+  void aConfigAdmitsBanksOnlyAtTheFounding() {
+    test.lead("a", "b", "c");
+    assertEquals(List.of("a", "b"), test.ledger.members().names());
+  }
+
+  @Test
+  void aBankCannotRunASnapshotFromBeforeItJoined() {
+    test.commit(test.start(Ledger.OPERATOR, top(2)));
+    ChangeSettings.Builder admit = read();
+    admit.getAdmitBuilder().setName("c");
+    test.change(admit);
+    assertThrows(Refusal.class, () -> test.start("c", top(2).setSnapshot(1)));
+    assertEquals(2, test.start("b", top(2).setSnapshot(1)));
+  }
+
+  @Test
+  void aBackupsRetentionWaitsForTheOperator() {
+    test.restore(test.ledger.save());
+    assertEquals(test.now + Duration.ofDays(7).toMillis(), test.ledger.settings().getRetireFrom());
+    test.change(read().setRetentionMillis(1000));
+    assertEquals(0, test.ledger.settings().getRetireFrom());
+  }
+}
