@@ -13,8 +13,10 @@ import aloof.model.Limits;
 import aloof.model.Schema;
 import aloof.storage.piece.Batch;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +28,7 @@ final class Decoder {
   /**
    * What a load takes from each row. A deletion takes no features.
    *
+   * @param givenSpelling the user's decimal mark, or null
    * @param fromRejects the table is a {@link RejectsFile}
    */
   record Plan(
@@ -33,6 +36,7 @@ final class Decoder {
       List<Table.Column> columns,
       boolean textIds,
       boolean verbatimIds,
+      @Nullable NumberText givenSpelling,
       boolean fromRejects,
       List<Schema.Feature> features,
       EventTimes times) {}
@@ -46,11 +50,13 @@ final class Decoder {
       ColumnWarnings columnWarnings,
       long work) {}
 
-  /** A bad row. Its cells are the id, the features and the time, as far as they could be read. */
+  /** A bad row. Its cells are the id, the features and the time, or none if only its text is known. */
   record Reject(String place, String column, String reason, String text, List<String> cells) {}
 
   private final Plan plan;
   private final RowBlock block;
+  private final Map<Integer, NumberText> spellings;
+  private final NumberText idSpelling;
   private final int width;
   private final ColumnCells idCells;
   private final ColumnCells[] featureCells;
@@ -79,12 +85,21 @@ final class Decoder {
 
   private int item;
 
-  private Decoder(Plan plan, RowBlock block) {
+  private Decoder(Plan plan, RowBlock block, Map<Integer, NumberText> spellings) {
     this.plan = plan;
     this.block = block;
+    this.spellings = spellings;
     ColumnMap layout = plan.layout();
     width = plan.features().size();
     idCells = block.cells(layout.id());
+    // Only commas between fields make the id 12.000 a 12. A rejects file has them whatever its
+    // source had.
+    NumberText ofIds = spelling(layout.id());
+    boolean unclear =
+        plan.fromRejects()
+            ? plan.givenSpelling() == null
+            : ofIds == NumberText.POINT_LIKELY && idCells.spelling() == null;
+    idSpelling = unclear ? NumberText.UNKNOWN : ofIds;
     featureCells = layout.features().stream().map(block::cells).toArray(ColumnCells[]::new);
     listCells = layout.list() == ColumnMap.NONE ? null : block.cells(layout.list());
     timeCells = layout.time() == ColumnMap.NONE ? null : block.cells(layout.time());
@@ -101,8 +116,12 @@ final class Decoder {
                 1, plan.features().stream().mapToDouble(Schema.Feature::scale).min().orElse(1));
   }
 
-  static Decoded decode(Plan plan, RowBlock block) {
-    var decoder = new Decoder(plan, block);
+  private NumberText spelling(int column) {
+    return spellings.getOrDefault(column, NumberText.UNKNOWN);
+  }
+
+  static Decoded decode(Plan plan, RowBlock block, Map<Integer, NumberText> spellings) {
+    var decoder = new Decoder(plan, block, spellings);
     var profile = new Profile(decoder.width);
     var transformed = new Profile(decoder.width);
     boolean transforms = plan.features().stream().anyMatch(Schema.Feature::isTransformed);
@@ -183,7 +202,7 @@ final class Decoder {
     } catch (BadCell bad) {
       String subject = item > 0 ? "item " + item + " " : "the value ";
       String name = plan.columns().get(column).name();
-      rejects.add(new Reject(block.place(row), name, subject + bad.reason, "", texts(row)));
+      rejects.add(reject(row, name, subject + bad.reason));
       return false;
     }
   }
@@ -197,7 +216,7 @@ final class Decoder {
         columnWarnings.addTextId(id);
       }
     } else {
-      ids[good] = Ids.integer(id(row), idCells.spelling());
+      ids[good] = Ids.integer(id(row), idSpelling);
     }
     if (timeCells != null) {
       column = plan.layout().time();
@@ -224,13 +243,13 @@ final class Decoder {
   private void readWithCare(int row, int at) {
     if (listCells != null) {
       column = plan.layout().list();
-      readList(Values.list(listCells.get(row)), at);
+      readList(listCells.get(row), at);
     }
     for (int f = 0; f < featureCells.length; f++) {
       if (!(Math.abs(tile[at + f]) <= safeSize)) {
         column = plan.layout().features().get(f);
         Object cell = featureCells[f].get(row);
-        tile[at + f] = feature(cell, featureCells[f].spelling(), f);
+        tile[at + f] = feature(cell, spelling(column), f);
         String currency = Values.currency(cell);
         if (currency != null) {
           columnWarnings.addCurrency(plan.columns().get(column).name(), currency);
@@ -239,14 +258,15 @@ final class Decoder {
     }
   }
 
-  private void readList(List<?> list, int at) {
+  private void readList(@Nullable Object cell, int at) {
+    List<?> list = Values.list(cell);
     if (list.size() != width) {
       throw new BadCell(
           "has " + list.size() + " items where the schema has " + width + " features");
     }
     for (int f = 0; f < width; f++) {
       item = f + 1;
-      tile[at + f] = feature(list.get(f), NumberText.POINT_LIKELY, f);
+      tile[at + f] = feature(list.get(f), Values.itemSpelling(cell, spelling(column)), f);
     }
   }
 
@@ -302,37 +322,47 @@ final class Decoder {
         timeCells == null ? null : times);
   }
 
-  private List<String> texts(int row) {
+  private Reject reject(int row, String columnName, String reason) {
     List<String> texts = new ArrayList<>();
     texts.add(idText(id(row)));
-    for (ColumnCells cells : featureCells) {
-      texts.add(featureText(cells.get(row), cells.spelling()));
+    for (int f = 0; f < featureCells.length; f++) {
+      texts.add(featureText(featureCells[f].get(row), spelling(plan.layout().features().get(f))));
     }
+    boolean fits = true;
     if (listCells != null) {
-      List<?> list = Values.itemsOrNone(listCells.get(row));
-      for (int f = 0; f < width; f++) {
-        texts.add(list.size() == width ? featureText(list.get(f), NumberText.POINT_LIKELY) : "");
+      Object cell = listCells.get(row);
+      List<?> items = cell == null ? Collections.nCopies(width, "") : Values.itemsOrNone(cell);
+      NumberText spelling = Values.itemSpelling(cell, spelling(plan.layout().list()));
+      fits = items.size() == width;
+      if (fits) {
+        items.forEach(each -> texts.add(featureText(each, spelling)));
+      } else {
+        texts.add(text(cell));
       }
     }
     if (timeCells != null) {
       texts.add(text(timeCells.get(row)));
     }
-    return texts;
+    return fits
+        ? new Reject(block.place(row), columnName, reason, "", texts)
+        : new Reject(block.place(row), columnName, reason, String.join(",", texts), List.of());
   }
 
-  /** A typed id is spelled as it would be stored, which 101.00 or 1.0E7 is not. */
+  /** An id is spelled as it would be stored, which 1.000, 101.00 or 1.0E7 is not. */
   private String idText(@Nullable Object id) {
     try {
-      return Ids.text(id, plan.verbatimIds());
+      return plan.textIds()
+          ? Ids.text(id, plan.verbatimIds())
+          : Long.toString(Ids.integer(id, idSpelling));
     } catch (BadCell _) {
       return text(id);
     }
   }
 
-  /** Good cells are respelled, so that the mended row loads with the very same values. */
-  private static String featureText(@Nullable Object cell, NumberText spelling) {
+  /** Respelled, so that the mended row has the very same values with the same options, or none. */
+  private String featureText(@Nullable Object cell, NumberText spelling) {
     try {
-      return Double.toString(Values.number(cell, spelling));
+      return Objects.requireNonNullElse(plan.givenSpelling(), NumberText.POINT).write(Values.number(cell, spelling));
     } catch (BadCell _) {
       return text(cell);
     }

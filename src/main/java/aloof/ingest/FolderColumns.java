@@ -5,12 +5,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import aloof.ingest.table.ColumnCells;
 import aloof.ingest.table.ColumnMap;
 import aloof.ingest.table.NumberText;
+import aloof.ingest.table.ReadOptions;
 import aloof.ingest.table.RowBlock;
 import aloof.ingest.table.Table;
 import java.net.URLDecoder;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.SortedSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -36,29 +38,33 @@ final class FolderColumns implements Table {
   }
 
   /** A column in the file comes before a folder's, and an inner folder's before an outer one's. */
-  static Table add(Table table, Path file) {
+  static Table add(Table table, Path file, ReadOptions options) {
     var whole = new FolderColumns(table);
     Path folder = file.toAbsolutePath().normalize().getParent();
     for (; folder != null; folder = folder.getParent()) {
       Matcher parts = PARTITION.matcher(String.valueOf(folder.getFileName()));
       if (parts.matches()) {
-        whole.add(unescape(parts.group(1)), unescape(parts.group(2)));
+        whole.add(unescape(parts.group(1)), unescape(parts.group(2)), options);
       }
     }
     return whole.constants.isEmpty() ? table : whole;
   }
 
-  private void add(String name, String value) {
+  private void add(String name, String value, ReadOptions options) {
     if (columns.stream()
         .noneMatch(column -> ColumnMap.key(column.name()).equals(ColumnMap.key(name)))) {
       columns.add(new Column(name, Column.Kind.IMPLIED));
-      constants.add(constant(value.isEmpty() || value.equals(EMPTY) ? null : value));
+      constants.add(constant(value.isEmpty() || value.equals(EMPTY) ? null : value, options));
     }
   }
 
-  private static ColumnCells constant(@Nullable String text) {
-    double number =
-        text == null ? Double.NaN : NumberText.POINT.quick(text.toCharArray(), 0, text.length());
+  /** Hive spells a number with a point whatever the files have, but keeps text as it is. */
+  private static ColumnCells constant(@Nullable String text, ReadOptions options) {
+    NumberText spelling =
+        Objects.requireNonNullElse(
+            text == null ? null : NumberText.provenBy(text),
+            options.spelling() == NumberText.COMMA ? NumberText.UNKNOWN : NumberText.POINT_LIKELY);
+    double number = text == null ? Double.NaN : spelling.quick(text.toCharArray(), 0, text.length());
     return new ColumnCells() {
       @Override
       public @Nullable Object get(int row) {
@@ -68,6 +74,11 @@ final class FolderColumns implements Table {
       @Override
       public double number(int row) {
         return number;
+      }
+
+      @Override
+      public NumberText spelling() {
+        return spelling;
       }
     };
   }

@@ -4,18 +4,17 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import aloof.ingest.csv.CsvTable;
 import aloof.ingest.parquet.ParquetTable;
+import aloof.ingest.table.Expected;
 import aloof.ingest.table.FileErrors;
 import aloof.ingest.table.ReadOptions;
 import aloof.ingest.table.Table;
 import aloof.model.Refusal;
 import com.google.common.io.CountingInputStream;
-import io.airlift.compress.zstd.ZstdInputStream;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
 import org.apache.commons.compress.compressors.bzip2.BZip2CompressorInputStream;
@@ -42,15 +41,15 @@ final class Formats {
 
   private Formats() {}
 
-  static Table open(Path file, List<String> expectedNames, ReadOptions options) {
+  static Table open(Path file, Expected expected, ReadOptions options) {
     try {
-      return FolderColumns.add(openBare(file, expectedNames, options), file);
+      return FolderColumns.add(openBare(file, expected, options), file, options);
     } catch (IOException e) {
       throw FileErrors.unreadable(file, e);
     }
   }
 
-  private static Table openBare(Path file, List<String> expectedNames, ReadOptions options)
+  private static Table openBare(Path file, Expected expected, ReadOptions options)
       throws IOException {
     var bytes = new CountingInputStream(Files.newInputStream(file));
     try {
@@ -61,7 +60,7 @@ final class Formats {
       }
       var text = new BufferedInputStream(decompress(raw), BUFFER_BYTES);
       refuseOthers(file, peek(text));
-      return new CsvTable(file, text, bytes, expectedNames, options);
+      return new CsvTable(file, text, bytes, expected, options);
     } catch (IOException | RuntimeException e) {
       bytes.close();
       throw e instanceof Refusal refusal ? refusal : FileErrors.unreadable(file, e);
@@ -90,7 +89,7 @@ final class Formats {
     if (magic.matches("(?s)BZh\\d(1AY&SY|\27rE8P\220).*")) {
       return new BZip2CompressorInputStream(raw, true);
     }
-    return magic.startsWith("(\265/\375") ? new ZstdInputStream(raw) : raw;
+    return magic.startsWith("(\265/\375") ? new WholeZstdStream(raw) : raw;
   }
 
   private static void refuseOthers(Path file, String magic) {

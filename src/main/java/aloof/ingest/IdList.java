@@ -33,6 +33,7 @@ public final class IdList {
                   String.format(Locale.ROOT, "%s holds more than %,d ids.", path, most));
             }
           });
+      scan.warnings(new Profile(0)).forEach(warning -> listener.note("Warning: " + warning));
     }
     return ids;
   }

@@ -2,6 +2,7 @@ package aloof.ingest;
 
 import aloof.ingest.table.ColumnMap;
 import aloof.ingest.table.EventTimes;
+import aloof.ingest.table.Expected;
 import aloof.ingest.table.Listener;
 import aloof.ingest.table.Parallel;
 import aloof.ingest.table.ReadOptions;
@@ -15,6 +16,7 @@ import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -79,10 +81,7 @@ final class Scan implements AutoCloseable {
   }
 
   void read(InputFiles input, Consumer<Batch> sink) {
-    List<String> expected = columnNames(features, options);
-    if (options.listColumn() != null) {
-      expected.add(options.listColumn());
-    }
+    var expected = new Expected(options, schema.textIds(), features);
     for (Path file : input.files()) {
       try (Table table = Formats.open(file, expected, options)) {
         read(table, sink);
@@ -108,11 +107,15 @@ final class Scan implements AutoCloseable {
             table.columns(),
             schema.textIds(),
             options.verbatimIds(),
+            options.spelling(),
             RejectsFile.is(table),
             features.isEmpty() ? List.of() : schema.features(),
             times);
     var seen = new ColumnWarnings();
-    Parallel.map(table.read(layout.wanted()), block -> Decoder.decode(plan, block))
+    var marks = new DecimalMarks(table, layout.numeric(schema.textIds()), options.spelling());
+    Parallel.map(
+            table.read(layout.wanted()).map(block -> Map.entry(block, marks.of(block))),
+            marked -> Decoder.decode(plan, marked.getKey(), marked.getValue()))
         .forEachOrdered(
             decoded -> {
               take(table.name(), decoded, sink);

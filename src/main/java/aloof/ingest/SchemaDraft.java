@@ -3,6 +3,7 @@ package aloof.ingest;
 import aloof.ingest.table.BadCell;
 import aloof.ingest.table.ColumnCells;
 import aloof.ingest.table.ColumnMap;
+import aloof.ingest.table.Expected;
 import aloof.ingest.table.Ids;
 import aloof.ingest.table.Listener;
 import aloof.ingest.table.NumberText;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SortedSet;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -47,9 +49,10 @@ public final class SchemaDraft {
   public static Schema of(Path sample, ReadOptions options, Listener listener) {
     var draft = new SchemaDraft();
     Iterator<Path> files = InputFiles.of(List.of(sample), listener::note).files().iterator();
+    var expected = new Expected(options, false, List.of());
     while (draft.wantsMore() && files.hasNext()) {
-      try (Table table = Formats.open(files.next(), List.of(options.idColumn()), options)) {
-        draft.read(table, ColumnMap.match(table, List.of(), options));
+      try (Table table = Formats.open(files.next(), expected, options)) {
+        draft.read(table, ColumnMap.match(table, List.of(), options), options);
       }
     }
     Collection<ColumnDraft> plain = draft.plain.values();
@@ -95,7 +98,7 @@ public final class SchemaDraft {
     return rows < SAMPLE_ROWS && (long) rows * (plain.size() + listed.size()) < SAMPLE_VALUES;
   }
 
-  private void read(Table table, ColumnMap layout) {
+  private void read(Table table, ColumnMap layout, ReadOptions options) {
     int[] lists = ColumnMap.lists(table);
     int list = layout.list() == ColumnMap.NONE && lists.length == 1 ? lists[0] : layout.list();
     fromList |=
@@ -112,13 +115,22 @@ public final class SchemaDraft {
     wanted.addAll(columns.keySet());
     wanted.add(list);
     wanted.remove(ColumnMap.NONE);
+    // The ids may be text, whose dots and commas say nothing about the other columns.
+    var idMarks = new DecimalMarks(table, List.of(layout.id()), options.spelling());
+    List<Integer> numeric =
+        wanted.stream().filter(at -> at != layout.id() && at != layout.time()).toList();
+    var marks = new DecimalMarks(table, numeric, options.spelling());
     table
         .read(wanted)
         .takeWhile(_ -> wantsMore())
-        .forEachOrdered(block -> add(block, layout.id(), columns, list));
+        .forEachOrdered(block -> {
+          Map<Integer, NumberText> spellings = new HashMap<>(marks.of(block));
+          spellings.putAll(idMarks.of(block));
+          add(block, layout.id(), columns, list, at -> spellings.getOrDefault(at, NumberText.UNKNOWN));
+        });
   }
 
-  private void add(RowBlock block, int id, Map<Integer, ColumnDraft> columns, int list) {
+  private void add(RowBlock block, int id, Map<Integer, ColumnDraft> columns, int list, IntFunction<NumberText> spelling) {
     int[] whole = IntStream.range(0, block.rows()).filter(row -> block.flaw(row) == null).toArray();
     double[] numbers = new double[block.rows()];
     columns.forEach(
@@ -127,7 +139,7 @@ public final class SchemaDraft {
           cells.numbers(0, numbers.length, numbers, 0, 1);
           for (int row : whole) {
             if (Double.isNaN(numbers[row])) {
-              candidate.add(cells.get(row), cells.spelling());
+              candidate.add(cells.get(row), spelling.apply(column));
             } else {
               candidate.add(numbers[row]);
             }
@@ -135,21 +147,22 @@ public final class SchemaDraft {
         });
     ColumnCells ids = block.cells(id);
     for (int row : whole) {
-      textIds |= needsText(ids.get(row), ids.spelling());
+      textIds |= needsText(ids.get(row), spelling.apply(id));
       if (list != ColumnMap.NONE) {
-        addItems(Values.itemsOrNone(block.cells(list).get(row)));
+        Object cell = block.cells(list).get(row);
+        addItems(Values.itemsOrNone(cell), Values.itemSpelling(cell, spelling.apply(list)));
       }
     }
     rows += block.rows();
   }
 
-  private void addItems(List<?> items) {
+  private void addItems(List<?> items, NumberText spelling) {
     // One past the limit, so that the schema is refused for it.
     for (int f = 0; f < Math.min(items.size(), Limits.MAX_FEATURES + 1); f++) {
       if (f == listed.size()) {
         listed.add(new ColumnDraft("f" + f));
       }
-      listed.get(f).add(items.get(f), NumberText.POINT_LIKELY);
+      listed.get(f).add(items.get(f), spelling);
     }
   }
 

@@ -241,7 +241,7 @@ class CsvTest {
         List.of(
             "reject_source,reject_row,reject_column,reject_reason,reject_text,id,a,b",
             file
-                + ",row 2 (line 3),a,the value is not a number: it has a unit or a stray character,,2,'=1+1,-1.234",
+                + ",row 2 (line 3),a,the value is not a number: it has a unit or a stray character,,2,'=1+1,-1.2340",
             file + ",row 3 (line 4),b,the row has 2 fields where the header has 4,3;4,,,"),
         lines);
     Path mended = file(lines.get(0) + "\n" + lines.get(1).replace("'=1+1", "2"));
@@ -292,7 +292,7 @@ class CsvTest {
     byte[] second = packed(codec, "2,1.234,7\n");
     Path file = Files.write(dir.resolve("in"), Bytes.concat(first, second));
     assertEquals(RECORDS, Scanned.of(AB, file).rows);
-    for (int cut : new int[] {4, 6, second.length - 1}) {
+    for (int cut : new int[] {1, 2, 3, 4, 6, second.length - 1}) {
       Files.write(file, Bytes.concat(first, Arrays.copyOf(second, cut)));
       assertRefused("Cannot read", () -> Scanned.of(AB, file));
     }

@@ -4,13 +4,17 @@ import static aloof.ingest.Scanned.AB;
 import static aloof.ingest.Scanned.assertRefused;
 import static aloof.ingest.Scanned.options;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import aloof.ingest.table.BadCell;
+import aloof.ingest.table.EventTimes;
 import aloof.storage.piece.Batch;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.time.ZoneOffset;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -56,6 +60,17 @@ class EventTimesTest {
           M/d/yyyy h:mm a|2/1/2024 9:30 AM
           yyyy-MM-dd'T'HH:mm'Z'|2024-02-01T08:30Z
           yyyy-MM-dd HH:mm z|2024-02-01 03:30 EST
+          yyyy-MM-dd HH:mm z|2024-02-01 03:30 est
+          yyyy-MM-dd HH:mm z|2024-02-01 09:30 Europe/Rome
+          yyyy-MM-dd HH:mm z|2024-02-01 09:30 GMT+01:00
+          yyyy-MM-dd HH:mm zzzz|2024-02-01 03:30 Eastern Standard Time
+          yyyy-MM-dd HH:mm v|2024-02-01 03:30 ET
+          yyyy-MM-dd HH:mm vvvv|2024-02-01 03:30 Eastern Time
+          EEE MMM dd HH:mm:ss z yyyy|Thu Feb 01 08:30:00 GMT 2024
+          EEE MMM dd HH:mm:ss z yyyy|Thu Feb 01 08:30:00 UTC 2024
+          EEE MMM dd HH:mm:ss z yyyy|Thu Feb 01 09:30:00 CET 2024
+          epoch-millis|1.7067762e+12
+          epoch-seconds|1.706776200E+09
           yyyy-MM-dd XXX|2024-02-01 -08:30
           epoch-seconds|1706776200
           epoch-seconds|1.7067762E9
@@ -102,6 +117,15 @@ class EventTimesTest {
           epoch-seconds|1706776200000|1980 to 2199
           epoch-seconds|20240201|1980 to 2199
           epoch-seconds|45323.4|1980 to 2199
+          |2024-03-31 02:30 Europe/Rome|skipped
+          yyyy-MM-dd HH:mm VV|2024-03-31 02:30 Europe/Rome|skipped
+          yyyy-MM-dd HH:mm z|2024-07-01 09:30 est|abbreviation
+          yyyy-MM-dd HH:mm z|2024-07-01 09:30 cet|abbreviation
+          yyyy-MM-dd HH:mm z|2024-07-01 09:30 ist|abbreviation
+          yyyy-MM-dd HH:mm z|2024-02-01 09:30 Cst|abbreviation
+          yyyy-MM-dd HH:mm zzzz|2024-07-01 09:30 Eastern Standard Time|abbreviation
+          epoch-millis|1.76723E+12|lost digits
+          epoch-seconds|1.76723e+09|lost digits
           epoch-seconds|0|1980 to 2199
           yyyy-MM-dd hh:mm|2024-02-01 09:30|12-hour clock
           yyyy-MM-dd HH:mm:SS|2024-02-01 09:30:15|only in part
@@ -120,6 +144,12 @@ class EventTimesTest {
     Scanned scanned = scan(null, cell);
     assertEquals(List.of(Batch.NO_TIME), scanned.times);
     assertTrue(scanned.warnings.getFirst().contains("never expire"));
+  }
+
+  @Test
+  void aCountInAFloat32IsRefused() {
+    var times = new EventTimes("epoch-seconds", ZoneOffset.UTC);
+    assertThrows(BadCell.class, () -> times.millis(1706776200f));
   }
 
   @Test

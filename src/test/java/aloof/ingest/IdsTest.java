@@ -12,6 +12,7 @@ import aloof.model.Schema;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -65,6 +66,14 @@ class IdsTest {
   void aTextIdThatAnExportChangedIsRefusedUnlessVerbatim(String cell) throws IOException {
     assertRefused("in.csv", () -> ids(TEXT, options(), cell));
     assertEquals(List.of(cell.replace("\"", "")), ids(TEXT, options("verbatimIds", ""), cell));
+  }
+
+  @Test
+  void aListOfIdsDrawsTheSameWarning() throws IOException {
+    List<String> notes = new ArrayList<>();
+    Path file = Files.writeString(dir.resolve("in.csv"), "id\n101\n102\n104.0\n");
+    IdList.read(file, TEXT, options(), 10, notes::add);
+    assertTrue(notes.getFirst().startsWith("Warning: 1 of the ids"));
   }
 
   @Test

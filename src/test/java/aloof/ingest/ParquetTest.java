@@ -146,6 +146,15 @@ class ParquetTest {
   }
 
   @Test
+  void numPysOwnValueForNoTimeNeverExpires() throws IOException {
+    Scanned scanned = Scanned.of(AB, fixture("nat"), options("id", "at"));
+    assertEquals(
+        List.of(Batch.NO_TIME, Instant.parse("2026-12-01T00:00:00+01:00").toEpochMilli()),
+        scanned.times);
+    assertTrue(scanned.warnings.getFirst().contains("never expire"));
+  }
+
+  @Test
   void aColumnsNameMayHoldADot() throws IOException {
     assertEquals(
         List.of("1:[1.5, 1.0]", "2:[2.5, 3.0]"),

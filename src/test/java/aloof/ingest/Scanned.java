@@ -46,8 +46,8 @@ final class Scanned implements Consumer<Batch> {
             given.get("timeColumn"),
             given.get("timeFormat"),
             given.get("timeZone"),
-            null,
-            null,
+            given.get("decimal"),
+            given.get("encoding"),
             given.containsKey("verbatimIds"))
         .parse();
   }

@@ -15,12 +15,14 @@ final class CsvChunks {
 
   private final Reader in;
   private final char separator;
+  private final char quoteMark;
   private char[] buffer = new char[0];
   private String rest = "";
 
-  CsvChunks(Reader in, char separator) {
+  CsvChunks(Reader in, CsvDialect dialect) {
     this.in = in;
-    this.separator = separator;
+    separator = dialect.separator();
+    quoteMark = dialect.quote();
   }
 
   /** The text up to the first end of a record at or after {@code chars}, or "" at the end. */
@@ -56,14 +58,14 @@ final class CsvChunks {
 
   private int recordEnd(String text, int from) {
     int end = lineEnd(text, from);
-    int quote = text.indexOf('"');
+    int quote = text.indexOf(quoteMark);
     while (quote >= 0 && quote < end) {
       int after = opensField(text, quote) ? fieldEnd(text, quote) : quote + 1;
       if (after < 0) {
         return -1;
       }
       end = after < end ? end : lineEnd(text, after);
-      quote = text.indexOf('"', after);
+      quote = text.indexOf(quoteMark, after);
     }
     return end;
   }

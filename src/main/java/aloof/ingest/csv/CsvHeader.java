@@ -1,13 +1,8 @@
 package aloof.ingest.csv;
 
 import aloof.ingest.table.ColumnMap;
-import de.siegmar.fastcsv.reader.CsvParseException;
-import de.siegmar.fastcsv.reader.CsvReader;
-import de.siegmar.fastcsv.reader.CsvReader.CsvReaderBuilder;
-import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
 import java.util.List;
 import java.util.Set;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -15,26 +10,27 @@ import org.jspecify.annotations.Nullable;
  * Where a CSV file's header is, and its separator: the line and separator that yield the most of
  * the expected names. Guessing from the shape of the rows fails on titles and decimal commas.
  */
-record CsvHeader(int linesAbove, char separator) {
+record CsvHeader(List<String> linesAbove, CsvDialect dialect) {
   private static final int MAX_LINES = 100;
   private static final char[] SEPARATORS = {',', ';', '\t', '|'};
-  private static final Pattern NUMBER = Pattern.compile("\\s*[-+]?[\\d.,]+([eE][-+]?\\d+)?\\s*");
 
   static @Nullable CsvHeader find(String head, List<String> expectedNames) {
-    List<String> lines = head.lines().limit(MAX_LINES).toList();
+    List<String> lines = head.lines().limit(MAX_LINES + 1).toList();
     Set<String> expected = expectedNames.stream().map(ColumnMap::key).collect(Collectors.toSet());
     CsvHeader best = null;
     long bestMatches = 0;
-    for (int line = 0; line < lines.size() && bestMatches < expected.size(); line++) {
+    int end = Math.min(lines.size(), MAX_LINES);
+    for (int line = 0; line < end && bestMatches < expected.size(); line++) {
       for (char separator : SEPARATORS) {
         long matches =
-            uncommented(fields(lines.get(line), separator), expectedNames).stream()
+            uncommented(new CsvDialect(separator).fields(lines.get(line)), expectedNames).stream()
                 .map(ColumnMap::key)
                 .distinct()
                 .filter(expected::contains)
                 .count();
         if (matches > bestMatches) {
-          best = new CsvHeader(line, separator);
+          String next = line + 1 < lines.size() ? lines.get(line + 1) : "";
+          best = new CsvHeader(lines.subList(0, line), CsvDialect.of(separator, next));
           bestMatches = matches;
         }
       }
@@ -53,37 +49,20 @@ record CsvHeader(int linesAbove, char separator) {
         .toList();
   }
 
-  /** The first line above the header, from 1, that is as wide and mostly numbers, or else 0. */
-  int rowAbove(String head) {
-    List<String> lines = head.lines().limit(linesAbove + 1L).toList();
-    int width = fields(lines.getLast(), separator).size();
-    for (int line = 0; line < linesAbove; line++) {
-      List<String> fields = fields(lines.get(line), separator);
-      if (fields.size() == width
-          && 2 * fields.stream().filter(NUMBER.asMatchPredicate()).count() > width) {
-        return line + 1;
+  /** Why the lines above the header are not mere titles, or null. */
+  CsvRows.@Nullable Break flawAbove(CsvColumns columns) {
+    int own = linesAbove.size() + 1;
+    for (int line = 1; line < own; line++) {
+      List<String> cells = dialect.fields(linesAbove.get(line - 1));
+      if (columns.couldBeRow(cells)) {
+        return new CsvRows.Break(line, "a row stands above the header, which is in line " + own);
+      }
+      // With nothing under it, such a line only labels the columns.
+      if (columns.isEarlierHeader(cells)
+          && !linesAbove.subList(line, own - 1).stream().allMatch(String::isBlank)) {
+        return new CsvRows.Break(own, CsvRows.SECOND_HEADER);
       }
     }
-    return 0;
-  }
-
-  private static List<String> fields(String line, char separator) {
-    try {
-      return dialect(separator).allowUnclosedQuote(true).ofCsvRecord(line).stream()
-          .flatMap(record -> record.getFields().stream())
-          .toList();
-    } catch (CsvParseException _) {
-      return List.of();
-    }
-  }
-
-  static CsvReaderBuilder dialect(char separator) {
-    return CsvReader.builder()
-        .fieldSeparator(separator)
-        // With tabs between fields, trimming would swallow a separator.
-        .trimWhitespacesAroundQuotes(separator != '\t')
-        .allowUnclosedQuote(false)
-        .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
-        .missingFieldStrategy(FieldMismatchStrategy.IGNORE);
+    return null;
   }
 }

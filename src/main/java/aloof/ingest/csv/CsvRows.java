@@ -1,12 +1,12 @@
 package aloof.ingest.csv;
 
 import aloof.ingest.table.NumberText;
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
 import de.siegmar.fastcsv.reader.AbstractBaseCsvCallbackHandler;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +14,11 @@ import org.jspecify.annotations.Nullable;
 /** The rows of one chunk of CSV, with their fields end to end in one array and not as strings. */
 final class CsvRows {
   private static final int MAX_FIELDS = 100_000;
+
+  private static final Splitter LINES = Splitter.on(CharMatcher.anyOf("\r\n"));
+
+  static final String SECOND_HEADER =
+      "a second header has other columns than the first; load each part by itself";
 
   /** The rule under the header and the count at the end, as psql and sqlcmd print them. */
   private static final Pattern DECORATION = Pattern.compile("--[-+]*|\\(\\d+ rows?( affected)?\\)");
@@ -30,17 +35,21 @@ final class CsvRows {
   private final long lineCount;
   private @Nullable Break broken;
 
-  /** Leaves out blank rows, and repeats of the header, which files joined end to end have. */
-  CsvRows(String chunk, char separator, List<String> header) {
+  /**
+   * Leaves out blank rows, and repeats of the header, which files joined end to end have.
+   *
+   * @param columns null to read the header itself
+   */
+  CsvRows(String chunk, CsvDialect dialect, @Nullable CsvColumns columns) {
     chars = new char[chunk.length()];
     fieldStarts = new int[chunk.length() / 6 + 2];
     lineCount = chunk.lines().count();
-    var splitter = new Splitter(header);
+    var handler = new Handler(dialect, columns);
     try {
-      CsvHeader.dialect(separator).build(splitter, chunk).forEach(_ -> {});
+      dialect.reader().build(handler, chunk).forEach(_ -> {});
     } catch (CsvParseException _) {
       giveUp(
-          splitter.line(),
+          handler.line(),
           "a quoted field is not closed properly, or has a quote inside that is not doubled");
     }
   }
@@ -49,15 +58,14 @@ final class CsvRows {
     broken = broken == null ? new Break(line, reason) : broken;
   }
 
-  private final class Splitter extends AbstractBaseCsvCallbackHandler<Boolean> {
-    private final List<String> header;
-    private final Set<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+  private final class Handler extends AbstractBaseCsvCallbackHandler<Boolean> {
+    private final CsvDialect dialect;
+    private final @Nullable CsvColumns columns;
+    private boolean spansLines;
 
-    Splitter(List<String> header) {
-      this.header = header;
-      header.stream()
-          .filter(name -> name.chars().anyMatch(Character::isLetter))
-          .forEach(names::add);
+    Handler(CsvDialect dialect, @Nullable CsvColumns columns) {
+      this.dialect = dialect;
+      this.columns = columns;
     }
 
     @Override
@@ -73,6 +81,9 @@ final class CsvRows {
       }
       while (!quoted && from < to && isSpace(source[to - 1])) {
         to--;
+      }
+      for (int at = from; quoted && at < to; at++) {
+        spansLines |= source[at] == '\n' || source[at] == '\r';
       }
       int start = fieldStarts[fields++];
       if (fields == fieldStarts.length) {
@@ -94,7 +105,13 @@ final class CsvRows {
       }
       lines[rows] = (int) line();
       rowStarts[rows + 1] = fields;
-      if (emptyFrom(rows, 0) || (header.size() > 1 && (isHeader() || isDecoration()))) {
+      if (spansLines && columns != null && !emptyFrom(rows, 0) && swallowsRows(columns)) {
+        giveUp(
+            line(),
+            "a quote opens a field that runs over whole rows; export the file with quoted fields");
+      }
+      spansLines = false;
+      if (emptyFrom(rows, 0) || (columns != null && isNoRow(columns))) {
         fields = rowStarts[rows];
       } else {
         rows++;
@@ -102,20 +119,44 @@ final class CsvRows {
       return true;
     }
 
-    /** Not asked of a lone column, where what looks like the header might be a text id. */
-    private boolean isHeader() {
-      if (!names.contains(text(rows, 0)) && !names.contains(text(rows, 1))) {
-        return false;
+    /** In an export that never quotes, two stray quotes make one record of the rows between. */
+    private boolean swallowsRows(CsvColumns columns) {
+      String separator = String.valueOf(dialect.separator());
+      List<String> bare = LINES.splitToList(String.join(separator, texts(rows)));
+      Splitter splitter = Splitter.on(separator).trimResults();
+      List<String> first = splitter.splitToList(bare.getFirst());
+      List<String> last = splitter.splitToList(bare.getLast());
+      // A comma before a space is prose.
+      return !(separator.equals(",") && bare.getLast().contains(", "))
+          && first.size() == last.size()
+          && columns.isWholeRow(first)
+          && columns.isWholeRow(last);
+    }
+
+    /** In a lone column, what looks like the header or a rule might be a text id. */
+    private boolean isNoRow(CsvColumns columns) {
+      if (columns.header.size() == 1 && columns.textIds()) {
+        return dialect.ruled() && isDecoration();
+      }
+      return isDecoration() || repeatsHeader(columns);
+    }
+
+    private boolean repeatsHeader(CsvColumns columns) {
+      for (int column : columns.telling) {
+        int field = rowStarts[rows] + column;
+        if (column < width(rows)
+            && fieldStarts[field] < fieldStarts[field + 1]
+            && Character.isDigit(chars[fieldStarts[field]])) {
+          return false;
+        }
       }
       List<String> texts = texts(rows);
-      if (texts.equals(header)) {
+      if (texts.equals(columns.header)) {
         return true;
       }
       // Set aside as a bad row, it would leave the rows under it to be read by the wrong names.
-      if (2 * texts.stream().distinct().filter(names::contains).count()
-          > Math.max(2, names.size())) {
-        giveUp(
-            line(), "a second header has other columns than the first; load each part by itself");
+      if (columns.isHeader(texts)) {
+        giveUp(line(), SECOND_HEADER);
       }
       return false;
     }

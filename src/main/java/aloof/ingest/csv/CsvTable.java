@@ -1,6 +1,7 @@
 package aloof.ingest.csv;
 
 import aloof.ingest.table.ColumnMap;
+import aloof.ingest.table.Expected;
 import aloof.ingest.table.FileErrors;
 import aloof.ingest.table.NumberText;
 import aloof.ingest.table.Parallel;
@@ -17,7 +18,6 @@ import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.SortedSet;
@@ -32,16 +32,14 @@ public final class CsvTable implements Table {
   /** Room for a spreadsheet's million empty rows, but not for hours of unpacking nothing. */
   private static final int MAX_BLANK_CHUNKS = 64;
 
-  private static final int ENOUGH_PROOFS = 100;
-
   private final Path file;
-  private final @Nullable Boolean decimalComma;
+  private final @Nullable NumberText givenSpelling;
   private final CountingInputStream bytes;
-  private final char separator;
+  private final CsvDialect dialect;
   private final CsvChunks chunks;
-  private final List<String> header;
+  private final CsvColumns columns;
 
-  private CsvBlock.@Nullable Shape shape;
+  private @Nullable CsvShape shape;
   private int blankChunks;
   private long rowsRead;
   private long linesRead;
@@ -52,20 +50,21 @@ public final class CsvTable implements Table {
       Path file,
       BufferedInputStream in,
       CountingInputStream bytes,
-      List<String> expectedNames,
+      Expected expected,
       ReadOptions options)
       throws IOException {
     this.file = file;
     this.bytes = bytes;
-    decimalComma = options.decimalComma();
+    givenSpelling = options.spelling();
     BufferedReader text = decode(in, options.encoding());
-    CsvHeader found = skipToHeader(text, expectedNames);
-    separator = found.separator();
-    chunks = new CsvChunks(text, separator);
-    linesRead = found.linesAbove();
-    var names = new CsvRows(chunks.next(0), separator, List.of());
-    checkWhole(names);
-    header = CsvHeader.uncommented(names.texts(0), expectedNames);
+    CsvHeader found = skipToHeader(text, expected.names());
+    dialect = found.dialect();
+    chunks = new CsvChunks(text, dialect);
+    var names = new CsvRows(chunks.next(0), dialect, null);
+    linesRead = found.linesAbove().size();
+    refuse(names.broken(), linesRead);
+    columns = new CsvColumns(CsvHeader.uncommented(names.texts(0), expected.names()), expected);
+    refuse(found.flawAbove(columns), 0);
     linesRead += names.lineCount();
   }
 
@@ -97,13 +96,7 @@ public final class CsvTable implements Table {
           "%s is not Parquet, nor CSV with a header that names %s between commas, semicolons, tabs or bars. If the ids are in another column, name it with --id-column."
               .formatted(file, ColumnMap.names(expectedNames)));
     }
-    int row = found.rowAbove(start);
-    if (row > 0) {
-      throw new Refusal(
-          "%s, line %s: a row stands above the header, which is in line %s."
-              .formatted(file, row, found.linesAbove() + 1));
-    }
-    for (int line = 0; line < found.linesAbove(); line++) {
+    for (int line = 0; line < found.linesAbove().size(); line++) {
       text.readLine();
     }
     return found;
@@ -116,7 +109,7 @@ public final class CsvTable implements Table {
 
   @Override
   public List<Column> columns() {
-    return header.stream()
+    return columns.header.stream()
         .map(name -> new Column(name, name.isBlank() ? Column.Kind.IMPLIED : Column.Kind.PLAIN))
         .toList();
   }
@@ -124,7 +117,7 @@ public final class CsvTable implements Table {
   @Override
   public Stream<RowBlock> read(SortedSet<Integer> wanted) {
     Stream<String> texts = Stream.generate(this::nextChunk).takeWhile(text -> !text.isEmpty());
-    return Parallel.map(texts, text -> new CsvRows(text, separator, header))
+    return Parallel.map(texts, text -> new CsvRows(text, dialect, columns))
         .flatMap(chunk -> blocks(chunk, wanted).stream());
   }
 
@@ -138,16 +131,19 @@ public final class CsvTable implements Table {
 
   /** Called for each chunk in turn, since only here do its rows get their numbers. */
   private List<RowBlock> blocks(CsvRows chunk, SortedSet<Integer> wanted) {
-    checkWhole(chunk);
+    refuse(chunk.broken(), linesRead);
     if (chunk.rows() == 0 && ++blankChunks > MAX_BLANK_CHUNKS) {
       throw new Refusal(file + " has more than 64 million characters of blank lines.");
     }
+    if (shape == null && chunk.rows() > 0) {
+      shape = CsvShape.of(columns, dialect.separator(), chunk, wanted, givenSpelling);
+    }
+    if (shape != null) {
+      refuse(shape.contradiction(chunk), linesRead);
+    }
     List<RowBlock> blocks = new ArrayList<>();
-    int step = Table.blockRows(header.size());
-    for (int first = 0; first < chunk.rows(); first += step) {
-      if (shape == null) {
-        shape = new CsvBlock.Shape(header, separator, chunk.width(0), spellingOf(chunk, wanted));
-      }
+    int step = Table.blockRows(columns.header.size());
+    for (int first = 0; shape != null && first < chunk.rows(); first += step) {
       int rows = Math.min(step, chunk.rows() - first);
       long work = bytes.getCount() - bytesReported;
       blocks.add(new CsvBlock(shape, chunk, first, rows, rowsRead, linesRead, work));
@@ -158,35 +154,11 @@ public final class CsvTable implements Table {
     return blocks;
   }
 
-  private void checkWhole(CsvRows chunk) {
-    CsvRows.Break broken = chunk.broken();
+  private void refuse(CsvRows.@Nullable Break broken, long linesBefore) {
     if (broken != null) {
       throw new Refusal(
-          "%s, line %s: %s.".formatted(file, linesRead + broken.line(), broken.reason()));
+          "%s, line %s: %s.".formatted(file, linesBefore + broken.line(), broken.reason()));
     }
-  }
-
-  /** The mark that most of the first telling cells prove. */
-  private NumberText spellingOf(CsvRows rows, SortedSet<Integer> wanted) {
-    if (decimalComma != null) {
-      return decimalComma ? NumberText.COMMA : NumberText.POINT;
-    }
-    List<NumberText> proofs = new ArrayList<>();
-    for (int row = 0; row < rows.rows() && proofs.size() < ENOUGH_PROOFS; row++) {
-      for (int column : wanted) {
-        String text = rows.text(row, column);
-        boolean marked = text.indexOf('.') >= 0 || text.indexOf(',') >= 0;
-        NumberText proof = marked ? NumberText.provenBy(text) : null;
-        if (proof != null) {
-          proofs.add(proof);
-        }
-      }
-    }
-    if (proofs.isEmpty()) {
-      return separator == ',' ? NumberText.POINT_LIKELY : NumberText.UNKNOWN;
-    }
-    int commas = Collections.frequency(proofs, NumberText.COMMA);
-    return 2 * commas > proofs.size() ? NumberText.COMMA : NumberText.POINT;
   }
 
   @Override

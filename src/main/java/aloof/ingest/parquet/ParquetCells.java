@@ -27,6 +27,9 @@ record ParquetCells(LeafValues values, LeafType type) implements ColumnCells {
   /** 10^22 is the last power of ten that a float64 holds exactly. */
   private static final int MAX_EXACT_SCALE = 22;
 
+  /** NumPy's NaT is the least count of nanoseconds, which some writers keep in place of a null. */
+  private static final Instant NOT_A_TIME = Instant.EPOCH.plusNanos(Long.MIN_VALUE);
+
   @Override
   public @Nullable Object get(int slot) {
     if (values.nulls.get(slot)) {
@@ -95,18 +98,21 @@ record ParquetCells(LeafValues values, LeafType type) implements ColumnCells {
     }
   }
 
-  private Object whole(long value) {
+  private @Nullable Object whole(long value) {
     return switch (type.meaning()) {
       case UNSIGNED -> value < 0 ? new BigInteger(Long.toUnsignedString(value)) : (Object) value;
       case DECIMAL -> BigDecimal.valueOf(value, type.scale());
       case DATE -> LocalDate.ofEpochDay(value);
       case TIME -> LocalTime.MIDNIGHT.plus(value, type.unit());
-      case INSTANT, LOCAL_TIME -> time(Instant.EPOCH.plus(value, type.unit()));
+      case INSTANT, LOCAL_TIME -> value == Long.MIN_VALUE ? null : time(Instant.EPOCH.plus(value, type.unit()));
       default -> value;
     };
   }
 
-  private Object time(Instant time) {
+  private @Nullable Object time(Instant time) {
+    if (time.equals(NOT_A_TIME)) {
+      return null;
+    }
     return type.meaning() == Meaning.INSTANT ? time : LocalDateTime.ofInstant(time, ZoneOffset.UTC);
   }
 

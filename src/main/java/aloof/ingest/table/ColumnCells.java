@@ -29,8 +29,8 @@ public interface ColumnCells {
     Arrays.fill(out, at, at + count, Double.NaN);
   }
 
-  /** How the column spells numbers that it holds as text. */
-  default NumberText spelling() {
-    return NumberText.POINT_LIKELY;
+  /** How the column spells numbers that it holds as text, or null if its source doesn't know. */
+  default @Nullable NumberText spelling() {
+    return null;
   }
 }

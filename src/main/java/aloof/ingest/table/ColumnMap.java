@@ -96,6 +96,14 @@ public record ColumnMap(int id, List<Integer> features, int list, int time) {
     return wanted;
   }
 
+  /** The wanted columns that hold numbers. */
+  public SortedSet<Integer> numeric(boolean textIds) {
+    SortedSet<Integer> numeric = new TreeSet<>(features);
+    numeric.addAll(List.of(list, textIds ? NONE : id));
+    numeric.remove(NONE);
+    return numeric;
+  }
+
   public List<String> ignored(Table table) {
     SortedSet<Integer> wanted = wanted();
     List<String> ignored = new ArrayList<>();

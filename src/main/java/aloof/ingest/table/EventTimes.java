@@ -35,6 +35,9 @@ public final class EventTimes {
   /** NumPy's missing value, PostgreSQL's time after all others, and MySQL's zero date. */
   private static final Pattern NEVER = Pattern.compile("(?i)nan|infinity|0000-00-00[ 0:.]*");
 
+  /** As spreadsheets and C's %g round. Java, Python and R leave out only the final zeros. */
+  private static final Pattern ROUNDED = Pattern.compile(".*E\\+\\d+|\\d(\\.\\d{1,5})?e\\+\\d+");
+
   private final ZoneId zone;
   private final @Nullable Integer unit;
   private final Function<String, Temporal> parser;
@@ -80,18 +83,24 @@ public final class EventTimes {
     return switch (cell) {
       case Instant _, OffsetDateTime _, ZonedDateTime _ ->
           Instant.from((Temporal) cell).toEpochMilli();
-      case LocalDateTime time when zone.getRules().getValidOffsets(time).isEmpty() ->
-          throw new BadCell("is in an hour that the clocks of its zone skipped; check --time-zone");
-      case LocalDateTime time -> convert(time.atZone(zone));
+      case LocalDateTime time -> convert(TimeText.inZone(time, zone));
       case LocalDate date -> convert(date.atStartOfDay(zone));
-      case Number _, String _ when unit != null ->
-          count(new BigDecimal(cell.toString().strip()).scaleByPowerOfTen(unit));
+      case Number _, String _ when unit != null -> count(cell, unit);
       case String _, Long _, Integer _ -> convert(parser.apply(cell.toString().strip()));
       default -> throw notTime();
     };
   }
 
-  private static long count(BigDecimal millis) {
+  private static long count(Object cell, int unit) {
+    String text = cell.toString().strip();
+    var count = new BigDecimal(text);
+    BigDecimal millis = count.scaleByPowerOfTen(unit);
+    boolean lacksDigits = count.scale() < 0 && millis.scale() < 0;
+    if (cell instanceof Float
+        || (cell instanceof String && lacksDigits && ROUNDED.matcher(text).matches())) {
+      throw new BadCell(
+          "was saved as a float, which may have lost digits; export the times with all of them");
+    }
     if (millis.compareTo(FIRST_COUNT) < 0 || millis.compareTo(END_OF_COUNTS) >= 0) {
       throw new BadCell(
           "is not in the years 1980 to 2199; check whether --time-format should be epoch-seconds,"

@@ -54,8 +54,8 @@ public final class Ids {
     String digits;
     try {
       digits = spelling.plain(text);
-    } catch (BadCell _) {
-      throw notInteger();
+    } catch (BadCell bad) {
+      throw NumberText.isNumber(text) ? bad : notInteger();
     }
     var number = new BigDecimal(digits);
     boolean lacksLastDigits = number.scale() < 0 && !ROUND_IN_R.matcher(text).matches();

@@ -2,6 +2,8 @@ package aloof.ingest.table;
 
 import com.google.common.base.CharMatcher;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.DoubleStream;
@@ -12,7 +14,7 @@ import tools.jackson.core.io.NumberInput;
 public enum NumberText {
   POINT,
   COMMA,
-  /** 1.234 is a fraction, as usual with commas between fields, but 1,234 could be either. */
+  /** 1.234 is a fraction, as usual with commas between fields, so no comma may be a decimal one. */
   POINT_LIKELY,
   /** Both 1.234 and 1,234 could be either. */
   UNKNOWN;
@@ -37,10 +39,31 @@ public enum NumberText {
 
   /** The mark that this text proves, or null if it fits both or neither. */
   public static @Nullable NumberText provenBy(String text) {
-    String usual = respell(Values.withoutCurrency(text));
+    if (text.indexOf('.') < 0 && text.indexOf(',') < 0) {
+      return null;
+    }
+    String usual = respell(Values.withoutCurrency(text.strip()));
     boolean point = read(WITH_POINT, usual) != null;
     boolean comma = read(WITH_COMMA, usual) != null;
     return point == comma ? null : point ? POINT : COMMA;
+  }
+
+  /** The mark that most of these proofs are for, or null if there are none. */
+  public static @Nullable NumberText commonest(List<NumberText> proofs) {
+    int commas = Collections.frequency(proofs, COMMA);
+    return proofs.isEmpty() ? null : 2 * commas > proofs.size() ? COMMA : POINT;
+  }
+
+  /** Whether the text is a number with either mark. */
+  public static boolean isNumber(String text) {
+    String usual = respell(Values.withoutCurrency(text.strip()));
+    return read(WITH_POINT, usual) != null || read(WITH_COMMA, usual) != null;
+  }
+
+  /** The number with this mark, and never with the three decimals that leave a mark unclear. */
+  public String write(double number) {
+    String text = Double.toString(number).replaceFirst("^-?[1-9]\\d{0,2}\\.\\d{3}$", "$0\\0");
+    return this == COMMA ? text.replace('.', ',') : text;
   }
 
   /** The nearest float64. */
@@ -59,6 +82,9 @@ public enum NumberText {
       }
       if (this == POINT) {
         throw new BadCell("has a decimal comma, but the file has decimal points (see --decimal)");
+      }
+      if (this == POINT_LIKELY) {
+        throw new BadCell("has a decimal comma, but the first rows have none (see --decimal)");
       }
       return comma;
     }

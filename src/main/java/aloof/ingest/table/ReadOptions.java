@@ -32,6 +32,11 @@ public record ReadOptions(
   public static final ReadOptions DEFAULT =
       new Given(null, null, null, null, null, null, null, false).parse();
 
+  /** The decimal mark that the user gave, or null. */
+  public @Nullable NumberText spelling() {
+    return decimalComma == null ? null : decimalComma ? NumberText.COMMA : NumberText.POINT;
+  }
+
   /** The options as typed on a command line or in a request. Null stands for the default. */
   public record Given(
       @Nullable String idColumn,

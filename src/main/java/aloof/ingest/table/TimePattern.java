@@ -26,9 +26,14 @@ final class TimePattern {
   /** Each is in use in several zones. */
   private static final Pattern SHARED_NAMES = Pattern.compile("(?i).*\\b[ABCGIS]ST\\b.*");
 
-  private static final DateTimeFormatter ZONE_NAME =
-      DateTimeFormatter.ofPattern("z", Locale.ENGLISH);
-  private static final Pattern ABBREVIATION = Pattern.compile("\\b(?!GMT)[A-Z]{2,3}T\\b");
+  private static final Pattern ABBREVIATION = Pattern.compile("[A-Z]{3,4}");
+
+  /** The names that say whether it is summer, such as EST and Eastern Standard Time. */
+  private static final List<DateTimeFormatter> SEASONAL_NAMES = formats("z", "zzzz");
+
+  /** The names for the whole year, such as ET, Eastern Time and America/New_York. */
+  private static final List<DateTimeFormatter> YEARLY_NAMES = formats("v", "vvvv", "VV");
+
   private static final List<ChronoField> TIME_FIELDS =
       Stream.of(ChronoField.values()).filter(ChronoField::isTimeBased).toList();
 
@@ -75,19 +80,32 @@ final class TimePattern {
     if (zone == null) {
       return time == null ? date : date.atTime(time);
     }
-    ZonedDateTime zoned = time == null ? date.atStartOfDay(zone) : date.atTime(time).atZone(zone);
-    return namesZones && !(zone instanceof ZoneOffset) && ABBREVIATION.matcher(text).find()
-        ? named(zoned, text)
-        : zoned;
+    ZonedDateTime zoned =
+        time == null ? date.atStartOfDay(zone) : TimeText.inZone(date.atTime(time), zone);
+    return namesZones && !(zone instanceof ZoneOffset) ? named(zoned, text) : zoned;
   }
 
   /** The library takes EST for New York, even in July. */
   private static ZonedDateTime named(ZonedDateTime time, String text) {
     return Stream.of(time, time.withLaterOffsetAtOverlap())
-        .filter(
-            choice ->
-                text.contains(ZONE_NAME.format(choice)) && !SHARED_NAMES.matcher(text).matches())
+        .filter(choice -> names(choice).anyMatch(name -> hasWord(text, name)))
+        .filter(_ -> !SHARED_NAMES.matcher(text).matches())
         .findFirst()
         .orElseThrow(TimeText::unclearZone);
+  }
+
+  /** CET names a zone all year too, but is also its winter time. */
+  private static Stream<String> names(ZonedDateTime time) {
+    return Stream.concat(
+        SEASONAL_NAMES.stream().map(time::format),
+        YEARLY_NAMES.stream().map(time::format).filter(ABBREVIATION.asMatchPredicate().negate()));
+  }
+
+  private static boolean hasWord(String text, String word) {
+    return text.matches("(?i).*(?<![a-z])" + Pattern.quote(word) + "(?![a-z]).*");
+  }
+
+  private static List<DateTimeFormatter> formats(String... patterns) {
+    return Stream.of(patterns).map(each -> DateTimeFormatter.ofPattern(each, Locale.ENGLISH)).toList();
   }
 }

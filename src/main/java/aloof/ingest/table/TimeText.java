@@ -5,6 +5,7 @@ import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.time.ZonedDateTime;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
 import java.time.format.ResolverStyle;
@@ -67,7 +68,16 @@ public final class TimeText {
                 Integer.parseInt(Objects.requireNonNullElse(parts.group("second"), "0")),
                 fraction == null ? 0 : Integer.parseInt(Strings.padEnd(fraction, 9, '0')));
     String zone = parts.group("zone");
-    return zone == null ? local : local.atZone(zone(zone));
+    return zone == null ? local : inZone(local, zone(zone));
+  }
+
+  /** The library would move a time that never was by an hour. */
+  static ZonedDateTime inZone(LocalDateTime time, ZoneId zone) {
+    if (zone.getRules().getValidOffsets(time).isEmpty()) {
+      throw new BadCell(
+          "is in an hour that the clocks of its zone skipped; check its zone or --time-zone");
+    }
+    return time.atZone(zone);
   }
 
   private static int hour(int hour, @Nullable String half) {

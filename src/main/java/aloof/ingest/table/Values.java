@@ -61,6 +61,11 @@ public final class Values {
     };
   }
 
+  /** How a list's items are spelled. One exported as text has its commas between the items. */
+  public static NumberText itemSpelling(@Nullable Object list, NumberText column) {
+    return list instanceof String ? NumberText.POINT : column;
+  }
+
   public static List<?> itemsOrNone(@Nullable Object cell) {
     try {
       return list(cell);

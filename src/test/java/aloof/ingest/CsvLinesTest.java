@@ -1,0 +1,138 @@
+package aloof.ingest;
+
+import static aloof.ingest.Scanned.AB;
+import static aloof.ingest.Scanned.TEXT;
+import static aloof.ingest.Scanned.assertRefused;
+import static aloof.ingest.Scanned.options;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import aloof.ingest.table.Listener;
+import aloof.ingest.table.ReadOptions;
+import aloof.model.RecordId;
+import aloof.model.Schema;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Each line of a CSV file is read as what it is, or is refused. */
+class CsvLinesTest {
+  private static final List<String> RECORDS = List.of("1:[2.0, 3.0]", "2:[4.0, 5.0]");
+
+  @TempDir Path dir;
+
+  private Path file(String text) throws IOException {
+    return Files.writeString(dir.resolve("in.csv"), text);
+  }
+
+  private List<String> withRejects(Schema schema, String text) throws IOException {
+    return Scanned.of(schema, file(text), ReadOptions.DEFAULT, dir.resolve("rejects.csv")).rows;
+  }
+
+  private Set<RecordId> ids(Schema schema, String text) throws IOException {
+    return IdList.read(file(text), schema, ReadOptions.DEFAULT, 100, Listener.SILENT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "id,a,b,note\n9,1,234.50,7,\n1,2,3,\n2,4,5,\n",
+        "id,a,b,note,\n1,2,3,,\n9,7,8,\n2,4,5,,\n",
+        "id,a,b,\n1,2,3\n2,4,5\n9,1,234.50,7\n",
+        "id,a,b\n1,2,3,\n2,4,5,\n9,1,234.50,7\n"
+      })
+  void aRowOfAnotherWidthThanTheOthersIsBad(String text) throws IOException {
+    assertRefused("fields where", () -> Scanned.of(AB, file(text)));
+    assertEquals(RECORDS, withRejects(AB, text));
+  }
+
+  @Test
+  void aSeparatorAtTheEndOfOnlyMostRowsIsRefused() {
+    assertRefused(
+        "line 4", () -> withRejects(AB, "id,a,b,note\n8,1,234.5,7,\n9,1,234.5,7,\n1,2,3,\n"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "id,a,b,\n1,2,3,\n2,4,5,a note in the margin\n",
+        "Cards, May, 2026\nAccount,12345,\nExported:,2026-05-01,\n2026\nid,a,b\n1,2,3\n2,4,5\n",
+        "Id,Amount,b\nid,a,b\n1,2,3\n2,4,5\n",
+        "id,a,b,country,kind\n1,2,3,ID,a\n2,4,5,ID,b\n",
+        "id,a,b,address\n1,2,3,\"Acme\n12, High St, Leeds, UK\"\n2,4,5,\n",
+        " id | shop | a | b\n----+------+---+---\n 1 | \"THE | 2 | 3\n 2 | 12\" | 4 | 5\n(2 rows)\n"
+      })
+  void whatOnlyResemblesAFlawLoads(String text) throws IOException {
+    assertEquals(RECORDS, Scanned.of(AB, file(text)).rows);
+    assertEquals(RECORDS, Scanned.of(TEXT, file(text)).rows);
+  }
+
+  @Test
+  void rowsAboveTheHeaderAreRefusedWhateverTheirOtherCells() {
+    String above = "line 1: a row stands above the header";
+    String rest = ",2,3,Bakery,IT,May\nid,a,b,shop,country,month\n2,4,5,Bakery,IT,May\n";
+    assertRefused(above, () -> withRejects(AB, "1" + rest));
+    assertRefused(above, () -> withRejects(TEXT, "k" + rest));
+    assertRefused(above, () -> withRejects(TEXT, "k1,2,\nid,a,b\n"));
+    assertRefused(above, () -> ids(AB, "1,closed\nid,reason\n"));
+    assertRefused(above, () -> ids(TEXT, "AB 1,closed\nid,reason\n"));
+    assertRefused(above, () -> ids(TEXT, "alice\nid\nzoe\n"));
+  }
+
+  @Test
+  void aFullerHeaderDoesNotHideTheFirst() throws IOException {
+    Path file = file("a,b,id\n2,3,1\nat,id,a,b\n2026-12-01,2,4,5\n");
+    assertRefused(
+        "line 3: a second header", () -> Scanned.of(TEXT, file, options("timeColumn", "at")));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "id,a,b,c,d,e\n1,2,3,,,\nid,b,a,f,g,h\n2,5,4,,,\n",
+        "c,d,id,a,b\n,,1,2,3\ne,f,id,b,a\n,,2,5,4\n",
+        "id,a,b\n1,2,3\nid,c,d\n2,5,4\n"
+      })
+  void aSecondHeaderIsKnownByTheWantedNames(String text) {
+    assertRefused("line 3: a second header", () -> withRejects(AB, text));
+    assertRefused("line 3: a second header", () -> withRejects(TEXT, text));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "id\tshop\ta\tb\n1\t\"THE\t2\t3\n2\tX\t4\t5\n3\t12\"\t6\t7\n",
+        "id,shop,a,b,item\n1,\"THE,2,3,X\n2,X,4,5,12\"\n"
+      })
+  void strayQuotesSwallowNoRows(String text) {
+    assertRefused("line 2: a quote", () -> withRejects(AB, text));
+    assertRefused("line 2: a quote", () -> ids(TEXT, text));
+  }
+
+  @Test
+  void proseOfSeveralLinesIsNoRow() throws IOException {
+    assertEquals(ids(TEXT, "id\nk\n"), ids(TEXT, "id,reason\nk,\"Closed.\nThanks, Ann\"\n"));
+  }
+
+  @Test
+  void aLoneColumnIsNotTakenForCommaSeparated() throws IOException {
+    assertRefused("--decimal", () -> ids(AB, "id\n950\n12.000\n"));
+    assertEquals(ids(AB, "id\n1234567\n12000\n"), ids(AB, "id\n1.234.567\n12.000\n"));
+    assertEquals(Set.of(RecordId.of(12)), ids(AB, "id\n12.0\n"));
+  }
+
+  @Test
+  void aLoneColumnMayHaveWhatOthersHave() throws IOException {
+    for (Schema schema : List.of(AB, TEXT)) {
+      assertEquals(ids(schema, "id\n7\n"), ids(schema, " id \n----\n  7\n(1 row)\n\n"));
+      assertEquals(ids(schema, "id\n7\n"), ids(schema, "Closed in May\nid\n7\n"));
+    }
+    assertEquals(ids(AB, "id\n7\n8\n"), ids(AB, "id\n7\nid\n8\n"));
+    assertEquals(3, ids(TEXT, "id\n7\n--\nid\n").size());
+  }
+}
