@@ -50,7 +50,9 @@ final class Decoder {
       ColumnWarnings columnWarnings,
       long work) {}
 
-  /** A bad row. Its cells are the id, the features and the time, or none if only its text is known. */
+  /**
+   * A bad row. Its cells are the id, the features and the time, or none if only its text is known.
+   */
   record Reject(String place, String column, String reason, String text, List<String> cells) {}
 
   private final Plan plan;
@@ -362,7 +364,8 @@ final class Decoder {
   /** Respelled, so that the mended row has the very same values with the same options, or none. */
   private String featureText(@Nullable Object cell, NumberText spelling) {
     try {
-      return Objects.requireNonNullElse(plan.givenSpelling(), NumberText.POINT).write(Values.number(cell, spelling));
+      return Objects.requireNonNullElse(plan.givenSpelling(), NumberText.POINT)
+          .write(Values.number(cell, spelling));
     } catch (BadCell _) {
       return text(cell);
     }

@@ -64,7 +64,8 @@ final class FolderColumns implements Table {
         Objects.requireNonNullElse(
             text == null ? null : NumberText.provenBy(text),
             options.spelling() == NumberText.COMMA ? NumberText.UNKNOWN : NumberText.POINT_LIKELY);
-    double number = text == null ? Double.NaN : spelling.quick(text.toCharArray(), 0, text.length());
+    double number =
+        text == null ? Double.NaN : spelling.quick(text.toCharArray(), 0, text.length());
     return new ColumnCells() {
       @Override
       public @Nullable Object get(int row) {

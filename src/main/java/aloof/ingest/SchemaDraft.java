@@ -123,14 +123,25 @@ public final class SchemaDraft {
     table
         .read(wanted)
         .takeWhile(_ -> wantsMore())
-        .forEachOrdered(block -> {
-          Map<Integer, NumberText> spellings = new HashMap<>(marks.of(block));
-          spellings.putAll(idMarks.of(block));
-          add(block, layout.id(), columns, list, at -> spellings.getOrDefault(at, NumberText.UNKNOWN));
-        });
+        .forEachOrdered(
+            block -> {
+              Map<Integer, NumberText> spellings = new HashMap<>(marks.of(block));
+              spellings.putAll(idMarks.of(block));
+              add(
+                  block,
+                  layout.id(),
+                  columns,
+                  list,
+                  at -> spellings.getOrDefault(at, NumberText.UNKNOWN));
+            });
   }
 
-  private void add(RowBlock block, int id, Map<Integer, ColumnDraft> columns, int list, IntFunction<NumberText> spelling) {
+  private void add(
+      RowBlock block,
+      int id,
+      Map<Integer, ColumnDraft> columns,
+      int list,
+      IntFunction<NumberText> spelling) {
     int[] whole = IntStream.range(0, block.rows()).filter(row -> block.flaw(row) == null).toArray();
     double[] numbers = new double[block.rows()];
     columns.forEach(

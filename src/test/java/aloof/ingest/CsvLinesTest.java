@@ -132,6 +132,7 @@ class CsvLinesTest {
       assertEquals(ids(schema, "id\n7\n"), ids(schema, " id \n----\n  7\n(1 row)\n\n"));
       assertEquals(ids(schema, "id\n7\n"), ids(schema, "Closed in May\nid\n7\n"));
     }
+    assertEquals(ids(TEXT, "id\nk\n"), ids(TEXT, "Export,\nid,reason\nk,closed\n"));
     assertEquals(ids(AB, "id\n7\n8\n"), ids(AB, "id\n7\nid\n8\n"));
     assertEquals(3, ids(TEXT, "id\n7\n--\nid\n").size());
   }

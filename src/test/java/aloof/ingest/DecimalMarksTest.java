@@ -115,7 +115,8 @@ class DecimalMarksTest {
   @Test
   void aListsTextsHaveOneMark() {
     assertEquals(
-        List.of("1:[2500.0, 1.5]"), read(options("listColumn", "a"), block(List.of("2.500", "1,5"))));
+        List.of("1:[2500.0, 1.5]"),
+        read(options("listColumn", "a"), block(List.of("2.500", "1,5"))));
     assertEquals(
         List.of("1:[2.5, 1.0]"),
         read(options("listColumn", "a", "decimal", "comma"), block("[2.500, 1]")));

@@ -8,7 +8,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Rows [first, first + rows) of a chunk, which comes after so many rows and lines of its file. */
 record CsvBlock(
-    CsvShape shape, CsvRows chunk, int first, int rows, long rowsBefore, long linesBefore, long work)
+    CsvShape shape,
+    CsvRows chunk,
+    int first,
+    int rows,
+    long rowsBefore,
+    long linesBefore,
+    long work)
     implements RowBlock {
   @Override
   public ColumnCells cells(int column) {

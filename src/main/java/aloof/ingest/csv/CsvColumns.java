@@ -109,9 +109,11 @@ final class CsvColumns {
       long numbers = numbers(cells);
       return 2 * numbers > features.length || (numbers > 0 && DIGIT.matchesAnyOf(own));
     }
-    // Any text may be an id. Only several words, with cells left empty or alone, make a title.
-    return CharMatcher.whitespace().matchesNoneOf(own)
-        || (named > 1 && !cells.subList(0, named).contains(""));
+    // Any text may be an id. A title has several words, or a spreadsheet's empty cells after it.
+    boolean word = CharMatcher.whitespace().matchesNoneOf(own);
+    return named == 1
+        ? word
+        : !cells.subList(0, named).contains("") || (word && DIGIT.matchesAnyOf(own));
   }
 
   /** Whether a line inside a quoted field would be a whole row if the quotes were plain text. */

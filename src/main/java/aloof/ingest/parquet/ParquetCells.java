@@ -104,7 +104,8 @@ record ParquetCells(LeafValues values, LeafType type) implements ColumnCells {
       case DECIMAL -> BigDecimal.valueOf(value, type.scale());
       case DATE -> LocalDate.ofEpochDay(value);
       case TIME -> LocalTime.MIDNIGHT.plus(value, type.unit());
-      case INSTANT, LOCAL_TIME -> value == Long.MIN_VALUE ? null : time(Instant.EPOCH.plus(value, type.unit()));
+      case INSTANT, LOCAL_TIME ->
+          value == Long.MIN_VALUE ? null : time(Instant.EPOCH.plus(value, type.unit()));
       default -> value;
     };
   }

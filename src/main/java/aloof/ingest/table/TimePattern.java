@@ -106,6 +106,8 @@ final class TimePattern {
   }
 
   private static List<DateTimeFormatter> formats(String... patterns) {
-    return Stream.of(patterns).map(each -> DateTimeFormatter.ofPattern(each, Locale.ENGLISH)).toList();
+    return Stream.of(patterns)
+        .map(each -> DateTimeFormatter.ofPattern(each, Locale.ENGLISH))
+        .toList();
   }
 }
