@@ -30,10 +30,10 @@ final class Fence {
     SHUT_OUT
   }
 
-  /** A gateway that has stalled delays its successor by this much. */
-  private static final Duration CONFIRM_WAIT = Duration.ofMillis(500);
+  /** Outlasts the silence that ends a link, so a slow gateway is never taken for a stalled one. */
+  private static final Duration CONFIRM_WAIT = Duration.ofSeconds(6);
 
-  /** Longer than a failover, during which a drill must not take the live one's place. */
+  /** Longer than a failover, during which emptied machines must not stand in for the live ones. */
   private static final Duration GRACE = Duration.ofSeconds(8);
 
   /** A copy that waits dials every three seconds. */
@@ -60,6 +60,7 @@ final class Fence {
     long id = hello.getIncarnation();
     // The link closes if the ledger has changed since this welcome.
     Incarnations known = next.progress.welcome().getIncarnations();
+    stopWaiting(hello.getWaitedAs());
     if (hello.getShutOut() || known.getFormerList().contains(id)) {
       return Verdict.SHUT_OUT;
     }
@@ -70,13 +71,19 @@ final class Fence {
     }
     if (holder != null && holder.hello.getIncarnation() == id) {
       // In one Raft group, a leader can't confirm its term after another has confirmed a later one.
-      return confirms(holder) && confirms(next) ? Verdict.WAIT : Verdict.ADMIT;
+      if (!confirms(holder)) {
+        return Verdict.ADMIT;
+      }
+      return confirms(next) ? Verdict.WAIT : Verdict.DIAL_AGAIN;
     }
     if (id == known.getLive()) {
       return Verdict.ADMIT;
     }
-    if (holder != null
-        && (holder.hello.getIncarnation() == known.getLive() || !hello.getRestored())) {
+    // No silence of the live one tells a drill from a disaster.
+    if (hello.getRestored() && known.getLive() != 0) {
+      return Verdict.WAIT;
+    }
+    if (holder != null && !hello.getRestored()) {
       return confirms(holder) ? Verdict.WAIT : Verdict.DIAL_AGAIN;
     }
     return known.getLive() == 0 || isLiveGone() ? Verdict.ADMIT : Verdict.DIAL_AGAIN;
@@ -116,6 +123,10 @@ final class Fence {
 
   private synchronized void noteWaiting(long incarnation) {
     waiting.put(incarnation, lead.scheduler.nanos());
+  }
+
+  private synchronized void stopWaiting(long incarnation) {
+    waiting.remove(incarnation);
   }
 
   /** The incarnations that wait for the operator's word. */

@@ -111,7 +111,11 @@ final class InboundLink implements Consumer<FromBank> {
       return;
     }
     if (verdict != Fence.Verdict.ADMIT) {
-      turnAway(line, hello, verdict == Fence.Verdict.SHUT_OUT);
+      // The loads of a drill that has met its own ledger say nothing of this one's bank.
+      if (hasHistory(hello, leader.lead)) {
+        line.fence.claim(hello.getMark());
+      }
+      turnAway(hello, verdict == Fence.Verdict.SHUT_OUT);
       return;
     }
     checkHistory(hello, line, leader.lead);
@@ -124,8 +128,7 @@ final class InboundLink implements Consumer<FromBank> {
     }
   }
 
-  private void turnAway(BankSession line, LinkHello hello, boolean forGood) {
-    line.fence.claim(hello.getMark());
+  private void turnAway(LinkHello hello, boolean forGood) {
     if (!hello.getWaiting() && !hello.getShutOut()) {
       LOG.log(Level.WARNING, "Turned away another copy of " + bank + ", at " + link.peer().name());
     }

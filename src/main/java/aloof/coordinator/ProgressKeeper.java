@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Writes the reports that come over one link to the ledger. A report is only true beside the
  * progress that the link was welcomed with, so if anyone else changes that, the link is closed and
- * the bank checks itself anew.
+ * the bank checks itself anew. The bank is told of each mark that is written, and only then
+ * acknowledges the loads up to it.
  */
 final class ProgressKeeper {
   private static final System.Logger LOG = System.getLogger("aloof.coordinator");
@@ -104,8 +105,12 @@ final class ProgressKeeper {
         }
         version = write(report, version);
         if (progress().getVersion() == version) {
+          long before = recordedPosition();
           synchronized (this) {
             recorded = report;
+          }
+          if (report.getMark().getPosition() > Math.max(before, 0)) {
+            link.send(ToBank.newBuilder().setRecorded(report.getMark().getPosition()).build());
           }
           lead.changed.fire();
         }

@@ -1,5 +1,6 @@
 package aloof.gateway;
 
+import com.google.protobuf.StringValue;
 import aloof.gateway.privacy.DisclosureReports;
 import aloof.gateway.privacy.DisclosureService;
 import aloof.gateway.privacy.Privacy;
@@ -75,6 +76,7 @@ public final class Gateway {
   private final Uplink uplink;
   private final ConsortiumClient consortium;
   private final ScoreClient scores;
+  private final LoadConfirmer confirmer;
   private final LiveRuns live;
   private final LinkWatch linkWatch;
 
@@ -159,6 +161,8 @@ public final class Gateway {
     bank.onMove(uplink::moved);
     live = new LiveRuns(history, consortium, scheduler);
     endpoint.serve(RELAY, (_, request) -> uplink.ask(request));
+    endpoint.serve(LoadConfirmer.CONFIRM, (_, load) -> StringValue.of(uplink.confirm(load)));
+    confirmer = new LoadConfirmer(network, config.members(), scheduler, false);
     linkWatch = new LinkWatch(config.members(), network, scheduler);
     endpoint.serve(LinkWatch.LINKED, (_, _) -> BoolValue.of(uplink.linked()));
     DisclosureService.serve(endpoint, log, disclosures);
@@ -282,6 +286,10 @@ public final class Gateway {
 
   public ScoreClient scores() {
     return scores;
+  }
+
+  public LoadConfirmer confirmer() {
+    return confirmer;
   }
 
   public Privacy privacy() {

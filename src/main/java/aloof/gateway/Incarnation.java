@@ -1,5 +1,8 @@
 package aloof.gateway;
 
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import aloof.storage.catalog.BankCalls;
 import aloof.ledger.Stored;
 import aloof.model.Refusal;
 import aloof.model.Unavailable;
@@ -30,6 +33,10 @@ import java.util.function.BiFunction;
 public final class Incarnation implements StateMachine {
   private static final System.Logger LOG = System.getLogger("aloof.gateway");
   private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(10);
+
+  /** The only command that a backup key may send begins a restore. */
+  private static final List<Method<?, ?>> OF_BACKUPS =
+      List.of(BackupService.SAVE, BackupService.READ, BackupService.DONE, BankCalls.COMMAND);
 
   private final String bank;
   private final ReplicatedLog log;
@@ -63,6 +70,12 @@ public final class Incarnation implements StateMachine {
             .setWaiting(self.getWaiting())
             .setShutOut(self.getShutOut());
     return lacksSafeguards(self) ? hello : hello.setMark(bank.lastMark());
+  }
+
+  /** The id under which these machines waited until their last restore, or 0. */
+  long waitedAs() {
+    IncarnationState told = state;
+    return told.getRestore() == log.lastRestore() ? 0 : told.getRenamed();
   }
 
   private static boolean lacksSafeguards(IncarnationState self) {
@@ -120,8 +133,12 @@ public final class Incarnation implements StateMachine {
     return self.getWaiting() || self.getShutOut();
   }
 
-  /** An endpoint whose methods answer commands only while this copy may. */
-  public Endpoint guard(Endpoint open) {
+  /**
+   * An endpoint whose methods answer commands only while this copy may.
+   *
+   * @param restoring whether a restore has begun to store its pieces
+   */
+  public Endpoint guard(Endpoint open, BooleanSupplier restoring) {
     return new Endpoint() {
       @Override
       public <Q extends Message, R extends Message> void serve(
@@ -129,21 +146,23 @@ public final class Incarnation implements StateMachine {
         open.serve(
             method,
             (caller, request) -> {
-              check(caller, method);
+              check(caller, method, restoring);
               R reply = handler.apply(caller, request);
               // A member that lagged has now applied all that its answer rests on.
-              check(caller, method);
+              check(caller, method, restoring);
               return reply;
             });
       }
     };
   }
 
-  /** What a copy acknowledged before it was turned away can still be saved. */
-  private void check(Caller caller, Method<?, ?> method) {
+  /** A copy that was turned away can still be backed up, or restored if it is empty. */
+  private void check(Caller caller, Method<?, ?> method, BooleanSupplier restoring) {
     if (caller.role().serves()
         || method.equals(BackupService.RESTORE)
-        || (caller.role() == Role.BACKUP && !lacksSafeguards(current()))) {
+        || (caller.role() == Role.BACKUP
+            && !lacksSafeguards(current())
+            && (OF_BACKUPS.contains(method) || restoring.getAsBoolean()))) {
       return;
     }
     Optional<String> why = closed();

@@ -1,5 +1,6 @@
 package aloof.gateway;
 
+import aloof.proto.ConfirmLoad;
 import aloof.gateway.privacy.Privacy;
 import aloof.ledger.Members;
 import aloof.proto.BankProgress;
@@ -68,6 +69,10 @@ final class Reporter {
   private boolean has(PositionMark mark) {
     long stamp = bank.mark(mark.getPosition()).getStamp();
     return stamp != 0 && (mark.getStamp() == 0 || mark.getStamp() == stamp);
+  }
+
+  boolean holds(ConfirmLoad load) {
+    return bank.hasLoad(load.getKey(), load.getPosition());
   }
 
   LinkHello.Builder introduce(IncarnationState self) {

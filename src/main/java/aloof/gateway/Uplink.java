@@ -1,5 +1,6 @@
 package aloof.gateway;
 
+import aloof.proto.ConfirmLoad;
 import aloof.ledger.History;
 import aloof.model.Refusal;
 import aloof.model.Unavailable;
@@ -134,6 +135,36 @@ final class Uplink {
     };
   }
 
+  /** Waits a moment for the ledger to record a load. Returns why it hasn't, or the empty string. */
+  String confirm(ConfirmLoad load) {
+    if (log.leaderTerm() == 0) {
+      throw new Unavailable("This gateway doesn't lead.");
+    }
+    boolean outside = history.ledgerId() == 0 || hasLeft();
+    if ((load.getBeforeJoining() && outside)
+        || changed.until(() -> isRecorded(load), CONFIRM_TIMEOUT)) {
+      return "";
+    }
+    if (!reporter.holds(load)) {
+      return "The bank no longer has it.";
+    }
+    String why = trouble();
+    return (why.isEmpty() ? "The coordinators have not answered." : why)
+        + (outside ? " Only if the bank is not a member, give --before-joining." : "");
+  }
+
+  /**
+   * A mark stands for all that came before it in its copy's history. The load is part of that
+   * history if the catalog has it, and no restore has replaced the catalog since the link began.
+   */
+  private boolean isRecorded(ConfirmLoad load) {
+    Connection connection = current;
+    return connection != null
+        && connection.recorded >= load.getPosition()
+        && reporter.holds(load)
+        && !connection.isOutdated();
+  }
+
   void linkForever() {
     while (true) {
       long term = log.leaderTerm();
@@ -213,6 +244,9 @@ final class Uplink {
     volatile long redialAt = scheduler.nanos() + REDIAL.toNanos();
     volatile @Nullable ToBank welcome;
     volatile String refusal = "";
+
+    /** The position of the last reported mark that the ledger is known to hold. */
+    volatile long recorded;
 
     // Guarded by this: what the check found lacking, once it is done, and the last report.
     private @Nullable List<PositionMark> lacking;
@@ -314,6 +348,7 @@ final class Uplink {
             hello
                 .setVersion(Dialer.VERSION)
                 .setTerm(term)
+                .setWaitedAs(incarnation.waitedAs())
                 .setSchema(config.schema().toMessage())
                 .setLedgerId(copied.getLedgerId())
                 .setRevision(copied.getRevision())
@@ -368,6 +403,9 @@ final class Uplink {
           host.leave();
         }
         hangUp();
+      } else if (message.hasRecorded()) {
+        recorded = message.getRecorded();
+        changed.fire();
       } else if (message.hasSync() || message.hasSolve()) {
         accounts.begin(message.getSync().getPage().getRunsList());
         scheduler.start("answer the coordinator", () -> host.answer(message, egress, this::report));

@@ -75,7 +75,7 @@ public final class NodeProcess {
 
   private SeatKeeper.Duties gatewayDuties(HeldSeat seat) {
     Incarnation incarnation = new Incarnation(context.self.bank(), seat.log, seat.scheduler);
-    Endpoint guarded = incarnation.guard(seat);
+    Endpoint guarded = incarnation.guard(seat, () -> node.bank().head().getRestoring());
     BackupService backups = BackupService.serve(guarded, seat.log);
     node.takeSeat(seat.log, guarded);
     seat.atEnd(node::leaveSeat);

@@ -124,7 +124,8 @@ class BackupTest {
           ask(cluster, cluster.folder().token(BANK).orElseThrow(), "GET results/latest", "")
               .statusCode());
       assertDamageIsNamed(cluster, backup);
-      Aloof.run(restore).ok();
+      assertHas(Aloof.run(restore).ok().err(), "--take-over");
+      cluster.takeOver(BANK);
       assertEquals(disclosed, cluster.run("disclosures", "--bank", BANK, "--json").ok().json());
       assertHas(ask(cluster, bo, "GET verdicts", "").body(), "fraud");
       assertHas(asAdmin(cluster, "GET access-log", "").toString(), "\"bo\"");
@@ -146,6 +147,7 @@ class BackupTest {
       cluster.wipe(BANK + "-node-01");
       cluster.up();
       Aloof.run(restore).ok();
+      cluster.takeOver(BANK);
       Line.incomplete(cluster.run("run", "--json"), BANK);
       assertEquals(401, ask(cluster, bo, "GET me", "").statusCode());
       line.put(1, 0, id -> 10 * id, LongStream.range(300, 320).toArray());
@@ -281,6 +283,7 @@ class BackupTest {
         fresh.run("restore", "--ledger", "--from", dir.resolve("ledger")).ok();
         fresh.run("banks", "--add", fresh.dir().resolve("authority/bank-01.crt"), "--replace").ok();
         fresh.run("restore", "--bank", "bank-01", "--from", backup).ok();
+        fresh.takeOver("bank-01");
         assertEquals(
             list,
             fresh.run("results", "--run", list.get("run").stringValue(), "--json").ok().json());
@@ -339,6 +342,7 @@ class BackupTest {
       cluster.wipe(node);
       cluster.up();
       cluster.run("restore", "--bank", "bank-01", "--from", dir.resolve("weekly")).ok();
+      cluster.takeOver("bank-01");
       IntStream.range(2, 12).forEach(number -> load(cluster, number));
       assertHas(save.apply("noon").exits(2).err(), "left as it is");
       assertHas(save.apply("nightly").exits(2).err(), "left as it is");

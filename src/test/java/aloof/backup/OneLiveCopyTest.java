@@ -69,6 +69,7 @@ class OneLiveCopyTest {
     try (Twin twin = new Twin(cluster, BANK, dir.resolve("new"))) {
       TestCluster restored = twin.start();
       restored.run("restore", "--bank", BANK, "--from", backup).ok();
+      cluster.takeOver(BANK, restored);
       cluster.local().start(NODE);
       Eventually.holds(
           "the old machine", () -> !cluster.run("status").out().contains("None of its"));
@@ -76,6 +77,8 @@ class OneLiveCopyTest {
       assertEquals("101:46225", Line.head(new Line(cluster).run(), 1));
       awaitStatus(cluster, "bank-02 +CLOSED +This copy of bank-02 is shut out for good");
       assertTakesNoLoad(cluster, "shut out for good");
+      String said = cluster.run("record", "--bank", BANK, "--id", 1).exits(2).err();
+      assertTrue(said.contains("shut out for good"), said);
 
       // It stays so without the coordinators, and while the live copy is down.
       restored.kill(NODE);
@@ -105,15 +108,7 @@ class OneLiveCopyTest {
               .statusCode());
       assertEquals(first.get("digest"), new Line(cluster).run().get("digest"));
 
-      // For ten seconds, the drill as it was before its restore may count as a second copy.
-      Eventually.holds(
-          "the takeover",
-          () -> {
-            var result = cluster.run("banks", "--take-over", BANK);
-            boolean early = result.err().contains("repeat this after ten seconds");
-            result.exits(early ? 2 : 0);
-            return !early;
-          });
+      cluster.run("banks", "--take-over", BANK).ok();
       awaitStatus(cluster, "bank-02 +CLOSED +This copy of bank-02 is shut out for good");
       drill.run("wait").ok();
       new Line(drill).put(1, 0, _ -> 1000, 101);

@@ -3,6 +3,7 @@ package aloof.backup;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import aloof.testing.Eventually;
 import aloof.coordinator.Line;
 import aloof.proto.ProcessConfig;
 import aloof.server.process.Configs;
@@ -96,6 +97,9 @@ class SafeguardsTest {
     cluster.local().start(NODE);
     with("backup", "restore", "--from", dir.resolve("saved")).ok();
     assertTrue(with("auditor", "cap", 70_000).exits(1).err().contains("answers nobody"));
+    List.of(COORDINATORS).forEach(cluster.local()::start);
+    Eventually.holds("the bank to wait", () -> with("auditor", "policy").err().contains("--take-over"));
+    cluster.takeOver(BANK);
     cluster.up();
     assertTrue(with("auditor", "cap", 70_000).exits(2).err().contains("revoked"));
     assertTrue(with("loader", "loads").exits(2).err().contains("revoked"));

@@ -166,6 +166,7 @@ class ConsortiumLifeTest {
           nodes.forEach(cluster::wipe);
           nodes.forEach(cluster.local()::start);
           cluster.run("restore", "--bank", BANK, "--from", backup).ok();
+          cluster.takeOver(BANK);
           Eventually.holds(
               "a whole bank", () -> !cluster.run("banks").ok().out().contains("BEHIND"));
         };

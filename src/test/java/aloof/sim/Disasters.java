@@ -1,5 +1,8 @@
 package aloof.sim;
 
+import java.util.Optional;
+import aloof.model.Unavailable;
+import aloof.proto.LoadReceipt;
 import aloof.model.RecordId;
 import aloof.sim.World.Site;
 import aloof.storage.load.Load;
@@ -76,11 +79,13 @@ final class Disasters {
     sim.runFor(sim.millis(5000, 20_000));
     books.restoring = image.books();
     restoreOn(site, image);
+    awaitTurnedAway(site);
+    trial.finish("the takeover", List.of(trial.fork(() -> trial.analyst.membership.takeOver(site))));
     trial.expect("the restored bank to answer", () -> closed(site) == 0);
     sim.runFor(Duration.ofSeconds(5));
   }
 
-  private void restoreOn(Site emptied, SiteImage image) {
+  void restoreOn(Site emptied, SiteImage image) {
     SimProcess process = sim.process(emptied.clientName());
     var done =
         process.fork(
@@ -129,10 +134,10 @@ final class Disasters {
             !copy.gateways.isEmpty()
                 && copy.gateways.values().stream()
                     .allMatch(gateway -> gateway.closed().orElse("").contains("copy of")));
-    sim.check(!acknowledgesALoad(copy), "Two copies of %s acknowledge loads", site.name);
+    sim.check(storeALoad(copy).isEmpty(), "Two copies of %s take loads", site.name);
   }
 
-  boolean acknowledgesALoad(Site copy) {
+  Optional<LoadReceipt> storeALoad(Site copy) {
     SimProcess process = sim.process(copy.clientName());
     var receipt =
         process.fork(
@@ -151,7 +156,26 @@ final class Disasters {
               }
             });
     trial.finish("a load at a copy", List.of(receipt));
-    return !receipt.isCompletedExceptionally();
+    return receipt.isCompletedExceptionally() ? Optional.empty() : Optional.of(receipt.join());
+  }
+
+  /** Why this copy doesn't acknowledge a load that it has stored, or the empty string. */
+  String confirm(Site copy, LoadReceipt stored, boolean beforeJoining) {
+    SimProcess process = sim.process(copy.clientName());
+    var answer =
+        process.fork(
+            "confirm",
+            () -> {
+              try {
+                copy.confirmer(process, beforeJoining)
+                    .confirm(stored.getKey(), stored.getPosition());
+                return "";
+              } catch (Unavailable e) {
+                return e.getMessage();
+              }
+            });
+    trial.finish("a confirmation", List.of(answer));
+    return answer.join();
   }
 
   /** After a storm. A bank that has left is told only that. */

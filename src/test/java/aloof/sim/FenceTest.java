@@ -3,6 +3,7 @@ package aloof.sim;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import aloof.proto.LoadReceipt;
 import aloof.proto.Question;
 import aloof.proto.RunRecord;
 import aloof.sim.World.Site;
@@ -15,11 +16,25 @@ class FenceTest {
   private final Line line = new Line(1, Question.Method.LADDER);
   private final Disasters disasters = new Disasters(line.trial, line.bank());
 
-  private void loadUnseenAndLink(Site copy) {
+  private void cutOff(Site copy) {
     for (Host host : copy.hosts) {
       line.world.coordinators.forEach(other -> line.world.network.cut(host.name, other.name));
     }
-    assertTrue(disasters.acknowledgesALoad(Disasters.started(copy)));
+  }
+
+  private void assertUnconfirmed(Site copy, LoadReceipt stored, boolean beforeJoining) {
+    String said = disasters.confirm(copy, stored, beforeJoining);
+    assertTrue(said.startsWith("Stored at position") && said.contains("not confirmed"), said);
+  }
+
+  private LoadReceipt storeOutlier() {
+    line.perform(line::loadOutlier);
+    return line.obtain(line.loader()::newestReceipt);
+  }
+
+  private void loadUnseenAndLink(Site copy) {
+    cutOff(copy);
+    assertUnconfirmed(copy, disasters.storeALoad(Disasters.started(copy)).orElseThrow(), false);
     line.world.network.heal();
     disasters.awaitTurnedAway(copy);
     // Its first hello was on its way before the load.
@@ -59,6 +74,50 @@ class FenceTest {
     disasters.awaitTurnedAway(Disasters.started(disasters.copyOf(image, "old machines returned")));
     Disasters.started(line.bank());
     assertTrue(line.list().startsWith("101:46225"));
+  }
+
+  @Test
+  void aLoadIsConfirmedOnlyOnceTheLedgerHasItsMark() {
+    SiteImage before = disasters.takeImage();
+    cutOff(line.bank());
+    LoadReceipt stored = storeOutlier();
+    assertUnconfirmed(line.bank(), stored, false);
+    assertUnconfirmed(line.bank(), stored, true);
+
+    line.world.network.heal();
+    assertEquals("", disasters.confirm(line.bank(), stored, false));
+    // The bank is lost in the very moment of its acknowledgement.
+    disasters.restore(before);
+    assertUnconfirmed(line.bank(), stored, false);
+    assertRunsWaitUntilTheLossIsAccepted();
+  }
+
+  @Test
+  void aDrillThatIsRestoredWhileTheLiveBankIsAwayWaits() {
+    SiteImage image = disasters.takeImage();
+    Site drill = Disasters.started(disasters.copyOf(SiteImage.EMPTY, "drill"));
+    disasters.awaitTurnedAway(drill);
+    cutOff(line.bank());
+    line.sim.runFor(Duration.ofMinutes(1));
+    disasters.restoreOn(drill, image);
+    disasters.awaitTurnedAway(drill);
+    line.world.network.heal();
+    assertEquals(Line.LEADERS, line.list());
+  }
+
+  @Test
+  void aCopyOfTheFoldersDoesNotTakeTheLinkOfASlowGateway() {
+    Site copy = disasters.copyOf(disasters.takeImage(), "bank cloned");
+    Host slow = line.world.host(line.bank().group.leader().orElseThrow());
+    Disasters.started(copy);
+    for (int stalls = 0; stalls < 20; stalls++) {
+      slow.process().pause();
+      line.sim.runFor(Duration.ofMillis(900));
+      slow.process().resume();
+      line.sim.runFor(Duration.ofMillis(10));
+    }
+    disasters.awaitTurnedAway(copy);
+    assertEquals("", disasters.confirm(line.bank(), storeOutlier(), false));
   }
 
   @Test

@@ -89,7 +89,7 @@ final class Line {
     trial.finish("the script", List.of(trial.fork(script)));
   }
 
-  private <T> T obtain(Supplier<T> script) {
+  <T> T obtain(Supplier<T> script) {
     List<T> result = new ArrayList<>();
     perform(() -> result.add(script.get()));
     return result.getFirst();

@@ -294,6 +294,10 @@ final class Loader {
     }
   }
 
+  LoadReceipt newestReceipt() {
+    return attempt(PATIENCE, client -> client.loads(1).getFirst()).orElseThrow();
+  }
+
   static boolean endUndoAndCompact(BankClient client) {
     client.endUndo();
     return compact(client);

@@ -1,5 +1,6 @@
 package aloof.sim;
 
+import aloof.proto.TakeOver;
 import aloof.model.Refusal;
 import aloof.proto.BankTally;
 import aloof.proto.ChangeSettings;
@@ -74,6 +75,10 @@ final class Membership {
         sim.check(explains(e.getMessage()), "A loss was not accepted: %s", e.getMessage());
       }
     }
+  }
+
+  void takeOver(Site site) {
+    commit(ChangeSettings.newBuilder().setTakeOver(TakeOver.newBuilder().setBank(site.name)));
   }
 
   /** Under one key, or an attempt that was given up could undo a later change. */

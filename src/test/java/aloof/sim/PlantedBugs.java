@@ -27,7 +27,7 @@ public final class PlantedBugs {
               new Edit("ledger/Members.java", "known.addFormer(known.getLive());", "")),
           new Variant(
               "a missing fence: a copy of the live folders gets the link by its term",
-              new Edit("coordinator/Fence.java", "confirms(holder) && confirms(next)", "false")),
+              new Edit("coordinator/Fence.java", "!confirms(holder)", "true")),
           new Variant(
               "a missing fence: a drill that was turned away waits for no word",
               new Edit("coordinator/Fence.java", "hello.getWaiting() &&", "false &&")));

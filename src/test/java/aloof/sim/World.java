@@ -1,5 +1,7 @@
 package aloof.sim;
 
+import java.util.concurrent.atomic.AtomicReference;
+import aloof.gateway.LoadConfirmer;
 import aloof.coordinator.Coordinator;
 import aloof.gateway.ConsortiumClient;
 import aloof.gateway.Gateway;
@@ -181,7 +183,11 @@ final class World {
       var port = network.attach(process, host.address(), identity);
       SimRaft.Log log = host.group == null ? null : group.join(process);
       Incarnation incarnation = log == null ? null : new Incarnation(name, log, process);
-      Endpoint guarded = log == null ? port : incarnation.guard(port);
+      var booted = new AtomicReference<BankNode>();
+      Endpoint guarded =
+          log == null
+              ? port
+              : incarnation.guard(port, () -> booted.get().bank().head().getRestoring());
       var node =
           new BankNode(
               config,
@@ -194,6 +200,7 @@ final class World {
               within(port),
               guarded,
               process);
+      booted.set(node);
       if (log != null) {
         var gateway =
             new Gateway(
@@ -257,6 +264,10 @@ final class World {
 
     BankClient client(SimProcess process) {
       return new BankClient(config::members, as(Role.CLIENT, process), process);
+    }
+
+    LoadConfirmer confirmer(SimProcess process, boolean beforeJoining) {
+      return new LoadConfirmer(as(Role.CLIENT, process), config::members, process, beforeJoining);
     }
 
     PieceCopier copier(SimProcess process) {

@@ -79,6 +79,17 @@ public final class TestCluster implements AutoCloseable {
     return out;
   }
 
+  /** The operator's word for a restored bank. Returns once that copy is no longer closed. */
+  public void takeOver(String bank, TestCluster restored) {
+    run("banks", "--take-over", bank).ok();
+    Eventually.holds(
+        bank + " to answer", () -> restored.run("loads", "--bank", bank).exit() == 0);
+  }
+
+  public void takeOver(String bank) {
+    takeOver(bank, this);
+  }
+
   /** The position of a bank's newest load. */
   public long lastPosition(String bank) {
     return run("loads", "--bank", bank, "--json").ok().json().at("/loads/0/position").longValue();

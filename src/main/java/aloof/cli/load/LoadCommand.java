@@ -1,5 +1,6 @@
 package aloof.cli.load;
 
+import aloof.cli.common.ConfirmOption;
 import aloof.cli.common.ClusterOption;
 import aloof.gateway.Feed;
 import aloof.ingest.InputFiles;
@@ -28,6 +29,7 @@ abstract class LoadCommand implements Runnable {
   private static final String LOADS = "loads";
 
   @Mixin ClusterOption cluster = new ClusterOption();
+  @Mixin ConfirmOption confirmation = new ConfirmOption();
   @Mixin ReadFlags read = new ReadFlags();
 
   @Option(names = "--bank", required = true, paramLabel = "NAME")
@@ -89,9 +91,40 @@ abstract class LoadCommand implements Runnable {
 
   void load(String source, LoadProgress progress, Function<Loader, List<Receipt>> work) {
     String day = completes == null ? "" : Feed.check(completes, Instant.now());
-    List<Receipt> receipts;
-    try (progress;
-        ClusterFolder folder = cluster.open()) {
+    try (ClusterFolder folder = cluster.open()) {
+      for (Receipt receipt : store(folder, source, progress, work)) {
+        receipt.warnings().forEach(warning -> System.err.println("Warning: " + warning));
+        if (receipt.stored() != null) {
+          confirmation.confirm(folder, bank, receipt.stored());
+        }
+        System.out.println(
+            json ? JsonMapper.shared().writeValueAsString(receipt.json()) : receipt.sentence());
+      }
+      if (!dryRun && !day.isEmpty()) {
+        complete(folder, day);
+      }
+    }
+    if (!dryRun) {
+      ClassArchive.saveIfAsked();
+    }
+  }
+
+  private void complete(ClusterFolder folder, String day) {
+    try {
+      System.err.println(FeedCommand.sentence(bank, FeedCommand.tell(folder, bank, day)));
+    } catch (Refusal refusal) {
+      // A refusal would say that nothing is stored.
+      throw new Unavailable(
+          "The load stands, but the day is not complete. " + refusal.getMessage());
+    }
+  }
+
+  private List<Receipt> store(
+      ClusterFolder folder,
+      String source,
+      LoadProgress progress,
+      Function<Loader, List<Receipt>> work) {
+    try (progress) {
       var client = folder.client(bank).from(source);
       LoadKeys keys =
           key != null
@@ -99,24 +132,7 @@ abstract class LoadCommand implements Runnable {
               : sql != null
                   ? LoadKeys.random()
                   : LoadKeys.keptIn(folder.dir().resolve(LOADS), bank, progress);
-      receipts = work.apply(new Loader(client, keys, progress, !day.isEmpty()));
-    }
-    for (Receipt receipt : receipts) {
-      receipt.warnings().forEach(warning -> System.err.println("Warning: " + warning));
-      System.out.println(
-          json ? JsonMapper.shared().writeValueAsString(receipt.json()) : receipt.sentence());
-    }
-    if (!dryRun) {
-      if (!day.isEmpty()) {
-        try (ClusterFolder folder = cluster.open()) {
-          System.err.println(FeedCommand.sentence(bank, FeedCommand.tell(folder, bank, day)));
-        } catch (Refusal refusal) {
-          // A refusal would say that nothing is stored.
-          throw new Unavailable(
-              "The load stands, but the day is not complete. " + refusal.getMessage());
-        }
-      }
-      ClassArchive.saveIfAsked();
+      return work.apply(new Loader(client, keys, progress, completes != null));
     }
   }
 }

@@ -123,7 +123,7 @@ public final class StoreCommands {
         "Takes a load, a deletion or an expiry back, restoring the rows that it replaced or deleted.",
         "Works for a day, unless a later load has touched the same ids. No snapshot changes."
       })
-  static final class Undo extends BankCommand {
+  static final class Undo extends WriteCommand {
     @Option(
         names = "--key",
         required = true,
@@ -136,8 +136,10 @@ public final class StoreCommands {
 
     @Override
     void call(BankClient client) {
-      Receipt receipt = Receipt.of(client.undo(key));
+      BankClient.Undone undone = client.undo(key);
+      Receipt receipt = Receipt.of(undone);
       receipt.warnings().forEach(warning -> System.err.println("Warning: " + warning));
+      confirm(undone.receipt());
       System.out.println(
           json ? JsonMapper.shared().writeValueAsString(receipt.json()) : receipt.sentence());
     }
@@ -149,7 +151,7 @@ public final class StoreCommands {
         "Removes records by their event time from later snapshots. Records without one stay.",
         "With no option, shows the standing rule."
       })
-  static final class Expire extends BankCommand {
+  static final class Expire extends WriteCommand {
     @Option(
         names = "--before",
         paramLabel = "TIME",
@@ -180,6 +182,7 @@ public final class StoreCommands {
     void call(BankClient client) {
       if (before != null) {
         LoadReceipt receipt = client.expire(TimeWindows.parse(before));
+        confirm(receipt);
         System.out.println(
             Text.format(
                 "Expired %,d records from %s at position %d, key %s. For a day, aloof undo brings them back.",

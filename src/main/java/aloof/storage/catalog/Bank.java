@@ -156,6 +156,11 @@ public final class Bank implements Machines {
     throw new Unavailable("No machine that would hold the record answers.");
   }
 
+  /** Whether this member has applied the load with this key, at this position. */
+  public boolean hasLoad(String key, long position) {
+    return catalog.receipt(key).filter(load -> load.getPosition() == position).isPresent();
+  }
+
   /** Newest first. */
   public List<LoadReceipt> loads(int limit) {
     return catalog.receipts(limit);

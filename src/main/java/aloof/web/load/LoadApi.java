@@ -1,8 +1,10 @@
 package aloof.web.load;
 
+import static java.util.Objects.requireNonNull;
 import static aloof.web.state.StaffRole.LOADER;
 import static aloof.web.state.StaffRole.OPERATOR;
 
+import aloof.gateway.LoadConfirmer;
 import aloof.gateway.Feed;
 import aloof.ingest.Receipt;
 import aloof.ingest.table.ReadOptions;
@@ -15,7 +17,7 @@ import java.util.List;
 import java.util.Optional;
 
 /** The bank's loads, and loading or deleting by an uploaded file. */
-public record LoadApi(Bank bank, Uploads uploads, Feed feed, Scheduler scheduler) {
+public record LoadApi(Bank bank, Uploads uploads, LoadConfirmer confirmer, Feed feed, Scheduler scheduler) {
   private static final Parameter NAME =
       Parameter.optional("name", "string", "The file's name, for the receipt.");
   private static final Parameter DRY_RUN =
@@ -71,6 +73,7 @@ public record LoadApi(Bank bank, Uploads uploads, Feed feed, Scheduler scheduler
     Optional<String> day = call.text(COMPLETES).map(said -> Feed.check(said, scheduler.now()));
     Receipt.Json receipt = load(call, delete);
     if (!call.flag(DRY_RUN)) {
+      confirmer.confirm(requireNonNull(receipt.key()), requireNonNull(receipt.position()));
       day.ifPresent(feed::complete);
     }
     return receipt;

@@ -3,6 +3,7 @@ package aloof.web.load;
 import static aloof.web.state.StaffRole.LOADER;
 import static aloof.web.state.StaffRole.OPERATOR;
 
+import aloof.gateway.LoadConfirmer;
 import aloof.ingest.Receipt;
 import aloof.model.PastedId;
 import aloof.model.Refusal;
@@ -20,7 +21,7 @@ import java.util.List;
 import java.util.OptionalLong;
 
 /** A data engineer's tools: taking a load back, and reconciling the stored records. */
-public record RecordApi(BankClient bank) {
+public record RecordApi(BankClient bank, LoadConfirmer confirmer) {
   private static final Parameter LOAD_KEY =
       new Parameter("key", "string", true, "The key in the load's receipt.");
   private static final Parameter SNAPSHOT =
@@ -52,7 +53,9 @@ public record RecordApi(BankClient bank) {
 
   private Receipt.Json undo(Call call) {
     String key = call.text(LOAD_KEY).orElseThrow(() -> new Refusal("Give the load's key."));
-    return Receipt.of(bank.by(call.account().name()).undo(key)).json();
+    BankClient.Undone undone = bank.by(call.account().name()).undo(key);
+    confirmer.confirm(undone.receipt().getKey(), undone.receipt().getPosition());
+    return Receipt.of(undone).json();
   }
 
   private StoredRecords.Found find(Call call) {

@@ -1,0 +1,17 @@
+package aloof.cli.store;
+
+import aloof.cli.common.ConfirmOption;
+import aloof.proto.LoadReceipt;
+import aloof.server.setup.ClusterFolder;
+import picocli.CommandLine.Mixin;
+
+/** A command that changes a bank's records, and so needs the coordinators' confirmation. */
+abstract class WriteCommand extends BankCommand {
+  @Mixin ConfirmOption confirmation = new ConfirmOption();
+
+  void confirm(LoadReceipt stored) {
+    try (ClusterFolder folder = cluster.open()) {
+      confirmation.confirm(folder, bank, stored);
+    }
+  }
+}

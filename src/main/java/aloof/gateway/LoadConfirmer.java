@@ -1,0 +1,83 @@
+package aloof.gateway;
+
+import aloof.model.Refusal;
+import aloof.model.Unavailable;
+import aloof.proto.ConfirmLoad;
+import aloof.rpc.Method;
+import aloof.rpc.Network;
+import aloof.rpc.Role;
+import aloof.task.Failover;
+import aloof.task.Scheduler;
+import com.google.protobuf.StringValue;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The last step of a load, a deletion, an undo or an expiry: waits until the ledger holds its mark.
+ * A bank can't tell by itself that another copy has replaced it, or will. Once the ledger has the
+ * mark, any copy without it is behind, and no list commits.
+ *
+ * @param members the addresses of the bank's gateways
+ * @param beforeJoining the user's word that a bank which has met no ledger is new, and not emptied
+ */
+public record LoadConfirmer(
+    Network network, Supplier<List<String>> members, Scheduler scheduler, boolean beforeJoining) {
+  /** The reply is empty once the load is confirmed, and otherwise says why it isn't. */
+  static final Method<ConfirmLoad, StringValue> CONFIRM =
+      new Method<>(
+          "gateway.ConfirmLoad",
+          ConfirmLoad.getDefaultInstance(),
+          StringValue.getDefaultInstance(),
+          Set.of(Role.CLIENT, Role.GATEWAY));
+
+  /** Outlasts a failover of the gateways followed by one of the coordinators. */
+  private static final Duration PATIENCE = Duration.ofSeconds(30);
+
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration RETRY = Duration.ofMillis(200);
+
+  /** Takes the key and the position of a receipt. Never refuses, since the load is stored. */
+  public void confirm(String key, long position) {
+    var request =
+        ConfirmLoad.newBuilder()
+            .setKey(key)
+            .setPosition(position)
+            .setBeforeJoining(beforeJoining)
+            .build();
+    var why = new AtomicReference<>("No gateway leads the bank.");
+    long start = scheduler.nanos();
+    try {
+      // All are asked at once, since only the one that leads has the link.
+      new Failover<>(scheduler, members, Duration.ZERO, RETRY)
+          .ask(
+              member ->
+                  network
+                      .call(member, CONFIRM, request, CALL_TIMEOUT)
+                      .thenAccept(reply -> hear(reply.getValue(), why)),
+              _ -> {
+                if (scheduler.nanos() - start > PATIENCE.toNanos()) {
+                  throw unconfirmed(request, why.get());
+                }
+              });
+    } catch (Refusal e) {
+      throw unconfirmed(request, e.getMessage());
+    }
+  }
+
+  private static void hear(String obstacle, AtomicReference<String> last) {
+    if (!obstacle.isEmpty()) {
+      last.set(obstacle);
+      throw new Unavailable(obstacle);
+    }
+  }
+
+  private static Unavailable unconfirmed(ConfirmLoad load, @Nullable String why) {
+    return new Unavailable(
+        "Stored at position %d under the key '%s', but not confirmed by the coordinators. Repeat it once the bank is linked. %s"
+            .formatted(load.getPosition(), load.getKey(), why));
+  }
+}
