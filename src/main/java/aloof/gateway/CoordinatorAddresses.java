@@ -76,9 +76,21 @@ public final class CoordinatorAddresses extends ValueMachine {
             .allMatch(CoordinatorAddresses::isAddress)) {
       throw new Refusal("The coordinators sent addresses that can't be dialed.");
     }
-    if (fromLeader ? !seating.equals(told) : seating.getVersion() > told.getVersion()) {
-      log.submit(this, FeatureLevel.SECOND, seating.toByteString(), WRITE_TIMEOUT);
+    Seating next = withMovesOf(told, seating);
+    if (fromLeader ? !next.equals(told) : next.getVersion() > told.getVersion()) {
+      log.submit(this, FeatureLevel.SECOND, next.toByteString(), WRITE_TIMEOUT);
     }
+  }
+
+  /** A restored ledger begins where its coordinators are, and doesn't know that they once moved. */
+  private static Seating withMovesOf(Seating earlier, Seating now) {
+    Seating.Builder marked = now.toBuilder();
+    for (SeatHolder.Builder holder : marked.getHoldersBuilderList()) {
+      moved(earlier).stream()
+          .filter(move -> holder.getSince() == 0 && move.getAddress().equals(holder.getAddress()))
+          .forEach(move -> holder.setSince(move.getSince()));
+    }
+    return marked.build();
   }
 
   private static boolean isAddress(String text) {
@@ -95,11 +107,14 @@ public final class CoordinatorAddresses extends ValueMachine {
     return told.toByteString();
   }
 
+  /** Machines that have met a ledger stay with it: the backup's may be another, as in a drill. */
   @Override
   public ByteString merge(ByteString backup) {
-    return Stored.parse(Seating.parser(), backup).getVersion() > told.getVersion()
-        ? backup
-        : save();
+    Seating saved = Stored.parse(Seating.parser(), backup);
+    if (told.getVersion() == 0 && told.getHoldersCount() > 0) {
+      return withMovesOf(saved, told).toByteString();
+    }
+    return saved.getVersion() > told.getVersion() ? backup : save();
   }
 
   @Override

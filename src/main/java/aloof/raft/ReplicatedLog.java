@@ -52,7 +52,7 @@ public interface ReplicatedLog {
     return Map.of();
   }
 
-  /** Who holds the group's seats, or an empty seating if they are as it was founded. */
+  /** Who holds the group's seats. */
   default Seating seating() {
     return Seating.getDefaultInstance();
   }

@@ -58,12 +58,19 @@ public final class SeatGossip {
         addresses.stream().map(this::exchange).toArray(CompletableFuture<?>[]::new));
   }
 
-  /** Completes at the first answer, or with false when all have failed. */
-  public CompletableFuture<Boolean> exchangeAny(Collection<String> addresses) {
+  /** Completes once an answer has brought this version, or with false when none has. */
+  public CompletableFuture<Boolean> exchangeUntil(Collection<String> addresses, long version) {
     CompletableFuture<Boolean> any = new CompletableFuture<>();
     CompletableFuture<?>[] asked =
         addresses.stream()
-            .map(address -> exchange(address).thenApply(answered -> answered && any.complete(true)))
+            .map(this::exchange)
+            .map(
+                asking ->
+                    asking.thenApply(
+                        answered ->
+                            answered
+                                && seats.current().getVersion() >= version
+                                && any.complete(true)))
             .toArray(CompletableFuture<?>[]::new);
     var _ = CompletableFuture.allOf(asked).thenRun(() -> any.complete(false));
     return any;

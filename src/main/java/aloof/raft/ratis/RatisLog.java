@@ -382,7 +382,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
 
   @Override
   public Seating seating() {
-    return config.seats().committed();
+    return config.seats().current();
   }
 
   @Override

@@ -2,6 +2,8 @@ package aloof.server.setup;
 
 import aloof.rpc.Caller;
 import java.nio.file.Files;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 
 /**
@@ -71,6 +73,15 @@ public record FolderPaths(Path dir) {
   /** Who held a site's seats when a command last asked. */
   Path seating(String site) {
     return Path.of(client(site).stem() + ".seating");
+  }
+
+  /** The members that a folder remembers would lead it back to the machines that it has left. */
+  void forgetSeating(String site) {
+    try {
+      Files.deleteIfExists(seating(site));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   KeyFiles process(String name) {

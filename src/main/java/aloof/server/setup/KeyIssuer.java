@@ -168,6 +168,7 @@ public final class KeyIssuer {
     Configs.writeText(record, Pem.of(issued.chain()));
     write(folder.keyOf(holder), issued);
     Configs.writeText(folder.authorities(), Pem.of(Pem.readCertificates(layout.authorities())));
+    folder.forgetSeating(holder.bank());
     Configs.write(folder.cluster(), cluster.toBuilder().setLocal(false).build());
   }
 

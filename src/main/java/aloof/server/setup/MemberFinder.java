@@ -74,8 +74,8 @@ public final class MemberFinder {
     Seating remembered = memo.read();
     Set<String> asked = new LinkedHashSet<>(known());
     asked.addAll(Seats.addresses(remembered));
-    if (!answers(asked)) {
-      answers(processes.stream().map(ProcessEntry::getAddress).toList());
+    if (!answers(asked, remembered)) {
+      answers(processes.stream().map(ProcessEntry::getAddress).toList(), remembered);
     }
     Seating found = seats.current();
     if (found.getVersion() > 0 && !found.equals(remembered)) {
@@ -84,9 +84,11 @@ public final class MemberFinder {
     return found;
   }
 
-  private boolean answers(Collection<String> addresses) {
+  /** A replaced member with an empty disk knows less than the folder, and is no answer. */
+  private boolean answers(Collection<String> addresses, Seating remembered) {
     try {
-      CompletableFuture<Boolean> any = new SeatGossip(seats, network.get()).exchangeAny(addresses);
+      CompletableFuture<Boolean> any =
+          new SeatGossip(seats, network.get()).exchangeUntil(addresses, remembered.getVersion());
       return scheduler.await(any, WAIT) && scheduler.join(any);
     } catch (Refusal _) {
       // The folder's key is unusable, which any call that matters will report.

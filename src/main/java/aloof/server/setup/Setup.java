@@ -179,6 +179,7 @@ public final class Setup {
       }
       if (!entry.getAddress().equals(old.getAddress())) {
         place(entry, config);
+        layout.forgetSeating(entry.getBank());
       }
       // Writing would drop the comments in it.
       if (!config.build().equals(old)) {
@@ -258,7 +259,11 @@ public final class Setup {
 
   private void writeJoiner(ProcessEntry entry, ClusterConfig cluster) {
     keys.issue(entry, cluster.getLocal());
-    var config = firstConfig(cluster, entry.getBank()).toBuilder();
+    // The machines that the first config names may all be gone by now.
+    var config =
+        firstConfig(cluster, entry.getBank()).toBuilder()
+            .clearFounders()
+            .addAllFounders(peers(cluster, entry.getBank()));
     recordTraffic(!config.getRecordTraffic().isEmpty(), entry, config);
     writeConfig(entry, config);
   }

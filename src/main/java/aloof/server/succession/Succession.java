@@ -51,7 +51,8 @@ public final class Succession {
   }
 
   /**
-   * A silent machine may be up, and looking for members that its config names and that are gone.
+   * A silent machine may be up, and looking for members that its config names and that are gone. A
+   * retired one may be such a member, with an empty disk and about to found the bank anew.
    */
   private void announce() {
     Seating seating = context.seats.committed();
@@ -60,7 +61,7 @@ public final class Succession {
       var _ =
           context.gossip.exchangeAll(
               bank.machines().stream()
-                  .filter(machine -> news || !(machine.getUp() || machine.getRetired()))
+                  .filter(machine -> news || !machine.getUp())
                   .map(MachineHealth::getAddress)
                   .toList());
       announced = seating.getVersion();

@@ -85,6 +85,35 @@ class SetupTest {
   }
 
   @Test
+  void aFolderThatMovesToOtherMachinesForgetsTheMembersThatItKnew() throws IOException {
+    FolderPaths layout = trial();
+    FolderPaths loader = new FolderPaths(temp.resolve("loader"));
+    Caller ann = new Caller(Role.CLIENT, "north", "ann");
+    new KeyIssuer(layout).writeKeyFolder(ann, loader.dir());
+    List<Path> north = List.of(layout.seating("north"), loader.seating("north"));
+    for (Path memo : List.of(north.get(0), north.get(1), layout.seating("south"))) {
+      Files.writeString(memo, "the old machines");
+    }
+
+    new Setup(layout.dir()).write(plan(HOSTS.replaceAll("n([1-4]) ", "drill$1 ")), List.of());
+    new KeyIssuer(layout).writeKeyFolder(ann, loader.dir());
+
+    assertEquals(List.of(), north.stream().filter(Files::exists).toList());
+    assertTrue(Files.exists(layout.seating("south")));
+  }
+
+  @Test
+  void aNewNodeKnowsTheMachinesThatCameAfterTheFirstOnes() throws IOException {
+    FolderPaths layout = trial();
+    Setup setup = new Setup(layout.dir());
+    String earlier = setup.add(Machine.at("north", "n5:7000")).getAddress();
+    String newest = setup.add(Machine.at("north", "n6:7000")).getName();
+    assertTrue(
+        config(layout, newest).getFoundersList().stream()
+            .anyMatch(peer -> peer.getAddress().equals(earlier)));
+  }
+
+  @Test
   void givesEachMachineItsRoleAndAnExactSchema() throws IOException {
     FolderPaths layout = trial();
     assertEquals(Role.GATEWAY, credentials(layout, "north-node-03").self().role());
