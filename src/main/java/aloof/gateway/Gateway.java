@@ -1,6 +1,5 @@
 package aloof.gateway;
 
-import com.google.protobuf.StringValue;
 import aloof.gateway.privacy.DisclosureReports;
 import aloof.gateway.privacy.DisclosureService;
 import aloof.gateway.privacy.Privacy;
@@ -27,6 +26,7 @@ import aloof.storage.load.StoredRecords;
 import aloof.task.Scheduler;
 import aloof.task.Signal;
 import com.google.protobuf.BoolValue;
+import com.google.protobuf.StringValue;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.ZoneOffset;

@@ -1,8 +1,5 @@
 package aloof.gateway;
 
-import java.util.List;
-import java.util.function.BooleanSupplier;
-import aloof.storage.catalog.BankCalls;
 import aloof.ledger.Stored;
 import aloof.model.Refusal;
 import aloof.model.Unavailable;
@@ -17,13 +14,16 @@ import aloof.rpc.Endpoint;
 import aloof.rpc.Method;
 import aloof.rpc.Role;
 import aloof.storage.catalog.Bank;
+import aloof.storage.catalog.BankCalls;
 import aloof.task.Scheduler;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 
 /**
  * Which copy of its bank this Raft group is, and whether that copy may answer the bank's staff. It
@@ -156,19 +156,27 @@ public final class Incarnation implements StateMachine {
     };
   }
 
-  /** A copy that was turned away can still be backed up, or restored if it is empty. */
   private void check(Caller caller, Method<?, ?> method, BooleanSupplier restoring) {
-    if (caller.role().serves()
+    if (closed().isEmpty() || isExempt(caller, method, restoring)) {
+      return;
+    }
+    // A refusal is final, and a member that lags may not have applied the end of the wait.
+    if (!current().getShutOut()) {
+      log.catchUp(WRITE_TIMEOUT);
+    }
+    Optional<String> why = closed();
+    if (why.isPresent() && !isExempt(caller, method, restoring)) {
+      throw isTurnedAway() ? new Refusal(why.get()) : new Unavailable(why.get());
+    }
+  }
+
+  /** A copy that was turned away can still be backed up, or restored if it is empty. */
+  private boolean isExempt(Caller caller, Method<?, ?> method, BooleanSupplier restoring) {
+    return caller.role().serves()
         || method.equals(BackupService.RESTORE)
         || (caller.role() == Role.BACKUP
             && !lacksSafeguards(current())
-            && (OF_BACKUPS.contains(method) || restoring.getAsBoolean()))) {
-      return;
-    }
-    Optional<String> why = closed();
-    if (why.isPresent()) {
-      throw isTurnedAway() ? new Refusal(why.get()) : new Unavailable(why.get());
-    }
+            && (OF_BACKUPS.contains(method) || restoring.getAsBoolean()));
   }
 
   @Override

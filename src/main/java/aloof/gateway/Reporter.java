@@ -1,11 +1,11 @@
 package aloof.gateway;
 
-import aloof.proto.ConfirmLoad;
 import aloof.gateway.privacy.Privacy;
 import aloof.ledger.Members;
 import aloof.proto.BankProgress;
 import aloof.proto.BankReport;
 import aloof.proto.CatalogSchemas;
+import aloof.proto.ConfirmLoad;
 import aloof.proto.IncarnationState;
 import aloof.proto.LinkHello;
 import aloof.proto.PositionMark;

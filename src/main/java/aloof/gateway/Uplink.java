@@ -1,10 +1,10 @@
 package aloof.gateway;
 
-import aloof.proto.ConfirmLoad;
 import aloof.ledger.History;
 import aloof.model.Refusal;
 import aloof.model.Unavailable;
 import aloof.proto.BankReport;
+import aloof.proto.ConfirmLoad;
 import aloof.proto.Crossing;
 import aloof.proto.FromBank;
 import aloof.proto.HistoryPage;

@@ -87,7 +87,9 @@ public final class Web {
                 new OutcomeApi(gateway, runs, reviews, state.verdicts).routes(),
                 new PresenceApi(gateway, gateways).routes(),
                 new VerdictApi(gateway, state, scheduler).routes(),
-                new LoadApi(bank, new Uploads(config), gateway.confirmer(), gateway.feed(), scheduler).routes(),
+                new LoadApi(
+                        bank, new Uploads(config), gateway.confirmer(), gateway.feed(), scheduler)
+                    .routes(),
                 new FeedApi(gateway.feed()).routes(),
                 new RecordApi(client, gateway.confirmer()).routes(),
                 new ScoreApi(gateway, client, runs).routes(),

@@ -3,11 +3,11 @@ package aloof.backup;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import aloof.testing.Eventually;
 import aloof.coordinator.Line;
 import aloof.proto.ProcessConfig;
 import aloof.server.process.Configs;
 import aloof.testing.Aloof;
+import aloof.testing.Eventually;
 import aloof.testing.Result;
 import aloof.testing.TestCluster;
 import com.google.common.collect.ObjectArrays;
@@ -98,7 +98,8 @@ class SafeguardsTest {
     with("backup", "restore", "--from", dir.resolve("saved")).ok();
     assertTrue(with("auditor", "cap", 70_000).exits(1).err().contains("answers nobody"));
     List.of(COORDINATORS).forEach(cluster.local()::start);
-    Eventually.holds("the bank to wait", () -> with("auditor", "policy").err().contains("--take-over"));
+    Eventually.holds(
+        "the bank to wait", () -> with("auditor", "policy").err().contains("--take-over"));
     cluster.takeOver(BANK);
     cluster.up();
     assertTrue(with("auditor", "cap", 70_000).exits(2).err().contains("revoked"));

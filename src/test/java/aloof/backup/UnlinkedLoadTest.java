@@ -41,7 +41,9 @@ class UnlinkedLoadTest {
       }
       List<Object[]> commands =
           List.of(
-              new Object[] {"ingest", "--bank", BANK, "--key", "new", file("4.csv", "id,f0\n4,5\n")},
+              new Object[] {
+                "ingest", "--bank", BANK, "--key", "new", file("4.csv", "id,f0\n4,5\n")
+              },
               new Object[] {"delete", "--bank", BANK, "--key", "gone", dir.resolve("1.csv")},
               new Object[] {"undo", "--bank", BANK, "--key", "load 2"},
               new Object[] {"expire", "--bank", BANK, "--before", "2020-01-01"});
@@ -85,7 +87,13 @@ class UnlinkedLoadTest {
         .map(
             path ->
                 CompletableFuture.supplyAsync(
-                    () -> Https.send(cluster, "POST", api + path, token, path.contains("undo") ? "" : "id,f0\n5,5\n"),
+                    () ->
+                        Https.send(
+                            cluster,
+                            "POST",
+                            api + path,
+                            token,
+                            path.contains("undo") ? "" : "id,f0\n5,5\n"),
                     Thread::startVirtualThread))
         .toList()
         .stream()

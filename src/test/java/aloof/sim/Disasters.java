@@ -1,15 +1,15 @@
 package aloof.sim;
 
-import java.util.Optional;
+import aloof.model.RecordId;
 import aloof.model.Unavailable;
 import aloof.proto.LoadReceipt;
-import aloof.model.RecordId;
 import aloof.sim.World.Site;
 import aloof.storage.load.Load;
 import aloof.storage.piece.Batch;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * What befalls one bank as a whole between storms: it is emptied, put back from older folders or
@@ -80,7 +80,8 @@ final class Disasters {
     books.restoring = image.books();
     restoreOn(site, image);
     awaitTurnedAway(site);
-    trial.finish("the takeover", List.of(trial.fork(() -> trial.analyst.membership.takeOver(site))));
+    trial.finish(
+        "the takeover", List.of(trial.fork(() -> trial.analyst.membership.takeOver(site))));
     trial.expect("the restored bank to answer", () -> closed(site) == 0);
     sim.runFor(Duration.ofSeconds(5));
   }

@@ -1,10 +1,10 @@
 package aloof.sim;
 
-import aloof.proto.TakeOver;
 import aloof.model.Refusal;
 import aloof.proto.BankTally;
 import aloof.proto.ChangeSettings;
 import aloof.proto.RunRecord;
+import aloof.proto.TakeOver;
 import aloof.sim.World.Site;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;

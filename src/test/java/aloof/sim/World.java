@@ -1,11 +1,10 @@
 package aloof.sim;
 
-import java.util.concurrent.atomic.AtomicReference;
-import aloof.gateway.LoadConfirmer;
 import aloof.coordinator.Coordinator;
 import aloof.gateway.ConsortiumClient;
 import aloof.gateway.Gateway;
 import aloof.gateway.Incarnation;
+import aloof.gateway.LoadConfirmer;
 import aloof.gateway.MemoryTokens;
 import aloof.gateway.ScoreClient;
 import aloof.gateway.TrustLog;
@@ -34,6 +33,7 @@ import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;

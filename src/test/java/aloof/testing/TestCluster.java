@@ -82,8 +82,7 @@ public final class TestCluster implements AutoCloseable {
   /** The operator's word for a restored bank. Returns once that copy is no longer closed. */
   public void takeOver(String bank, TestCluster restored) {
     run("banks", "--take-over", bank).ok();
-    Eventually.holds(
-        bank + " to answer", () -> restored.run("loads", "--bank", bank).exit() == 0);
+    Eventually.holds(bank + " to answer", () -> restored.run("loads", "--bank", bank).exit() == 0);
   }
 
   public void takeOver(String bank) {

@@ -1,7 +1,7 @@
 package aloof.cli.load;
 
-import aloof.cli.common.ConfirmOption;
 import aloof.cli.common.ClusterOption;
+import aloof.cli.common.ConfirmOption;
 import aloof.gateway.Feed;
 import aloof.ingest.InputFiles;
 import aloof.ingest.LoadKeys;

@@ -34,7 +34,12 @@ public final class Handovers implements StateMachine {
 
   @Override
   public ByteString apply(long index, ByteString command) {
-    if (parse(command).getVersion() <= applied.getVersion() && !parse(command).equals(applied)) {
+    Seating next = parse(command);
+    boolean founds = applied.getFounding() == 0 && next.getFounding() != 0;
+    boolean follows =
+        next.getVersion() + (founds ? 1 : 0) > applied.getVersion()
+            && (applied.getFounding() == 0 || next.getFounding() != 0);
+    if (!follows && !next.equals(applied)) {
       throw new Refusal("Another change of members came first.");
     }
     restore(command);

@@ -11,6 +11,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /** Spreads a group's newest seating among the processes and commands of its site. */
 public final class SeatGossip {
@@ -48,7 +49,7 @@ public final class SeatGossip {
   public CompletableFuture<Boolean> exchange(String address) {
     return network
         .call(address, EXCHANGE, seats.committed(), TIMEOUT)
-        .thenAccept(seats::learn)
+        .thenAccept(answer -> seats.hear(address, answer))
         .handle((_, failure) -> failure == null);
   }
 
@@ -58,8 +59,9 @@ public final class SeatGossip {
         addresses.stream().map(this::exchange).toArray(CompletableFuture<?>[]::new));
   }
 
-  /** Completes once an answer has brought this version, or with false when none has. */
-  public CompletableFuture<Boolean> exchangeUntil(Collection<String> addresses, long version) {
+  /** Completes once an answer has left a seating that is enough, or with false when none has. */
+  public CompletableFuture<Boolean> exchangeUntil(
+      Collection<String> addresses, Predicate<Seating> enough) {
     CompletableFuture<Boolean> any = new CompletableFuture<>();
     CompletableFuture<?>[] asked =
         addresses.stream()
@@ -67,10 +69,7 @@ public final class SeatGossip {
             .map(
                 asking ->
                     asking.thenApply(
-                        answered ->
-                            answered
-                                && seats.current().getVersion() >= version
-                                && any.complete(true)))
+                        answered -> answered && enough.test(seats.current()) && any.complete(true)))
             .toArray(CompletableFuture<?>[]::new);
     var _ = CompletableFuture.allOf(asked).thenRun(() -> any.complete(false));
     return any;

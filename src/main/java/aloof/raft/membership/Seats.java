@@ -2,36 +2,44 @@ package aloof.raft.membership;
 
 import aloof.proto.SeatHolder;
 import aloof.proto.Seating;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 
 /**
  * The newest seating of a Raft group that one process knows of. What was committed stays true, so
- * it may be learned from anyone who has it, ahead of the log or without one. Thread-safe.
+ * it may be learned from anyone who has it under the same founding, ahead of the log or without
+ * one. Thread-safe.
  */
 public final class Seats {
   private final Predicate<Seating> store;
+  private final Seating configured;
   private volatile Seating current;
+
+  // Guarded by this.
+  private final Map<String, Long> foundingAt = new HashMap<>();
   private CompletableFuture<Void> change = new CompletableFuture<>();
 
   /** Starts with the members that the config names. */
-  public Seats(List<Member> configured) {
-    this(configured, _ -> true);
+  public Seats(List<Member> members) {
+    this(members, _ -> true);
   }
 
   /** Goes on from the seating in a file, and keeps each newer one there. */
-  public Seats(List<Member> configured, SeatingFile file) {
-    this(configured, file::write);
+  public Seats(List<Member> members, SeatingFile file) {
+    this(members, file::write);
     learn(file.read());
   }
 
-  private Seats(List<Member> configured, Predicate<Seating> store) {
+  private Seats(List<Member> members, Predicate<Seating> store) {
     this.store = store;
     var first = Seating.newBuilder();
-    configured.forEach(m -> first.addHoldersBuilder().setName(m.name()).setAddress(m.address()));
-    current = first.build();
+    members.forEach(m -> first.addHoldersBuilder().setName(m.name()).setAddress(m.address()));
+    configured = first.build();
+    current = configured;
   }
 
   public Seating current() {
@@ -41,7 +49,9 @@ public final class Seats {
   /** The current seating if it was committed, and else an empty one, which nobody learns. */
   public Seating committed() {
     Seating known = current;
-    return known.getVersion() > 0 ? known : Seating.getDefaultInstance();
+    return known.getVersion() > 0 || known.getFounding() != 0
+        ? known
+        : Seating.getDefaultInstance();
   }
 
   public List<String> addresses() {
@@ -61,14 +71,44 @@ public final class Seats {
   }
 
   public synchronized void learn(Seating committed) {
-    if (committed.getVersion() > current.getVersion()) {
-      // Stored first, since whoever hears of it from here may switch the old holder off.
-      var _ = store.test(committed);
-      current = committed;
-      CompletableFuture<Void> awaited = change;
-      change = new CompletableFuture<>();
-      awaited.complete(null);
+    if (committed.getFounding() == current.getFounding()
+        ? committed.getVersion() > current.getVersion()
+        : current.getFounding() == 0) {
+      take(committed);
     }
+  }
+
+  /**
+   * Learns from the answer of the process at an address. Once most of the holders that this one
+   * knows belong to another founding, its own has no quorum left, and it goes over too.
+   */
+  synchronized void hear(String address, Seating answer) {
+    learn(answer);
+    long founding = answer.getFounding();
+    foundingAt.put(address, founding);
+    if (founding != 0
+        && founding != current.getFounding()
+        && 2
+                * addresses().stream()
+                    .filter(at -> foundingAt.getOrDefault(at, 0L) == founding)
+                    .count()
+            > current.getHoldersCount()) {
+      take(answer);
+    }
+  }
+
+  /** Until the first handover, the members are where this process's config says. */
+  private void take(Seating committed) {
+    Seating next =
+        committed.getVersion() > 0
+            ? committed
+            : configured.toBuilder().setFounding(committed.getFounding()).build();
+    // Stored first, since whoever hears of it from here may switch the old holder off.
+    var _ = store.test(next);
+    current = next;
+    CompletableFuture<Void> awaited = change;
+    change = new CompletableFuture<>();
+    awaited.complete(null);
   }
 
   /** Stores the seating if a disk fault has kept it from that, and says whether it is stored. */

@@ -224,6 +224,12 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     submit(handovers, FeatureLevel.SECOND, next.toByteString(), ATTEMPT.multipliedBy(2));
   }
 
+  /** Gives the group's seating a founding, after which no other site's seating can replace it. */
+  public void found(long founding) {
+    Seating next = config.seats().current().toBuilder().setFounding(founding).build();
+    submit(handovers, FeatureLevel.FOURTH, next.toByteString(), ATTEMPT.multipliedBy(2));
+  }
+
   private boolean votes(int seat) {
     try {
       return seat == config.seat()

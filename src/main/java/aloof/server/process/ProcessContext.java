@@ -85,9 +85,7 @@ public final class ProcessContext {
     seats = new Seats(members(config.getMembersList()), seatingFile(data));
     gossip = new SeatGossip(seats, network);
     gossip.serve(endpoint, self.bank().isEmpty() ? Role.COORDINATOR : Role.GATEWAY);
-    scheduler.start(
-        "gossip",
-        () -> gossip.spreadForever(member(), addresses(config.getFoundersList()), scheduler));
+    scheduler.start("gossip", () -> gossip.spreadForever(member(), knownNodes(), scheduler));
     scheduler.start("note the seating", () -> keepWritten(seats));
     trust =
         new TrustKeeper(
@@ -158,6 +156,12 @@ public final class ProcessContext {
     return Seats.heldBy(member(), seating);
   }
 
+  private List<String> knownNodes() {
+    return addresses(
+        Stream.concat(config.getFoundersList().stream(), config.getJoinersList().stream())
+            .toList());
+  }
+
   private Member member() {
     return new Member(self.name(), config.getAddress());
   }
@@ -168,7 +172,7 @@ public final class ProcessContext {
    */
   public void awaitSeating() {
     Set<String> others = new HashSet<>(seats.addresses());
-    others.addAll(addresses(config.getFoundersList()));
+    others.addAll(knownNodes());
     others.remove(config.getAddress());
     scheduler.await(gossip.exchangeAll(others), RELOAD);
   }

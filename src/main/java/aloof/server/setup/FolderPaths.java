@@ -1,9 +1,9 @@
 package aloof.server.setup;
 
 import aloof.rpc.Caller;
-import java.nio.file.Files;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 
 /**

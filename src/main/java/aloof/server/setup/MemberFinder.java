@@ -78,7 +78,8 @@ public final class MemberFinder {
       answers(processes.stream().map(ProcessEntry::getAddress).toList(), remembered);
     }
     Seating found = seats.current();
-    if (found.getVersion() > 0 && !found.equals(remembered)) {
+    boolean refounded = found.getFounding() != 0 && remembered.getVersion() > 0;
+    if ((found.getVersion() > 0 || refounded) && !found.equals(remembered)) {
       memo.write(found);
     }
     return found;
@@ -88,7 +89,11 @@ public final class MemberFinder {
   private boolean answers(Collection<String> addresses, Seating remembered) {
     try {
       CompletableFuture<Boolean> any =
-          new SeatGossip(seats, network.get()).exchangeUntil(addresses, remembered.getVersion());
+          new SeatGossip(seats, network.get())
+              .exchangeUntil(
+                  addresses,
+                  found ->
+                      found.getFounding() != 0 || found.getVersion() >= remembered.getVersion());
       return scheduler.await(any, WAIT) && scheduler.join(any);
     } catch (Refusal _) {
       // The folder's key is unusable, which any call that matters will report.

@@ -194,6 +194,7 @@ public final class Setup {
     Stream.of(
             config.getMembersBuilderList(),
             config.getFoundersBuilderList(),
+            config.getJoinersBuilderList(),
             config.getCoordinatorsBuilderList())
         .flatMap(List::stream)
         .forEach(
@@ -259,11 +260,9 @@ public final class Setup {
 
   private void writeJoiner(ProcessEntry entry, ClusterConfig cluster) {
     keys.issue(entry, cluster.getLocal());
-    // The machines that the first config names may all be gone by now.
-    var config =
-        firstConfig(cluster, entry.getBank()).toBuilder()
-            .clearFounders()
-            .addAllFounders(peers(cluster, entry.getBank()));
+    var config = firstConfig(cluster, entry.getBank()).toBuilder();
+    List<PeerAddress> all = peers(cluster, entry.getBank());
+    config.addAllJoiners(all.subList(Math.min(config.getFoundersCount(), all.size()), all.size()));
     recordTraffic(!config.getRecordTraffic().isEmpty(), entry, config);
     writeConfig(entry, config);
   }

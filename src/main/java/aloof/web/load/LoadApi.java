@@ -1,11 +1,11 @@
 package aloof.web.load;
 
-import static java.util.Objects.requireNonNull;
 import static aloof.web.state.StaffRole.LOADER;
 import static aloof.web.state.StaffRole.OPERATOR;
+import static java.util.Objects.requireNonNull;
 
-import aloof.gateway.LoadConfirmer;
 import aloof.gateway.Feed;
+import aloof.gateway.LoadConfirmer;
 import aloof.ingest.Receipt;
 import aloof.ingest.table.ReadOptions;
 import aloof.storage.catalog.Bank;
@@ -17,7 +17,8 @@ import java.util.List;
 import java.util.Optional;
 
 /** The bank's loads, and loading or deleting by an uploaded file. */
-public record LoadApi(Bank bank, Uploads uploads, LoadConfirmer confirmer, Feed feed, Scheduler scheduler) {
+public record LoadApi(
+    Bank bank, Uploads uploads, LoadConfirmer confirmer, Feed feed, Scheduler scheduler) {
   private static final Parameter NAME =
       Parameter.optional("name", "string", "The file's name, for the receipt.");
   private static final Parameter DRY_RUN =

@@ -109,7 +109,7 @@ class SetupTest {
     String earlier = setup.add(Machine.at("north", "n5:7000")).getAddress();
     String newest = setup.add(Machine.at("north", "n6:7000")).getName();
     assertTrue(
-        config(layout, newest).getFoundersList().stream()
+        config(layout, newest).getJoinersList().stream()
             .anyMatch(peer -> peer.getAddress().equals(earlier)));
   }
 
