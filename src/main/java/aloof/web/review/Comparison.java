@@ -49,12 +49,31 @@ final class Comparison {
       LongFunction<Optional<RunRecord>> before,
       ToLongFunction<RunRecord> snapshotMillis) {
     long nightBefore = snapshotMillis.applyAsLong(run) - NIGHT.toMillis();
-    Optional<RunRecord> newest = before.apply(run.getQuestion().getSnapshot());
+    Optional<RunRecord> newest = before.apply(snapshot(run));
     Optional<RunRecord> earlier = newest;
     while (earlier.isPresent() && snapshotMillis.applyAsLong(earlier.get()) > nightBefore) {
-      earlier = before.apply(earlier.get().getQuestion().getSnapshot());
+      earlier = before.apply(snapshot(earlier.get()));
     }
     return earlier.or(() -> newest);
+  }
+
+  /** The run, and the question's lists between it and its {@link #baseline}, newest first. */
+  static List<RunRecord> night(
+      RunRecord run,
+      LongFunction<Optional<RunRecord>> before,
+      ToLongFunction<RunRecord> snapshotMillis) {
+    long end = baseline(run, before, snapshotMillis).map(Comparison::snapshot).orElse(0L);
+    List<RunRecord> night = new ArrayList<>();
+    for (Optional<RunRecord> next = Optional.of(run);
+        next.isPresent() && snapshot(next.get()) > end;
+        next = before.apply(snapshot(next.get()))) {
+      night.add(next.get());
+    }
+    return night;
+  }
+
+  private static long snapshot(RunRecord run) {
+    return run.getQuestion().getSnapshot();
   }
 
   /** The list in its order, then the dropped records in theirs. */

@@ -1,5 +1,6 @@
 package aloof.web.review;
 
+import aloof.proto.RunRecord;
 import aloof.model.RecordId;
 import aloof.model.Refusal;
 import aloof.model.Unavailable;
@@ -61,8 +62,8 @@ public final class Explanations {
 
   private record Ended(Found found, long nanos) {}
 
-  /** A snapshot's records never change, so reruns share one search. */
-  private record Key(long snapshot, int neighbors, int top) {}
+  /** A snapshot's records never change, so runs with the same list share one search. */
+  private record Key(long snapshot, int neighbors, String digest) {}
 
   private final Explainer explainer;
   private final Scheduler scheduler;
@@ -77,8 +78,9 @@ public final class Explanations {
   }
 
   /** Starts the search if need be, and waits for it no longer than {@code patience}. */
-  Found ofList(Question question, Supplier<List<RecordId>> ownIds, Duration patience) {
-    Key key = new Key(question.getSnapshot(), question.getNeighbors(), question.getTop());
+  Found ofList(RunRecord run, Supplier<List<RecordId>> ownIds, Duration patience) {
+    Question question = run.getQuestion();
+    Key key = new Key(question.getSnapshot(), question.getNeighbors(), run.getDigest());
     CompletableFuture<Ended> search =
         searches.asMap().compute(key, (_, old) -> worthKeeping(old) ? old : start(key, ownIds));
     if (patience.isPositive()) {

@@ -92,13 +92,16 @@ public record OutcomeApi(Gateway gateway, RunFinder runs, Reviews reviews, Verdi
         count(Maps.filterValues(ranks, rank -> rank >= first && rank <= last).keySet()));
   }
 
-  private Map<RecordId, Integer> ownRanks(RunRecord run) {
+  /** Over all lists of the run's night: a record that is judged and then deleted still counts. */
+  private Map<RecordId, Integer> ownRanks(RunRecord last) {
     Map<RecordId, Integer> ranks = new HashMap<>();
-    int rank = 0;
-    for (Entry entry : gateway.history().list(run)) {
-      rank++;
-      if (reviews.own(entry)) {
-        ranks.put(entry.id(), rank);
+    for (RunRecord run : reviews.night(last)) {
+      int rank = 0;
+      for (Entry entry : gateway.history().list(run)) {
+        rank++;
+        if (reviews.own(entry)) {
+          ranks.merge(entry.id(), rank, Math::min);
+        }
       }
     }
     return ranks;

@@ -5,6 +5,7 @@ import static aloof.web.review.ReviewFilter.CHANGE;
 import static aloof.web.review.ReviewFilter.VERDICT;
 import static aloof.web.state.StaffRole.ANALYST;
 
+import aloof.model.Unavailable;
 import aloof.gateway.Gateway;
 import aloof.ledger.RunJson.Run;
 import aloof.model.Entry;
@@ -129,6 +130,10 @@ public final class ReviewApi {
     Compared list =
         reviews.of(runs.committed(call.path("run")), call.text(SINCE).map(runs::committed));
     recorder.viewed(call.account(), call.address(), RunFinder.id(list.run()));
+    if (list.previous() != null) {
+      // Its ranks and its dropped records are shown too.
+      recorder.viewed(call.account(), call.address(), RunFinder.id(list.previous()));
+    }
     return list;
   }
 
@@ -211,45 +216,61 @@ public final class ReviewApi {
     String name = "aloof-run-" + review.run().run();
     Reply file = Csv.export(call, name, Row.COLUMNS, review.rows(), review);
     recorder.exported(call.account(), call.address(), RunFinder.id(list.run()), call.query());
+    if (list.previous() != null && review.rows().stream().anyMatch(row -> row.rank() == null)) {
+      recorder.exported(
+          call.account(), call.address(), RunFinder.id(list.previous()), call.query());
+    }
     return file;
   }
 
+  /** Takes the most literal reading of the id that is known to be a record. */
   private OwnRecord ownRecord(Call call) {
     Compared list = compared(call);
+    String unsearched = null;
     for (RecordId id : PastedId.readings(call.id(), gateway.schema())) {
-      Optional<OwnRecord> found = ownRecord(list, id);
-      if (found.isPresent()) {
-        return found.get();
-      }
-    }
-    throw Problem.notFound(
-        "%s had no record with this id in snapshot %d."
-            .formatted(gateway.bank(), list.run().getQuestion().getSnapshot()));
-  }
-
-  private Optional<OwnRecord> ownRecord(Compared list, RecordId id) {
-    // Only listed records have a pooled score: computing another's discloses it, so ScoreApi does
-    // that on request.
-    Line line =
-        list.lines().stream()
-            .filter(each -> reviews.own(each.entry()) && each.entry().id().equals(id))
-            .findAny()
-            .orElseGet(() -> new Line(new Entry(gateway.bank(), id, Double.NaN), null, null, null));
-    Found found =
-        line.rank() == null ? reviews.lookUp(list, id) : reviews.explained(list, RECORD_PATIENCE);
-    if (line.rank() != null && found.ready() && !found.byId().containsKey(id)) {
-      found = reviews.lookUp(list, id);
-    }
-    Explanation explanation = found.byId().get(id);
-    if (found.ready() && explanation == null && line.change() == null) {
-      return Optional.empty();
-    }
-    return Optional.of(
-        new OwnRecord(
+      Line line = line(list, id);
+      Found found = explained(list, line);
+      Explanation explanation = found.byId().get(id);
+      boolean judgedUnsearched = !found.ready() && reviews.verdict(line.entry()).isPresent();
+      if (explanation != null || line.change() != null || judgedUnsearched) {
+        return new OwnRecord(
             reviews.row(list, line, found),
             list.cutoff(),
             found.state(),
             found.reason(),
-            explanation == null ? null : reviews.features(list, explanation)));
+            explanation == null ? null : reviews.features(list, explanation));
+      }
+      unsearched = found.ready() ? unsearched : found.reason();
+    }
+    if (reviews.retired(list)) {
+      throw Problem.notFound(
+          "This id is not on the list, and snapshot %d has been retired, so no other can be looked up."
+              .formatted(list.snapshot()));
+    }
+    if (unsearched != null) {
+      throw new Unavailable(unsearched);
+    }
+    throw Problem.notFound(
+        "%s had no record with this id in snapshot %d.".formatted(gateway.bank(), list.snapshot()));
+  }
+
+  /**
+   * Only listed records have a pooled score: computing another's discloses it, so ScoreApi does
+   * that on request.
+   */
+  private Line line(Compared list, RecordId id) {
+    return list.lines().stream()
+        .filter(each -> reviews.own(each.entry()) && each.entry().id().equals(id))
+        .findAny()
+        .orElseGet(() -> new Line(new Entry(gateway.bank(), id, Double.NaN), null, null, null));
+  }
+
+  private Found explained(Compared list, Line line) {
+    RecordId id = line.entry().id();
+    if (line.rank() == null) {
+      return reviews.lookUp(list, id);
+    }
+    Found found = reviews.explained(list, RECORD_PATIENCE);
+    return found.ready() && !found.byId().containsKey(id) ? reviews.lookUp(list, id) : found;
   }
 }

@@ -1,5 +1,6 @@
 package aloof.web.review;
 
+import java.util.function.LongFunction;
 import aloof.gateway.Gateway;
 import aloof.ledger.StandingQuestions;
 import aloof.model.Entry;
@@ -25,7 +26,11 @@ import org.jspecify.annotations.Nullable;
 /** Joins a committed list with the night before, the bank's explanations and its verdicts. */
 public final class Reviews {
   /** A list beside the one it is compared with. */
-  record Compared(RunRecord run, @Nullable RunRecord previous, List<Line> lines, double cutoff) {}
+  record Compared(RunRecord run, @Nullable RunRecord previous, List<Line> lines, double cutoff) {
+    long snapshot() {
+      return run.getQuestion().getSnapshot();
+    }
+  }
 
   private record Key(long run, Optional<Long> previous) {}
 
@@ -82,9 +87,16 @@ public final class Reviews {
   }
 
   Optional<RunRecord> baseline(RunRecord run) {
+    return Comparison.baseline(run, earlier(run), this::cut);
+  }
+
+  List<RunRecord> night(RunRecord run) {
+    return Comparison.night(run, earlier(run), this::cut);
+  }
+
+  private LongFunction<Optional<RunRecord>> earlier(RunRecord run) {
     StandingQuestion asked = StandingQuestions.series(run);
-    return Comparison.baseline(
-        run, before -> gateway.history().committed(asked, before - 1), this::cut);
+    return before -> gateway.history().committed(asked, before - 1);
   }
 
   long cut(RunRecord run) {
@@ -93,12 +105,15 @@ public final class Reviews {
 
   Found explained(Compared list, Duration patience) {
     explanations.forget(gateway.history()::isGone);
-    long snapshot = list.run().getQuestion().getSnapshot();
-    if (gateway.history().isGone(snapshot)) {
-      return Found.unavailable("Snapshot " + snapshot + " has been retired.");
+    if (retired(list)) {
+      return Found.unavailable("Snapshot " + list.snapshot() + " has been retired.");
     }
     return explanations.ofList(
-        list.run().getQuestion(), () -> ownListed(list).stream().map(Entry::id).toList(), patience);
+        list.run(), () -> ownListed(list).stream().map(Entry::id).toList(), patience);
+  }
+
+  boolean retired(Compared list) {
+    return gateway.history().isGone(list.snapshot());
   }
 
   List<Entry> ownListed(Compared list) {
@@ -130,7 +145,7 @@ public final class Reviews {
   }
 
   List<Row.Feature> features(Compared list, Explanation explanation) {
-    return Row.features(gateway.schemas().of(list.run().getQuestion().getSnapshot()), explanation);
+    return Row.features(gateway.schemas().of(list.snapshot()), explanation);
   }
 
   Row row(Compared list, Line line, Found found) {

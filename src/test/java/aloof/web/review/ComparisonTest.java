@@ -2,6 +2,7 @@ package aloof.web.review;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import java.util.function.LongFunction;
 import aloof.ledger.History;
 import aloof.ledger.StandingQuestions;
 import aloof.model.Entry;
@@ -28,17 +29,32 @@ class ComparisonTest {
         .build();
   }
 
-  private static Optional<Long> baseline(RunRecord run, RunRecord... history) {
+  private static LongFunction<Optional<RunRecord>> earlier(RunRecord run, RunRecord... history) {
     var page = HistoryPage.newBuilder().setRevision(history.length);
     Stream.of(history)
         .forEach(each -> page.addRuns(each.toBuilder().setRevision(RunFinder.id(each))));
     History all = new History(new MemoryFiles());
     all.merge(page.build());
-    return Comparison.baseline(
-            run,
-            before -> all.committed(StandingQuestions.of(run.getQuestion()), before - 1),
-            RunRecord::getRequestedAt)
+    return before -> all.committed(StandingQuestions.of(run.getQuestion()), before - 1);
+  }
+
+  private static Optional<Long> baseline(RunRecord run, RunRecord... history) {
+    return Comparison.baseline(run, earlier(run, history), RunRecord::getRequestedAt)
         .map(RunFinder::id);
+  }
+
+  private static List<Long> night(RunRecord run, RunRecord... history) {
+    return Comparison.night(run, earlier(run, history), RunRecord::getRequestedAt).stream()
+        .map(RunFinder::id)
+        .toList();
+  }
+
+  @Test
+  void aNightHasEveryListSinceItsBaseline() {
+    RunRecord[] history = {run(1, 1, 2, 10), run(2, 2, 3, 10), run(3, 3, 26, 10)};
+    assertEquals(List.of(4L, 3L), night(run(4, 4, 30, 10), history));
+    assertEquals(List.of(2L), night(history[1], history));
+    assertEquals(List.of(1L), night(history[0], history));
   }
 
   @Test

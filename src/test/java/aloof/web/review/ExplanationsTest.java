@@ -3,6 +3,7 @@ package aloof.web.review;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import aloof.proto.RunRecord;
 import aloof.model.RecordId;
 import aloof.model.Unavailable;
 import aloof.proto.Explanation;
@@ -34,9 +35,10 @@ class ExplanationsTest {
 
   /** Reads as the list does, and checks that it took no time. */
   private Explanations.Found read(long run) {
-    Question question = Question.newBuilder().setRun(run).setSnapshot(1).build();
+    RunRecord list =
+        RunRecord.newBuilder().setQuestion(Question.newBuilder().setRun(run).setSnapshot(1)).build();
     var found =
-        member.fork("read", () -> explanations.ofList(question, () -> List.of(ID), Duration.ZERO));
+        member.fork("read", () -> explanations.ofList(list, () -> List.of(ID), Duration.ZERO));
     assertTrue(simulation.runUntil(found::isDone, Duration.ofSeconds(1)));
     return found.join();
   }
