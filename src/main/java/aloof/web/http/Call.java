@@ -21,18 +21,25 @@ import org.jspecify.annotations.Nullable;
 public final class Call {
   private final ServerRequest request;
   private final @Nullable Account account;
+  private final Runnable admission;
 
   /**
    * Refuses a query that the route doesn't declare: a mistyped filter must not match everything.
+   * Nor does an empty value mean the default, or an unset variable would turn a dry run into a real
+   * one.
+   *
+   * @param admission throws if the request would no longer be admitted
    */
-  Call(Route route, ServerRequest request, @Nullable Account account) {
+  Call(Route route, ServerRequest request, @Nullable Account account, Runnable admission) {
+    this.admission = admission;
     this.request = request;
     this.account = account;
     for (String name : request.query().names()) {
       if (route.query().stream().noneMatch(parameter -> parameter.name().equals(name))) {
         throw new Refusal("This request has no parameter '" + name + "'.");
       }
-      if (request.query().all(name).size() != 1) {
+      List<String> values = request.query().all(name);
+      if (values.size() != 1 || values.getFirst().isEmpty()) {
         throw new Refusal("The parameter '" + name + "' needs exactly one value.");
       }
     }
@@ -45,6 +52,11 @@ public final class Call {
 
   public Account account() {
     return requireNonNull(account);
+  }
+
+  /** Call it after a wait: the token may have ended meanwhile, or this copy of the bank closed. */
+  public void checkStillAdmitted() {
+    admission.run();
   }
 
   public String address() {
@@ -60,7 +72,7 @@ public final class Call {
   }
 
   public Optional<String> text(Route.Parameter parameter) {
-    return request.query().first(parameter.name()).asOptional().filter(text -> !text.isEmpty());
+    return request.query().first(parameter.name()).asOptional();
   }
 
   public String id() {
@@ -157,5 +169,7 @@ public final class Call {
     } catch (InsufficientDataAvailableException | UncheckedIOException e) {
       throw new Refusal("The body ended early.");
     }
+    // The caller chooses how long a body takes.
+    checkStillAdmitted();
   }
 }

@@ -59,10 +59,9 @@ public final class Dispatcher {
         here.stream().filter(route -> route.method().equals(request.prologue().method())).findAny();
     if (asked.isPresent() && asked.get().roles().isEmpty()) {
       requireOpen();
-      return asked.get().handler().apply(new Call(asked.get(), request, null));
+      return asked.get().handler().apply(new Call(asked.get(), request, null, this::requireOpen));
     }
-    Account account = authenticator.identify(token(request)).orElseThrow(Authenticator::stranger);
-    requireOpen();
+    Account account = admit(request);
     if (here.isEmpty()) {
       throw Problem.notFound("There is no such path. /openapi.json lists them all.");
     }
@@ -77,7 +76,13 @@ public final class Dispatcher {
       throw new Problem(Status.FORBIDDEN_403, "This needs the role " + roles + ".");
     }
     authenticator.charge(route.rate(), account.id());
-    return route.handler().apply(new Call(route, request, account));
+    return route.handler().apply(new Call(route, request, account, () -> admit(request)));
+  }
+
+  private Account admit(ServerRequest request) {
+    Account account = authenticator.identify(token(request)).orElseThrow(Authenticator::stranger);
+    requireOpen();
+    return account;
   }
 
   private void requireOpen() {

@@ -53,6 +53,7 @@ public final class Uploads {
         throw new Problem(Status.TOO_MANY_REQUESTS_429, "A member loads one upload at a time.");
       }
       try {
+        call.checkStillAdmitted();
         return receipt(run(folder.path(), options));
       } finally {
         turn.release();
