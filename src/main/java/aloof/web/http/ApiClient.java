@@ -1,5 +1,8 @@
 package aloof.web.http;
 
+import io.helidon.http.Status;
+import java.util.Set;
+import java.util.LinkedHashSet;
 import aloof.model.Refusal;
 import aloof.model.Unavailable;
 import aloof.web.state.Tokens;
@@ -22,7 +25,7 @@ import java.util.List;
 import java.util.Map;
 import tools.jackson.databind.JsonNode;
 
-/** Calls a bank's API at the first of its members that can be reached. */
+/** Calls a bank's API at the first of its gateways that can answer. */
 public final class ApiClient implements AutoCloseable {
   private final HttpClient http;
   private final List<String> origins;
@@ -55,41 +58,67 @@ public final class ApiClient implements AutoCloseable {
     }
   }
 
-  /** An empty body is not sent. */
+  /**
+   * An empty body is not sent. A POST is not safe to repeat, so it goes only to the first gateway
+   * that can answer a GET of its path.
+   */
   public JsonNode call(String method, String path, Map<String, Object> body) {
+    if (!method.equals("POST")) {
+      return read(firstAnswer(method, path, body));
+    }
+    return read(send(firstAnswer("GET", path, Map.of()).uri(), method, body));
+  }
+
+  private HttpResponse<byte[]> firstAnswer(String method, String path, Map<String, Object> body) {
+    Set<String> failures = new LinkedHashSet<>();
     for (String origin : origins) {
-      HttpRequest request =
-          HttpRequest.newBuilder(URI.create(origin + path))
-              .header("Authorization", "Bearer " + token)
-              .timeout(Duration.ofSeconds(60))
-              .method(
-                  method,
-                  body.isEmpty()
-                      ? HttpRequest.BodyPublishers.noBody()
-                      : HttpRequest.BodyPublishers.ofByteArray(Json.MAPPER.writeValueAsBytes(body)))
-              .build();
       try {
-        return read(http.send(request, HttpResponse.BodyHandlers.ofByteArray()));
-      } catch (ConnectException | HttpConnectTimeoutException e) {
-        // Nothing was sent, so asking the next member can't do anything twice.
-      } catch (IOException e) {
-        throw new Unavailable(origin + " did not answer: " + e.getMessage(), e);
-      } catch (InterruptedException e) {
-        Thread.currentThread().interrupt();
-        throw new Unavailable("The request was interrupted.", e);
+        HttpResponse<byte[]> response = send(URI.create(origin + path), method, body);
+        if (response.statusCode() != Status.SERVICE_UNAVAILABLE_503.code()) {
+          return response;
+        }
+        failures.add(error(response));
+      } catch (Unavailable e) {
+        failures.add(String.valueOf(e.getMessage()));
       }
     }
-    throw new Unavailable("Nothing answers at " + String.join(", ", origins) + ".");
+    throw new Unavailable(String.join(" ", failures));
+  }
+
+  private HttpResponse<byte[]> send(URI uri, String method, Map<String, Object> body) {
+    HttpRequest request =
+        HttpRequest.newBuilder(uri)
+            .header("Authorization", "Bearer " + token)
+            .timeout(Duration.ofSeconds(60))
+            .method(
+                method,
+                body.isEmpty()
+                    ? HttpRequest.BodyPublishers.noBody()
+                    : HttpRequest.BodyPublishers.ofByteArray(Json.MAPPER.writeValueAsBytes(body)))
+            .build();
+    String origin = uri.getScheme() + "://" + uri.getAuthority();
+    try {
+      return http.send(request, HttpResponse.BodyHandlers.ofByteArray());
+    } catch (ConnectException | HttpConnectTimeoutException e) {
+      throw new Unavailable("Nothing answers at " + origin + ".", e);
+    } catch (IOException e) {
+      throw new Unavailable(origin + " did not answer: " + e.getMessage() + ".", e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new Unavailable("The request was interrupted.", e);
+    }
   }
 
   private static JsonNode read(HttpResponse<byte[]> response) {
-    JsonNode json = Json.MAPPER.readTree(response.body());
     int status = response.statusCode();
     if (status < 300) {
-      return json;
+      return Json.MAPPER.readTree(response.body());
     }
-    String error = json.path("error").asString();
-    throw status < 429 ? new Refusal(error) : new Unavailable(error);
+    throw status < 429 ? new Refusal(error(response)) : new Unavailable(error(response));
+  }
+
+  private static String error(HttpResponse<byte[]> response) {
+    return Json.MAPPER.readTree(response.body()).path("error").asString();
   }
 
   @Override
