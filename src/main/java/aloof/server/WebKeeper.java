@@ -46,8 +46,8 @@ final class WebKeeper {
           lacking = Optional.empty();
         } else if (keyFiles.changed()) {
           web.get().reloadCertificate();
+          failure = Optional.empty();
         }
-
       } catch (RuntimeException e) {
         String what = lacking.isPresent() ? "start" : "take the new certificate";
         Optional<String> reason =

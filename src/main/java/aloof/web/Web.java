@@ -1,5 +1,6 @@
 package aloof.web;
 
+import aloof.rpc.KeyChain;
 import aloof.gateway.Gateway;
 import aloof.model.Unavailable;
 import aloof.storage.catalog.Bank;
@@ -35,8 +36,6 @@ import aloof.web.signin.LoginApi;
 import aloof.web.signin.OpenIdProvider;
 import aloof.web.signin.TokenApi;
 import aloof.web.state.WebState;
-import io.helidon.common.configurable.Resource;
-import io.helidon.common.pki.Keys;
 import io.helidon.common.tls.Tls;
 import io.helidon.webserver.WebServer;
 import io.helidon.webserver.http.HttpRouting;
@@ -109,6 +108,8 @@ public final class Web {
             .host(config.host())
             .port(config.port())
             .tls(tls(config))
+            // With NIO, Helidon asks DNS for each client's name, and waits for the answer.
+            .useNio(false)
             .routing(routing.copy())
             .addProtocol(
                 Http1Config.builder()
@@ -142,16 +143,10 @@ public final class Web {
   }
 
   private static Tls tls(WebConfig config) {
-    Keys keys =
-        Keys.builder()
-            .pem(
-                pem ->
-                    pem.key(Resource.create(config.key()))
-                        .certChain(Resource.create(config.certificate())))
-            .build();
+    KeyChain keys = KeyChain.read(config.certificate(), config.key());
     return Tls.builder()
-        .privateKey(keys)
-        .privateKeyCertChain(keys)
+        .privateKey(keys.key())
+        .privateKeyCertChain(keys.chain())
         .enabledProtocols(List.of("TLSv1.3", "TLSv1.2"))
         .build();
   }
