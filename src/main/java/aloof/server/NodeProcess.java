@@ -1,5 +1,6 @@
 package aloof.server;
 
+import aloof.web.audit.ViewRelay;
 import aloof.gateway.BacktestService;
 import aloof.gateway.Gateway;
 import aloof.gateway.Incarnation;
@@ -71,6 +72,12 @@ public final class NodeProcess {
     context.listen();
     keeper.start();
     node.start();
+    var relay = new ViewRelay(views(), context.seats::addresses, context.network, context.scheduler);
+    context.scheduler.start("views", () -> relay.runForever(keeper::isSeated));
+  }
+
+  private Path views() {
+    return context.data.resolve("views");
   }
 
   private SeatKeeper.Duties gatewayDuties(HeldSeat seat) {
@@ -82,6 +89,7 @@ public final class NodeProcess {
     Bank bank = node.bank();
     WebState state = new WebState(seat.log, seat.scheduler, config.getHttps());
     new TokenIssuer(state, seat.scheduler).serve(guarded);
+    ViewRelay.serve(guarded, state);
     Gateway gateway = newGateway(seat, guarded, bank, incarnation, state);
     BankClient storage = new BankClient(context.seats::addresses, context.network, seat.scheduler);
     new BacktestService(context.self.bank(), bank, storage, state::judged, seat.scheduler)
@@ -119,7 +127,7 @@ public final class NodeProcess {
                 context.path(config.getAuthorities())),
             context.seats::addresses,
             context.data.resolve("uploads"),
-            context.data.resolve("views"),
+            views(),
             Optional.of(config.getHttps()).filter(HttpsConfig::hasOidc).map(HttpsConfig::getOidc),
             context::path),
         state,

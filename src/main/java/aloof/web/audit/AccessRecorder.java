@@ -34,21 +34,21 @@ public final class AccessRecorder {
   private static final Duration VIEW = Duration.ofHours(1);
 
   private static final Duration BETWEEN_WRITES = Duration.ofMillis(500);
-  private static final int BATCH = 1000;
-  private static final String READY = ".view";
 
   private record Viewer(String account, long run) {}
 
   private final Consumer<StoredAccesses> log;
-  private final Path spool;
+  private final ViewSpool spool;
   private final Scheduler scheduler;
+
+  /** In many segments, since each is locked while one of its views is synced. */
   private final Cache<Viewer, Boolean> viewers =
-      CacheBuilder.newBuilder().expireAfterWrite(VIEW).maximumSize(100_000).build();
+      CacheBuilder.newBuilder().concurrencyLevel(64).expireAfterWrite(VIEW).maximumSize(100_000).build();
   private volatile CompletableFuture<Boolean> spooled = CompletableFuture.completedFuture(true);
 
   private AccessRecorder(Consumer<StoredAccesses> log, Path spool, Scheduler scheduler) {
     this.log = log;
-    this.spool = spool;
+    this.spool = new ViewSpool(spool);
     this.scheduler = scheduler;
   }
 
@@ -77,10 +77,7 @@ public final class AccessRecorder {
 
   private boolean spool(StoredAccess entry) {
     try {
-      Path draft =
-          Files.write(spool.resolve(Long.toHexString(entry.getKey())), entry.toByteArray());
-      Files.move(
-          draft, draft.resolveSibling(draft.getFileName() + READY), StandardCopyOption.ATOMIC_MOVE);
+      spool.add(entry);
       spooled.complete(true);
     } catch (IOException e) {
       // With a full disk here, the other members can still store it.
@@ -105,7 +102,7 @@ public final class AccessRecorder {
       scheduler.join(spooled);
       spooled = new CompletableFuture<>();
       try {
-        moveAll();
+        spool.moveTo(log);
       } catch (IOException | Unavailable e) {
         spooled.complete(true);
       }
@@ -113,32 +110,4 @@ public final class AccessRecorder {
     }
   }
 
-  private void moveAll() throws IOException {
-    List<Path> files =
-        MoreFiles.listFiles(Files.createDirectories(spool)).stream()
-            .filter(file -> file.toString().endsWith(READY))
-            .toList();
-    for (List<Path> batch : Lists.partition(files, BATCH)) {
-      List<StoredAccess> entries = new ArrayList<>();
-      for (Path file : batch) {
-        read(file).ifPresent(entries::add);
-      }
-      entries.sort(Comparator.comparingLong(StoredAccess::getMillis));
-      log.accept(StoredAccesses.newBuilder().addAllEntries(entries).build());
-      for (Path file : batch) {
-        Files.delete(file);
-      }
-    }
-  }
-
-  /** A power cut can leave a file empty or torn. */
-  private static Optional<StoredAccess> read(Path file) throws IOException {
-    try {
-      return Optional.of(StoredAccess.parseFrom(Files.readAllBytes(file)))
-          .filter(entry -> entry.getRun() != 0);
-    } catch (InvalidProtocolBufferException e) {
-      System.getLogger("aloof.web").log(Level.WARNING, "A view is lost: " + file + " is damaged.");
-      return Optional.empty();
-    }
-  }
 }

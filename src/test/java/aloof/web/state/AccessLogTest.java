@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import aloof.testing.Syncs;
 import aloof.model.Unavailable;
 import aloof.proto.StoredAccess;
 import aloof.proto.StoredAccesses;
@@ -67,6 +68,14 @@ class AccessLogTest {
     }
     assertEquals(200, log.find(_ -> true, 0, 1000).size());
     assertEquals(1, writes);
+  }
+
+  @Test
+  void aViewIsSyncedBeforeItsListIsSent() throws IOException {
+    var recorder = AccessRecorder.start(this::commit, spool, simulation.process("gateway"));
+    List<Path> synced = Syncs.during(() -> recorder.viewed(reader(1), "desk", 7));
+    assertEquals(2, synced.size());
+    assertEquals(List.of(spool, spool), List.of(synced.getFirst().getParent(), synced.getLast()));
   }
 
   @Test
