@@ -1,6 +1,5 @@
 package aloof.server;
 
-import aloof.web.audit.ViewRelay;
 import aloof.gateway.BacktestService;
 import aloof.gateway.Gateway;
 import aloof.gateway.Incarnation;
@@ -27,6 +26,7 @@ import aloof.storage.catalog.BankConfig;
 import aloof.storage.load.BankClient;
 import aloof.storage.piece.FileDisk;
 import aloof.web.Web;
+import aloof.web.audit.ViewRelay;
 import aloof.web.http.WebConfig;
 import aloof.web.run.Gateways;
 import aloof.web.signin.TokenIssuer;
@@ -72,7 +72,8 @@ public final class NodeProcess {
     context.listen();
     keeper.start();
     node.start();
-    var relay = new ViewRelay(views(), context.seats::addresses, context.network, context.scheduler);
+    var relay =
+        new ViewRelay(views(), context.seats::addresses, context.network, context.scheduler);
     context.scheduler.start("views", () -> relay.runForever(keeper::isSeated));
   }
 

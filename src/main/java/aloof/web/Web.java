@@ -1,8 +1,8 @@
 package aloof.web;
 
-import aloof.rpc.KeyChain;
 import aloof.gateway.Gateway;
 import aloof.model.Unavailable;
+import aloof.rpc.KeyChain;
 import aloof.storage.catalog.Bank;
 import aloof.storage.load.BankClient;
 import aloof.task.Scheduler;

@@ -8,19 +8,9 @@ import aloof.web.state.Account;
 import com.google.common.base.Strings;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
-import com.google.common.collect.Lists;
-import com.google.common.io.MoreFiles;
-import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.IOException;
-import java.lang.System.Logger.Level;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -43,7 +33,12 @@ public final class AccessRecorder {
 
   /** In many segments, since each is locked while one of its views is synced. */
   private final Cache<Viewer, Boolean> viewers =
-      CacheBuilder.newBuilder().concurrencyLevel(64).expireAfterWrite(VIEW).maximumSize(100_000).build();
+      CacheBuilder.newBuilder()
+          .concurrencyLevel(64)
+          .expireAfterWrite(VIEW)
+          .maximumSize(100_000)
+          .build();
+
   private volatile CompletableFuture<Boolean> spooled = CompletableFuture.completedFuture(true);
 
   private AccessRecorder(Consumer<StoredAccesses> log, Path spool, Scheduler scheduler) {
@@ -109,5 +104,4 @@ public final class AccessRecorder {
       scheduler.sleep(BETWEEN_WRITES);
     }
   }
-
 }

@@ -1,12 +1,10 @@
 package aloof.web.http;
 
-import io.helidon.http.Status;
-import java.util.Set;
-import java.util.LinkedHashSet;
 import aloof.model.Refusal;
 import aloof.model.Unavailable;
 import aloof.web.state.Tokens;
 import io.helidon.common.tls.Tls;
+import io.helidon.http.Status;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.ConnectException;
@@ -21,8 +19,10 @@ import java.security.GeneralSecurityException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import tools.jackson.databind.JsonNode;
 
 /** Calls a bank's API at the first of its gateways that can answer. */

@@ -1,11 +1,11 @@
 package aloof.web.review;
 
-import aloof.proto.RunRecord;
 import aloof.model.RecordId;
 import aloof.model.Refusal;
 import aloof.model.Unavailable;
 import aloof.proto.Explanation;
 import aloof.proto.Question;
+import aloof.proto.RunRecord;
 import aloof.task.Scheduler;
 import aloof.web.http.Problem;
 import com.fasterxml.jackson.annotation.JsonTypeName;

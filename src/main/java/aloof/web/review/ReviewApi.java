@@ -5,12 +5,12 @@ import static aloof.web.review.ReviewFilter.CHANGE;
 import static aloof.web.review.ReviewFilter.VERDICT;
 import static aloof.web.state.StaffRole.ANALYST;
 
-import aloof.model.Unavailable;
 import aloof.gateway.Gateway;
 import aloof.ledger.RunJson.Run;
 import aloof.model.Entry;
 import aloof.model.PastedId;
 import aloof.model.RecordId;
+import aloof.model.Unavailable;
 import aloof.proto.Explanation;
 import aloof.web.audit.AccessRecorder;
 import aloof.web.http.Call;

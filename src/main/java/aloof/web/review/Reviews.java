@@ -1,6 +1,5 @@
 package aloof.web.review;
 
-import java.util.function.LongFunction;
 import aloof.gateway.Gateway;
 import aloof.ledger.StandingQuestions;
 import aloof.model.Entry;
@@ -21,6 +20,7 @@ import com.google.common.cache.LoadingCache;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Joins a committed list with the night before, the bank's explanations and its verdicts. */

@@ -6,15 +6,21 @@ import aloof.web.state.Verdicts;
 import com.fasterxml.jackson.annotation.JsonPropertyDescription;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import com.google.common.base.CaseFormat;
+import com.google.common.base.Strings;
 import java.time.Instant;
+import org.jspecify.annotations.Nullable;
 
 /** A verdict as the API shows it. */
 record Verdict(
     Kind verdict,
     String note,
     String by,
+    @JsonPropertyDescription(BY_ID) @Nullable String byId,
     Instant at,
     @JsonPropertyDescription("Name it as `replaces` to change this verdict.") long revision) {
+  static final String BY_ID =
+      "The author's `subject`, or without one the `id` of the token. Absent before release 0.4.0.";
+
   @JsonTypeName("VerdictKind")
   enum Kind {
     FRAUD,
@@ -37,6 +43,7 @@ record Verdict(
         Kind.named(stored.getVerdict()),
         stored.getNote(),
         stored.getAuthor(),
+        Strings.emptyToNull(stored.getAuthorId()),
         Instant.ofEpochMilli(stored.getMillis()),
         Verdicts.revision(stored));
   }

@@ -20,6 +20,7 @@ import aloof.web.http.Route.Parameter;
 import aloof.web.state.Verdicts;
 import aloof.web.state.WebState;
 import com.fasterxml.jackson.annotation.JsonPropertyDescription;
+import com.google.common.base.Strings;
 import com.google.protobuf.ByteString;
 import io.helidon.http.Status;
 import java.time.Instant;
@@ -38,7 +39,7 @@ public record VerdictApi(Gateway gateway, WebState state, Scheduler scheduler) {
       Parameter.optional(
           "replaces",
           "integer",
-          "The revision of the verdict that you saw, or 0 for none. If another stands, the answer is 409."
+          "The revision of the verdict or removal that you saw, or 0 for none. After a later one, the answer is 409."
               + " Without it, you can change only your own verdict.");
   private static final Parameter KEEP_NOTES =
       Parameter.optional("keepNotes", "boolean", "Leave the notes in the record's history.");
@@ -65,6 +66,7 @@ public record VerdictApi(Gateway gateway, WebState state, Scheduler scheduler) {
       @JsonPropertyDescription("Absent for a removal.") Verdict.@Nullable Kind verdict,
       @JsonPropertyDescription("Absent once it is erased.") @Nullable String note,
       String by,
+      @JsonPropertyDescription(Verdict.BY_ID) @Nullable String byId,
       Instant at,
       long revision) {}
 
@@ -124,6 +126,7 @@ public record VerdictApi(Gateway gateway, WebState state, Scheduler scheduler) {
         stored.getVerdict().isEmpty() ? null : Verdict.Kind.named(stored.getVerdict()),
         stored.getNoteErased() ? null : stored.getNote(),
         stored.getAuthor(),
+        Strings.emptyToNull(stored.getAuthorId()),
         Instant.ofEpochMilli(stored.getMillis()),
         Verdicts.revision(stored));
   }
@@ -148,21 +151,29 @@ public record VerdictApi(Gateway gateway, WebState state, Scheduler scheduler) {
             .setVerdict(verdict)
             .setNote(note)
             .setAuthor(call.account().name())
+            .setAuthorId(call.account().holderId())
             .setMillis(scheduler.now().toEpochMilli());
     VerdictChange.Builder change =
-        VerdictChange.newBuilder().setVerdict(stored).setEraseNotes(eraseNotes);
+        VerdictChange.newBuilder()
+            .setVerdict(stored)
+            .setEraseNotes(eraseNotes)
+            .setHeedsRemovals(true);
     call.number(REPLACES, 0, Integer.MAX_VALUE).ifPresent(change::setReplaces);
     ByteString obstacle =
         state.commit(
             state.verdicts,
-            FeatureLevel.SECOND,
+            FeatureLevel.FOURTH,
             VerdictCommand.newBuilder().setKey(scheduler.randomLong()).setChange(change).build());
     if (!obstacle.isEmpty()) {
-      Verdict standing = Verdict.of(Stored.parse(StoredVerdict.parser(), obstacle));
+      VerdictEvent last = event(Stored.parse(StoredVerdict.parser(), obstacle));
+      String deed =
+          last.verdict() == null
+              ? "removed this record's verdict"
+              : "marked this record as " + last.verdict();
       throw new Problem(
           Status.CONFLICT_409,
-          "%s marked this record as %s at %s. To change that, repeat with replaces=%d."
-              .formatted(standing.by(), standing.verdict(), standing.at(), standing.revision()));
+          "%s %s at %s. To change that, repeat with replaces=%d."
+              .formatted(last.by(), deed, last.at(), last.revision()));
     }
     return new Marked(
         gateway.schema().format(id), state.verdicts.of(id).map(Verdict::of).orElse(null));

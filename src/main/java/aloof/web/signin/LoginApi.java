@@ -175,7 +175,8 @@ public record LoginApi(
   }
 
   private Account commit(StoredSession session) {
-    state.commit(state.sessions, FeatureLevel.SECOND, session);
+    state.commit(
+        state.sessions, FeatureLevel.FOURTH, session.toBuilder().setKeepsOthers(true).build());
     return Sessions.describe(session);
   }
 

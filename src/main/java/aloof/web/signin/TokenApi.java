@@ -6,7 +6,6 @@ import static aloof.web.state.StaffRole.OPERATOR;
 import aloof.model.Refusal;
 import aloof.proto.AccountsCommand;
 import aloof.proto.TokenRevocation;
-import aloof.raft.FeatureLevel;
 import aloof.task.Scheduler;
 import aloof.web.http.Call;
 import aloof.web.http.Problem;
@@ -79,7 +78,13 @@ public record TokenApi(WebState state, Scheduler scheduler) {
     return new NewToken(
         secret,
         new TokenIssuer(state, scheduler)
-            .issue(secret, request.name(), roles, request.expiresInDays(), call.account().name()));
+            .issue(
+                secret,
+                request.name(),
+                roles,
+                request.expiresInDays(),
+                call.account().name(),
+                call::checkStillAdmitted));
   }
 
   private Account revoke(Call call) {
@@ -87,30 +92,32 @@ public record TokenApi(WebState state, Scheduler scheduler) {
     String id = call.path("token");
     String hash =
         state.accounts.hashOf(id).orElseThrow(() -> Problem.notFound("No token has this id."));
-    Account revoked = state.accounts.byHash(hash).orElseThrow();
-    if (!call.account().roles().contains(OPERATOR) && !revoked.roles().contains(AUDITOR)) {
-      throw new Problem(Status.FORBIDDEN_403, "An auditor can revoke only auditors' tokens.");
-    }
-    Instant now = scheduler.now();
-    if (isLast(revoked, OPERATOR, now)) {
-      throw new Problem(
-          Status.CONFLICT_409, "This is the bank's last operator token. Issue another one first.");
-    }
-    if (isLast(revoked, AUDITOR, now) && !call.account().roles().contains(AUDITOR)) {
-      throw new Problem(
-          Status.CONFLICT_409,
-          "This is the bank's last auditor token, which only an auditor can revoke. An auditor's key issues another one.");
-    }
     TokenRevocation.Builder revocation =
         TokenRevocation.newBuilder()
             .setHash(hash)
             .setRevokedBy(call.account().name())
-            .setRevokedMillis(now.toEpochMilli());
-    state.commit(
-        state.accounts,
-        FeatureLevel.FIRST,
-        AccountsCommand.newBuilder().setRevoke(revocation).build());
+            .setRevokedMillis(scheduler.now().toEpochMilli());
+    state.changeAccounts(
+        AccountsCommand.newBuilder().setRevoke(revocation),
+        () -> checkRevocable(state.accounts.byHash(hash).orElseThrow(), call));
     return state.accounts.byHash(hash).orElseThrow();
+  }
+
+  private void checkRevocable(Account token, Call call) {
+    if (!call.account().roles().contains(OPERATOR) && !token.roles().contains(AUDITOR)) {
+      throw new Problem(Status.FORBIDDEN_403, "An auditor can revoke only auditors' tokens.");
+    }
+    Instant now = scheduler.now();
+    if (isLast(token, OPERATOR, now)) {
+      throw new Problem(
+          Status.CONFLICT_409, "This is the bank's last operator token. Issue another one first.");
+    }
+    if (isLast(token, AUDITOR, now) && !call.account().roles().contains(AUDITOR)) {
+      throw new Problem(
+          Status.CONFLICT_409,
+          "This is the bank's last auditor token, which only an auditor can revoke. An auditor's key issues another one.");
+    }
+    call.checkStillAdmitted();
   }
 
   private boolean isLast(Account token, StaffRole role, Instant now) {

@@ -5,7 +5,6 @@ import aloof.proto.AccountsCommand;
 import aloof.proto.AuditorToken;
 import aloof.proto.AuditorTokenOrder;
 import aloof.proto.StoredToken;
-import aloof.raft.FeatureLevel;
 import aloof.rpc.Endpoint;
 import aloof.rpc.Method;
 import aloof.rpc.Role;
@@ -45,13 +44,22 @@ public record TokenIssuer(WebState state, Scheduler scheduler) {
                   order.getName(),
                   List.of(StaffRole.AUDITOR),
                   days,
-                  caller.name() + " (key)");
+                  caller.name() + " (key)",
+                  () -> {});
           return AuditorToken.newBuilder().setSecret(secret).setId(account.id()).build();
         });
   }
 
+  /**
+   * @param checkIssuer throws if the issuer's own token has ended
+   */
   Account issue(
-      String secret, String holder, List<StaffRole> roles, @Nullable Integer days, String by) {
+      String secret,
+      String holder,
+      List<StaffRole> roles,
+      @Nullable Integer days,
+      String by,
+      Runnable checkIssuer) {
     String name = holder.strip();
     if (name.isEmpty()
         || name.length() > HttpLimits.NAME_CHARACTERS
@@ -66,8 +74,7 @@ public record TokenIssuer(WebState state, Scheduler scheduler) {
       }
       token.setExpiresMillis(now.plus(Duration.ofDays(days)).toEpochMilli());
     }
-    state.commit(
-        state.accounts, FeatureLevel.FIRST, AccountsCommand.newBuilder().setCreate(token).build());
+    state.changeAccounts(AccountsCommand.newBuilder().setCreate(token), checkIssuer);
     return state.accounts.byHash(token.getHash()).orElseThrow();
   }
 }

@@ -47,6 +47,11 @@ public record Account(
     return millis == 0 ? null : Instant.ofEpochMilli(millis);
   }
 
+  /** The same in all of a person's sessions, and different for namesakes. */
+  public String holderId() {
+    return subject == null ? id : subject;
+  }
+
   public boolean validAt(Instant now) {
     return revokedAt == null && (expiresAt == null || now.isBefore(expiresAt));
   }

@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
 public final class Accounts implements StateMachine {
   public static final int MAX_TOKENS = 10_000;
 
+  private static final ByteString OUTDATED = ByteString.copyFromUtf8("outdated");
+
   /**
    * Comes from the config file and not the log, so a bank that lost all tokens can name another.
    */
@@ -66,6 +68,10 @@ public final class Accounts implements StateMachine {
     return Account.of(token, null, revocations.getOrDefault(token.getHash(), recovered));
   }
 
+  synchronized int revocationCount() {
+    return revocations.size();
+  }
+
   /** The ids as numbers, in rising order. */
   synchronized List<Long> revokedIds() {
     if (revokedIds == null) {
@@ -86,9 +92,15 @@ public final class Accounts implements StateMachine {
     return "accounts";
   }
 
+  /** Answers with nothing, unless a revocation has overtaken the command. */
   @Override
   public synchronized ByteString apply(long index, ByteString bytes) {
     AccountsCommand command = Stored.parse(AccountsCommand.parser(), bytes);
+    if (command.hasRevocationsSeen()
+        && command.getRevocationsSeen() != revocations.size()
+        && !isRepeat(command)) {
+      return OUTDATED;
+    }
     revokedIds = null;
     switch (command.getKindCase()) {
       case CREATE -> {
@@ -107,6 +119,12 @@ public final class Accounts implements StateMachine {
       case KIND_NOT_SET -> throw StateMachine.unknownCommand();
     }
     return ByteString.EMPTY;
+  }
+
+  private boolean isRepeat(AccountsCommand command) {
+    return command.hasCreate()
+        ? tokens.containsKey(command.getCreate().getHash())
+        : revocations.containsKey(command.getRevoke().getHash());
   }
 
   @Override

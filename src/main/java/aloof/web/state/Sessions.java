@@ -12,7 +12,8 @@ import java.util.SequencedMap;
 
 /**
  * The sign-ins through the bank's provider, by the hash of their secrets, so that each works at all
- * gateways. An ended one is kept until it expires: a repeated command can't begin it again.
+ * gateways. Ended and expired ones are kept until they are the oldest, so a repeated command can't
+ * begin one again, and no gateway's clock decides which are dropped.
  */
 public final class Sessions implements StateMachine {
   /** Past this many, the oldest has to sign in again. */
@@ -52,8 +53,10 @@ public final class Sessions implements StateMachine {
       throw StateMachine.unknownCommand();
     }
     sessions.merge(session.getToken().getHash(), session, (old, _) -> old.hasEnd() ? old : session);
-    long now = session.getToken().getCreatedMillis();
-    sessions.values().removeIf(each -> each.getToken().getExpiresMillis() <= now);
+    if (!session.getKeepsOthers()) {
+      long now = session.getToken().getCreatedMillis();
+      sessions.values().removeIf(each -> each.getToken().getExpiresMillis() <= now);
+    }
     if (sessions.size() > MAX_SESSIONS) {
       sessions.pollFirstEntry();
     }

@@ -61,7 +61,7 @@ public final class Verdicts implements StateMachine {
     return "verdicts";
   }
 
-  /** Answers with the verdict that stood in a change's way, or with nothing. */
+  /** Answers with the verdict or removal that stood in a change's way, or with nothing. */
   @Override
   public synchronized ByteString apply(long index, ByteString bytes) {
     VerdictCommand command = Stored.parse(VerdictCommand.parser(), bytes);
@@ -87,13 +87,45 @@ public final class Verdicts implements StateMachine {
 
   private Optional<StoredVerdict> obstacle(VerdictChange change) {
     StoredVerdict wanted = change.getVerdict();
+    List<StoredVerdict> before = past.get(idOf(wanted));
+    if (change.getHeedsRemovals() && of(idOf(wanted)).isEmpty() && !before.isEmpty()) {
+      return Optional.of(before.getLast()).filter(_ -> predatesRemoval(change, before));
+    }
     return of(idOf(wanted))
         .filter(standing -> !same(standing, wanted))
         .filter(
             standing ->
                 change.hasReplaces()
                     ? change.getReplaces() != revision(standing)
-                    : !wanted.getAuthor().equals(standing.getAuthor()));
+                    : !sameAuthor(wanted, standing));
+  }
+
+  /**
+   * Whether the change would undo or erase what its author can't have seen.
+   *
+   * @param before the record's history, which ends with a removal
+   */
+  private static boolean predatesRemoval(VerdictChange change, List<StoredVerdict> before) {
+    StoredVerdict wanted = change.getVerdict();
+    StoredVerdict removal = before.getLast();
+    long seen = change.getReplaces();
+    if (wanted.getVerdict().isEmpty()) {
+      return seen != 0
+          && change.getEraseNotes()
+          && before.stream().anyMatch(each -> revision(each) > seen && !each.getNote().isEmpty());
+    }
+    if (seen != 0) {
+      return seen != revision(removal);
+    }
+    // "I saw none" is also what a request says that was first sent before the removed verdict.
+    return !sameAuthor(wanted, removal)
+        && before.stream().anyMatch(each -> mayRepeat(wanted, each));
+  }
+
+  private static boolean mayRepeat(StoredVerdict wanted, StoredVerdict earlier) {
+    return same(
+        wanted,
+        earlier.getNoteErased() ? earlier.toBuilder().setNote(wanted.getNote()).build() : earlier);
   }
 
   private void change(VerdictChange change) {
@@ -101,9 +133,13 @@ public final class Verdicts implements StateMachine {
     RecordId id = idOf(wanted);
     Optional<StoredVerdict> standing = of(id);
     boolean removal = wanted.getVerdict().isEmpty();
+    List<StoredVerdict> before = past.get(id);
+    boolean erasure =
+        change.getHeedsRemovals()
+            && change.getEraseNotes()
+            && before.stream().anyMatch(each -> !each.getNote().isEmpty());
     // A request that is repeated after a lost answer adds nothing to the history.
-    if (!standing.map(each -> same(each, wanted)).orElse(removal)) {
-      List<StoredVerdict> before = past.get(id);
+    if (erasure || !standing.map(each -> same(each, wanted)).orElse(removal)) {
       long earlier =
           standing
               .map(Verdicts::revision)
@@ -146,7 +182,14 @@ public final class Verdicts implements StateMachine {
   private static boolean same(StoredVerdict a, StoredVerdict b) {
     return a.getVerdict().equals(b.getVerdict())
         && a.getNote().equals(b.getNote())
-        && a.getAuthor().equals(b.getAuthor());
+        && sameAuthor(a, b);
+  }
+
+  private static boolean sameAuthor(StoredVerdict a, StoredVerdict b) {
+    boolean onlyNames = a.getAuthorId().isEmpty() || b.getAuthorId().isEmpty();
+    return onlyNames
+        ? a.getAuthor().equals(b.getAuthor())
+        : a.getAuthorId().equals(b.getAuthorId());
   }
 
   private static RecordId idOf(StoredVerdict verdict) {

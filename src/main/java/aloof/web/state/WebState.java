@@ -73,6 +73,19 @@ public final class WebState implements RevokedTokens {
     return result;
   }
 
+  /**
+   * Commits the command only if nothing was revoked since {@code check} passed, and otherwise
+   * checks again. The machine can't make such checks itself, since each member has the first token
+   * from its own config.
+   */
+  public void changeAccounts(AccountsCommand.Builder command, Runnable check) {
+    freshness.current();
+    do {
+      command.setRevocationsSeen(accounts.revocationCount());
+      check.run();
+    } while (!commit(accounts, FeatureLevel.FOURTH, command.build()).isEmpty());
+  }
+
   @Override
   public List<Long> ids() {
     return accounts.revokedIds();

@@ -2,7 +2,6 @@ package aloof.web.review;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import java.util.function.LongFunction;
 import aloof.ledger.History;
 import aloof.ledger.StandingQuestions;
 import aloof.model.Entry;
@@ -17,6 +16,7 @@ import aloof.web.run.RunFinder;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 

@@ -3,11 +3,11 @@ package aloof.web.review;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import aloof.proto.RunRecord;
 import aloof.model.RecordId;
 import aloof.model.Unavailable;
 import aloof.proto.Explanation;
 import aloof.proto.Question;
+import aloof.proto.RunRecord;
 import aloof.sim.SimProcess;
 import aloof.sim.Simulation;
 import java.time.Duration;
@@ -36,7 +36,9 @@ class ExplanationsTest {
   /** Reads as the list does, and checks that it took no time. */
   private Explanations.Found read(long run) {
     RunRecord list =
-        RunRecord.newBuilder().setQuestion(Question.newBuilder().setRun(run).setSnapshot(1)).build();
+        RunRecord.newBuilder()
+            .setQuestion(Question.newBuilder().setRun(run).setSnapshot(1))
+            .build();
     var found =
         member.fork("read", () -> explanations.ofList(list, () -> List.of(ID), Duration.ZERO));
     assertTrue(simulation.runUntil(found::isDone, Duration.ofSeconds(1)));

@@ -4,12 +4,12 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import aloof.testing.Syncs;
 import aloof.model.Unavailable;
 import aloof.proto.StoredAccess;
 import aloof.proto.StoredAccesses;
 import aloof.raft.MemoryFiles;
 import aloof.sim.Simulation;
+import aloof.testing.Syncs;
 import aloof.web.audit.AccessRecorder;
 import java.io.IOException;
 import java.nio.file.Files;

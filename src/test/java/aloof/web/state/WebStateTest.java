@@ -106,6 +106,31 @@ class WebStateTest {
   }
 
   @Test
+  void aSignInAtAFastClockEndsNoOtherSession() {
+    Sessions sessions = new Sessions();
+    sessions.apply(1, session(FIRST, 1, 100).setKeepsOthers(true).build().toByteString());
+    sessions.apply(2, session(OTHER, 9000, 9100).setKeepsOthers(true).build().toByteString());
+    assertTrue(sessions.byHash(FIRST).orElseThrow().validAt(Instant.ofEpochMilli(5)));
+  }
+
+  private static boolean takesEffect(Accounts accounts, ByteString command, int revocationsSeen) {
+    var guard = AccountsCommand.newBuilder().setRevocationsSeen(revocationsSeen).build();
+    return accounts.apply(1, command.concat(guard.toByteString())).isEmpty();
+  }
+
+  @Test
+  void aCommandThatARevocationOvertookDoesNothing() {
+    Accounts accounts = accounts(FIRST);
+    assertTrue(takesEffect(accounts, revoke(FIRST), 0));
+    assertTrue(takesEffect(accounts, revoke(FIRST), 0), "a repeat");
+    assertFalse(takesEffect(accounts, create(0), 0));
+    assertFalse(valid(accounts, OTHER, 5));
+    assertTrue(takesEffect(accounts, create(0), 1));
+    assertFalse(takesEffect(accounts, revoke(OTHER), 0));
+    assertTrue(valid(accounts, OTHER, 5));
+  }
+
+  @Test
   void aTokenEndsAtItsExpiry() {
     Accounts accounts = accounts("");
     accounts.apply(1, create(1000));
@@ -171,6 +196,48 @@ class WebStateTest {
     assertEquals(
         List.of("5 Bo", "4 Bo benign", "3 Bo", "2 Ana fraud", "1 Ana fraud"), history(restored));
     assertFalse(restored.save().toStringUtf8().contains("stolen"));
+  }
+
+  private static VerdictChange.Builder heeding(
+      String author, String verdict, String note, int seen) {
+    return change(author, verdict, note).setHeedsRemovals(true).setReplaces(seen);
+  }
+
+  @Test
+  void noResentVerdictUndoesAColleaguesRemoval() {
+    Verdicts verdicts = new Verdicts();
+    assertTrue(accepts(verdicts, heeding("Ana", "fraud", "a name", 0)));
+    assertTrue(accepts(verdicts, heeding("Ana", "benign", "a name", 1)));
+    assertTrue(accepts(verdicts, heeding("Bo", "", "", 2).setEraseNotes(true)));
+    assertTrue(accepts(verdicts, heeding("Bo", "", "", 2).setEraseNotes(true)), "a retry");
+    assertFalse(accepts(verdicts, heeding("Ana", "fraud", "a name", 0)));
+    assertFalse(accepts(verdicts, heeding("Ana", "benign", "a name", 1)));
+    assertFalse(accepts(verdicts, heeding("Ana", "fraud", "a name", 2)), "her undo");
+    assertEquals(List.of("3 Bo", "2 Ana benign", "1 Ana fraud"), history(verdicts));
+    assertTrue(accepts(verdicts, heeding("Ana", "fraud", "anew", 3)));
+    assertTrue(accepts(verdicts, heeding("Ana", "", "", 4)));
+    assertFalse(accepts(verdicts, heeding("Bo", "", "", 2).setEraseNotes(true)), "a late retry");
+    assertTrue(accepts(verdicts, heeding("Ana", "fraud", "anew", 0)), "after her own removal");
+  }
+
+  @Test
+  void anErasureAfterARemovalIsARevisionToo() {
+    Verdicts verdicts = new Verdicts();
+    assertTrue(accepts(verdicts, heeding("Ana", "fraud", "a name", 0)));
+    assertTrue(accepts(verdicts, heeding("Ana", "", "", 1)));
+    assertTrue(accepts(verdicts, heeding("Bo", "", "", 0).setEraseNotes(true)));
+    assertFalse(accepts(verdicts, heeding("Ana", "fraud", "a name", 0)));
+    assertFalse(accepts(verdicts, heeding("Ana", "fraud", "a name", 2)));
+    assertTrue(accepts(verdicts, heeding("Cy", "fraud", "", 0)));
+    assertEquals(List.of("4 Cy fraud", "3 Bo", "2 Ana", "1 Ana fraud"), history(verdicts));
+  }
+
+  @Test
+  void anEarlierReleasesEntryStillPassesARemoval() {
+    Verdicts verdicts = new Verdicts();
+    assertTrue(accepts(verdicts, change("Ana", "fraud", "")));
+    assertTrue(accepts(verdicts, change("Bo", "", "").setReplaces(1)));
+    assertTrue(accepts(verdicts, change("Ana", "fraud", "").setReplaces(1)));
   }
 
   @Test
