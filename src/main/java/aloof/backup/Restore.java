@@ -4,7 +4,6 @@ import aloof.model.Refusal;
 import aloof.proto.BackupManifest;
 import aloof.server.setup.ClusterFolder;
 import aloof.storage.catalog.PieceLists;
-import aloof.storage.load.Uploader;
 import com.google.protobuf.ByteString;
 import java.nio.file.Path;
 import java.util.function.Consumer;
@@ -17,7 +16,7 @@ public final class Restore {
    * Returns once the backup is the site's state.
    *
    * @param name a bank's, or the empty string for the ledger
-   * @param notices told why the restored bank answers nobody yet, if it doesn't
+   * @param notices told why the restored bank answers nobody yet, and of its keep rule
    */
   public static Summary run(
       ClusterFolder cluster, String name, Path dir, Consumer<String> notices) {
@@ -39,16 +38,30 @@ public final class Restore {
     }
     if (!name.isEmpty()) {
       site.awaitAdmission().ifPresent(notices);
+      if (state.catalog().getHead().getKeepMillis() > 0) {
+        notices.accept(
+            "The backup's keep rule is in force. If it was changed after the backup, set it again before a loss is accepted: aloof expire shows it.");
+      }
     }
     return Summary.of(manifest, state, bytes);
   }
 
   private static void put(SiteState state, BackupFolder folder, Site site, String name) {
-    if (!name.isEmpty()) {
-      Uploader uploader = site.pieces().beginRestore(state.catalog().getPartitionsCount());
-      Site.inBatches(
-          state.pieces(), batch -> uploader.store(batch.stream().map(folder::piece).toList()));
+    if (name.isEmpty()) {
+      putState(state, folder, site);
+      return;
     }
+    site.pieces()
+        .restore(
+            state.catalog().getPartitionsCount(),
+            uploader ->
+                Site.inBatches(
+                    state.pieces(),
+                    batch -> uploader.store(batch.stream().map(folder::piece).toList())),
+            () -> putState(state, folder, site));
+  }
+
+  private static void putState(SiteState state, BackupFolder folder, Site site) {
     site.stage(state.bytes());
     state.files().keySet().forEach(digest -> site.stage(folder.file(digest)));
     site.finish(state);

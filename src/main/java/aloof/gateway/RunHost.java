@@ -12,6 +12,7 @@ import aloof.proto.PositionMark;
 import aloof.proto.Question;
 import aloof.proto.RunAccount;
 import aloof.proto.RunRecord;
+import aloof.proto.SnapshotRecord;
 import aloof.proto.SyncReply;
 import aloof.proto.SyncRequest;
 import aloof.proto.ToBank;
@@ -143,7 +144,17 @@ final class RunHost {
                     HistoryCopy.command(request.getPage()),
                     WRITE_TIMEOUT));
     SyncReply.Builder reply = SyncReply.newBuilder();
-    request.getPinList().forEach(snapshot -> reply.addPins(bank.mark(bank.pin(snapshot))));
+    for (long version : request.getPinList()) {
+      Optional<SnapshotRecord> snapshot =
+          request.getPage().getSnapshotsList().stream()
+              .filter(record -> record.getVersion() == version)
+              .findFirst()
+              .or(() -> history.snapshot(version));
+      if (snapshot.isEmpty()) {
+        break; // A later page brings its time, and asks for the pin again.
+      }
+      reply.addPins(bank.mark(bank.pin(version, snapshot.get().getRequestedAt())));
+    }
     scheduler.join(copied);
     request.getDoubtedList().stream().filter(history::isGone).forEach(reply::addRetired);
     return reply.setRevision(history.revision()).build();

@@ -295,8 +295,12 @@ class GatewayTest {
 
   @Test
   void releasesSnapshotsThatTheLedgerRetiredOrAbandoned() {
-    sync(1L, 2L, 3L);
     var snapshot = SnapshotRecord.newBuilder().addBanks("a");
+    assertEquals(0, sync(1L).getSynced().getPinsCount(), "Its time has not arrived.");
+    for (long version = 1; version <= 3; version++) {
+      ledger.change(snapshot.setVersion(version).setState(SnapshotRecord.State.CUTTING));
+    }
+    assertEquals(3, sync(1L, 2L, 3L).getSynced().getPinsCount());
     ledger.change(snapshot.setVersion(1).setState(SnapshotRecord.State.RETIRED));
     ledger.change(snapshot.setVersion(2).setState(SnapshotRecord.State.READY));
     ledger.change(snapshot.setVersion(3).setState(SnapshotRecord.State.ABANDONED));

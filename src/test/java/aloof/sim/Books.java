@@ -39,6 +39,14 @@ final class Books {
   /** What a position changes. A skip to it changes nothing, and has no change. */
   private record Step(long position, Consumer<Map<RecordId, Row>> change) {}
 
+  /** The keep rule's expiry. A bank that loses it makes it again, and is not behind. */
+  private record RuleExpiry(long before) implements Consumer<Map<RecordId, Row>> {
+    @Override
+    public void accept(Map<RecordId, Row> rows) {
+      rows.values().removeIf(row -> row.time() < before);
+    }
+  }
+
   /** The books at one moment. */
   record Image(
       List<Step> steps,
@@ -123,7 +131,9 @@ final class Books {
   /** Follows a bank that is put back after it had reported all that it has. */
   void restore(Image image) {
     rolledBack = true;
-    steps.stream().filter(step -> step.change != null).forEach(reported::add);
+    steps.stream()
+        .filter(step -> step.change != null && !(step.change instanceof RuleExpiry))
+        .forEach(reported::add);
     Stream.of(steps, listedFiles, pins, receipts.keySet()).forEach(Collection::clear);
     steps.addAll(image.steps);
     receipts.putAll(image.receipts);
@@ -241,8 +251,8 @@ final class Books {
     }
     CatalogCommand command = CatalogCommand.parseFrom(bytes);
     CatalogResult result = CatalogResult.parseFrom(reply);
-    if (command.hasCommit() && result.getOvertaken()) {
-      sim.mark("undo overtaken");
+    if (result.getOvertaken()) {
+      sim.mark(command.getCommit().hasIfPosition() ? "undo overtaken" : "command overtaken");
     } else if (command.hasCommit()) {
       commit(command.getCommit(), result.getReceipt());
     } else if (command.hasSwaps()) {
@@ -252,16 +262,25 @@ final class Books {
     } else if (command.hasEndUndo()) {
       undoableFrom = Math.max(undoableFrom, command.getEndUndo());
     } else if (command.hasExpire() && result.getPosition() > position()) {
-      expire(result.getPosition(), command.getExpire().getBeforeMillis());
+      long before = command.getExpire().getBeforeMillis();
+      long met = rowsAt(position()).values().stream().filter(row -> row.time() < before).count();
+      sim.check(result.getReceipt().getRows() == met, "An expiry of %d rows gave %s", met, result);
+      expire(
+          result.getPosition(), before, rows -> rows.values().removeIf(row -> row.time() < before));
     } else if (command.hasKeepMillis()) {
-      keepMillis = command.getKeepMillis();
+      long millis = command.getKeepMillis();
+      if (keepMillis > 0 && (millis == 0 || millis > keepMillis)) {
+        append(result.getPosition() + 1, _ -> {});
+      }
+      keepMillis = millis;
     } else if (command.getSkipTo() > position()) {
       sim.mark("positions skipped");
       steps.add(new Step(command.getSkipTo(), null));
     } else if (command.hasPinSnapshot() && pins.add(command.getPinSnapshot())) {
       sim.check(!isBehind(), "%s pinned a snapshot while it was behind", site.name);
       if (keepMillis > 0) {
-        expire(result.getPosition(), command.getTimeMillis() - keepMillis);
+        long before = command.getTimeMillis() - keepMillis;
+        expire(result.getPosition(), before, new RuleExpiry(before));
       }
       pinnedSteps.put(command.getPinSnapshot(), List.copyOf(steps));
     }
@@ -309,7 +328,7 @@ final class Books {
     }
     return load >= undoableFrom
         && receipts.values().stream()
-            .noneMatch(undo -> undo.getUndoes() == load && undo.getPosition() <= at)
+            .noneMatch(undo -> undo.getUndoes() == load && standing.containsKey(undo.getPosition()))
         && standing.values().stream()
             .allMatch(later -> Collections.disjoint(later, touched.get(load)));
   }
@@ -337,10 +356,10 @@ final class Books {
         rows -> ids.forEach(id -> rows.compute(id, (_, _) -> before.get(id))));
   }
 
-  private void expire(long position, long before) {
+  private void expire(long position, long before, Consumer<Map<RecordId, Row>> change) {
     expiries.put(position, before);
     sim.mark("expiry");
-    append(position, rows -> rows.values().removeIf(row -> row.time() < before));
+    append(position, change);
   }
 
   private void commit(CatalogCommand.Commit commit, LoadReceipt receipt) {

@@ -54,9 +54,14 @@ final class MachinesCommand extends BankCommand {
       client.retireMachine(retire);
       System.err.println("Moving the records of " + retire + " to the other machines.");
       client.awaitCopies(deadline);
+      boolean replaced = client.awaitSuccessor(retire, deadline);
+      if (client.health().getMachinesList().stream()
+          .anyMatch(machine -> machine.getName().equals(retire) && !machine.getRetired())) {
+        throw new Refusal(retire + " was readmitted meanwhile, and must stay on.");
+      }
       System.err.println(
           retire
-              + (client.awaitSuccessor(retire, deadline)
+              + (replaced
                   ? " can be switched off."
                   : " must stay on: it holds the catalog, and no other machine can take over."));
     }

@@ -62,12 +62,17 @@ public final class Bank implements Machines {
   /**
    * Pins the newest position for a snapshot, or returns the one pinned before. Refuses a snapshot
    * that is retired, or older than one already pinned.
+   *
+   * @param requestedAt by the coordinators' clock. The keep rule goes by the earlier of that and
+   *     this machine's time, so that no one clock can expire a record early
    */
-  public long pin(long snapshot) {
-    return submit(CatalogCommand.newBuilder().setPinSnapshot(snapshot)).getPosition();
+  public long pin(long snapshot, long requestedAt) {
+    found();
+    long time = Math.min(requestedAt, scheduler.now().toEpochMilli());
+    return commit(CatalogCommand.newBuilder().setPinSnapshot(snapshot), time).getPosition();
   }
 
-  /** The bank's last load or expiry, as far as this member has applied the log. */
+  /** See {@link Catalog#lastMark}. As far as this member has applied the log. */
   public PositionMark lastMark() {
     return catalog.lastMark();
   }
@@ -82,7 +87,7 @@ public final class Bank implements Machines {
     return catalog.head().getPosition();
   }
 
-  /** Sets what to run, without blocking, whenever this member's position changes. */
+  /** Adds what to run, without blocking, whenever this member's position changes. */
   public void onMove(Runnable listener) {
     catalog.onMove(listener);
   }
@@ -235,7 +240,11 @@ public final class Bank implements Machines {
   }
 
   private CatalogResult commit(CatalogCommand.Builder command) {
-    command.setTimeMillis(scheduler.now().toEpochMilli());
+    return commit(command, scheduler.now().toEpochMilli());
+  }
+
+  private CatalogResult commit(CatalogCommand.Builder command, long timeMillis) {
+    command.setTimeMillis(timeMillis);
     try {
       return CatalogResult.parseFrom(
           log.submit(catalog, level(command), command.build().toByteString(), RAFT_TIMEOUT));
@@ -246,9 +255,10 @@ public final class Bank implements Machines {
 
   private static int level(CatalogCommand.Builder command) {
     return switch (command.getKindCase()) {
-      case COMMIT, BEGIN_COMPACTIONS, SWAPS, END_UNDO, SKIP_TO, SCHEMA, BEGIN_RESTORE, FOUND ->
+      case BEGIN_COMPACTIONS, SWAPS, END_UNDO, SKIP_TO, SCHEMA, BEGIN_RESTORE, FOUND ->
           FeatureLevel.SECOND;
-      case EXPIRE -> FeatureLevel.THIRD;
+      case COMMIT, EXPIRE, KEEP_MILLIS, RETIRE_MACHINE, READMIT_MACHINE, AGES ->
+          FeatureLevel.FOURTH;
       default -> FeatureLevel.FIRST;
     };
   }

@@ -10,6 +10,8 @@ import aloof.proto.SchemaChange;
 import aloof.proto.SchemaMessage;
 import aloof.raft.StateMachine;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 
 /**
  * The part of the {@link Catalog} that says which columns each piece has, and which ones a load
@@ -99,7 +101,7 @@ public final class BankSchemas {
     return "Version " + version + " of the schema is not the announced one.";
   }
 
-  /** The commit with its columns' number in its pieces and receipt. Refuses rows that lack some. */
+  /** The commit with its columns' number in its pieces and receipt. Refuses rows that don't fit. */
   static CatalogCommand.Commit admit(
       CatalogCommand.Commit commit, CatalogHead head, CatalogHead.Builder next) {
     CatalogCommand.Commit.Builder numbered = commit.toBuilder();
@@ -142,9 +144,42 @@ public final class BankSchemas {
                 .formatted(feature));
       }
     }
-    if (!columns.lacks(wanted(head)).isEmpty() || !columns.laxerThan(wanted(head)).isEmpty()) {
+    CatalogSchemas schemas = head.getSchemas();
+    Optional<String> unfit =
+        schemas.hasAgreed()
+            ? tooLarge(columns, commit, Schema.from(schemas.getAgreed().getSchema()))
+            : Optional.empty();
+    tooLarge(columns, commit, inForce(head))
+        .or(() -> unfit.filter(_ -> schemas.getReady()))
+        .ifPresent(
+            feature -> {
+              throw new Refusal(
+                  (commit.getReceipt().getUndoes() > 0
+                          ? "The undo would bring back a value of '%s' that the new schema puts past the limit of 1e30."
+                          : "The new schema puts a value of '%s' past the limit of 1e30. Nothing was stored.")
+                      .formatted(feature));
+            });
+    if (unfit.isPresent()
+        || !columns.lacks(wanted(head)).isEmpty()
+        || !columns.laxerThan(wanted(head)).isEmpty()) {
       next.getSchemasBuilder().setLastLacking(head.getPosition() + 1);
     }
+  }
+
+  /** A feature of the version that the rows were not checked against, and that refuses a value. */
+  private static Optional<String> tooLarge(
+      Schema columns, CatalogCommand.Commit commit, Schema version) {
+    Set<Schema.Feature> checked = Set.copyOf(columns.features());
+    return version.features().stream()
+        .filter(feature -> !checked.contains(feature))
+        .filter(feature -> !admitsUpTo(feature, commit.getLargestOrDefault(feature.name(), 0)))
+        .map(Schema.Feature::name)
+        .findFirst();
+  }
+
+  /** Whether the feature admits every value of at most this magnitude. */
+  public static boolean admitsUpTo(Schema.Feature feature, double size) {
+    return feature.admits(size) && feature.admits(-size);
   }
 
   private static int number(SchemaMessage columns, CatalogHead head, CatalogHead.Builder next) {

@@ -28,6 +28,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -43,14 +44,16 @@ public final class Catalog implements StateMachine {
 
   private static final int FORMAT = 1;
   private static final int KEPT_EXPIRY_KEYS = 64;
-  private static final Duration LOAD_LIFE = Duration.ofHours(24);
-  private static final Duration COMPACTION_LIFE = Duration.ofMinutes(10);
+  private static final String RULE_EXPIRY = "snapshot ";
+
+  static final Duration LOAD_LIFE = Duration.ofHours(24);
+  static final Duration COMPACTION_LIFE = Duration.ofMinutes(10);
 
   private CatalogHead head = CatalogHead.getDefaultInstance();
   private final PieceTable partitions = new PieceTable();
   private final LoadBook loads = new LoadBook();
 
-  private volatile Runnable moved = () -> {};
+  private final List<Runnable> moveListeners = new CopyOnWriteArrayList<>();
 
   @Override
   public String name() {
@@ -103,14 +106,12 @@ public final class Catalog implements StateMachine {
                   head.getUndoableFrom(), Math.min(command.getEndUndo(), head.getPosition() + 1)));
       case PIN_SNAPSHOT -> result.setPosition(pin(command.getPinSnapshot(), now, next));
       case RETIRE_SNAPSHOT -> retire(command.getRetireSnapshot(), next);
-      case EXPIRE -> expireOnce(command.getExpire(), now, next, result);
-      case KEEP_MILLIS -> next.setKeepMillis(command.getKeepMillis());
+      case EXPIRE -> expireOnce(command, next, result);
+      case KEEP_MILLIS, RETIRE_MACHINE, READMIT_MACHINE ->
+          result.setOvertaken(!BankSettings.apply(command, head, loads, next));
+      case AGES -> next.setAges(command.getAges());
       case PRESENT -> next.setLayout(PartitionLayouts.present(layout, command.getPresent()));
       case AWAY -> next.setLayout(PartitionLayouts.away(layout, command.getAway()));
-      case RETIRE_MACHINE ->
-          next.setLayout(PartitionLayouts.retire(layout, command.getRetireMachine()));
-      case READMIT_MACHINE ->
-          next.setLayout(PartitionLayouts.readmit(layout, command.getReadmitMachine()));
       case SKIP_TO -> {
         if (command.getSkipTo() > head.getPosition()) {
           next.setPosition(command.getSkipTo()).setHistory(head.getHistory() + command.getSkipTo());
@@ -126,9 +127,9 @@ public final class Catalog implements StateMachine {
     boolean moves = next.getPosition() != head.getPosition();
     head = next.build();
     if (moves) {
-      moved.run();
+      moveListeners.forEach(Runnable::run);
     }
-    return result.build().toByteString();
+    return result.setRevision(head.getRevision()).build().toByteString();
   }
 
   private void found(CatalogCommand.Found found, CatalogHead.Builder next) {
@@ -190,12 +191,18 @@ public final class Catalog implements StateMachine {
     if (claim.getUndoes() > 0 && claim.getUndoes() < undoableFrom(head)) {
       throw tooLateToUndo();
     }
-    if (commit.hasIfPosition() && commit.getIfPosition() != head.getPosition()) {
+    if (isOvertaken(commit)) {
       result.setOvertaken(true);
+      return;
+    }
+    if (!commit.getIfNotesList().stream().allMatch(loads::stands)) {
+      result.setNoteReplaced(true);
       return;
     }
     CatalogCommand.Commit admitted = BankSchemas.admit(commit, head, next);
     close(written.getTicket(), next.setPosition(head.getPosition() + 1));
+    next.setNewestBegun(
+        Math.clamp(commit.getBegunRevision(), head.getNewestBegun(), head.getRevision()));
     partitions.add(admitted.getWritten(), next);
     if (claim.hasIds() && head.getUndoableFrom() == 0) {
       next.setUndoableFrom(next.getPosition());
@@ -203,6 +210,16 @@ public final class Catalog implements StateMachine {
     result.setReceipt(
         admitted.getReceipt().toBuilder().setPosition(next.getPosition()).setTimeMillis(now));
     loads.add(result.getReceipt(), commit.getNotesList(), undoableFrom(next));
+  }
+
+  /**
+   * A change that began after a load's sender had ended also began after the last revision that the
+   * sender saw, so the load can't commit over it. Loads that overlap don't hinder each other.
+   */
+  private boolean isOvertaken(CatalogCommand.Commit commit) {
+    return (commit.hasIfPosition() && commit.getIfPosition() != head.getPosition())
+        || (commit.hasSeenRevision() && commit.getSeenRevision() < head.getNewestBegun())
+        || (commit.hasLayoutEpoch() && commit.getLayoutEpoch() < head.getRetiredEpoch());
   }
 
   /** The first position whose load can be undone. */
@@ -266,7 +283,7 @@ public final class Catalog implements StateMachine {
       throw new Refusal("Snapshot " + snapshot + " is retired, or a later one was cut first.");
     }
     if (head.getKeepMillis() > 0) {
-      var key = RowExpiry.newBuilder().setKey("snapshot " + snapshot);
+      var key = RowExpiry.newBuilder().setKey(RULE_EXPIRY + snapshot);
       expire(key.setBeforeMillis(now - head.getKeepMillis()).build(), next);
     }
     next.setLastSnapshot(snapshot)
@@ -294,11 +311,19 @@ public final class Catalog implements StateMachine {
   }
 
   private void expireOnce(
-      RowExpiry expiry, long now, CatalogHead.Builder next, CatalogResult.Builder result) {
+      CatalogCommand command, CatalogHead.Builder next, CatalogResult.Builder result) {
+    RowExpiry expiry = command.getExpire();
     Optional<LoadReceipt> earlier = loads.receipt(expiry.getKey());
     if (earlier.isPresent()) {
       result.setReceipt(earlier.get()).setPosition(earlier.get().getPosition());
       return;
+    }
+    if (command.hasIfPosition()) {
+      if (command.getIfPosition() != head.getPosition()) {
+        result.setOvertaken(true);
+        return;
+      }
+      close(command.getTicket(), next.setNewestBegun(next.getRevision()));
     }
     if (expiry.hasRecords() && head.getUndoableFrom() == 0) {
       next.setUndoableFrom(head.getPosition() + 1);
@@ -316,7 +341,7 @@ public final class Catalog implements StateMachine {
               .setRows(expiry.getRecords())
               .setReplaced(expiry.getRecords())
               .setPosition(result.getPosition())
-              .setTimeMillis(now));
+              .setTimeMillis(command.getTimeMillis()));
       loads.add(result.getReceipt(), List.of(), undoableFrom(next));
     }
   }
@@ -392,22 +417,21 @@ public final class Catalog implements StateMachine {
     return loads.from(position + 1).stream().filter(load -> load.getUndoes() > 0).toList();
   }
 
-  /** The first loads that can be undone, as far as they were committed before this time. */
-  synchronized List<LoadReceipt> undoableBefore(long millis) {
-    return loads.from(undoableFrom(head)).stream()
-        .takeWhile(load -> load.getTimeMillis() < millis)
-        .toList();
-  }
-
   void onMove(Runnable listener) {
-    moved = listener;
+    moveListeners.add(listener);
   }
 
-  /** The last load or expiry, or position 0. */
+  /**
+   * The last change that must not be lost unnoticed, or position 0. The keep rule's expiries are
+   * none: a bank that has lost one makes it again with its next snapshot.
+   */
   synchronized PositionMark lastMark() {
     long load = loads.newest(1).stream().mapToLong(LoadReceipt::getPosition).sum();
-    long expiry = head.getExpiriesCount() == 0 ? 0 : head.getExpiriesList().getLast().getPosition();
-    return mark(Math.max(load, expiry));
+    return mark(
+        head.getExpiriesList().stream()
+            .filter(expiry -> !expiry.getKey().startsWith(RULE_EXPIRY))
+            .mapToLong(RowExpiry::getPosition)
+            .reduce(load, Math::max));
   }
 
   /** The stamp is 0 if no load or expiry made this position, or its record has aged out. */
@@ -431,8 +455,10 @@ public final class Catalog implements StateMachine {
     return PositionMark.newBuilder().setPosition(position).setStamp(stamp).build();
   }
 
+  /** Without a name if there is none. Its position is what a commit's {@code if_notes} gives. */
   synchronized LoadNote note(String name) {
-    return loads.note(name);
+    LoadNote note = loads.note(name);
+    return note.toBuilder().setPosition(LoadBook.version(note)).build();
   }
 
   @Override

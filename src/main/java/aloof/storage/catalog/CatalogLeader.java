@@ -6,11 +6,11 @@ import aloof.proto.BankHealth;
 import aloof.proto.BankMachine;
 import aloof.proto.BankMachine.State;
 import aloof.proto.CatalogCommand;
+import aloof.proto.LoadReceipt;
 import aloof.proto.WriteTicket;
 import aloof.raft.ReplicatedLog;
 import aloof.task.Scheduler;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 
 /**
@@ -27,7 +27,9 @@ public final class CatalogLeader {
   private static final Duration UNDO_TIME = Duration.ofHours(24);
 
   /** So that one entry, and one look at each partition, ends the time of many loads. */
-  private static final Duration UNDO_SLACK = Duration.ofHours(1);
+  private static final Duration UNDO_SLACK = Duration.ofHours(1).minus(WriteTimer.GRAIN);
+
+  private static final Duration SAVE_AGES_AFTER = Duration.ofMinutes(15);
 
   private static final System.Logger LOG = System.getLogger("aloof.storage");
 
@@ -35,7 +37,7 @@ public final class CatalogLeader {
   private final Catalog catalog;
   private final Roster roster;
   private final ReplicatedLog log;
-  private final Scheduler scheduler;
+  private final WriteTimer timer;
 
   public CatalogLeader(
       Bank bank, Catalog catalog, Roster roster, ReplicatedLog log, Scheduler scheduler) {
@@ -43,15 +45,24 @@ public final class CatalogLeader {
     this.bank = bank;
     this.roster = roster;
     this.log = log;
-    this.scheduler = scheduler;
+    this.timer = new WriteTimer(scheduler);
+    catalog.onMove(this::observe);
   }
 
+  private void observe() {
+    timer.observe(
+        catalog.head(), catalog.receipts(1).stream().mapToLong(LoadReceipt::getPosition).sum());
+  }
+
+  /** For every member, since any may come to lead. */
   public void step() {
+    observe();
     if (log.leaderTerm() == 0) {
       return;
     }
     for (WriteTicket ticket : bank.found().getOpenTicketsList()) {
-      if (ticket.getExpiresMillis() < scheduler.now().toEpochMilli()) {
+      Duration life = ticket.getKey().isEmpty() ? Catalog.COMPACTION_LIFE : Catalog.LOAD_LIFE;
+      if (timer.age(ticket).compareTo(life) > 0) {
         bank.submit(CatalogCommand.newBuilder().setAbortTicket(ticket.getNumber()));
       }
     }
@@ -67,16 +78,11 @@ public final class CatalogLeader {
       }
     }
     replaceSilent(placement);
-    endUndo();
-  }
-
-  private void endUndo() {
-    Instant due = scheduler.now().minus(UNDO_TIME);
-    if (!catalog.undoableBefore(due.minus(UNDO_SLACK).toEpochMilli()).isEmpty()) {
-      catalog.undoableBefore(due.toEpochMilli()).reversed().stream()
-          .findFirst()
-          .ifPresent(
-              last -> bank.submit(CatalogCommand.newBuilder().setEndUndo(last.getPosition() + 1)));
+    if (timer.olderThan(UNDO_TIME.plus(UNDO_SLACK)) > 0) {
+      bank.submit(CatalogCommand.newBuilder().setEndUndo(timer.olderThan(UNDO_TIME) + 1));
+    }
+    if (timer.isUnsavedFor(SAVE_AGES_AFTER)) {
+      bank.submit(CatalogCommand.newBuilder().setAges(timer.ages()));
     }
   }
 

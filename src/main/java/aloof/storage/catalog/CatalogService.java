@@ -107,6 +107,7 @@ public final class CatalogService {
               RETIRE_SNAPSHOT,
               PRESENT,
               AWAY,
+              AGES,
               KIND_NOT_SET ->
               false;
         };
@@ -114,7 +115,8 @@ public final class CatalogService {
       throw new Refusal("A " + caller.role() + " may not send " + command.getKindCase() + ".");
     }
     if (command.hasCommit() || command.hasExpire()) {
-      awaitHold(command.getCommit().getWritten().getTicket());
+      awaitHold(
+          command.hasCommit() ? command.getCommit().getWritten().getTicket() : command.getTicket());
     }
     CatalogCommand.Builder signed = command.toBuilder();
     if (command.hasCommit() && caller.role() != Role.GATEWAY) {
@@ -123,16 +125,19 @@ public final class CatalogService {
     if (command.hasExpire()) {
       signed.getExpireBuilder().setBy(caller.name());
     }
+    if (command.hasKeepMillis()) {
+      signed.setBy(caller.name());
+    }
     CatalogResult result = bank.submit(signed);
     var reply = CatalogReply.newBuilder().setResult(result);
-    if (command.hasBegin() || command.hasBeginRestore()) {
+    if (command.hasBegin() || command.hasBeginRestore() || result.getOvertaken()) {
       reply.setUpdate(
-          query(CatalogQuery.newBuilder().setMinPosition(result.getPosition()).build()));
+          query(CatalogQuery.newBuilder().setMinRevision(result.getRevision()).build()));
     }
     return reply.build();
   }
 
-  /** Gives an undo, which no load may overtake, a gap in a stream of them. Nothing rests on it. */
+  /** Gives an undo or an expiry a gap in a stream of loads. Nothing rests on it. */
   private void awaitHold(long ticket) {
     Hold now = hold;
     while (now.ticket() != ticket

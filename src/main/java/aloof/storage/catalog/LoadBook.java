@@ -51,6 +51,16 @@ final class LoadBook {
         .orElse(LoadNote.getDefaultInstance());
   }
 
+  /** Whether {@link #note} still gives the one that a loader has read. */
+  boolean stands(LoadNote read) {
+    return version(note(read.getName())) == read.getPosition();
+  }
+
+  /** A note of release 0.1.0 has position 0, so having none needs another number. */
+  static long version(LoadNote note) {
+    return note.getName().isEmpty() ? -1 : note.getPosition();
+  }
+
   void add(LoadReceipt receipt, List<LoadNote> left, long undoableFrom) {
     // Undoing an undo puts its load back, and so on down the chain.
     boolean undone = true;

@@ -72,9 +72,25 @@ final class PartitionLayouts {
       return layout;
     }
     if (serving(layout.getMachinesList()).size() <= COPIES) {
-      throw new Refusal("Retiring " + name + " would leave fewer than three machines.");
+      throw tooFewWithout(name);
     }
     return rebalance(withState(layout, index, State.RETIRED));
+  }
+
+  /** A machine that is away can't take over from one that runs. */
+  static void requireActiveWithout(BankLayout layout, String name) {
+    List<String> active =
+        layout.getMachinesList().stream()
+            .filter(machine -> machine.getState() == State.ACTIVE)
+            .map(BankMachine::getName)
+            .toList();
+    if (active.contains(name) && active.size() <= COPIES) {
+      throw tooFewWithout(name);
+    }
+  }
+
+  private static Refusal tooFewWithout(String name) {
+    return new Refusal("Retiring " + name + " would leave fewer than three machines.");
   }
 
   static BankLayout readmit(BankLayout layout, String name) {

@@ -16,7 +16,6 @@ import aloof.proto.LoadReceipt;
 import aloof.proto.LoadsQuery;
 import aloof.proto.MachineHealth;
 import aloof.proto.NodeReport;
-import aloof.proto.RowExpiry;
 import aloof.proto.WriteTicket;
 import aloof.rpc.Method;
 import aloof.rpc.Network;
@@ -56,6 +55,9 @@ public final class BankClient {
    * @param repeated whether the load had been undone before, so that nothing changed now
    */
   public record Undone(LoadReceipt receipt, boolean repeated) {}
+
+  /** A note as it stood when it was read, for {@link Load#require}. */
+  public record Note(String name, long version, Optional<ByteString> value) {}
 
   /** The bank's founding schema, and see {@link BankSchemas}. */
   public record Columns(Schema founding, Schema required, Schema wanted) {}
@@ -155,8 +157,17 @@ public final class BankClient {
             .stream()
             .findFirst()
             .orElseThrow(() -> new Refusal("No acknowledged load has the key '" + key + "'."));
-    return new Undo(load, claim("undo of position " + load.getPosition(), false), peers, scheduler)
-        .run();
+    if (load.getKeepRule()) {
+      throw new Refusal("The keep rule is not undone. Set it again with aloof expire.");
+    }
+    UndoChains chains = UndoChains.read(peers);
+    return chains
+        .standingUndo(load.getPosition())
+        .map(undo -> new Undone(undo, true))
+        .orElseGet(
+            () ->
+                new Undo(load, claim(chains.nextKey(load.getPosition()), false), peers, scheduler)
+                    .run());
   }
 
   /** The first position whose load can still be undone. */
@@ -184,18 +195,21 @@ public final class BankClient {
 
   /** What the last committed load with such a {@link Load#note} left. */
   public Optional<ByteString> note(String name) {
+    return readNote(name).value();
+  }
+
+  /** The same, for a load that builds on it. */
+  public Note readNote(String name) {
     LoadNote note = peers.awaitCatalog(BankCalls.NOTE, LoadNote.newBuilder().setName(name).build());
-    return note.getName().isEmpty() ? Optional.empty() : Optional.of(note.getValue());
+    return new Note(
+        name,
+        note.getPosition(),
+        note.getName().isEmpty() ? Optional.empty() : Optional.of(note.getValue()));
   }
 
   /** Removes the stored rows with an earlier event time, under a key that can be undone. */
   public LoadReceipt expire(Instant before) {
-    var expiry =
-        RowExpiry.newBuilder()
-            .setKey("expiry-" + Long.toHexString(scheduler.randomLong()))
-            .setRecords(records(OptionalLong.empty()).countBefore(before.toEpochMilli()))
-            .setBeforeMillis(before.toEpochMilli());
-    return command(CatalogCommand.newBuilder().setExpire(expiry)).getReceipt();
+    return Expiry.run(before, peers, scheduler);
   }
 
   /** From now on, each cut of a snapshot first expires rows older than this. Zero ends the rule. */
@@ -203,7 +217,7 @@ public final class BankClient {
     if (age.isNegative()) {
       throw new Refusal("The age to keep records for can't be negative.");
     }
-    command(CatalogCommand.newBuilder().setKeepMillis(age.toMillis()));
+    set(CatalogCommand.newBuilder().setKeepMillis(age.toMillis()));
   }
 
   /** The age set by {@link #keepFor}. */
@@ -225,12 +239,12 @@ public final class BankClient {
 
   /** Moves a machine's partitions to the others. {@link #health} shows when they have them. */
   public void retireMachine(String name) {
-    command(CatalogCommand.newBuilder().setRetireMachine(name));
+    set(CatalogCommand.newBuilder().setRetireMachine(name));
   }
 
   /** Gives a retired machine a share of the partitions again. */
   public void readmitMachine(String name) {
-    command(CatalogCommand.newBuilder().setReadmitMachine(name));
+    set(CatalogCommand.newBuilder().setReadmitMachine(name));
   }
 
   public BankHealth health() {
@@ -294,6 +308,13 @@ public final class BankClient {
 
   private CatalogUpdate state() {
     return peers.askCatalog(BankCalls.QUERY, CatalogQuery.newBuilder().setLatest(true).build());
+  }
+
+  /** Each attempt names the settings that it changes, so a copy that comes late is ignored. */
+  private void set(CatalogCommand.Builder setting) {
+    do {
+      setting.setIfSettings(state().getHead().getSettingsVersion());
+    } while (command(setting).getOvertaken());
   }
 
   private CatalogResult command(CatalogCommand.Builder command) {

@@ -85,6 +85,8 @@ public final class Load implements AutoCloseable {
   private final List<PieceRef> files = new ArrayList<>();
   private final Map<String, LoadNote> notes = new TreeMap<>();
   private LoadReceipt claim;
+  private final List<LoadNote> requiredNotes = new ArrayList<>();
+  private final Magnitudes magnitudes;
   private long renewedNanos;
   private boolean ended;
 
@@ -117,6 +119,7 @@ public final class Load implements AutoCloseable {
         begun.hasReceipt()
             ? BankSchemas.columns(head, begun.getReceipt().getColumns())
             : columns.apply(head);
+    this.magnitudes = new Magnitudes(schema);
     this.router =
         new RowRouter(
             schema,
@@ -164,6 +167,9 @@ public final class Load implements AutoCloseable {
     guarded(
         () -> {
           router.add(batch);
+          if (!deletion) {
+            magnitudes.add(batch);
+          }
           return batch;
         });
   }
@@ -179,6 +185,15 @@ public final class Load implements AutoCloseable {
       throw new Refusal("A load's note needs a name and has at most 64 KiB.");
     }
     notes.put(name, LoadNote.newBuilder().setName(name).setValue(value).build());
+  }
+
+  /**
+   * Makes the commit fail, with nothing stored, if another load or an undo has changed this note
+   * since it was read.
+   */
+  public void require(BankClient.Note read) {
+    requiredNotes.add(
+        LoadNote.newBuilder().setName(read.name()).setPosition(read.version()).build());
   }
 
   /** Returns once the load is durable and in every later snapshot. */
@@ -240,6 +255,7 @@ public final class Load implements AutoCloseable {
                 .sorted(Comparator.comparing(PieceName::of))
                 .toList());
     long rows = written.getPiecesList().stream().mapToLong(PieceRef::getRows).sum();
+    long epoch = target.get().placement().epoch();
     LoadCheckReply checked =
         new LoadReview(written, new Fanout(target, peers, scheduler)).run(true);
     long replaced = checked.getReplaced();
@@ -247,6 +263,10 @@ public final class Load implements AutoCloseable {
         CatalogCommand.Commit.newBuilder()
             .setWritten(written)
             .addAllNotes(notes.values())
+            .addAllIfNotes(requiredNotes)
+            .setBegunRevision(begun.getRevision())
+            .setSeenRevision(begun.getRevision())
+            .setLayoutEpoch(epoch)
             .setReceipt(
                 claim.toBuilder()
                     .setRows(router.rows())
@@ -255,9 +275,25 @@ public final class Load implements AutoCloseable {
                     .setIds(rows - checked.getRepeats())
                     .setDigest(digest));
     if (!deletion) {
-      commit.setColumns(schema.toMessage());
+      commit.setColumns(schema.toMessage()).putAllLargest(magnitudes.byName());
     }
-    return command(CatalogCommand.newBuilder().setCommit(commit)).getResult().getReceipt();
+    return submit(commit);
+  }
+
+  /** Sending the commit again shows the catalog that this loader has not given it up. */
+  private LoadReceipt submit(CatalogCommand.Commit.Builder commit) {
+    CatalogReply reply = command(CatalogCommand.newBuilder().setCommit(commit));
+    while (reply.getResult().getOvertaken()) {
+      LoadReview.afterRetirements(commit, reply.getUpdate(), peers, scheduler);
+      commit.setSeenRevision(reply.getUpdate().getHead().getRevision());
+      reply = command(CatalogCommand.newBuilder().setCommit(commit));
+    }
+    if (reply.getResult().getNoteReplaced()) {
+      abort();
+      throw new Unavailable(
+          "Another load or an undo has moved the watermark meanwhile. Nothing was stored: load again.");
+    }
+    return reply.getResult().getReceipt();
   }
 
   /**

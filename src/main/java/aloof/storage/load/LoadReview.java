@@ -2,11 +2,14 @@ package aloof.storage.load;
 
 import aloof.model.Unavailable;
 import aloof.proto.CatalogCommand;
+import aloof.proto.CatalogUpdate;
 import aloof.proto.LoadCheckReply;
 import aloof.proto.LoadCheckRequest;
 import aloof.proto.PieceRef;
+import aloof.storage.catalog.BankCaller;
 import aloof.storage.catalog.BankCalls;
 import aloof.storage.catalog.PieceLists;
+import aloof.task.Scheduler;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +29,19 @@ public final class LoadReview {
     this.ticket = written.getTicket();
     this.pieces = PieceLists.byPartition(written.getPiecesList());
     this.fanout = fanout;
+  }
+
+  /** If a machine was retired since a commit's pieces were confirmed, those that stay take them. */
+  static void afterRetirements(
+      CatalogCommand.Commit.Builder commit,
+      CatalogUpdate now,
+      BankCaller peers,
+      Scheduler scheduler) {
+    if (commit.getLayoutEpoch() < now.getHead().getRetiredEpoch()) {
+      var fanout = new Fanout(Target.following(now, peers, scheduler), peers, scheduler);
+      new LoadReview(commit.getWritten(), fanout).run(false);
+      commit.setLayoutEpoch(now.getHead().getLayout().getEpoch());
+    }
   }
 
   /** The counts of several checks together. */

@@ -1,5 +1,6 @@
 package aloof.storage.load;
 
+import aloof.model.Unavailable;
 import aloof.proto.BankMachine;
 import aloof.proto.CatalogCommand;
 import aloof.proto.CatalogUpdate;
@@ -12,6 +13,8 @@ import aloof.storage.catalog.Placement;
 import aloof.task.Scheduler;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** Copies whole pieces out of a bank and back in, with a backup key. Safe for many threads. */
 public final class PieceCopier {
@@ -39,10 +42,40 @@ public final class PieceCopier {
     return found;
   }
 
-  /** Readies an empty bank for a backup, and returns what stores that backup's pieces. */
+  /**
+   * Stores a backup's pieces on an empty bank, and has them listed. Nothing repairs them before
+   * that, so they are offered again afterwards. Only those that a machine lacks are sent twice.
+   *
+   * @param store gives each piece to the uploader
+   * @param list makes the backup's catalog the bank's
+   */
+  public void restore(int partitions, Consumer<Uploader> store, Runnable list) {
+    Supplier<Target> target = begin(partitions);
+    store.accept(uploader(target));
+    // A restored catalog answers nobody until the coordinators have admitted it.
+    Target last = target.get();
+    list.run();
+    try {
+      store.accept(uploader(() -> last));
+    } catch (Unavailable e) {
+      throw new Unavailable(
+          "The bank is restored, but too few machines confirm its pieces. If aloof status says that records have no copy, empty it and restore it again.",
+          e);
+    }
+  }
+
+  /** Only the first step of {@link #restore}: it returns what stores the backup's pieces. */
   public Uploader beginRestore(int partitions) {
+    return uploader(begin(partitions));
+  }
+
+  private Supplier<Target> begin(int partitions) {
     var command = CatalogCommand.newBuilder().setBeginRestore(partitions).build();
     CatalogUpdate begun = peers.awaitCatalog(BankCalls.COMMAND, command).getUpdate();
-    return new Uploader(0, true, Target.following(begun, peers, scheduler), peers, scheduler);
+    return Target.following(begun, peers, scheduler);
+  }
+
+  private Uploader uploader(Supplier<Target> target) {
+    return new Uploader(0, true, target, peers, scheduler);
   }
 }

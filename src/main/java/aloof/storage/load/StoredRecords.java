@@ -92,7 +92,8 @@ public final class StoredRecords {
     return days.records() - days.withoutTime();
   }
 
-  private Days countByDay(ZoneId zone, long beforeMillis) {
+  /** Without the records from this event time on. */
+  Days countByDay(ZoneId zone, long beforeMillis) {
     for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
       CatalogUpdate state = state();
       var query =

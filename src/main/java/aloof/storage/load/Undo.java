@@ -23,6 +23,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
@@ -59,7 +60,7 @@ final class Undo {
     try {
       var fanout =
           new Fanout(Target.following(begun.getUpdate(), peers, scheduler), peers, scheduler);
-      return new BankClient.Undone(commit(ticket, fanout), false);
+      return new BankClient.Undone(commit(begun.getResult(), fanout), false);
     } catch (Refusal e) {
       command(CatalogCommand.newBuilder().setAbortTicket(ticket));
       // The load that touched the ids may be this same undo, sent twice.
@@ -73,39 +74,42 @@ final class Undo {
     if (receipt.getUndoes() != load.getPosition()) {
       throw new Refusal("A load has taken the key '" + key + "', which its undo needs.");
     }
-    if (cancelled(Long.MAX_VALUE).contains(receipt.getPosition())) {
-      throw new Refusal(
-          "The load was undone, and then put back by undoing that. Undo the newest of those undos.");
-    }
     return receipt;
   }
 
-  /** The later loads that are taken back at this position, and their undos. */
-  private Set<Long> cancelled(long position) {
-    Set<Long> cancelled = new TreeSet<>();
-    for (LoadReceipt undo : laterUndos().reversed()) {
-      if (undo.getPosition() <= position
-          && undo.getUndoes() > load.getPosition()
-          && !cancelled.contains(undo.getPosition())) {
-        cancelled.add(undo.getPosition());
-        cancelled.add(undo.getUndoes());
-      }
-    }
-    return cancelled;
+  private boolean undoneBetween(CatalogHead earlier, CatalogHead later) {
+    UndoChains chains = UndoChains.read(peers);
+    return !chains.upTo(earlier.getPosition()).equals(chains.upTo(later.getPosition()));
   }
 
-  private List<LoadReceipt> laterUndos() {
-    var query = LoadsQuery.newBuilder().setUndosAfter(load.getPosition()).build();
-    return peers.awaitCatalog(BankCalls.LOADS, query).getReceiptsList();
+  /**
+   * An expiry's undo passes over the ids that this load had touched, so their rows come back now:
+   * they are found as if neither the expiry nor anything taken back since had happened.
+   */
+  private List<Long> skipped(CatalogHead head, UndoChains chains) {
+    NavigableSet<Long> expiries = chains.expiriesUndoneSince(load.getPosition(), head);
+    // This would only repeat the first undo, which left out the rows that had expired then.
+    long first = chains.undoneBy(load.getUndoes());
+    if (first > 0 && expiries.higher(first) != null) {
+      throw new Refusal(
+          "An expiry was undone after '%s'. Undo the change at position %d itself, by its own key."
+              .formatted(load.getKey(), first));
+    }
+    Long oldest = expiries.ceiling(Catalog.undoableFrom(head));
+    return oldest == null || load.getExpiry()
+        ? List.of()
+        : chains.without(load.getPosition()).cancelledAfter(oldest - 1).stream()
+            .filter(position -> position < load.getPosition())
+            .toList();
   }
 
   /** Such changes pass over expired rows without a trace, so those could wrongly come back. */
-  private void requireNewestExpiry(CatalogHead head, Set<Long> cancelled) {
+  private void requireNewestExpiry(CatalogHead head, UndoChains chains, Set<Long> cancelled) {
     Stream.concat(
             head.getExpiriesList().stream()
                 .filter(RowExpiry::hasRecords)
                 .map(RowExpiry::getPosition),
-            laterUndos().stream()
+            chains.undos().stream()
                 .filter(undo -> undo.getUndoes() < load.getPosition())
                 .map(LoadReceipt::getPosition))
         .filter(position -> position > load.getPosition() && !cancelled.contains(position))
@@ -118,7 +122,9 @@ final class Undo {
             });
   }
 
-  private LoadReceipt commit(long ticket, Fanout fanout) {
+  private LoadReceipt commit(CatalogResult begun, Fanout fanout) {
+    long ticket = begun.getTicket();
+    long epoch = fanout.target().get().placement().epoch();
     CatalogHead writtenAt = head();
     // Counting first spares a refused undo the writing.
     ask(fanout, writtenAt, 0);
@@ -130,16 +136,25 @@ final class Undo {
               .setWritten(changes.getWritten())
               .setReceipt(receipt(changes))
               .addAllEmptyFeatures(new TreeSet<>(changes.getEmptyFeaturesList()))
+              .putAllLargest(changes.getLargestMap())
+              .setBegunRevision(begun.getRevision())
+              .setLayoutEpoch(epoch)
               .setIfPosition(checkedAt.getPosition());
-      CatalogResult result = command(CatalogCommand.newBuilder().setCommit(commit)).getResult();
-      if (!result.getOvertaken()) {
-        return result.getReceipt();
+      CatalogReply reply = command(CatalogCommand.newBuilder().setCommit(commit));
+      if (!reply.getResult().getOvertaken()) {
+        return reply.getResult().getReceipt();
+      }
+      if (epoch < reply.getUpdate().getHead().getRetiredEpoch()) {
+        LoadReview.afterRetirements(commit, reply.getUpdate(), peers, scheduler);
+        fanout =
+            new Fanout(Target.following(reply.getUpdate(), peers, scheduler), peers, scheduler);
+        epoch = commit.getLayoutEpoch();
       }
       peers.tellMembers(BankCalls.HOLD, HoldRequest.newBuilder().setTicket(ticket).build());
       checkedAt = head();
       if (ask(fanout, checkedAt, 0).getUntouched() != changes.getUntouched()
           || CatalogView.lastExpiry(checkedAt) > writtenAt.getPosition()
-          || !cancelled(checkedAt.getPosition()).equals(cancelled(writtenAt.getPosition()))) {
+          || undoneBetween(writtenAt, checkedAt)) {
         writtenAt = checkedAt;
         changes = write(fanout, writtenAt, ticket);
       }
@@ -168,9 +183,11 @@ final class Undo {
     if (load.getPosition() < Catalog.undoableFrom(head)) {
       throw Catalog.tooLateToUndo();
     }
-    Set<Long> cancelled = load.getKeepsPast() ? cancelled(head.getPosition()) : Set.of();
+    UndoChains chains = UndoChains.read(peers).upTo(head.getPosition());
+    Set<Long> cancelled =
+        load.getKeepsPast() ? chains.cancelledAfter(load.getPosition()) : Set.of();
     if (load.getExpiry()) {
-      requireNewestExpiry(head, cancelled);
+      requireNewestExpiry(head, chains, cancelled);
     }
     var request =
         UndoRequest.newBuilder()
@@ -179,6 +196,7 @@ final class Undo {
             .setHistory(head.getHistory())
             .setTicket(ticket)
             .addAllCancelled(cancelled)
+            .addAllSkipped(skipped(head, chains))
             .setExpiry(load.getExpiry())
             .build();
     var sum = UndoReply.newBuilder();
@@ -197,6 +215,10 @@ final class Undo {
           .setUnchanged(sum.getUnchanged() + part.getUnchanged())
           .addAllEmptyFeatures(part.getEmptyFeaturesList())
           .mergeWritten(part.getWritten());
+      part.getLargestMap()
+          .forEach(
+              (name, size) ->
+                  sum.putLargest(name, Math.max(size, sum.getLargestOrDefault(name, 0))));
     }
     if (!load.getExpiry() && sum.getUntouched() != load.getIds()) {
       throw new Refusal(

@@ -64,21 +64,26 @@ public final class Repairer {
     if (failure != null) {
       throw failure;
     }
-    restoreUncommitted();
+    restoreOthers();
   }
 
   /**
-   * An open load's pieces are in no list yet, but it counts them as stored. One that no machine has
-   * sound waits for the load's resumption or its end.
+   * Replaces damaged files that this node is not listed for: a spare copy, and an open load's
+   * piece, which the load counts as stored. One that no machine has sound waits for its deletion,
+   * or for the load's resumption.
    */
-  private void restoreUncommitted() {
-    CatalogView view = follower.view();
+  private void restoreOthers() {
     for (PieceName name : store.damagedNames()) {
-      if (!view.ended(name.ticket()) && name.partition() < view.placement().partitions()) {
-        try {
-          fetcher.fetch(view, List.of(name.toRef()));
-        } catch (Unavailable _) {
-          // No acknowledged record is at stake, so a scrub doesn't fail for it.
+      if (name.partition() < follower.view().placement().partitions()) {
+        CatalogView view = follower.current(List.of(name.partition()));
+        if (!view.ended(name.ticket())
+            || view.partition(name.partition()).getPiecesList().stream()
+                .anyMatch(listed -> PieceName.of(listed).equals(name))) {
+          try {
+            fetcher.fetch(view, List.of(name.toRef()));
+          } catch (Unavailable _) {
+            // No holder's copy is at stake, so a scrub doesn't fail for it.
+          }
         }
       }
     }

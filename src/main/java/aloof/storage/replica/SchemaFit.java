@@ -1,5 +1,7 @@
 package aloof.storage.replica;
 
+import static aloof.storage.catalog.BankSchemas.admitsUpTo;
+
 import aloof.index.build.Transformer;
 import aloof.model.LiveRows;
 import aloof.model.Refusal;
@@ -94,10 +96,6 @@ public final class SchemaFit {
   private static boolean admitsAll(Feature feature, Piece.Extent extent, int column) {
     return admitsUpTo(feature, extent.largest(column))
         && (feature.transform().allowsEmpty() || !extent.hasEmpty(column));
-  }
-
-  private static boolean admitsUpTo(Feature feature, double size) {
-    return feature.admits(size) && feature.admits(-size);
   }
 
   /** Counts each live row once, by the first of these features that refuses its value. */

@@ -10,6 +10,7 @@ import aloof.storage.catalog.BankCalls;
 import aloof.storage.catalog.BankSchemas;
 import aloof.storage.catalog.Catalog;
 import aloof.storage.catalog.CatalogView;
+import aloof.storage.load.Magnitudes;
 import aloof.storage.load.Uploader;
 import aloof.storage.replica.CompactionPlan.Kind;
 import aloof.task.Scheduler;
@@ -17,10 +18,10 @@ import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
@@ -59,12 +60,13 @@ public final class Undoer {
       throw Catalog.tooLateToUndo();
     }
     var reply = UndoReply.newBuilder();
-    var gaps = new Gaps(view.head());
+    var returning = new Returning(view.head());
+    Set<Long> skipped = Set.copyOf(request.getSkippedList());
     var uploader = new Uploader(request.getTicket(), false, follower::target, peers, scheduler);
     List<PieceRef> written = new ArrayList<>();
     for (int partition : request.getPartitionsList()) {
       List<ListedPiece> pieces = fetcher.all(view, partition);
-      Versions versions = new Versions(pieces, request.getLoad(), (_, _, _, _) -> {});
+      Versions versions = new Versions(pieces, request.getLoad(), skipped, (_, _, _, _) -> {});
       var rows = new PieceWriter(view.head(), Kind.ROWS, partition, uploader);
       var tombstones = new PieceWriter(view.head(), Kind.TOMBSTONES, partition, uploader);
       Lives lives = new Lives(view, pieces, Set.copyOf(request.getCancelledList()));
@@ -72,7 +74,7 @@ public final class Undoer {
           request.getExpiry()
               ? expired(versions, lives, request.getLoad())
               : untouched(versions, lives, request.getLoad());
-      Lives before = lives.without(request.getLoad());
+      Lives before = lives.without(Sets.union(skipped, Set.of(request.getLoad())));
       for (int piece = 0; piece < pieces.size(); piece++) {
         reply.setUntouched(reply.getUntouched() + untouched[piece].cardinality());
         if (request.getTicket() != 0) {
@@ -80,7 +82,7 @@ public final class Undoer {
             Versions.Place place = new Versions.Place(piece, row);
             LiveRow earlier = before.row(request.getExpiry() ? place : versions.previous(place));
             if (earlier != null) {
-              gaps.add(earlier);
+              returning.add(earlier);
             }
             takeBack(lives.row(place), earlier, rows, tombstones, reply);
           }
@@ -89,7 +91,11 @@ public final class Undoer {
       written.addAll(rows.finish());
       written.addAll(tombstones.finish());
     }
-    return reply.setWritten(uploader.written(written)).addAllEmptyFeatures(gaps.features).build();
+    return reply
+        .setWritten(uploader.written(written))
+        .addAllEmptyFeatures(returning.empty)
+        .putAllLargest(returning.largest())
+        .build();
   }
 
   /** By piece, the newest versions of the load's ids that no later load in force has written. */
@@ -106,7 +112,7 @@ public final class Undoer {
   private static BitSet[] expired(Versions versions, Lives lives, long expiry) {
     BitSet[] touched = written(versions, lives, _ -> true);
     BitSet[] expired = lives.noRows();
-    Lives before = lives.without(expiry);
+    Lives before = lives.without(Set.of(expiry));
     for (int piece = 0; piece < expired.length; piece++) {
       BitSet recent = versions.recent(piece);
       for (int row = 0; row < lives.pieces.get(piece).piece().count(); row++) {
@@ -155,35 +161,40 @@ public final class Undoer {
   }
 
   /**
-   * The features that are empty in some rows. The catalog judges them at the commit, since the
-   * schema may change until then.
+   * What is empty, and how large the values are, in the rows that come back. The catalog judges
+   * that at the commit, since the schema may change until then.
    */
-  private static final class Gaps {
-    final Set<String> features = new TreeSet<>();
+  private static final class Returning {
+    final Set<String> empty = new TreeSet<>();
     private final CatalogHead head;
 
-    /** By the number of a piece's columns, whether any was allowed to be empty. */
-    private final Map<Integer, Boolean> lax = new HashMap<>();
+    /** By the number of a piece's columns. */
+    private final Map<Integer, Magnitudes> magnitudes = new TreeMap<>();
 
-    Gaps(CatalogHead head) {
+    Returning(CatalogHead head) {
       this.head = head;
     }
 
     void add(LiveRow row) {
-      int number = row.piece.ref().getColumns();
-      if (lax.computeIfAbsent(number, this::allowsEmpty)) {
-        double[] values = row.values();
-        for (int column = 0; column < values.length; column++) {
-          if (Double.isNaN(values[column])) {
-            features.add(BankSchemas.stored(head, number).getNames(column));
-          }
+      Magnitudes sizes =
+          magnitudes.computeIfAbsent(
+              row.piece.ref().getColumns(),
+              number -> new Magnitudes(BankSchemas.columns(head, number)));
+      double[] values = row.values();
+      for (int column = 0; column < values.length; column++) {
+        sizes.add(column, values[column]);
+        if (Double.isNaN(values[column])) {
+          empty.add(sizes.columns().features().get(column).name());
         }
       }
     }
 
-    private boolean allowsEmpty(int number) {
-      return BankSchemas.columns(head, number).features().stream()
-          .anyMatch(feature -> feature.transform().allowsEmpty());
+    Map<String, Double> largest() {
+      Map<String, Double> largest = new TreeMap<>();
+      for (Magnitudes sizes : magnitudes.values()) {
+        sizes.byName().forEach((name, size) -> largest.merge(name, size, Math::max));
+      }
+      return largest;
     }
   }
 
@@ -205,8 +216,8 @@ public final class Undoer {
               .toArray();
     }
 
-    Lives without(long position) {
-      return new Lives(view, pieces, Sets.union(cancelled, Set.of(position)));
+    Lives without(Set<Long> positions) {
+      return new Lives(view, pieces, Sets.union(cancelled, positions));
     }
 
     BitSet[] noRows() {

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,7 @@ final class Versions {
 
   private final List<ListedPiece> pieces;
   private final long from;
+  private final Set<Long> skipped;
   private final Map<Integer, long[]> origins = new HashMap<>();
   private final BitSet[] older;
 
@@ -37,6 +39,12 @@ final class Versions {
    * @param each is told of every match too
    */
   Versions(List<ListedPiece> pieces, long from, IdJoin.Matches each) {
+    this(pieces, from, Set.of(), each);
+  }
+
+  /** The same, but no version from a skipped position is {@link #previous}. */
+  Versions(List<ListedPiece> pieces, long from, Set<Long> skipped, IdJoin.Matches each) {
+    this.skipped = skipped;
     this.pieces = pieces;
     this.from = from;
     this.older = new BitSet[pieces.size()];
@@ -63,7 +71,9 @@ final class Versions {
     newestOf.put(place, newest);
     // The history comes last whatever its age, and a deletion may have an id twice.
     Place best = previousOf.get(newest);
-    if (origin(place) < from && (best == null || origin(place) > origin(best))) {
+    if (origin(place) < from
+        && !skipped.contains(origin(place))
+        && (best == null || origin(place) > origin(best))) {
       previousOf.put(newest, place);
     }
   }

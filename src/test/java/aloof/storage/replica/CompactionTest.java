@@ -77,7 +77,7 @@ class CompactionTest {
             live.values().removeIf(row -> row.time() < before);
           }
           case 6, 7 -> {
-            bank.bank().pin(step);
+            bank.bank().pin(step, Long.MAX_VALUE);
             snapshots.put(step, new TreeMap<>(live));
           }
           case 8 -> {

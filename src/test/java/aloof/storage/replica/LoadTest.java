@@ -209,18 +209,18 @@ class LoadTest {
   void pinsAreRepeatableRisingAndNeverComeBack() {
     SimBank bank = bank(9, 3, SCHEMA);
     bank.load(bank.rows(0, 50, 1));
-    long position = bank.bank().pin(5);
+    long position = bank.bank().pin(5, Long.MAX_VALUE);
     var before = bank.node(bank.name(0)).holdings().read(position, List.of(0), SCHEMA);
     bank.load(bank.rows(0, 50, 2));
-    assertEquals(position, bank.bank().pin(5));
+    assertEquals(position, bank.bank().pin(5, Long.MAX_VALUE));
     assertSame(
         before.getFirst(),
         bank.node(bank.name(0)).holdings().read(position, List.of(0), SCHEMA).getFirst());
-    assertThrows(Refusal.class, () -> bank.bank().pin(4));
+    assertThrows(Refusal.class, () -> bank.bank().pin(4, Long.MAX_VALUE));
     bank.bank().retire(5);
     bank.bank().retire(6);
-    assertThrows(Refusal.class, () -> bank.bank().pin(5));
-    assertThrows(Refusal.class, () -> bank.bank().pin(6));
+    assertThrows(Refusal.class, () -> bank.bank().pin(5, Long.MAX_VALUE));
+    assertThrows(Refusal.class, () -> bank.bank().pin(6, Long.MAX_VALUE));
     assertThrows(Refusal.class, () -> bank.bank().position(5));
     bank.sim.runFor(Duration.ofSeconds(5));
     assertThrows(Refusal.class, () -> bank.read(bank.name(0), position));

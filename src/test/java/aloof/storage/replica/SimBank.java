@@ -20,9 +20,12 @@ import aloof.sim.SimProcess;
 import aloof.sim.SimRaft;
 import aloof.sim.Simulation;
 import aloof.storage.catalog.Bank;
+import aloof.storage.catalog.BankCaller;
+import aloof.storage.catalog.BankCalls;
 import aloof.storage.catalog.BankConfig;
 import aloof.storage.load.BankClient;
 import aloof.storage.load.Load;
+import aloof.storage.load.PieceCopier;
 import aloof.storage.piece.Batch;
 import aloof.storage.piece.Disk;
 import com.google.protobuf.ByteString;
@@ -90,6 +93,20 @@ final class SimBank {
     var port = network.attach(process, process.name(), new Caller(role, name, "loader"));
     var made = new BankClient(config.members(), steps.watch(Network.class, port, process), process);
     return bundling ? made : made.withoutBundles();
+  }
+
+  /** The first command that was withheld reaches the catalog after all. */
+  void deliverLate() {
+    SimProcess process = sim.process("late");
+    var port = network.attach(process, "late", new Caller(Role.CLIENT, name, "loader"));
+    new BankCaller(config::members, port, process)
+        .askCatalog(BankCalls.COMMAND, steps.withheld.getFirst());
+  }
+
+  PieceCopier copier() {
+    SimProcess process = sim.process("copier");
+    var port = network.attach(process, "copier", new Caller(Role.BACKUP, name, "backup"));
+    return new PieceCopier(config.members(), port, process);
   }
 
   /** Without bundling, a few rows take the path of a large load. */
@@ -201,7 +218,7 @@ final class SimBank {
 
   /** Cuts the next snapshot, counting from 1, and returns its position. */
   long pin() {
-    return bank().pin(++snapshots);
+    return bank().pin(++snapshots, Long.MAX_VALUE);
   }
 
   RecordId id(long number) {

@@ -1,5 +1,7 @@
 package aloof.storage.replica;
 
+import aloof.model.Unavailable;
+import aloof.proto.CatalogCommand;
 import aloof.proto.PutRequest;
 import aloof.rpc.Caller;
 import aloof.rpc.Method;
@@ -14,8 +16,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * Counts the steps of storage work, and can strike between two of them. A step is a change to a
@@ -38,6 +42,11 @@ final class Steps {
   final Multiset<String> sentBytes = HashMultiset.create();
 
   final Multiset<Object> calls = HashMultiset.create();
+
+  /** The commands to the catalog that are held up on their way, so that their calls fail. */
+  Predicate<CatalogCommand> withhold = _ -> false;
+
+  final List<CatalogCommand> withheld = new ArrayList<>();
 
   private int strikeAt = -1;
   private Consumer<SimProcess> fault;
@@ -76,6 +85,10 @@ final class Steps {
             arguments[1] = handler.andThen(reply -> take("handle", process, reply));
           }
           if (method.getName().equals("call")) {
+            if (arguments[2] instanceof CatalogCommand command && withhold.test(command)) {
+              withheld.add(command);
+              return CompletableFuture.failedFuture(new Unavailable("The link is down."));
+            }
             calls.add(arguments[1]);
             sentBytes.add(process.name(), size((Message) arguments[2]));
           }

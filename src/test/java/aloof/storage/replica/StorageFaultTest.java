@@ -5,11 +5,14 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import aloof.model.Refusal;
 import aloof.model.Schema;
 import aloof.model.Unavailable;
+import aloof.proto.PieceFile;
 import aloof.sim.SimDisk;
 import aloof.storage.load.Load;
 import aloof.storage.piece.Batch;
+import aloof.storage.piece.PieceName;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.List;
@@ -105,6 +108,62 @@ class StorageFaultTest {
     long pinned = bank.pin();
     bank.process(late).resume();
     bank.assertReads(bank.rows(0, 50, 3), late, pinned);
+  }
+
+  @Test
+  void disksLostBeforeARestoreHasListedItsPiecesAreFilledAgain() {
+    SimBank source = bank(1, 3, SCHEMA);
+    source.steps.withhold = command -> command.hasCommit() && source.steps.withheld.isEmpty();
+    source.load(source.rows(0, 50, 1));
+    Map<String, ByteString> image = source.disks.get(source.name(0)).image();
+    int partitions = source.bank().partitions();
+    List<PieceFile> files =
+        source.steps.withheld.getFirst().getCommit().getWritten().getPiecesList().stream()
+            .map(
+                ref ->
+                    PieceFile.newBuilder()
+                        .setRef(ref)
+                        .setBytes(image.get(PieceName.of(ref).file()))
+                        .build())
+            .toList();
+    SimBank bank = bank(2, 3, SCHEMA);
+    bank.copier()
+        .restore(
+            partitions,
+            uploader -> uploader.store(files),
+            () -> {
+              for (String node : List.copyOf(bank.disks.keySet())) {
+                bank.replaceDisk(node, Map.of());
+                bank.start(node);
+                bank.sim.runFor(Duration.ofSeconds(30));
+              }
+            });
+    assertEquals(source.copies(), bank.copies());
+  }
+
+  @Test
+  void aMachineThatIsAwayDoesNotCountAmongTheThreeThatMustStay() {
+    SimBank bank = bank(1, 4, SCHEMA);
+    bank.cutPower(bank.name(3));
+    bank.sim.runFor(Duration.ofMinutes(1));
+    assertThrows(Refusal.class, () -> bank.client.retireMachine(bank.name(2)));
+    bank.client.retireMachine(bank.name(3));
+    assertTrue(bank.client.awaitCopies(Duration.ofMinutes(1)).getSurvivable());
+  }
+
+  @Test
+  void aScrubReplacesADamagedSpareCopy() {
+    SimBank bank = bank(1, 4, SCHEMA);
+    bank.load(bank.rows(0, 200, 1));
+    bank.client.compact();
+    // Each node reads all partitions, and so keeps a spare copy of those that it doesn't hold.
+    bank.assertHolds(bank.rows(0, 200, 1));
+    var disk = bank.disks.get(bank.name(3));
+    List<String> files = disk.names();
+    assertEquals(bank.client.health().getPieces(), files.size());
+    files.forEach(disk::flipBit);
+    assertEquals(files.size(), bank.client.scrub());
+    assertEquals(List.of(), files.stream().filter(disk::damaged).toList());
   }
 
   @Test

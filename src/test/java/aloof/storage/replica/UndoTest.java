@@ -116,7 +116,7 @@ class UndoTest {
             assertEquals(loads.getLast().before().size() - live.size(), receipt.getRows());
           }
           case 6 -> {
-            bank.bank().pin(step);
+            bank.bank().pin(step, Long.MAX_VALUE);
             snapshots.put(step, new TreeMap<>(live));
             if (snapshots.size() > seed % 3) {
               long retired = bank.sim.pick(List.copyOf(snapshots.keySet()));
@@ -138,10 +138,12 @@ class UndoTest {
               List<Done> standing = standingAfter(index, loads);
               boolean allowed =
                   index >= undoableFrom
-                      && standing.stream().noneMatch(later -> hinders(later, load, index));
+                      && standing.stream().noneMatch(later -> hinders(later, load, index))
+                      && !repeatsAStaleUndo(load, expiriesUndoneSince(index, loads), loads);
               outcomes.add(allowed);
               if (allowed) {
-                loads.add(undo(bank, load, index, standing, live));
+                loads.add(
+                    undo(bank, load, index, before(index, undoableFrom, loads), standing, live));
                 undone.add(load.key());
               } else {
                 refusal(bank, load.key());
@@ -158,6 +160,42 @@ class UndoTest {
     assertTrue(outcomes.count(true) > 200 && outcomes.count(false) > 200, outcomes::toString);
   }
 
+  /** The expiries before this change that were undone after it. */
+  private static List<Integer> expiriesUndoneSince(int index, List<Done> loads) {
+    return standingAfter(index, loads).stream()
+        .map(Done::undoes)
+        .filter(undone -> undone >= 0 && undone < index && loads.get(undone).isExpiry())
+        .sorted()
+        .toList();
+  }
+
+  private static boolean repeatsAStaleUndo(Done load, List<Integer> expiries, List<Done> loads) {
+    int first = load.undoes() < 0 ? -1 : loads.get(load.undoes()).undoes();
+    return first >= 0 && expiries.stream().anyMatch(expiry -> expiry > first);
+  }
+
+  /** The rows before a change, had the expiries that were undone since never been. */
+  private static Map<RecordId, Row> before(int index, int undoableFrom, List<Done> loads) {
+    int start =
+        expiriesUndoneSince(index, loads).stream()
+            .filter(expiry -> expiry >= undoableFrom && !loads.get(index).isExpiry())
+            .findFirst()
+            .orElse(index);
+    List<Done> others = new ArrayList<>(loads);
+    others.set(index, new Done("", Set.of(), Map.of()));
+    List<Done> standing = standingAfter(start - 1, others);
+    Map<RecordId, Row> rows = new TreeMap<>(loads.get(start).before());
+    for (int i = start; i < index; i++) {
+      Done change = loads.get(i);
+      Map<RecordId, Row> after = loads.get(i + 1).before();
+      if (standing.contains(change)) {
+        change.ids().forEach(id -> rows.compute(id, (_, _) -> after.get(id)));
+        rows.values().removeIf(row -> row.time() < change.expires());
+      }
+    }
+    return rows;
+  }
+
   private static boolean hinders(Done later, Done load, int index) {
     return load.isExpiry()
         ? later.isExpiry() || (later.undoes() >= 0 && later.undoes() < index)
@@ -165,9 +203,13 @@ class UndoTest {
   }
 
   private static Done undo(
-      SimBank bank, Done load, int index, List<Done> standing, Map<RecordId, Row> live) {
+      SimBank bank,
+      Done load,
+      int index,
+      Map<RecordId, Row> before,
+      List<Done> standing,
+      Map<RecordId, Row> live) {
     LoadReceipt receipt = bank.client.undo(load.key()).receipt();
-    Map<RecordId, Row> before = new TreeMap<>(load.before());
     for (Done later : standing) {
       before.keySet().removeAll(later.ids());
       before.values().removeIf(row -> row.time() < later.expires());
@@ -231,10 +273,55 @@ class UndoTest {
     SimBank bank = new SimBank(8, 1, SCHEMA);
     bank.load(bank.client, "key", bank.rows(0, 10, 1));
     String redo = bank.client.undo(bank.client.undo("key").receipt().getKey()).receipt().getKey();
-    assertTrue(refusal(bank, "key").contains("put back"));
     bank.client.undo(redo);
     assertTrue(bank.client.undo("key").repeated());
+    bank.client.undo(bank.client.loads(1).getFirst().getKey());
+    bank.assertHolds(bank.rows(0, 10, 1));
+    BankClient.Undone again = bank.client.undo("key");
+    assertEquals(List.of(false, 10L), List.of(again.repeated(), again.receipt().getRemoved()));
+    assertTrue(bank.client.undo("key").repeated());
     bank.assertHolds(Map.of());
+  }
+
+  private static Map<RecordId, Row> timed(SimBank bank, int from, int to, long time) {
+    return new TreeMap<>(
+        Maps.transformValues(
+            bank.rows(from, to, (double) time), row -> new Row(row.values(), time)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLoadThatWasPutBackToUndoAnExpiryIsUndoneAnew(boolean deletion) {
+    SimBank bank = new SimBank(9, 1, SCHEMA);
+    Map<RecordId, Row> good = timed(bank, 0, 10, 5);
+    good.putAll(timed(bank, 10, 20, 50));
+    bank.load(good);
+    Map<RecordId, Row> rows = timed(bank, 5, 15, 60);
+    rows.putAll(timed(bank, 90, 93, 1));
+    String wrong = (deletion ? bank.delete(rows.keySet()) : bank.load(rows)).getKey();
+    String expiry = bank.client.expire(Instant.ofEpochMilli(10)).getKey();
+    String undo = bank.client.undo(wrong).receipt().getKey();
+    assertTrue(refusal(bank, expiry).contains("Undo that first"));
+    String putBack = bank.client.undo(undo).receipt().getKey();
+    bank.client.undo(expiry);
+    bank.client.compact();
+    assertTrue(refusal(bank, putBack).contains("position 2 itself"));
+    bank.client.undo(wrong);
+    bank.assertHolds(good);
+  }
+
+  @Test
+  void anExpiryAndADeletionOfItsRowsCanBeUndoneOldestFirst() {
+    SimBank bank = new SimBank(10, 1, SCHEMA);
+    bank.load(timed(bank, 0, 10, 5));
+    String expiry = bank.client.expire(Instant.ofEpochMilli(10)).getKey();
+    bank.client.undo(bank.load(timed(bank, 0, 3, 50)).getKey());
+    String deletion = bank.delete(bank.rows(0, 5, 0).keySet()).getKey();
+    bank.client.compact();
+    assertEquals(5, bank.client.undo(expiry).receipt().getAdded());
+    bank.client.compact();
+    assertEquals(5, bank.client.undo(deletion).receipt().getAdded());
+    bank.assertHolds(timed(bank, 0, 10, 5));
   }
 
   @Test

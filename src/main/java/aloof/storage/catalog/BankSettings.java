@@ -1,0 +1,73 @@
+package aloof.storage.catalog;
+
+import aloof.proto.BankLayout;
+import aloof.proto.CatalogCommand;
+import aloof.proto.CatalogHead;
+import aloof.proto.LoadReceipt;
+import java.util.List;
+
+/**
+ * The part of the {@link Catalog} that the bank's staff set: the keep rule, and which machines are
+ * retired. A command names the version that its sender read, so a copy that arrives late can't
+ * overrule a newer command. Those of releases before 0.4.0 name none.
+ */
+final class BankSettings {
+  private BankSettings() {}
+
+  /** False if another command came first, so that nothing changed. */
+  static boolean apply(
+      CatalogCommand command, CatalogHead head, LoadBook loads, CatalogHead.Builder next) {
+    if (command.hasIfSettings()) {
+      if (command.getIfSettings() != head.getSettingsVersion()) {
+        return false;
+      }
+      next.setSettingsVersion(head.getSettingsVersion() + 1);
+    }
+    if (command.hasKeepMillis()) {
+      keep(command, head, loads, next);
+    } else if (command.hasRetireMachine()) {
+      retire(command, head, next);
+    } else {
+      next.setLayout(PartitionLayouts.readmit(head.getLayout(), command.getReadmitMachine()));
+    }
+    return true;
+  }
+
+  /**
+   * A bank that has lost the end or the lengthening of its rule would erase records by the old one.
+   * So that change has a position and a receipt, and a bank without it is behind.
+   */
+  private static void keep(
+      CatalogCommand command, CatalogHead head, LoadBook loads, CatalogHead.Builder next) {
+    long millis = command.getKeepMillis();
+    next.setKeepMillis(millis);
+    if (command.hasIfSettings()
+        && head.getKeepMillis() > 0
+        && (millis == 0 || millis > head.getKeepMillis())) {
+      next.setPosition(head.getPosition() + 1);
+      var receipt =
+          LoadReceipt.newBuilder()
+              .setKeepRule(true)
+              .setKey("keep rule at position " + next.getPosition())
+              .setSource(millis == 0 ? "ended" : "lengthened")
+              .setBy(command.getBy())
+              .setPosition(next.getPosition())
+              .setTimeMillis(command.getTimeMillis());
+      loads.add(receipt.build(), List.of(), Catalog.undoableFrom(next));
+    }
+  }
+
+  /** What is being written may lie only on retired machines, so it must not be listed as it is. */
+  private static void retire(CatalogCommand command, CatalogHead head, CatalogHead.Builder next) {
+    BankLayout layout = PartitionLayouts.retire(head.getLayout(), command.getRetireMachine());
+    next.setLayout(layout);
+    if (command.hasIfSettings() && layout.getEpoch() != head.getLayout().getEpoch()) {
+      PartitionLayouts.requireActiveWithout(head.getLayout(), command.getRetireMachine());
+      // Loads have their pieces confirmed again. Compactions start again.
+      next.setRetiredEpoch(layout.getEpoch())
+          .clearOpenTickets()
+          .addAllOpenTickets(
+              head.getOpenTicketsList().stream().filter(t -> !t.getKey().isEmpty()).toList());
+    }
+  }
+}

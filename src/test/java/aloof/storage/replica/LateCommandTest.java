@@ -1,0 +1,191 @@
+package aloof.storage.replica;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import aloof.model.Schema;
+import aloof.model.Unavailable;
+import aloof.proto.CatalogCommand;
+import aloof.proto.LoadReceipt;
+import aloof.sim.SimProcess;
+import aloof.storage.load.BankClient;
+import aloof.storage.load.Load;
+import aloof.storage.replica.SimBank.Row;
+import com.google.protobuf.ByteString;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Commands that arrive after their sender has moved on, or that another one overtakes. */
+class LateCommandTest {
+  private static final Schema SCHEMA = Schema.numbered(2, false);
+
+  /** The sender then fails over, and succeeds. */
+  private static void withholdOnce(SimBank bank, Predicate<CatalogCommand> kind) {
+    bank.steps.withhold = kind.and(_ -> bank.steps.withheld.isEmpty());
+  }
+
+  private static void failOnTheWay(SimBank bank, Predicate<CatalogCommand> kind, Runnable command) {
+    bank.steps.withhold = kind;
+    assertThrows(Unavailable.class, command::run);
+    bank.steps.withhold = _ -> false;
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 90})
+  void aLateKeepRuleDoesNotOverruleItsCorrection(int days) {
+    SimBank bank = new SimBank(1, 3, SCHEMA);
+    withholdOnce(bank, CatalogCommand::hasKeepMillis);
+    bank.client.keepFor(Duration.ofDays(9));
+    bank.client.keepFor(Duration.ofDays(days));
+    bank.deliverLate();
+    assertEquals(Duration.ofDays(days), bank.client.keptFor());
+  }
+
+  @Test
+  void aCommandThatChangesNothingStillShutsOutAFailedOne() {
+    SimBank bank = new SimBank(1, 3, SCHEMA);
+    failOnTheWay(
+        bank, CatalogCommand::hasKeepMillis, () -> bank.client.keepFor(Duration.ofDays(9)));
+    bank.client.keepFor(Duration.ZERO);
+    bank.deliverLate();
+    assertEquals(Duration.ZERO, bank.client.keptFor());
+  }
+
+  @Test
+  void aLateReadmissionDoesNotOverruleARetirement() {
+    SimBank bank = new SimBank(2, 5, SCHEMA);
+    bank.client.retireMachine(bank.name(4));
+    withholdOnce(bank, CatalogCommand::hasReadmitMachine);
+    bank.client.readmitMachine(bank.name(4));
+    bank.client.retireMachine(bank.name(4));
+    bank.deliverLate();
+    assertTrue(bank.client.health().getMachines(4).getRetired());
+  }
+
+  @Test
+  void aLateRetirementDoesNotOverruleAReadmission() {
+    SimBank bank = new SimBank(2, 5, SCHEMA);
+    withholdOnce(bank, CatalogCommand::hasRetireMachine);
+    bank.client.retireMachine(bank.name(4));
+    bank.client.readmitMachine(bank.name(4));
+    bank.deliverLate();
+    assertFalse(bank.client.health().getMachines(4).getRetired());
+  }
+
+  @Test
+  void aFailedLoadDoesNotCommitOverItsCorrectionButCanBeResumed() {
+    SimBank bank = new SimBank(3, 3, SCHEMA);
+    failOnTheWay(
+        bank,
+        CatalogCommand::hasCommit,
+        () -> bank.load(bank.client, "failed", bank.rows(0, 9, 2)));
+    bank.load(bank.rows(0, 9, 3));
+    bank.deliverLate();
+    bank.assertHolds(bank.rows(0, 9, 3));
+    bank.load(bank.client, "failed", bank.rows(0, 9, 2));
+    bank.assertHolds(bank.rows(0, 9, 2));
+  }
+
+  @Test
+  void aLoadThatIsStillRunningCommitsAfterALaterOne() {
+    SimBank bank = new SimBank(4, 3, SCHEMA);
+    Load slow = bank.client.load("slow");
+    slow.add(bank.batch(bank.rows(0, 9, 2)));
+    bank.load(bank.rows(0, 9, 3));
+    assertEquals(2, slow.commit().getPosition());
+    bank.assertHolds(bank.rows(0, 9, 2));
+  }
+
+  @Test
+  void aFailedExpiryRemovesNothingThatWasLoadedSince() {
+    SimBank bank = new SimBank(5, 3, SCHEMA);
+    failOnTheWay(
+        bank, CatalogCommand::hasExpire, () -> bank.client.expire(Instant.ofEpochMilli(9)));
+    var old = Map.of(bank.id(1), new Row(List.of(1.0, 1.0), 1));
+    bank.load(old);
+    bank.deliverLate();
+    bank.assertHolds(old);
+  }
+
+  @Test
+  void anExpiryCountsWhatItRemovesAmidAStreamOfLoads() {
+    SimBank bank = new SimBank(6, 4, SCHEMA);
+    AtomicInteger next = new AtomicInteger();
+    for (int i = 0; i < 8; i++) {
+      SimProcess loader = bank.sim.process("loader-" + i);
+      BankClient client = bank.client(loader);
+      loader.start(
+          "stream",
+          () -> {
+            while (next.get() < 1_000_000) {
+              bank.load(
+                  client,
+                  bank.batch(
+                      Map.of(bank.id(next.getAndIncrement()), new Row(List.of(1.0, 1.0), 1))));
+            }
+          });
+    }
+    long last = 0;
+    for (int round = 0; round < 5; round++) {
+      bank.sim.runFor(Duration.ofMillis(500));
+      LoadReceipt expiry = bank.client.expire(Instant.ofEpochMilli(9));
+      assertEquals(expiry.getPosition() - last - 1, expiry.getRows());
+      assertFalse(bank.client.openLoads().contains(expiry.getKey()));
+      last = expiry.getPosition();
+    }
+  }
+
+  private static Load feed(SimBank bank, String key) {
+    Load load = bank.client.load(key);
+    load.require(bank.client.readNote("watermark"));
+    load.note("watermark", ByteString.copyFromUtf8(key));
+    return load;
+  }
+
+  @Test
+  void aLoadFailsIfAnotherOrAnUndoHasMovedItsWatermark() {
+    SimBank bank = new SimBank(7, 1, SCHEMA);
+    Load slow = feed(bank, "slow");
+    feed(bank, "one").commit();
+    assertThrows(Unavailable.class, slow::commit);
+    feed(bank, "two").commit();
+    Load third = feed(bank, "three");
+    bank.client.undo("two");
+    assertThrows(Unavailable.class, third::commit);
+    assertEquals(Optional.of(ByteString.copyFromUtf8("one")), bank.client.note("watermark"));
+    assertEquals(List.of(), bank.client.openLoads());
+    feed(bank, "three").commit();
+    assertEquals(Optional.of(ByteString.copyFromUtf8("three")), bank.client.note("watermark"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLoadIsNotAcknowledgedOnMachinesThatWereRetiredMeanwhile(boolean bundling) {
+    SimBank bank = new SimBank(8, 6, SCHEMA).bundling(bundling);
+    List<String> leaving = List.of(bank.name(3), bank.name(4), bank.name(5));
+    Load load = bank.client.load("slow");
+    load.add(bank.batch(bank.rows(0, 500, 1)));
+    leaving.forEach(bank.client::retireMachine);
+    load.commit();
+    for (String file : bank.copies().keySet()) {
+      long staying =
+          bank.disks.entrySet().stream()
+              .filter(
+                  disk -> !leaving.contains(disk.getKey()) && disk.getValue().holdsDurably(file))
+              .count();
+      assertTrue(staying >= 2 || file.endsWith(".tmp"), file);
+    }
+    leaving.forEach(bank::cutPower);
+    bank.assertHolds(bank.rows(0, 500, 1));
+  }
+}
