@@ -106,6 +106,9 @@ final class MemoryConsortium implements Banks {
   /** Every gateway's Raft term. A higher one makes them start afresh. */
   volatile long term = 1;
 
+  /** What an earlier coordinator of the next run has saved as each bank's count of disclosures. */
+  long savedCount;
+
   /** Ends the run, as a deadline does. */
   volatile boolean stopped;
 
@@ -397,6 +400,11 @@ final class MemoryConsortium implements Banks {
           @Override
           public int round() {
             return 0;
+          }
+
+          @Override
+          public long logged(String bank) {
+            return savedCount;
           }
 
           @Override

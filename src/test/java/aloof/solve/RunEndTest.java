@@ -1,5 +1,6 @@
 package aloof.solve;
 
+import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -149,6 +150,15 @@ class RunEndTest {
             "bank-01 has lost its log of some records that left in this run, as when it is"
                 + " restored or its folders are put back. Start a new run."),
         consortium.run(question()).outcome());
+  }
+
+  @Test
+  void aNewCoordinatorLetsNothingLeaveABankThatHasLostPartOfTheRunsLog() {
+    consortium.savedCount = 7;
+    var result = consortium.run(question());
+    String reason = assertInstanceOf(Outcome.OutOfReach.class, result.outcome()).reason();
+    assertTrue(reason.startsWith("bank-01 has lost its log"), reason);
+    assertEquals(0, result.disclosed());
   }
 
   @ParameterizedTest

@@ -35,7 +35,8 @@ final class BankLine {
   /** The end of its disclosure log, as far as is known. */
   private int logged;
 
-  BankLine(int number, Exchange exchange) {
+  BankLine(int number, long logged, Exchange exchange) {
+    this.logged = Math.toIntExact(logged);
     this.number = number;
     this.exchange = exchange;
   }
@@ -84,7 +85,7 @@ final class BankLine {
           exchange.send(
               number,
               BankRequest.newBuilder()
-                  .setSurvey(Survey.newBuilder().setAfter(stale ? 0 : survey.getNumber())));
+                  .setSurvey(Survey.newBuilder().setAfter(stale ? 0 : survey.getNumber()).setLogged(logged)));
     }
   }
 

@@ -15,6 +15,11 @@ public interface RunKeeper {
   /** The last round saved, or 0. */
   int round();
 
+  /** How many records a bank has said that it logged in this run, to this or an earlier solver. */
+  default long logged(String bank) {
+    return 0;
+  }
+
   /** A committed list of a like question, or an empty one. */
   default List<Entry> precedent() {
     return List.of();

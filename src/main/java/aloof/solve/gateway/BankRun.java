@@ -279,6 +279,7 @@ final class BankRun {
   }
 
   private void survey(Survey survey, Attempt asking, BankReply.Builder reply) {
+    var _ = tokens.atLeast(survey.getLogged());
     var _ =
         await(
             result -> {

@@ -14,7 +14,7 @@ import java.util.Map;
  * failover, and no record has one before it is logged.
  */
 final class RunTokens {
-  /** The coordinator holds tokens that the bank's log has lost, so their records are unknown. */
+  /** The bank's log lacks records that the coordinator has heard of. */
   static final class Lost extends RuntimeException {}
 
   private final DisclosureLog log;
@@ -59,8 +59,8 @@ final class RunTokens {
   }
 
   /**
-   * The logged records, of which the coordinator has had this many. Each was committed before it
-   * left, so a member that has caught up lacks one only if the bank has lost it.
+   * The logged records, of which the coordinator has heard of this many. Each was committed before
+   * that, so a member that has caught up lacks one only if the bank has lost it.
    */
   List<RecordId> atLeast(int count) {
     List<RecordId> known = logged();
