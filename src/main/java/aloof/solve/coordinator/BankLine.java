@@ -85,7 +85,10 @@ final class BankLine {
           exchange.send(
               number,
               BankRequest.newBuilder()
-                  .setSurvey(Survey.newBuilder().setAfter(stale ? 0 : survey.getNumber()).setLogged(logged)));
+                  .setSurvey(
+                      Survey.newBuilder()
+                          .setAfter(stale ? 0 : survey.getNumber())
+                          .setLogged(logged)));
     }
   }
 

@@ -75,7 +75,10 @@ public final class RunSolver {
     this.scheduler = scheduler;
     names = sites.names();
     exchange = new Exchange(question, sites, keeper, scheduler, this::report);
-    banks = IntStream.range(0, names.size()).mapToObj(b -> new BankLine(b, keeper.logged(names.get(b)), exchange)).toList();
+    banks =
+        IntStream.range(0, names.size())
+            .mapToObj(b -> new BankLine(b, keeper.logged(names.get(b)), exchange))
+            .toList();
     standings = new Standings(question.getTop(), names, this::identify);
     List<Entry> precedent = isLadder() && !question.getCold() ? keeper.precedent() : List.of();
     hasPrecedent = !precedent.isEmpty();
