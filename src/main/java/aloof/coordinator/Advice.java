@@ -40,6 +40,9 @@ final class Advice {
           case POINTS_USED ->
               "it answers only so many foreign points in 24 hours, and has reached that limit. Wait, or ask "
                   + auditors(bank, "--points N");
+          case FINE_WINDOW ->
+              "a window must begin and end on a quarter of an hour, since it dates the records in it. Round since and until, or ask "
+                  + auditors(bank, "--allowance N");
           case ADMITTED, UNRECOGNIZED -> "this run is not allowed";
         };
     return "%s declined the run. By its policy, %s.".formatted(bank, why);
@@ -69,6 +72,9 @@ final class Advice {
     if (asked.getMethod() != Question.Method.LADDER) {
       changes.add("set the method to ladder");
     }
+    if (asked.getCold()) {
+      changes.add("leave out cold");
+    }
     if (!asked.getWindow().equals(standing.getWindow())) {
       changes.add(
           standing.hasWindow()
@@ -83,6 +89,10 @@ final class Advice {
   /** For a run that this bank's allowance has stopped. */
   static String allowance(String bank, RunAccount account, RunRecord run) {
     String more = "--allowance N";
+    if (account.getKeptForSchedule()) {
+      return "The disclosure cap is kept for the schedule's runs of this question, and for their reruns. Repeat the last night with its --snapshot, or ask %s."
+          .formatted(auditors(bank, more));
+    }
     if (account.hasNextTurnAt()) {
       Instant next =
           Instant.ofEpochMilli(account.getNextTurnAt() + 999).truncatedTo(ChronoUnit.SECONDS);

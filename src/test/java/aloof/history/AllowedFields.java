@@ -14,7 +14,7 @@ final class AllowedFields {
       List.of(
           // Envelopes, versions and counts.
           "FromBank call accounts hello synced solved fault request report broken confirmed",
-          "RunAccount run records_in_day disclosed_records bytes_sent bytes_received declined records most_disclosed new_records from_allowance held_by_allowance next_turn_at",
+          "RunAccount run records_in_day disclosed_records bytes_sent bytes_received declined records most_disclosed new_records from_allowance held_by_allowance next_turn_at kept_for_schedule",
           "LinkHello version term schema ledger_id revision author incarnation restored waiting shut_out mark",
           "SchemaMessage names scales text_ids",
           "SyncReply revision pins retired",

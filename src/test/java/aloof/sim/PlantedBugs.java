@@ -128,7 +128,7 @@ public void count(Counter counter) {
               "a cap for each run by itself",
               new Edit(
                   "gateway/privacy/RunLimits.java",
-                  "new Limit( today.counted(),",
+                  "new Limit( today,",
                   "new Limit(counted.own(),")),
           new Variant(
               "a lost bank that passes for whole",

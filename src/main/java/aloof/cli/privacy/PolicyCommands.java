@@ -67,11 +67,14 @@ public final class PolicyCommands {
     /** Makes the edit, if there is one, and returns the policy after it. */
     PolicyReport policy(Policy.@Nullable Edit edit) {
       try (ClusterFolder folder = cluster.open()) {
-        PolicyRequest.Builder request = PolicyRequest.newBuilder();
-        if (edit != null) {
-          request.setEdit(edit.toMessage(folder.scheduler().randomLong()));
+        PolicyReport before = ask(folder, bank, PolicyRequest.newBuilder());
+        if (edit == null) {
+          return before;
         }
-        return ask(folder, bank, request);
+        // A stalled member may read this request long after it was given up.
+        var message =
+            edit.toMessage(folder.scheduler().randomLong()).toBuilder().setSeen(before.getSeen());
+        return ask(folder, bank, PolicyRequest.newBuilder().setEdit(message));
       }
     }
   }

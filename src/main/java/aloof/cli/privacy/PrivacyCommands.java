@@ -75,6 +75,11 @@ public final class PrivacyCommands {
         heading = "%nThe dated report, as CSV or as JSON, a page a line:%n")
     @Nullable Period period;
 
+    @Option(
+        names = "--plain",
+        description = "CSV for programs: no apostrophe before ids that a spreadsheet would change or run.")
+    boolean plain;
+
     @Option(names = "--json", description = "Print JSON.")
     boolean json;
 
@@ -115,7 +120,7 @@ public final class PrivacyCommands {
       ReportPage page = first;
       for (boolean header = true; ; header = false) {
         System.out.print(
-            json ? RunJson.text(page) + "\n" : ReportCsv.plain(page.disclosures(), header));
+            json ? RunJson.text(page) + "\n" : ReportCsv.text(page.disclosures(), !plain, header));
         if (!page.more()) {
           break;
         }

@@ -1,5 +1,7 @@
 package aloof.gateway.privacy;
 
+import aloof.proto.TimeWindow;
+import java.time.Duration;
 import aloof.ledger.History;
 import aloof.ledger.Ledger;
 import aloof.model.Limits;
@@ -15,21 +17,25 @@ import java.util.Map;
 import java.util.Optional;
 
 /**
- * Which runs a bank takes part in. It always joins the operator's and the schedule's, within {@link
- * RunLimits}. Each verdict follows from the policy and the bank's copy of the history, so it needs
+ * Which runs a bank takes part in. It always joins the schedule's, and the operator's but for
+ * their windows, within {@link RunLimits}. Each verdict follows from the policy and the bank's copy of the history, so it needs
  * no write of its own.
  */
 public final class Admission {
+  /** Midnight is on a quarter of an hour in every time zone. */
+  private static final long COARSE_MILLIS = Duration.ofMinutes(15).toMillis();
 
   private record Verdict(BankPolicy policy, Rule rule) {}
 
   private final Disclosures disclosures;
   private final History history;
+  private final Clocks clocks;
 
   /** Kept, so that a run isn't dropped halfway because another question became the standing one. */
   private final Map<Long, Verdict> verdicts = new HashMap<>();
 
-  Admission(Disclosures disclosures, History history) {
+  Admission(Disclosures disclosures, History history, Clocks clocks) {
+    this.clocks = clocks;
     this.disclosures = disclosures;
     this.history = history;
   }
@@ -42,9 +48,6 @@ public final class Admission {
 
   /** The rule by which the bank declines a running run, or ADMITTED. */
   public synchronized Rule judge(RunRecord run) {
-    if (!isMembers(run)) {
-      return Rule.ADMITTED;
-    }
     long id = run.getQuestion().getRun();
     BankPolicy policy = disclosures.policy();
     Verdict verdict = verdicts.get(id);
@@ -57,6 +60,12 @@ public final class Admission {
   }
 
   private Rule rule(RunRecord run, BankPolicy policy) {
+    if (policy.hasAllowance() && policy.getAllowance() == 0 && datesClosely(run)) {
+      return Rule.FINE_WINDOW;
+    }
+    if (!isMembers(run)) {
+      return Rule.ADMITTED;
+    }
     if (run.getQuestion().getMethod() == Question.Method.SCORE) {
       if (policy.getMemberRuns() != BankPolicy.MemberRuns.ANY
           && !isUsual(run.getQuestion().getNeighbors())) {
@@ -69,6 +78,16 @@ public final class Admission {
       case STANDING -> isRoutine(run) ? Rule.ADMITTED : Rule.STANDING_ONLY;
       case NONE, UNRECOGNIZED -> Rule.NO_MEMBER_RUNS;
     };
+  }
+
+  /**
+   * Whether a window could date a record to less than a quarter of an hour. Even a run that ends at
+   * a limit tells what is in its window, so only declining it keeps the times at home.
+   */
+  private boolean datesClosely(RunRecord run) {
+    TimeWindow window = run.getQuestion().getWindow();
+    return (window.getSince() % COARSE_MILLIS != 0 || window.getUntil() % COARSE_MILLIS != 0)
+        && new Nights(disclosures, history, clocks.now()).of(run).isEmpty();
   }
 
   /** With one neighbor, a score would be the exact distance to another bank's record. */
@@ -84,6 +103,8 @@ public final class Admission {
     long listed =
         standing.flatMap(history::latest).map(last -> last.getQuestion().getSnapshot()).orElse(0L);
     return question.getMethod() == Question.Method.LADDER
+        // A cold run drops the leases, so the next night would disclose as much as a first one.
+        && !question.getCold()
         && standing.isPresent()
         && (run.getOwnSnapshot() || question.getSnapshot() > listed);
   }

@@ -76,6 +76,11 @@ public record Agreed(
     return coversListsOf(other) && isClassic() == other.isClassic();
   }
 
+  /** Whether it is one of those that a bank agrees to without a word of its auditors. */
+  boolean needsNoAuditor() {
+    return DEFAULTS.contains(this);
+  }
+
   private int hours() {
     return windowHours == null ? 0 : windowHours;
   }

@@ -91,7 +91,6 @@ final class DisclosureArchive {
                 read(
                     total.getFirstBatch(),
                     total.getLastBatch() + 1,
-                    Long.MIN_VALUE,
                     batch -> {
                       if (batch.getRun() == run) {
                         found.add(batch);
@@ -103,7 +102,7 @@ final class DisclosureArchive {
   /** The batches from number {@code from} up to {@code to}. */
   List<DisclosureBatch> between(long from, long to) {
     List<DisclosureBatch> batches = new ArrayList<>();
-    read(from, to, Long.MIN_VALUE, batches::add);
+    read(from, to, batches::add);
     return batches;
   }
 
@@ -115,10 +114,10 @@ final class DisclosureArchive {
   }
 
   /**
-   * Visits the batches from number {@code from} up to {@code to} that were logged after a time. It
+   * Visits the batches from number {@code from} up to {@code to}. It
    * holds one volume at a time, and may block while a damaged one is fetched.
    */
-  void read(long from, long to, long afterMillis, Consumer<DisclosureBatch> visitor) {
+  void read(long from, long to, Consumer<DisclosureBatch> visitor) {
     List<Volume> closed;
     List<DisclosureBatch> newest;
     synchronized (this) {
@@ -128,10 +127,9 @@ final class DisclosureArchive {
     long start = 0;
     for (int v = 0; v <= closed.size() && start < to; v++) {
       long end = v < closed.size() ? closed.get(v).getEnd() : start + newest.size();
-      if (end > from && (v == closed.size() || closed.get(v).getLatestAt() > afterMillis)) {
+      if (end > from && from < to) {
         (v < closed.size() ? volume(v) : newest)
-            .subList((int) Math.max(0, from - start), (int) (Math.min(end, to) - start)).stream()
-                .filter(batch -> batch.getAt() > afterMillis)
+            .subList((int) Math.max(0, from - start), (int) (Math.min(end, to) - start))
                 .forEach(visitor);
       }
       start = end;

@@ -47,19 +47,27 @@ final class DisclosureSearch {
 
   /** The batches in which a record left, oldest run first. Don't read their ids. */
   List<DisclosureBatch> find(RecordId id) {
-    Count current = current();
-    List<DisclosureBatch> found = new ArrayList<>();
     try {
-      if (current.indexed().batches() > 0) {
-        found.addAll(index.find(id.bytes()));
-      }
+      return lookUp(id);
+    } catch (IOException _) {
+      trustedUntil = scheduler.nanos();
+    }
+    try {
+      return lookUp(id);
     } catch (IOException e) {
       throw distrust(e);
+    }
+  }
+
+  private List<DisclosureBatch> lookUp(RecordId id) throws IOException {
+    Count current = current();
+    List<DisclosureBatch> found = new ArrayList<>();
+    if (current.indexed().batches() > 0) {
+      found.addAll(index.find(id.bytes(), current.indexed()));
     }
     archive.read(
         current.indexed().batches(),
         current.batches(),
-        Long.MIN_VALUE,
         batch -> {
           // The index may have moved on meanwhile.
           if (batch.getIdsList().contains(id.bytes())
@@ -154,7 +162,7 @@ final class DisclosureSearch {
     trustedUntil = scheduler.nanos() + TRUSTED_FOR.toNanos();
     if (Files.exists(index.folder())) {
       try {
-        Mark mark = index.verify();
+        Mark mark = index.mark();
         if (archive.between(Math.max(0, mark.batches() - 1), mark.batches()).stream()
             .anyMatch(last -> label(last).equals(mark.label()))) {
           return mark;

@@ -1,5 +1,6 @@
 package aloof.gateway.privacy;
 
+import java.util.Collections;
 import aloof.ledger.Stored;
 import aloof.proto.BankPolicy;
 import aloof.proto.CapChange;
@@ -32,7 +33,7 @@ import java.util.TreeMap;
  */
 final class Disclosures {
   static final int FIRST_FORMAT = 1;
-  private static final int FORMAT = 3;
+  private static final int FORMAT = 4;
   private static final String NAME = "disclosures";
   private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(10);
   private static final ByteString LOGGED = ByteString.copyFromUtf8("logged");
@@ -83,9 +84,9 @@ final class Disclosures {
         .equals(LOGGED);
   }
 
-  /** Takes effect at once, also in a running run. */
-  void edit(PolicyEdit edit) {
-    submit(DisclosureCommand.newBuilder().setEdit(edit));
+  /** Takes effect at once, also in a running run. False if it is void, as a later one came first. */
+  boolean edit(PolicyEdit edit) {
+    return submit(DisclosureCommand.newBuilder().setEdit(edit)).equals(LOGGED);
   }
 
   void charge(PointCharge charge) {
@@ -95,7 +96,7 @@ final class Disclosures {
   private ByteString submit(DisclosureCommand.Builder command) {
     return log.submit(
         machine,
-        FeatureLevel.THIRD,
+        FeatureLevel.FOURTH,
         command.setFormat(FORMAT).build().toByteString(),
         WRITE_TIMEOUT);
   }
@@ -109,7 +110,11 @@ final class Disclosures {
           return LOGGED;
         }
       }
-      case EDIT -> applyEdit(command.getEdit());
+      case EDIT -> {
+        if (applyEdit(command.getEdit())) {
+          return LOGGED;
+        }
+      }
       case CHARGE -> applyCharge(command.getCharge());
       case CAPPED_BATCH -> replay(command.getCappedBatch(), command.getCap());
       case CAP_CHANGE -> replay(command.getCapChange());
@@ -118,9 +123,14 @@ final class Disclosures {
     return ByteString.EMPTY;
   }
 
-  private void applyEdit(PolicyEdit edit) {
+  private boolean applyEdit(PolicyEdit edit) {
     if (changes.stream().anyMatch(change -> change.getKey() == edit.getKey())) {
-      return;
+      return true;
+    }
+    BankPolicy after = Policy.edited(policy(), edit);
+    Set<String> named = edit.hasSeen() ? Policy.named(edit) : Set.of();
+    if (edit.hasSeen() && isNamedAfter(edit.getSeen(), named) && !after.equals(policy())) {
+      return false;
     }
     changes.add(
         PolicyChange.newBuilder()
@@ -128,8 +138,19 @@ final class Disclosures {
             .setAt(edit.getAt())
             .setBy(edit.getBy())
             .setBefore(policy())
-            .setAfter(Policy.edited(policy(), edit))
+            .setAfter(after)
+            .addAllNamed(named)
             .build());
+    return true;
+  }
+
+  /** More may have been seen than there are, before a restore. */
+  private boolean isNamedAfter(long seen, Set<String> settings) {
+    return seen < 0
+        || seen > changes.size()
+        || changes.stream()
+            .skip(seen)
+            .anyMatch(change -> !Collections.disjoint(change.getNamedList(), settings));
   }
 
   private void applyCharge(PointCharge charge) {
@@ -162,7 +183,7 @@ final class Disclosures {
     if (change.hasCap()) {
       edit.getSetBuilder().setCap(change.getCap());
     }
-    applyEdit(edit.build());
+    var _ = applyEdit(edit.build());
   }
 
   private synchronized DisclosureState state() {

@@ -29,7 +29,7 @@ import org.apache.lucene.util.BytesRef;
 
 /**
  * A Lucene index from ids to the batches that hold them: a document for each batch, with its ids as
- * terms. Each call opens and closes it, so it takes no memory in between. One task may write while
+ * terms. Each call opens, checks and closes it, so it takes no memory in between. One task may write while
  * others read.
  */
 record IdIndex(Path folder) {
@@ -45,13 +45,9 @@ record IdIndex(Path folder) {
     T ask(DirectoryReader reader) throws IOException;
   }
 
-  /** Checks every byte, which Lucene doesn't do as it reads. */
-  Mark verify() throws IOException {
+  Mark mark() throws IOException {
     return read(
         reader -> {
-          for (LeafReaderContext segment : reader.leaves()) {
-            segment.reader().checkIntegrity();
-          }
           Map<String, String> saved = reader.getIndexCommit().getUserData();
           return new Mark(
               Long.parseLong(saved.getOrDefault("batches", "0")),
@@ -60,10 +56,13 @@ record IdIndex(Path folder) {
         });
   }
 
-  /** The batches that hold this id, without their ids. */
-  List<DisclosureBatch> find(ByteString id) throws IOException {
+  /** The batches that hold this id, without their ids. The index must have reached the mark. */
+  List<DisclosureBatch> find(ByteString id, Mark reached) throws IOException {
     return read(
         reader -> {
+          if (reader.numDocs() < reached.batches()) {
+            throw new IOException("It is being made again, or has lost batches.");
+          }
           List<DisclosureBatch> found = new ArrayList<>();
           StoredFields stored = reader.storedFields();
           PostingsEnum documents = MultiTerms.getTermPostingsEnum(reader, ID, term(id));
@@ -129,6 +128,10 @@ record IdIndex(Path folder) {
   private <T> T read(Query<T> query) throws IOException {
     try (Directory directory = FSDirectory.open(folder);
         DirectoryReader reader = DirectoryReader.open(directory)) {
+      // Lucene doesn't check what it reads, and one wrong bit can hide an id.
+      for (LeafReaderContext segment : reader.leaves()) {
+        segment.reader().checkIntegrity();
+      }
       return query.ask(reader);
     }
   }

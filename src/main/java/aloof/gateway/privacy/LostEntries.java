@@ -1,7 +1,6 @@
 package aloof.gateway.privacy;
 
 import aloof.ledger.History;
-import aloof.ledger.Ledger;
 import aloof.model.Entry;
 import aloof.model.RecordId;
 import aloof.proto.BankTally;
@@ -15,7 +14,6 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongPredicate;
@@ -27,10 +25,7 @@ import java.util.function.Predicate;
  */
 record LostEntries(String bank, History history, DisclosureArchive archive) {
   /** How much further to look back, for runs that began before a span and ended in it. */
-  private static final Duration RUN_LENGTH = Duration.ofDays(7);
-
-  private static final Set<RunRecord.Status> ANSWERED =
-      Set.of(RunRecord.Status.COMMITTED, RunRecord.Status.PASSED, RunRecord.Status.SCORED);
+  static final Duration RUN_LENGTH = Duration.ofDays(7);
 
   /** Over the bank's whole life. */
   long total() {
@@ -48,7 +43,7 @@ record LostEntries(String bank, History history, DisclosureArchive archive) {
    */
   long inDay(long nowMillis, LongPredicate counted) {
     long start = nowMillis - RunLimits.DAY.toMillis();
-    Predicate<RunRecord> scheduled = run -> run.getRequestedBy().equals(Ledger.SCHEDULE);
+    Predicate<RunRecord> scheduled = Nights::isScheduled;
     Predicate<RunRecord> counts = run -> counted.test(run.getQuestion().getRun());
     Collection<BankTally> others = missing(start, counts.and(scheduled.negate())).values();
     long distinct =
@@ -135,12 +130,17 @@ record LostEntries(String bank, History history, DisclosureArchive archive) {
         .toList();
   }
 
-  /** For each run since a time that got all its answers, the candidates of the other banks. */
-  List<PointCharge> points(long afterMillis) {
+  /**
+   * The candidates of the other banks, which bound the points that this one answered, for each run
+   * that ended after a time and has no charge or has lost entries.
+   */
+  List<PointCharge> points(long afterMillis, LongPredicate charged) {
     List<PointCharge> answered = new ArrayList<>();
+    Map<Long, BankTally> missing = missing(afterMillis, _ -> true);
     history.walkRuns(
         run -> {
-          if (ANSWERED.contains(run.getStatus()) && run.getEndedAt() > afterMillis) {
+          long id = run.getQuestion().getRun();
+          if (run.getEndedAt() > afterMillis && (!charged.test(id) || missing.containsKey(id))) {
             long points =
                 run.getTally().getBanksList().stream()
                     .filter(tally -> !tally.getBank().equals(bank))
@@ -148,7 +148,7 @@ record LostEntries(String bank, History history, DisclosureArchive archive) {
                     .sum();
             answered.add(
                 PointCharge.newBuilder()
-                    .setRun(run.getQuestion().getRun())
+                    .setRun(id)
                     .setPoints(points)
                     .setAt(run.getEndedAt())
                     .build());
@@ -156,6 +156,16 @@ record LostEntries(String bank, History history, DisclosureArchive archive) {
           return run.getRequestedAt() > afterMillis - RUN_LENGTH.toMillis();
         });
     return answered;
+  }
+
+  /** The runs that ended after a time and have lost entries from the cap, oldest first. */
+  List<RunRecord> onCap(long afterMillis) {
+    return missing(afterMillis, _ -> true).entrySet().stream()
+        .filter(run -> !run.getValue().hasFromAllowance())
+        .map(Map.Entry::getKey)
+        .sorted()
+        .flatMap(run -> history.run(run).stream())
+        .toList();
   }
 
   /** Whether a run that has ended is known to have drawn on the allowance here. */

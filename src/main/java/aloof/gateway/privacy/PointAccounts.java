@@ -1,7 +1,6 @@
 package aloof.gateway.privacy;
 
 import aloof.proto.PointCharge;
-import aloof.task.Scheduler;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,26 +14,26 @@ import java.util.function.LongPredicate;
 final class PointAccounts {
   private final Disclosures disclosures;
   private final LostEntries lost;
-  private final Scheduler scheduler;
+  private final Clocks clocks;
 
   /** The charges that may not be in the log yet, by run. Guarded by this. */
   private final Map<Long, PointCharge> unwritten = new TreeMap<>();
 
-  PointAccounts(Disclosures disclosures, LostEntries lost, Scheduler scheduler) {
+  PointAccounts(Disclosures disclosures, LostEntries lost, Clocks clocks) {
     this.lost = lost;
     this.disclosures = disclosures;
-    this.scheduler = scheduler;
+    this.clocks = clocks;
   }
 
   /** Raises a run's total, whatever the limit. */
   synchronized void note(long run, long total) {
-    if (total > total(run)) {
+    if (total > total(run) || !all().containsKey(run)) {
       unwritten.put(
           run,
           PointCharge.newBuilder()
               .setRun(run)
               .setPoints(total)
-              .setAt(scheduler.now().toEpochMilli())
+              .setAt(clocks.own())
               .build());
     }
   }
@@ -43,23 +42,26 @@ final class PointAccounts {
    * Raises a run's total durably, unless that and the {@code counted} runs' would pass the limit.
    */
   boolean charge(long run, long total, long limit, LongPredicate counted) {
+    boolean allowed;
     synchronized (this) {
-      if (total > total(run) && total + inDay(counted.and(other -> other != run)) > limit) {
-        return false;
-      }
-      note(run, total);
+      allowed =
+          total <= total(run)
+              || total + inDay(clocks.now(), counted.and(other -> other != run)) <= limit;
+      // A refused run gets a charge too, or it would pass for one whose charge was lost.
+      note(run, allowed ? total : 0);
     }
     flush();
-    return true;
+    return allowed;
   }
 
   /** A run's points all count until 24 hours after its last. */
-  synchronized long inDay(LongPredicate runs) {
-    long start = scheduler.now().minus(RunLimits.DAY).toEpochMilli();
+  synchronized long inDay(Clocks.Now now, LongPredicate runs) {
     Map<Long, PointCharge> all = all();
-    lost.points(start).forEach(estimate -> all.putIfAbsent(estimate.getRun(), estimate));
+    lost.points(now.earlier() - RunLimits.DAY.toMillis(), all::containsKey)
+        .forEach(estimate -> all.merge(estimate.getRun(), estimate, Disclosures::larger));
     return all.values().stream()
-        .filter(charge -> charge.getAt() > start && runs.test(charge.getRun()))
+        .filter(charge -> now.within(RunLimits.DAY, charge.getRun(), charge.getAt()))
+        .filter(charge -> runs.test(charge.getRun()))
         .mapToLong(PointCharge::getPoints)
         .sum();
   }

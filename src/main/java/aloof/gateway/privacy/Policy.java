@@ -1,5 +1,6 @@
 package aloof.gateway.privacy;
 
+import java.util.TreeSet;
 import aloof.model.Limits;
 import aloof.model.Refusal;
 import aloof.proto.AgreedQuestion;
@@ -194,6 +195,16 @@ public record Policy(
     return Agreed.toFit(question)
         .filter(asked -> agreed.stream().anyMatch(one -> one.coversListsOf(asked)))
         .isPresent();
+  }
+
+  /** The settings that an edit sets or resets, in name order. */
+  static Set<String> named(PolicyEdit edit) {
+    Set<String> named = new TreeSet<>(edit.getResetList());
+    edit.getSet().getAllFields().keySet().forEach(field -> named.add(field.getName()));
+    if (edit.getAgreeCount() + edit.getWithdrawCount() > 0) {
+      named.add("agreed");
+    }
+    return named;
   }
 
   /** The policy after an edit. */

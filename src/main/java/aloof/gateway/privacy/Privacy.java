@@ -1,5 +1,6 @@
 package aloof.gateway.privacy;
 
+import aloof.model.Refusal;
 import aloof.ledger.History;
 import aloof.model.Unavailable;
 import aloof.proto.BankPolicy;
@@ -19,6 +20,7 @@ import java.util.OptionalLong;
 public final class Privacy {
   private static final System.Logger LOG = System.getLogger("aloof.gateway");
   private static final Duration TIDY_INTERVAL = Duration.ofSeconds(5);
+  private static final Duration READ_TIMEOUT = Duration.ofSeconds(10);
 
   private final ReplicatedLog log;
   private final History history;
@@ -50,8 +52,9 @@ public final class Privacy {
     this.scheduler = scheduler;
     disclosures = new Disclosures(log);
     lost = new LostEntries(bank, history, disclosures.archive());
-    limits = new RunLimits(disclosures, history, lost, () -> Policy.of(policy()), scheduler);
-    admission = new Admission(disclosures, history);
+    Clocks clocks = new Clocks(history, scheduler);
+    limits = new RunLimits(disclosures, history, lost, clocks, () -> Policy.of(policy()), scheduler);
+    admission = new Admission(disclosures, history, clocks);
     search = new DisclosureSearch(disclosures.archive(), indexFolder, scheduler);
   }
 
@@ -84,18 +87,35 @@ public final class Privacy {
     return search.distinctWithin(Duration.ofSeconds(2));
   }
 
-  /** Changes the policy in the name of an auditor, whom the caller has authorized. */
+  /**
+   * Changes the policy in the name of an auditor, whom the caller has authorized. An edit that
+   * doesn't say what its sender had seen follows all that was confirmed before this call.
+   */
   public void edit(PolicyEdit edit, String by) {
     Policy.check(edit);
-    submit(edit.toBuilder(), by);
+    PolicyEdit.Builder guarded = edit.toBuilder();
+    if (!edit.hasSeen()) {
+      log.catchUp(READ_TIMEOUT);
+      guarded.setSeen(disclosures.changes().size());
+    }
+    if (!submit(guarded, by)) {
+      throw new Refusal(
+          "Nothing was changed, since another change to the same setting came first. Look at the policy, and repeat yours if it is still wanted.");
+    }
   }
 
   /** As far as this member has applied the log. */
   public PolicyReport report() {
-    List<PolicyChange> changes =
-        disclosures.changes().stream().filter(change -> !onlyMarks(change)).toList();
+    List<PolicyChange> changes = disclosures.changes();
+    // A follower's config binds no run. Until one is logged, it is the best word on the leader's.
+    BankPolicy logged = disclosures.policy();
+    BankPolicy inForce = log.leaderTerm() == 0 && logged.getConfigured() ? logged : policy();
     return limits
-        .usage(PolicyReport.newBuilder().setPolicy(policy()).addAllChanges(changes))
+        .usage(
+            PolicyReport.newBuilder()
+                .setPolicy(inForce)
+                .setSeen(changes.size())
+                .addAllChanges(changes.stream().filter(change -> !onlyMarks(change)).toList()))
         .build();
   }
 
@@ -120,10 +140,12 @@ public final class Privacy {
   public void recover(Safeguards kept) {
     logConfig();
     long key = kept.getPolicyChange();
-    if (key != 0 && disclosures.changes().stream().noneMatch(change -> change.getKey() == key)) {
-      submit(
+    List<PolicyChange> changes = disclosures.changes();
+    if (key != 0 && changes.stream().noneMatch(change -> change.getKey() == key)) {
+      submitOwn(
           PolicyEdit.newBuilder()
               .setKey(key)
+              .setSeen(changes.size())
               .setSet(Policy.of(policy()).tightenedBy(Policy.of(kept.getPolicy()))),
           "recovery after a loss");
     }
@@ -151,6 +173,7 @@ public final class Privacy {
   }
 
   private void logConfig() {
+    int seen = disclosures.changes().size();
     BankPolicy next = policy();
     if (!next.equals(disclosures.policy())) {
       var edit = PolicyEdit.newBuilder().setKey(scheduler.randomLong()).addReset("trial");
@@ -158,12 +181,19 @@ public final class Privacy {
       if (next.hasConfiguredCap()) {
         edit.getSetBuilder().setConfiguredCap(next.getConfiguredCap());
       }
-      submit(edit, "the config of " + log.leader().orElse("a gateway"));
+      submitOwn(edit.setSeen(seen), "the config of " + log.leader().orElse("a gateway"));
     }
   }
 
-  private void submit(PolicyEdit.Builder edit, String by) {
-    disclosures.edit(edit.setBy(by).setAt(scheduler.now().toEpochMilli()).build());
+  /** For an edit that is worked out from the policy, and that the caller will work out again. */
+  private void submitOwn(PolicyEdit.Builder edit, String by) {
+    if (!submit(edit, by)) {
+      throw new Unavailable("The policy has just changed.");
+    }
+  }
+
+  private boolean submit(PolicyEdit.Builder edit, String by) {
+    return disclosures.edit(edit.setBy(by).setAt(scheduler.now().toEpochMilli()).build());
   }
 
   /**

@@ -3,14 +3,12 @@ package aloof.gateway.privacy;
 import static com.google.common.math.LongMath.saturatedAdd;
 
 import aloof.ledger.History;
-import aloof.ledger.Ledger;
 import aloof.model.Limits;
 import aloof.model.RecordId;
 import aloof.model.Unavailable;
 import aloof.proto.BankTally;
 import aloof.proto.DisclosureBatch;
 import aloof.proto.DisclosureBatch.Source;
-import aloof.proto.DisclosureState;
 import aloof.proto.PolicyReport;
 import aloof.proto.Question;
 import aloof.proto.RunAccount;
@@ -35,7 +33,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongPredicate;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -43,7 +40,7 @@ import org.jspecify.annotations.Nullable;
  * Holds runs to the bank's cap, budget and allowance.
  *
  * <p>A record may leave if, with it, the distinct records of the span that ends now are within the
- * cap and the budget, or no more than before. Any span holds no more records than the one that ends
+ * cap and the budget, or no more than before. A new one always adds to them. Any span holds no more records than the one that ends
  * at its last departure, so the limit holds for every span. A run's own records are also held to
  * both limits, so that a lowered limit binds a run that would repeat a larger one for free.
  *
@@ -53,11 +50,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RunLimits implements DisclosureLog {
   static final Duration DAY = Duration.ofHours(24);
-  private static final Duration MONTH = Duration.ofDays(30);
+  static final Duration MONTH = Duration.ofDays(30);
   private static final Duration EVER = Duration.ofDays(365_000);
-
-  /** Scheduled runs this far apart are of different nights, also if one of them began late. */
-  private static final Duration NIGHTS_APART = Duration.ofHours(12);
 
   /** A limit on the records in a window, and on those that the log has lost from it. */
   private record Limit(Window counted, long lost, long most, String words) {
@@ -66,18 +60,20 @@ public final class RunLimits implements DisclosureLog {
     }
   }
 
-  /** The records of 24 hours, and the lost entries that counted when a run began. */
-  private record Day(Window counted, long lost) {}
-
-  /** What is counted for a running run. {@code onCap} is the part of the day that had turns. */
+  /**
+   * What is counted for a running run: {@code against} are the runs that use up its 24 hours, and
+   * {@code onCap} is the part of them that had turns.
+   */
   private record Counts(
       RunRecord run,
       Set<String> members,
+      LongPredicate against,
       Window own,
-      Day all,
-      Day onCap,
-      long lostInMonth,
-      Used lostAllowance) {}
+      Window all,
+      Window onCap) {}
+
+  /** The lost entries that count against a run, at a revision of the history. */
+  private record Lost(long revision, long all, long onCap, long inMonth, Used allowance) {}
 
   /** New records from the allowance. */
   private record Used(long inDay, long inMonth) {}
@@ -98,8 +94,9 @@ public final class RunLimits implements DisclosureLog {
   private final LostEntries lost;
   private final Supplier<Policy> policy;
   private final PointAccounts points;
-  private final Scheduler scheduler;
+  private final Clocks clocks;
   private final Map<Long, Counts> counts = new ConcurrentHashMap<>();
+  private final Map<Long, Lost> losses = new ConcurrentHashMap<>();
 
   /** What the coordinator is told of each run's room. */
   private final Map<Long, RunAccount> outlooks = new ConcurrentHashMap<>();
@@ -125,6 +122,7 @@ public final class RunLimits implements DisclosureLog {
       Disclosures disclosures,
       History history,
       LostEntries lost,
+      Clocks clocks,
       Supplier<Policy> policy,
       Scheduler scheduler) {
     this.disclosures = disclosures;
@@ -133,8 +131,8 @@ public final class RunLimits implements DisclosureLog {
     this.history = history;
     this.lost = lost;
     this.policy = policy;
-    this.scheduler = scheduler;
-    points = new PointAccounts(disclosures, lost, scheduler);
+    this.clocks = clocks;
+    points = new PointAccounts(disclosures, lost, clocks);
     writing = new SerialQueue(scheduler);
     counting = new SerialQueue(scheduler);
   }
@@ -168,7 +166,7 @@ public final class RunLimits implements DisclosureLog {
     RunAccount.Builder outlook = RunAccount.newBuilder().setRecords(records);
     long longest = most;
     if (terms.source() == Source.ALLOWANCE) {
-      outlook.setFromAllowance(0);
+      outlook.setFromAllowance(0).setKeptForSchedule(terms.turn().keptForSchedule());
       terms.turn().nextAt().ifPresent(outlook::setNextTurnAt);
       // Only an agreed question's list can be expected to be made of records that have left before.
       Policy now = policy.get();
@@ -191,7 +189,7 @@ public final class RunLimits implements DisclosureLog {
   public boolean isFree(long run, RecordId id) {
     Counts counted = counted(run);
     boolean offCap = outlooks.getOrDefault(run, RunAccount.getDefaultInstance()).hasFromAllowance();
-    return (offCap ? counted.all() : counted.onCap()).counted().contains(id.bytes())
+    return (offCap ? counted.all() : counted.onCap()).contains(id.bytes())
         || counted.own().contains(id.bytes());
   }
 
@@ -242,7 +240,7 @@ public final class RunLimits implements DisclosureLog {
               while (true) {
                 long version = disclosures.version();
                 Set<ByteString> logged = archive.identified(run);
-                var batch = DisclosureBatch.newBuilder().setRun(run).setAt(now());
+                var batch = DisclosureBatch.newBuilder().setRun(run).setAt(clocks.own());
                 ids.stream().filter(id -> !logged.contains(id)).forEach(batch::addIdentified);
                 if (batch.getIdentifiedCount() == 0 || disclosures.append(batch.build(), version)) {
                   return true;
@@ -258,7 +256,7 @@ public final class RunLimits implements DisclosureLog {
       points.note(run, total);
       return Optional.empty();
     }
-    if (points.charge(run, total, limit, countedAgainst(known(run)))) {
+    if (points.charge(run, total, limit, counted(run).against())) {
       return Optional.empty();
     }
     outOfPoints.add(run);
@@ -273,8 +271,9 @@ public final class RunLimits implements DisclosureLog {
             .setDisclosedRecords(count(run))
             .setNewRecords(archive.countNew(run));
     Counts counted = counts.get(run);
-    if (counted != null) {
-      account.setRecordsInDay(counted.all().counted().size() + counted.all().lost());
+    Lost unlogged = losses.get(run);
+    if (counted != null && unlogged != null) {
+      account.setRecordsInDay(counted.all().size() + unlogged.all());
     }
     if (spending.allowanceUsedBy(run) > 0) {
       account.setFromAllowance(spending.allowanceUsedBy(run));
@@ -289,17 +288,18 @@ public final class RunLimits implements DisclosureLog {
   PolicyReport.Builder usage(PolicyReport.Builder report) {
     return counting.take(
         () -> {
+          Clocks.Now now = clocks.ownAlone();
           if (policy.get().budget() != null) {
-            report.setRecordsInMonth(
-                advanced(month()).size() + lost.since(now() - MONTH.toMillis(), _ -> true));
+            report.setRecordsInMonth(ofAll(MONTH).advance(archive, now).size() + lostInMonth(now));
           }
           spending = spending.advanced(archive);
-          Used used = allowanceUsed(lostAllowance());
+          Used used = allowanceUsed(lostAllowance(now), now);
           return report
               .setNewInDay(used.inDay())
               .setNewInMonth(used.inMonth())
-              .setRecordsInDay(advanced(day()).size() + lost.inDay(now(), _ -> true))
-              .setPointsInDay(points.inDay(_ -> true));
+              .setRecordsInDay(
+                  ofAll(DAY).advance(archive, now).size() + lost.inDay(now.earlier(), _ -> true))
+              .setPointsInDay(points.inDay(now, _ -> true));
         });
   }
 
@@ -312,6 +312,7 @@ public final class RunLimits implements DisclosureLog {
         counting.take(
             () -> {
               counts.keySet().removeIf(run -> !history.isRunning(run));
+              losses.keySet().retainAll(counts.keySet());
               if (counts.isEmpty()) {
                 day = null;
                 dayOnCap = null;
@@ -340,12 +341,14 @@ public final class RunLimits implements DisclosureLog {
       if (counted.own().contains(id) || !taken.add(id)) {
         continue;
       }
+      boolean isNew =
+          spending.departures.isNew(run, counted.members(), id, candidate.fingerprint());
       for (int l = 0; l < room.length; l++) {
-        if (!limits.get(l).counted().contains(id) && --room[l] < 0) {
+        if ((isNew || !limits.get(l).counted().contains(id)) && --room[l] < 0) {
           return new Clearance(length, batch, version);
         }
       }
-      if (spending.departures.isNew(run, counted.members(), id, candidate.fingerprint())) {
+      if (isNew) {
         if (--newRoom < 0) {
           return new Clearance(length, batch, version);
         }
@@ -362,7 +365,7 @@ public final class RunLimits implements DisclosureLog {
         DisclosureBatch.newBuilder()
             .setRun(question.getRun())
             .setSnapshot(question.getSnapshot())
-            .setAt(now())
+            .setAt(clocks.own())
             .addAllRecipients(counted.members())
             .setSource(terms.source());
     terms
@@ -374,10 +377,13 @@ public final class RunLimits implements DisclosureLog {
 
   private Terms terms(long run, long records) {
     Counts counted = advance(run);
+    Clocks.Now time = clocks.now();
+    Lost unlogged = unlogged(counted, time);
     Policy now = policy.get();
     Question question = counted.run().getQuestion();
     Turns.Answer turn =
-        spending.turns.ask(question, isScheduled(counted.run()), now.agreed(), now());
+        spending.turns.ask(
+            counted.run(), now.agreed(), history.status().getScheduled(), nights(time));
     Source source =
         turn.agreed().isPresent()
             ? Source.CAP
@@ -385,20 +391,20 @@ public final class RunLimits implements DisclosureLog {
                 ? Source.SINGLE_SCORES
                 : Source.ALLOWANCE;
     long cap = Objects.requireNonNullElse(now.cap(), Limits.defaultDisclosureCap(records));
-    Day today = source == Source.CAP ? counted.onCap() : counted.all();
+    Window today = source == Source.CAP ? counted.onCap() : counted.all();
     List<Limit> limits = new ArrayList<>();
     limits.add(
         new Limit(
-            today.counted(),
-            today.lost(),
+            today,
+            source == Source.CAP ? unlogged.onCap() : unlogged.all(),
             cap,
             words("its disclosure cap of %,d records in 24 hours", cap)));
     Long budget = now.budget();
     if (budget != null) {
       limits.add(
           new Limit(
-              advanced(month()),
-              counted.lostInMonth(),
+              month().advance(archive, time),
+              unlogged.inMonth(),
               budget,
               words("its budget of %,d records in 30 days", budget)));
     }
@@ -409,7 +415,7 @@ public final class RunLimits implements DisclosureLog {
         turn,
         limits,
         Optional.ofNullable(source == Source.ALLOWANCE ? now.allowance() : null)
-            .map(daily -> allowance(daily, allowanceUsed(counted.lostAllowance()))));
+            .map(daily -> allowance(daily, allowanceUsed(unlogged.allowance(), time))));
   }
 
   private static Allowance allowance(long daily, Used used) {
@@ -422,16 +428,41 @@ public final class RunLimits implements DisclosureLog {
         : new Allowance(inMonth, words("its allowance of %,d new records in 30 days", monthly));
   }
 
-  private Used allowanceUsed(Used unlogged) {
+  private Used allowanceUsed(Used unlogged, Clocks.Now now) {
     return new Used(
-        spending.allowanceUsedAfter(now() - DAY.toMillis()) + unlogged.inDay(),
-        spending.allowanceUsedAfter(now() - MONTH.toMillis()) + unlogged.inMonth());
+        spending.allowanceUsed(DAY, now) + unlogged.inDay(),
+        spending.allowanceUsed(MONTH, now) + unlogged.inMonth());
   }
 
-  private Used lostAllowance() {
+  private Used lostAllowance(Clocks.Now now) {
     return new Used(
-        lost.fromAllowance(now() - DAY.toMillis(), spending),
-        lost.fromAllowance(now() - MONTH.toMillis(), spending));
+        lost.fromAllowance(now.earlier() - DAY.toMillis(), spending),
+        lost.fromAllowance(now.earlier() - MONTH.toMillis(), spending));
+  }
+
+  private long lostInMonth(Clocks.Now now) {
+    return lost.since(now.earlier() - MONTH.toMillis(), _ -> true);
+  }
+
+  /** A loss shows when its run ends, which may be after this one has begun. */
+  private Lost unlogged(Counts counted, Clocks.Now now) {
+    long run = counted.run().getQuestion().getRun();
+    long revision = history.revision();
+    Lost known = losses.get(run);
+    if (known == null || known.revision() != revision) {
+      List<Agreed> agreed = policy.get().agreed();
+      lost.onCap(now.earlier() - DAY.toMillis())
+          .forEach(other -> spending.turns.addLost(other, agreed));
+      known =
+          new Lost(
+              revision,
+              lost.inDay(now.earlier(), counted.against()),
+              lost.inDay(now.earlier(), counted.against().and(other -> !lost.usedAllowance(other))),
+              lostInMonth(now),
+              lostAllowance(now));
+      losses.put(run, known);
+    }
+    return known;
   }
 
   private Counts advance(long run) {
@@ -440,31 +471,34 @@ public final class RunLimits implements DisclosureLog {
     if (counted == null) {
       counted = begin(known(run));
     }
-    counted.own().advance(archive, now());
-    counted.all().counted().advance(archive, now());
-    counted.onCap().counted().advance(archive, now());
+    Clocks.Now now = clocks.now();
+    counted.own().advance(archive, now);
+    counted.all().advance(archive, now);
+    counted.onCap().advance(archive, now);
     counts.put(run, counted);
     return counted;
   }
 
   private Counts begin(RunRecord record) {
     long run = record.getQuestion().getRun();
-    // Read first, so that a batch logged in between isn't passed over.
-    long next = archive.size();
-    long first = archive.run(run).map(DisclosureState.Run::getFirstBatch).orElse(next);
-    LongPredicate runs = countedAgainst(record);
-    Predicate<DisclosureBatch> batches = batch -> runs.test(batch.getRun());
-    boolean scheduled = isScheduled(record);
+    Nights nights = nights(clocks.now());
+    LongPredicate runs = nights.countedAgainst(record);
+    boolean nightly = nights.of(record).isPresent();
     return new Counts(
         record,
         members(record),
-        new Window(first, EVER, batch -> batch.getRun() == run),
-        new Day(scheduled ? new Window(0, DAY, batches) : day(), lost.inDay(now(), runs)),
-        new Day(
-            scheduled ? new Window(0, DAY, batches.and(RunLimits::isOnCap)) : dayOnCap(),
-            lost.inDay(now(), runs.and(other -> !lost.usedAllowance(other)))),
-        lost.since(now() - MONTH.toMillis(), _ -> true),
-        lostAllowance());
+        runs,
+        new Window(EVER, other -> other == run, _ -> true),
+        nightly ? new Window(DAY, runs, _ -> true) : day(),
+        nightly ? new Window(DAY, runs, RunLimits::isOnCap) : dayOnCap());
+  }
+
+  private Nights nights(Clocks.Now now) {
+    return new Nights(disclosures, history, now);
+  }
+
+  private static Window ofAll(Duration span) {
+    return new Window(span, _ -> true, _ -> true);
   }
 
   private static boolean isOnCap(DisclosureBatch batch) {
@@ -476,53 +510,29 @@ public final class RunLimits implements DisclosureLog {
     return ImmutableSet.copyOf(Lists.transform(run.getTally().getBanksList(), BankTally::getBank));
   }
 
-  /** The runs that use up a run's 24 hours: all but, for a scheduled one, earlier nights. */
-  private LongPredicate countedAgainst(RunRecord run) {
-    long lastNight = run.getRequestedAt() - NIGHTS_APART.toMillis();
-    return other ->
-        !isScheduled(run)
-            || history
-                .run(other)
-                .filter(earlier -> isScheduled(earlier) && earlier.getRequestedAt() <= lastNight)
-                .isEmpty();
-  }
-
-  private static boolean isScheduled(RunRecord run) {
-    return run.getRequestedBy().equals(Ledger.SCHEDULE);
-  }
-
   private Window day() {
     if (day == null) {
-      day = new Window(0, DAY, _ -> true);
+      day = ofAll(DAY);
     }
     return day;
   }
 
   private Window dayOnCap() {
     if (dayOnCap == null) {
-      dayOnCap = new Window(0, DAY, RunLimits::isOnCap);
+      dayOnCap = new Window(DAY, _ -> true, RunLimits::isOnCap);
     }
     return dayOnCap;
   }
 
   private Window month() {
     if (month == null) {
-      month = new Window(0, MONTH, _ -> true);
+      month = ofAll(MONTH);
     }
     return month;
   }
 
-  private Window advanced(Window window) {
-    window.advance(archive, now());
-    return window;
-  }
-
   private RunRecord known(long run) {
     return history.run(run).orElseThrow(() -> new Unavailable("Run " + run + " is unknown here."));
-  }
-
-  private long now() {
-    return scheduler.now().toEpochMilli();
   }
 
   private static String words(String format, long limit) {

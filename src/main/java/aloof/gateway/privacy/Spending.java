@@ -2,8 +2,9 @@ package aloof.gateway.privacy;
 
 import aloof.proto.DisclosureBatch;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
@@ -12,11 +13,13 @@ import java.util.concurrent.ConcurrentHashMap;
  * One task at a time may advance it and ask for turns or sums.
  */
 final class Spending {
+  private record Taken(long run, long at, long records) {}
+
   final Departures departures = new Departures();
   final Turns turns = new Turns();
 
   // The new records that were taken from the allowance.
-  private final NavigableMap<Long, Long> allowanceByTime = new TreeMap<>();
+  private final List<Taken> allowanceByBatch = new ArrayList<>();
   private final Map<Long, Long> allowanceByRun = new ConcurrentHashMap<>();
 
   private final int edition;
@@ -34,13 +37,16 @@ final class Spending {
     }
     long size = archive.size();
     if (nextBatch < size) {
-      archive.read(nextBatch, size, Long.MIN_VALUE, this::add);
+      archive.read(nextBatch, size, this::add);
     }
     return this;
   }
 
-  long allowanceUsedAfter(long millis) {
-    return allowanceByTime.tailMap(millis, false).values().stream().mapToLong(n -> n).sum();
+  long allowanceUsed(Duration span, Clocks.Now now) {
+    return allowanceByBatch.stream()
+        .filter(taken -> now.within(span, taken.run(), taken.at()))
+        .mapToLong(Taken::records)
+        .sum();
   }
 
   /** Any task may ask. */
@@ -54,7 +60,7 @@ final class Spending {
     turns.add(batch);
     long taken = batch.getNewPlacesCount();
     if (batch.getSource() == DisclosureBatch.Source.ALLOWANCE && taken > 0) {
-      allowanceByTime.merge(batch.getAt(), taken, Long::sum);
+      allowanceByBatch.add(new Taken(batch.getRun(), batch.getAt(), taken));
       allowanceByRun.merge(batch.getRun(), taken, Long::sum);
     }
   }

@@ -1,53 +1,94 @@
 package aloof.gateway.privacy;
 
 import aloof.proto.DisclosureBatch;
+import aloof.proto.DisclosureState;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 
 /**
- * The distinct records that some batches let out in a span of time that ends now. It takes about 90
- * bytes of heap for each. One task at a time may advance it, and any may read.
+ * The distinct records that some batches let out in a span of time that ends now. One that left
+ * again as new counts once more, so the size is at least the number of new departures. It takes
+ * about 90 bytes of heap for each. One task at a time may advance it, and any may read.
  */
 final class Window {
+  /** A batch. */
+  private static final class Stamp {
+    final long run;
+    final long at;
+
+    /** How many of its records have left again as new. */
+    long renewed;
+
+    boolean aged;
+
+    Stamp(DisclosureBatch batch) {
+      run = batch.getRun();
+      at = batch.getAt();
+    }
+  }
+
   private final Duration span;
+  private final LongPredicate runs;
   private final Predicate<DisclosureBatch> counted;
-  private final Map<ByteString, Long> lastLeft = new ConcurrentHashMap<>();
-  private long nextBatch;
+  private final Map<ByteString, Stamp> lastLeft = new ConcurrentHashMap<>();
+  private final List<Stamp> stamps = new ArrayList<>();
+  private volatile long renewed;
 
-  /** No time in {@link #lastLeft} is earlier. */
-  private long oldest = Long.MAX_VALUE;
+  /** Negative before the first advance. */
+  private long nextBatch = -1;
 
-  /** Batches before {@code firstBatch} are known not to count. */
-  Window(long firstBatch, Duration span, Predicate<DisclosureBatch> counted) {
-    this.nextBatch = firstBatch;
+  Window(Duration span, LongPredicate runs, Predicate<DisclosureBatch> counted) {
     this.span = span;
+    this.runs = runs;
     this.counted = counted;
   }
 
   /** Takes in the batches that are new, and drops the records that have aged out. */
-  void advance(DisclosureArchive archive, long nowMillis) {
-    long start = nowMillis - span.toMillis();
+  Window advance(DisclosureArchive archive, Clocks.Now now) {
     long size = archive.size();
-    if (nextBatch < size) {
-      archive.read(
-          nextBatch,
-          size,
-          start,
-          batch -> {
-            if (counted.test(batch)) {
-              Long at = batch.getAt(); // One box for the whole batch.
-              batch.getIdsList().forEach(id -> lastLeft.merge(id, at, (a, b) -> a < b ? b : a));
-              oldest = Math.min(oldest, at);
-            }
-          });
-      nextBatch = size;
+    if (nextBatch < 0) {
+      nextBatch =
+          archive.runs().stream()
+              .filter(run -> now.within(span, run.getRun(), run.getLastAt()))
+              .filter(run -> runs.test(run.getRun()))
+              .mapToLong(DisclosureState.Run::getFirstBatch)
+              .reduce(size, Math::min);
     }
-    if (oldest <= start) {
-      lastLeft.values().removeIf(at -> at <= start);
-      oldest = lastLeft.values().stream().mapToLong(at -> at).min().orElse(Long.MAX_VALUE);
+    archive.read(
+        nextBatch,
+        size,
+        batch -> {
+          nextBatch++; // One by one, so that none counts twice if a volume can't be read.
+          if (now.within(span, batch.getRun(), batch.getAt())
+              && runs.test(batch.getRun())
+              && counted.test(batch)) {
+            add(batch);
+          }
+        });
+    stamps.forEach(stamp -> stamp.aged = !now.within(span, stamp.run, stamp.at));
+    if (stamps.removeIf(stamp -> stamp.aged)) {
+      lastLeft.values().removeIf(stamp -> stamp.aged);
+    }
+    renewed = stamps.stream().mapToLong(stamp -> stamp.renewed).sum();
+    return this;
+  }
+
+  private void add(DisclosureBatch batch) {
+    Stamp stamp = new Stamp(batch);
+    stamps.add(stamp);
+    Set<Integer> newPlaces = Set.copyOf(batch.getNewPlacesList());
+    for (int place = 0; place < batch.getIdsCount(); place++) {
+      Stamp earlier = lastLeft.put(batch.getIds(place), stamp);
+      if (earlier != null && newPlaces.contains(place)) {
+        earlier.renewed++;
+      }
     }
   }
 
@@ -56,6 +97,6 @@ final class Window {
   }
 
   long size() {
-    return lastLeft.size();
+    return lastLeft.size() + renewed;
   }
 }

@@ -1,5 +1,6 @@
 package aloof.web.audit;
 
+import java.nio.CharBuffer;
 import aloof.gateway.privacy.ReportRow;
 import aloof.web.http.Csv;
 import aloof.web.http.Csv.Column;
@@ -24,13 +25,14 @@ public final class ReportCsv {
           new Column<>("method", ReportRow::method),
           new Column<>("since", ReportRow::since),
           new Column<>("until", ReportRow::until),
-          new Column<>("cursor", ReportRow::cursor));
+          // Not a user's text, and it must be given back as it is.
+          new Column<>("cursor", row -> CharBuffer.wrap(row.cursor())));
 
   private ReportCsv() {}
 
-  /** For programs. Only the first page needs the header. */
-  public static String plain(List<ReportRow> rows, boolean header) {
-    String text = new String(Csv.write(COLUMNS, rows, false), StandardCharsets.UTF_8);
+  /** Only the first page needs the header. */
+  public static String text(List<ReportRow> rows, boolean forSpreadsheet, boolean header) {
+    String text = new String(Csv.write(COLUMNS, rows, forSpreadsheet), StandardCharsets.UTF_8);
     return header ? text : text.substring(text.indexOf('\n') + 1);
   }
 }

@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import aloof.model.Refusal;
 import aloof.proto.AuditPlan;
+import aloof.proto.ConsortiumStatus;
 import aloof.proto.Question;
 import aloof.proto.RunAccount;
 import aloof.proto.RunRecord;
@@ -91,11 +92,11 @@ class AllowanceTest {
     long next = bank.now().plus(Duration.ofHours(12)).toEpochMilli();
     bank.pass(Duration.ofHours(11));
     assertFalse(hasTurn("operator", window(1, HOUR).setSnapshot(50)));
-    assertFalse(hasTurn("schedule", window(0, HOUR).setSnapshot(51)));
+    assertFalse(hasTurn("b", window(0, HOUR).setSnapshot(51)));
     assertEquals(next, account(ask("operator", window(1, HOUR))).getNextTurnAt());
     bank.pass(Duration.ofHours(2));
     assertTrue(hasTurn("operator", window(0, HOUR).setSnapshot(50)));
-    assertTrue(hasTurn("schedule", window(1, HOUR)), "the retry began no turn");
+    assertTrue(hasTurn("operator", window(1, HOUR)), "the retry began no turn");
     assertFalse(hasTurn("operator", window(0, HOUR).setSnapshot(50)));
   }
 
@@ -174,7 +175,7 @@ class AllowanceTest {
   @Test
   void onlyTheScheduleTakesAWiderQuestionsTurn() {
     bank.set("{'agree': [{'top': 1000, 'neighbors': 50, 'windowHours': 48}]}");
-    assertTrue(hasTurn("operator", window(0, HOUR)));
+    assertTrue(hasTurn("schedule", window(0, HOUR)));
     assertFalse(hasTurn("operator", window(1, HOUR)));
     assertTrue(hasTurn("schedule", window(2, HOUR)));
     assertFalse(hasTurn("schedule", window(3, HOUR)));
@@ -197,5 +198,56 @@ class AllowanceTest {
     bank.privacy.recover(kept);
     assertEquals(300, draw(ask("operator", full()), 1500));
     assertEquals(2000, draw(ask("schedule", window(0, HOUR)), 3000));
+  }
+
+  @Test
+  void aLossGivesNoSecondTurn() {
+    bank.end(ask("operator", window(0, HOUR).setSnapshot(50)), 200, 0);
+    assertFalse(hasTurn("operator", window(HOUR, 2 * HOUR)));
+    assertTrue(hasTurn("operator", window(0, HOUR).setSnapshot(50)));
+    bank.pass(Duration.ofHours(12));
+    assertTrue(hasTurn("operator", window(HOUR, 2 * HOUR)));
+  }
+
+  @Test
+  void aRerunOfTheNightDoesNotCountAgainstTheNext() {
+    bank.set("{'cap': 5000}");
+    assertEquals(3000, draw(ask("schedule", full().setSnapshot(50)), 3000));
+    bank.pass(Duration.ofHours(7));
+    long rerun = ask("operator", full().setSnapshot(50));
+    assertEquals(5000, bank.record(rerun, LongStream.range(0, 6000).toArray()));
+    nextId = 6000;
+    bank.pass(Duration.ofHours(17));
+    assertEquals(5000, draw(ask("schedule", full()), 6000));
+  }
+
+  @Test
+  void aNightThatBeganToDiscloseLateLeavesTheNextItsTurn() {
+    long late = ask("schedule", full());
+    bank.pass(Duration.ofHours(13));
+    assertEquals(3000, draw(late, 3000));
+    bank.end(late, 3000, 0);
+    bank.pass(Duration.ofHours(11));
+    assertEquals(3000, draw(ask("schedule", full()), 3000));
+  }
+
+  @Test
+  void aRunBeforeTheFirstNightLeavesItItsTurnWithinTheSameCap() {
+    bank.set("{'cap': 5000}");
+    assertEquals(1000, draw(ask("operator", full()), 1000));
+    assertEquals(4000, draw(ask("schedule", full()), 5000));
+  }
+
+  @Test
+  void underAScheduleNoRunByDaySpendsTheNightsCap() {
+    bank.set("{'cap': 5000}");
+    bank.history.merge(
+        bank.history.end().toBuilder()
+            .setRevision(1)
+            .setStatus(ConsortiumStatus.newBuilder().setRevision(1).setScheduled(true))
+            .build());
+    assertEquals(2000, draw(ask("b", full()), 3000));
+    assertEquals(0, draw(ask("operator", window(0, HOUR)), 3000));
+    assertEquals(5000, draw(ask("schedule", full()), 6000));
   }
 }

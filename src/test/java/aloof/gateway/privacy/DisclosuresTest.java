@@ -132,6 +132,10 @@ class DisclosuresTest {
 
   @Test
   void aDamagedIndexIsMadeAgain() throws IOException {
+    flipABitOfTheIndex(bank::restart);
+  }
+
+  private void flipABitOfTheIndex(Runnable then) throws IOException {
     nights(5, 0);
     assertFiveNights();
     Path largest =
@@ -141,7 +145,7 @@ class DisclosuresTest {
     byte[] bytes = Files.readAllBytes(largest);
     bytes[bytes.length / 2] ^= 1;
     Files.write(largest, bytes);
-    bank.restart();
+    then.run();
     assertFiveNights();
     assertFalse(Files.exists(largest) && Arrays.equals(bytes, Files.readAllBytes(largest)));
   }
@@ -169,7 +173,6 @@ class DisclosuresTest {
 
   @Test
   void theFirstFormatsStateAndCommandsOpenWholeAndMoveToDisk() {
-    long now = bank.now().toEpochMilli();
     var state =
         DisclosureState.newBuilder()
             .setFormat(1)
@@ -178,9 +181,12 @@ class DisclosuresTest {
       state.addBatches(
           batch(
               bank.run("schedule"),
-              now - Duration.ofDays(9 - night).toMillis(),
+              bank.now().toEpochMilli(),
               LongStream.range(0, 110_000 + night).toArray()));
+      bank.pass(Duration.ofDays(1));
     }
+    bank.pass(Duration.ofDays(6));
+    long now = bank.now().toEpochMilli();
     bank.machine.restore(state.build().toByteString());
     long run = bank.run("b");
     applyFirstFormat(
@@ -244,5 +250,10 @@ class DisclosuresTest {
             OptionalLong::empty);
     assertEquals(1, withoutNodes.ofId("'007").getLinesCount());
     assertFalse(withoutNodes.ofId("008").hasStored());
+  }
+
+  @Test
+  void aDamagedIndexIsMadeAgainAlsoWhileItsMemberRuns() throws IOException {
+    flipABitOfTheIndex(() -> {});
   }
 }

@@ -1,10 +1,13 @@
 package aloof.gateway.privacy;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import aloof.proto.Question;
 import aloof.proto.RunRecord;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -89,5 +92,25 @@ class LostEntriesTest {
     lostRun(5, 55);
     bank.pass(Duration.ofHours(21).plusMinutes(30));
     assertEquals(94, room());
+  }
+
+  @Test
+  void aRunThatEndsWithLostEntriesCountsAgainstOneThatHasBegun() {
+    long lost = bank.run("operator");
+    long next = bank.alongside("operator", Question.newBuilder()).getQuestion().getRun();
+    assertEquals(1, bank.record(next, -1));
+    bank.end(lost, 70, 0);
+    assertEquals(29, bank.record(next, LongStream.range(0, 100).toArray()));
+  }
+
+  @Test
+  void thePointsOfALostRunCountHoweverItEnded() {
+    bank.set("{'points': 1000}");
+    bank.end(bank.run("operator"), 0, 600);
+    long refused = bank.run("operator");
+    assertTrue(bank.privacy.limits().chargePoints(refused, 401).isPresent());
+    bank.end(refused, 0, 401);
+    bank.restart();
+    assertEquals(Optional.empty(), bank.privacy.limits().chargePoints(bank.run("operator"), 400));
   }
 }

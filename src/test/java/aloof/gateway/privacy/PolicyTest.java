@@ -4,10 +4,12 @@ import static aloof.gateway.privacy.TestBank.RECORDS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
+import aloof.proto.TimeWindow;
 import aloof.ledger.Stored;
 import aloof.model.Entry;
 import aloof.model.RecordId;
 import aloof.model.Refusal;
+import aloof.model.Unavailable;
 import aloof.proto.Question;
 import aloof.proto.RunAccount.Rule;
 import aloof.proto.RunRecord;
@@ -15,6 +17,7 @@ import aloof.proto.Safeguards;
 import com.google.protobuf.ByteString;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.BeforeEach;
@@ -214,5 +217,64 @@ class PolicyTest {
       assertThrows(Refusal.class, () -> bank.set(bad));
     }
     assertEquals(List.of(), bank.commands);
+  }
+
+  private Policy shown() {
+    return Policy.of(bank.privacy.report().getPolicy());
+  }
+
+  @Test
+  void anEditThatWasGivenUpOverrulesNoLaterOneEvenIfThatChangedNothing() {
+    bank.set("{'cap': 10}");
+    bank.cutOff = true;
+    assertThrows(Unavailable.class, () -> bank.set("{'cap': 50000}"));
+    ByteString late = bank.commands.getLast();
+    bank.set("{'cap': 10}");
+    bank.restart();
+    bank.machine.apply(9, late);
+    assertEquals(10, shown().cap());
+  }
+
+  @Test
+  void ofTwoEditsAtOnceTheSlowerIsRefusedOnlyIfBothNameOneSetting() {
+    bank.meanwhile = () -> bank.set("{'budget': 7}");
+    bank.set("{'cap': 10}");
+    bank.meanwhile = () -> bank.set("{'cap': 5}");
+    assertThrows(Refusal.class, () -> bank.set("{'reset': ['cap']}"));
+    assertEquals(List.of(5L, 7L), Arrays.asList(shown().cap(), shown().budget()));
+  }
+
+  @Test
+  void aFollowerShowsTheCapInForceAndNotThatOfItsConfig() {
+    assertEquals(300, mostAfterStartWith(OptionalLong.of(300)));
+    bank.leads = false;
+    bank.restart(OptionalLong.of(100));
+    bank.privacy.tidy();
+    assertEquals(300, shown().cap());
+  }
+
+  @Test
+  void byDefaultAMembersRunMayNotBeCold() {
+    assertEquals(Rule.ADMITTED, judge("b", nightly()));
+    assertEquals(Rule.STANDING_ONLY, judge("b", nightly().setCold(true)));
+  }
+
+  private static Question.Builder until(long millis) {
+    return nightly().setWindow(TimeWindow.newBuilder().setSince(0).setUntil(millis));
+  }
+
+  @Test
+  void withNoAllowanceOnlyANightsWindowMayBeFinerThanAQuarterOfAnHour() {
+    long quarter = Duration.ofMinutes(15).toMillis();
+    bank.set("{'allowance': 0, 'memberRuns': 'any'}");
+    for (String askedBy : List.of("operator", "b")) {
+      assertEquals(Rule.ADMITTED, judge(askedBy, until(quarter)));
+      assertEquals(Rule.FINE_WINDOW, judge(askedBy, until(96 * quarter - 1)));
+      assertEquals(
+          Rule.FINE_WINDOW,
+          judge(askedBy, nightly().setWindow(TimeWindow.newBuilder().setSince(1))));
+    }
+    assertEquals(Rule.ADMITTED, judge("schedule", until(60_000).setSnapshot(50)));
+    assertEquals(Rule.ADMITTED, judge("operator", until(60_000).setSnapshot(50)));
   }
 }

@@ -180,4 +180,23 @@ class RunLimitsTest {
     bank.pass(Duration.ofHours(24));
     assertEquals(Optional.empty(), bank.privacy.limits().chargePoints(bank.run("operator"), 100));
   }
+
+  /** How many of the records 1 to 3 may leave with this value. */
+  private int leaveWith(double value) {
+    List<Candidate> candidates =
+        ids(1, 2, 3).stream().map(id -> Candidate.of(id, new double[] {value})).toList();
+    return bank.privacy.limits().record(bank.run("operator"), candidates, RECORDS);
+  }
+
+  @Test
+  void aCountedRecordWithNewValuesCountsAgainAgainstTheCapAndTheBudget() {
+    bank.set("{'cap': 4, 'budget': 6}");
+    assertEquals(3, leaveWith(1));
+    assertEquals(3, leaveWith(1));
+    assertEquals(1, leaveWith(2));
+    bank.restart();
+    assertEquals(4, bank.privacy.report().getRecordsInDay());
+    bank.pass(Duration.ofDays(1));
+    assertEquals(2, leaveWith(3));
+  }
 }

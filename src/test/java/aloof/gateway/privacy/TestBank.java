@@ -3,6 +3,7 @@ package aloof.gateway.privacy;
 import aloof.ledger.History;
 import aloof.model.RecordId;
 import aloof.model.Schema;
+import aloof.model.Unavailable;
 import aloof.proto.Question;
 import aloof.proto.RunRecord;
 import aloof.proto.RunTally;
@@ -44,6 +45,16 @@ final class TestBank implements ReplicatedLog, Scheduler {
   /** Runs once, between a command's making and its commit. */
   Runnable meanwhile = () -> {};
 
+  /** How far the gateway's clock and the coordinators' are ahead. */
+  Duration ownError = Duration.ZERO;
+
+  Duration ledgerError = Duration.ZERO;
+  boolean leads = true;
+
+  /** Whether the next command times out, and stays on its way. */
+  boolean cutOff;
+
+  private Duration passed = Duration.ZERO;
   private final ThreadScheduler threads = new ThreadScheduler();
   private Instant now = Instant.parse("2030-01-01T02:00:00Z");
 
@@ -74,6 +85,7 @@ final class TestBank implements ReplicatedLog, Scheduler {
 
   void pass(Duration time) {
     now = now.plus(time);
+    passed = passed.plus(time);
   }
 
   /** Ends the running runs and starts another. */
@@ -96,8 +108,20 @@ final class TestBank implements ReplicatedLog, Scheduler {
                 question.clone().setRun(id).setSnapshot(cuts ? id : question.getSnapshot()))
             .setOwnSnapshot(cuts)
             .setRequestedBy(askedBy)
-            .setRequestedAt(now.toEpochMilli()));
+            .setRequestedAt(now.plus(ledgerError).toEpochMilli()));
     return history.run(id).orElseThrow();
+  }
+
+  /** Ends a run now, with the counts that the ledger would have of this bank and the next. */
+  void end(long run, long disclosed, long byOther) {
+    RunRecord.Builder ended = history.run(run).orElseThrow().toBuilder();
+    ended.getTallyBuilder().getBanksBuilder(0).setDisclosedRecords(disclosed);
+    ended.getTallyBuilder().getBanksBuilder(1).setDisclosedRecords(byOther);
+    history.change(
+        ended
+            .setStatus(RunRecord.Status.CANCELLED)
+            .setDeadline(ended.getRequestedAt() + Duration.ofHours(20).toMillis())
+            .setEndedAt(now.plus(ledgerError).toEpochMilli()));
   }
 
   /** How many of these ids may leave. */
@@ -144,6 +168,10 @@ final class TestBank implements ReplicatedLog, Scheduler {
     meanwhile = () -> {};
     other.run();
     commands.add(command);
+    if (cutOff) {
+      cutOff = false;
+      throw new Unavailable("No leader has answered.");
+    }
     return to.apply(commands.size(), command);
   }
 
@@ -152,7 +180,7 @@ final class TestBank implements ReplicatedLog, Scheduler {
 
   @Override
   public long leaderTerm() {
-    return 1;
+    return leads ? 1 : 0;
   }
 
   @Override
@@ -162,12 +190,12 @@ final class TestBank implements ReplicatedLog, Scheduler {
 
   @Override
   public long nanos() {
-    return threads.nanos();
+    return passed.toNanos();
   }
 
   @Override
   public Instant now() {
-    return now;
+    return now.plus(ownError);
   }
 
   @Override

@@ -247,7 +247,10 @@ class PolicyApiTest {
   @Test
   void theReportSaysWhatLeftForWhomAndWhoseIdsAndACursorGoesOn() {
     Result all = with(cluster.dir(), "disclosures", "--since", "2020-01-01").ok();
-    assertEquals(careful.get("/v1/disclosures/report?format=plain-csv").is(200).text(), all.out());
+    assertEquals(careful.get("/v1/disclosures/report?format=csv").is(200).text(), all.out());
+    assertEquals(
+        careful.get("/v1/disclosures/report?format=plain-csv").is(200).text(),
+        with(cluster.dir(), "disclosures", "--since", "2020-01-01", "--plain").ok().out());
     String cursor =
         careful.get("/v1/disclosures/report?format=json").ok().path("cursor").asString();
     assertTrue(all.err().contains("--after " + cursor), all::err);
