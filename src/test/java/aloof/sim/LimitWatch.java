@@ -1,18 +1,22 @@
 package aloof.sim;
 
+import aloof.ledger.Ledger;
 import aloof.model.Limits;
 import aloof.model.RecordId;
 import aloof.proto.Question;
 import aloof.proto.TimeWindow;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 
 /**
  * Holds what leaves one bank against its cap and its allowance. No trial lasts 12 hours, so they
- * hold for all its runs together, and each default question has one turn.
+ * hold for all its runs together, and each default question has one turn, and one more for the
+ * schedule.
  */
 final class LimitWatch {
   static final int ALLOWANCE = 2000;
@@ -23,7 +27,12 @@ final class LimitWatch {
   private final String bank;
   private final Set<RecordId> all = new HashSet<>();
   private final Set<Turn> turnsPastTheCap = new HashSet<>();
-  private final Set<RecordId> pastTheCap = new HashSet<>();
+  private final Map<Long, Set<RecordId>> byRun = new HashMap<>();
+
+  /** All records of the runs that have shown that they had a turn. */
+  private final Set<RecordId> onCap = new HashSet<>();
+
+  private final Set<Long> runsOnCap = new HashSet<>();
   private int firstInOtherRuns;
 
   LimitWatch(World world, String bank) {
@@ -41,25 +50,42 @@ final class LimitWatch {
       firstInOtherRuns += first.size();
       world.sim.check(firstInOtherRuns <= ALLOWANCE, "%s passed its allowance", bank);
     }
+    Set<RecordId> own = byRun.computeIfAbsent(question.getRun(), _ -> new HashSet<>());
+    own.addAll(ids);
+    world.sim.check(own.size() <= cap, "%s passed its cap in one run", bank);
     if (all.size() > cap && !isAgreed(question) && first.stream().allMatch(logged)) {
       // A run with a turn has paid for them, and ended before it sent them.
-      pastTheCap.addAll(first);
-      world.sim.check(pastTheCap.size() <= cap, "%s passed its cap with a turn's records", bank);
+      onCap.addAll(first);
     } else if (!first.isEmpty() && all.size() > cap) {
       // Only a run that has a turn doesn't count what the others have taken.
+      runsOnCap.add(question.getRun());
       turnsPastTheCap.add(new Turn(question.getSnapshot(), question.getWindow()));
-      pastTheCap.addAll(ids);
-      long fullLists = turnsPastTheCap.stream().filter(turn -> !turn.window().hasSince()).count();
       world.sim.check(
           isAgreed(question)
-              && fullLists <= 1
-              && turnsPastTheCap.size() - fullLists <= 1
-              && pastTheCap.size() <= cap,
+              && turnsPastTheCap.stream().map(this::kind).distinct().count()
+                  == turnsPastTheCap.size(),
           "%s passed its cap with %d records",
           bank,
           all.size());
     }
+    if (runsOnCap.contains(question.getRun())) {
+      onCap.addAll(own);
+    }
+    world.sim.check(onCap.size() <= cap, "%s passed its cap with its turns' records", bank);
     return all.size();
+  }
+
+  /** Whether a turn is of a window, and whether it is the schedule's. */
+  private List<Boolean> kind(Turn turn) {
+    boolean nightly =
+        world.sites.stream()
+            .flatMap(site -> site.gateways.values().stream())
+            .flatMap(gateway -> gateway.history().runs(Integer.MAX_VALUE).stream())
+            .anyMatch(
+                run ->
+                    run.getRequestedBy().equals(Ledger.SCHEDULE)
+                        && run.getQuestion().getSnapshot() == turn.snapshot());
+    return List.of(turn.window().hasSince(), nightly);
   }
 
   private static boolean isAgreed(Question question) {

@@ -60,7 +60,10 @@ public record PrivacyApi(Gateway gateway, Freshness freshness) {
       @JsonPropertyDescription("All banks that could have received it.") List<String> to,
       @JsonPropertyDescription(LOST) @Nullable Long lostEntries) {}
 
-  record RunLog(String run, List<Departure> disclosures) {}
+  record RunLog(
+      String run,
+      @JsonPropertyDescription(LOST) @Nullable Long lostEntries,
+      List<Departure> disclosures) {}
 
   record Cap(@Nullable Long records) {}
 
@@ -185,8 +188,10 @@ public record PrivacyApi(Gateway gateway, Freshness freshness) {
         Optional.ofNullable(Longs.tryParse(call.path("run")))
             .filter(id -> gateway.history().run(id).isPresent())
             .orElseThrow(() -> Problem.notFound("This bank knows of no such run."));
-    List<Departure> rows = departures(log.ofRun(run));
-    return Csv.export(call, "aloof-disclosed-" + run, COLUMNS, rows, new RunLog("" + run, rows));
+    DisclosureReport report = log.ofRun(run);
+    List<Departure> rows = departures(report);
+    var json = new RunLog("" + run, DisclosureReports.lostEntries(report), rows);
+    return Csv.export(call, "aloof-disclosed-" + run, COLUMNS, rows, json);
   }
 
   private Reply report(Call call) {

@@ -1,0 +1,13 @@
+# A plain run took the night's turn
+
+**Found by** the guards tester, a model.
+
+**Showed as** a night that ended at the allowance, hours after a plain run.
+
+**Cause** The schedule waited for the same turn as everyone, and other turns spent its cap.
+
+**Fix** With a schedule, only its nights and their reruns open turns of the default questions. The schedule waits only for its own last night. A turn from before there was a schedule still counts against the cap.
+
+**Test** `AllowanceTest.underAScheduleNoRunByDaySpendsTheNightsCap` and `aRunBeforeTheFirstNightLeavesItItsTurnWithinTheSameCap`. Both failed before the fix.
+
+**Cost** With a schedule, a plain run by day has only the allowance of new records. After a failed night, repeat it with `--snapshot`.
