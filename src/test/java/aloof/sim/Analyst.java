@@ -373,15 +373,15 @@ final class Analyst {
                 .anyMatch(site -> logged(site) + run.getQuestion().getTop() > cap));
   }
 
+  /** As the limits count them: a record with new values, or for a new member, counts again. */
   private static long logged(Site site) {
     return site.gateways.values().stream()
         .mapToLong(
             gateway ->
                 gateway.history().runs(Integer.MAX_VALUE).stream()
-                    .flatMap(
-                        run -> gateway.privacy().limits().ids(run.getQuestion().getRun()).stream())
-                    .distinct()
-                    .count())
+                    .map(run -> gateway.privacy().limits().account(run.getQuestion().getRun()))
+                    .mapToLong(account -> account.getNewRecords())
+                    .sum())
         .max()
         .orElseThrow();
   }

@@ -77,7 +77,8 @@ public final class PrivacyCommands {
 
     @Option(
         names = "--plain",
-        description = "CSV for programs: no apostrophe before ids that a spreadsheet would change or run.")
+        description =
+            "CSV for programs: no apostrophe before ids that a spreadsheet would change or run.")
     boolean plain;
 
     @Option(names = "--json", description = "Print JSON.")

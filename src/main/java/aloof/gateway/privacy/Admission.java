@@ -1,7 +1,5 @@
 package aloof.gateway.privacy;
 
-import aloof.proto.TimeWindow;
-import java.time.Duration;
 import aloof.ledger.History;
 import aloof.ledger.Ledger;
 import aloof.model.Limits;
@@ -10,6 +8,8 @@ import aloof.proto.Question;
 import aloof.proto.RunAccount.Rule;
 import aloof.proto.RunRecord;
 import aloof.proto.StandingQuestion;
+import aloof.proto.TimeWindow;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -17,9 +17,9 @@ import java.util.Map;
 import java.util.Optional;
 
 /**
- * Which runs a bank takes part in. It always joins the schedule's, and the operator's but for
- * their windows, within {@link RunLimits}. Each verdict follows from the policy and the bank's copy of the history, so it needs
- * no write of its own.
+ * Which runs a bank takes part in. It always joins the schedule's, and the operator's but for their
+ * windows, within {@link RunLimits}. Each verdict follows from the policy and the bank's copy of
+ * the history, so it needs no write of its own.
  */
 public final class Admission {
   /** Midnight is on a quarter of an hour in every time zone. */

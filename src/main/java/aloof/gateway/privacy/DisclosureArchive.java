@@ -114,8 +114,8 @@ final class DisclosureArchive {
   }
 
   /**
-   * Visits the batches from number {@code from} up to {@code to}. It
-   * holds one volume at a time, and may block while a damaged one is fetched.
+   * Visits the batches from number {@code from} up to {@code to}. It holds one volume at a time,
+   * and may block while a damaged one is fetched.
    */
   void read(long from, long to, Consumer<DisclosureBatch> visitor) {
     List<Volume> closed;
@@ -130,7 +130,7 @@ final class DisclosureArchive {
       if (end > from && from < to) {
         (v < closed.size() ? volume(v) : newest)
             .subList((int) Math.max(0, from - start), (int) (Math.min(end, to) - start))
-                .forEach(visitor);
+            .forEach(visitor);
       }
       start = end;
     }

@@ -1,6 +1,5 @@
 package aloof.gateway.privacy;
 
-import java.util.Collections;
 import aloof.ledger.Stored;
 import aloof.proto.BankPolicy;
 import aloof.proto.CapChange;
@@ -17,6 +16,7 @@ import com.google.common.base.Preconditions;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -84,7 +84,9 @@ final class Disclosures {
         .equals(LOGGED);
   }
 
-  /** Takes effect at once, also in a running run. False if it is void, as a later one came first. */
+  /**
+   * Takes effect at once, also in a running run. False if it is void, as a later one came first.
+   */
   boolean edit(PolicyEdit edit) {
     return submit(DisclosureCommand.newBuilder().setEdit(edit)).equals(LOGGED);
   }

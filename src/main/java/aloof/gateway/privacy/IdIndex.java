@@ -29,8 +29,8 @@ import org.apache.lucene.util.BytesRef;
 
 /**
  * A Lucene index from ids to the batches that hold them: a document for each batch, with its ids as
- * terms. Each call opens, checks and closes it, so it takes no memory in between. One task may write while
- * others read.
+ * terms. Each call opens, checks and closes it, so it takes no memory in between. One task may
+ * write while others read.
  */
 record IdIndex(Path folder) {
   private static final String ID = "id";

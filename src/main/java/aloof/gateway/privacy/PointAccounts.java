@@ -29,12 +29,7 @@ final class PointAccounts {
   synchronized void note(long run, long total) {
     if (total > total(run) || !all().containsKey(run)) {
       unwritten.put(
-          run,
-          PointCharge.newBuilder()
-              .setRun(run)
-              .setPoints(total)
-              .setAt(clocks.own())
-              .build());
+          run, PointCharge.newBuilder().setRun(run).setPoints(total).setAt(clocks.own()).build());
     }
   }
 

@@ -1,6 +1,5 @@
 package aloof.gateway.privacy;
 
-import java.util.TreeSet;
 import aloof.model.Limits;
 import aloof.model.Refusal;
 import aloof.proto.AgreedQuestion;
@@ -20,6 +19,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,7 +1,7 @@
 package aloof.gateway.privacy;
 
-import aloof.model.Refusal;
 import aloof.ledger.History;
+import aloof.model.Refusal;
 import aloof.model.Unavailable;
 import aloof.proto.BankPolicy;
 import aloof.proto.PolicyChange;
@@ -53,7 +53,8 @@ public final class Privacy {
     disclosures = new Disclosures(log);
     lost = new LostEntries(bank, history, disclosures.archive());
     Clocks clocks = new Clocks(history, scheduler);
-    limits = new RunLimits(disclosures, history, lost, clocks, () -> Policy.of(policy()), scheduler);
+    limits =
+        new RunLimits(disclosures, history, lost, clocks, () -> Policy.of(policy()), scheduler);
     admission = new Admission(disclosures, history, clocks);
     search = new DisclosureSearch(disclosures.archive(), indexFolder, scheduler);
   }

@@ -40,9 +40,10 @@ import org.jspecify.annotations.Nullable;
  * Holds runs to the bank's cap, budget and allowance.
  *
  * <p>A record may leave if, with it, the distinct records of the span that ends now are within the
- * cap and the budget, or no more than before. A new one always adds to them. Any span holds no more records than the one that ends
- * at its last departure, so the limit holds for every span. A run's own records are also held to
- * both limits, so that a lowered limit binds a run that would repeat a larger one for free.
+ * cap and the budget, or no more than before. A new one always adds to them. Any span holds no more
+ * records than the one that ends at its last departure, so the limit holds for every span. A run's
+ * own records are also held to both limits, so that a lowered limit binds a run that would repeat a
+ * larger one for free.
  *
  * <p>A run that has a {@linkplain Turns turn} counts only the records of such runs against the cap,
  * so no other can spend the night's. The others count all, and their new records also against the

@@ -1,10 +1,10 @@
 package aloof.gateway.privacy;
 
 import aloof.proto.DisclosureBatch;
-import java.util.Map;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**

@@ -80,7 +80,9 @@ final class Turns {
             ? fitting
             : fitting.stream()
                 .limit(1)
-                .filter(agreed -> !hasSchedule || !agreed.needsNoAuditor() || nights.of(run).isPresent())
+                .filter(
+                    agreed ->
+                        !hasSchedule || !agreed.needsNoAuditor() || nights.of(run).isPresent())
                 .toList();
     Optional<Agreed> found =
         fitting.stream()

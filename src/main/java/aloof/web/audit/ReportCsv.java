@@ -1,9 +1,9 @@
 package aloof.web.audit;
 
-import java.nio.CharBuffer;
 import aloof.gateway.privacy.ReportRow;
 import aloof.web.http.Csv;
 import aloof.web.http.Csv.Column;
+import java.nio.CharBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 

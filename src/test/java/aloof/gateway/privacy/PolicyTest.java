@@ -4,7 +4,6 @@ import static aloof.gateway.privacy.TestBank.RECORDS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
-import aloof.proto.TimeWindow;
 import aloof.ledger.Stored;
 import aloof.model.Entry;
 import aloof.model.RecordId;
@@ -14,6 +13,7 @@ import aloof.proto.Question;
 import aloof.proto.RunAccount.Rule;
 import aloof.proto.RunRecord;
 import aloof.proto.Safeguards;
+import aloof.proto.TimeWindow;
 import com.google.protobuf.ByteString;
 import java.nio.file.Path;
 import java.time.Duration;
