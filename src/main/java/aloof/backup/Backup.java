@@ -23,11 +23,6 @@ import java.util.Optional;
  * has all but the latest changes by then.
  */
 public final class Backup {
-  /** How long it goes on without copying anything. */
-  private static final Duration PATIENCE = Duration.ofSeconds(30);
-
-  private static final Duration RETRY_PAUSE = Duration.ofMillis(500);
-
   private final String name;
   private final Site site;
   private final BackupFolder folder;
@@ -63,10 +58,10 @@ public final class Backup {
         folder.hasManifest()
             ? Optional.of(SiteState.parse(folder.file(folder.manifest(name).getState())))
             : Optional.empty();
-    long progressAt = scheduler.nanos();
-    while (true) {
-      long copied = writer.copiedBytes();
-      try {
+    return Attempts.whileProgressing(scheduler, writer::copiedBytes, () -> attempt(previous));
+  }
+
+  private Summary attempt(Optional<SiteState> previous) throws IOException {
         long now = scheduler.now().toEpochMilli();
         SiteState state = site.save();
         BackupManifest.Builder manifest = state.manifest(name).setTakenMillis(now);
@@ -76,14 +71,6 @@ public final class Backup {
         writer.commit(manifest, state);
         site.noteBackup(now);
         return Summary.of(manifest, state, writer.copiedBytes());
-      } catch (Unavailable e) {
-        progressAt = writer.copiedBytes() > copied ? scheduler.nanos() : progressAt;
-        if (scheduler.nanos() - progressAt > PATIENCE.toNanos()) {
-          throw e;
-        }
-        scheduler.sleep(RETRY_PAUSE);
-      }
-    }
   }
 
   /** A nightly job must not replace the only good backup with one of a site that has lost data. */

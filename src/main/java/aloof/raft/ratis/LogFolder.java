@@ -1,7 +1,9 @@
 package aloof.raft.ratis;
 
-import aloof.model.Refusal;
+import java.util.UUID;
 import com.google.common.hash.Hashing;
+import aloof.model.Refusal;
+import aloof.raft.FileSync;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
@@ -14,9 +16,11 @@ import java.nio.file.StandardOpenOption;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
 import org.apache.ratis.server.raftlog.segmented.LogSegment;
 import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
@@ -97,6 +101,7 @@ final class LogFolder implements AutoCloseable {
     if (!Files.exists(current)) {
       return;
     }
+    FileSync.createFolders(current.resolveSibling("sm"));
     // The group never changes, and this copy of it has no checksum.
     Files.deleteIfExists(current.resolve("raft-meta.conf"));
     if (readableEnd(segments()) < 0) {
@@ -110,12 +115,14 @@ final class LogFolder implements AutoCloseable {
       setAside("its log is damaged or stale", segments);
     } else if (end < mark.place().index()) {
       // Ratis cuts the open segment off at the damage.
-      keepCopies("the end of its log is damaged", List.of(segments.getLast()));
+      keepCopy("the end of its log is damaged", segments.getLast());
     }
     Path meta = current.resolve("raft-meta");
-    if (!Files.exists(meta)
-        || !Files.readString(meta, StandardCharsets.ISO_8859_1)
-            .matches("(#[ -~]*\n)*term=[0-9]{1,15}\nvotedFor=[0-9]?\n")) {
+    if (read(meta)
+        .map(bytes -> new String(bytes, StandardCharsets.ISO_8859_1))
+        .filter(text -> text.matches("(#[ -~]*\n)*term=[0-9]{1,15}\nvotedFor=[0-9]?\n"))
+        .isEmpty()) {
+      setAside("its term is damaged", Stream.of(meta).filter(Files::exists).toList());
       // The floor makes up for a forgotten term and vote.
       long term = Math.max(mark.place().term(), snapshots.place().term());
       Files.writeString(meta, "term=" + term + "\nvotedFor=\n");
@@ -142,13 +149,17 @@ final class LogFolder implements AutoCloseable {
     return closed.matches() && Long.parseLong(closed.group(1)) <= snapshots.place().index();
   }
 
-  /** The last index that follows on from the snapshot, or -1 if a closed segment is at fault. */
+  /** The last index that follows on from the snapshot, or -1 if a segment is past mending. */
   private long readableEnd(List<Path> segments) {
     AtomicLong end = new AtomicLong(-1);
     long snapshot = snapshots.place().index();
     for (Path file : segments) {
       String name = file.toFile().getName();
       boolean open = name.contains("inprogress");
+      // Ratis would take a failed read of the open segment for its torn end.
+      if (open && read(file).isEmpty()) {
+        return -1;
+      }
       try {
         LogSegment.readSegmentFile(
             file.toFile(),
@@ -172,22 +183,31 @@ final class LogFolder implements AutoCloseable {
     return end.get();
   }
 
+  /** By renaming, since a bad sector can't be copied. */
   private void setAside(String reason, List<Path> files) throws IOException {
-    keepCopies(reason, files);
     for (Path file : files) {
-      Files.delete(file);
+      Files.move(file, placeForDamaged(reason, file, UUID.randomUUID()));
     }
   }
 
-  /** Names each copy by its content, so that a later start can't overwrite it. */
-  private void keepCopies(String reason, List<Path> files) throws IOException {
-    for (Path file : files) {
-      byte[] bytes = Files.readAllBytes(file);
-      Path copy =
-          Files.createDirectories(root.resolve("damaged"))
-              .resolve(file.getFileName() + "." + Hashing.crc32c().hashBytes(bytes));
-      Files.write(copy, bytes);
-      LOG.log(System.Logger.Level.WARNING, root + ": " + reason + "; keeping " + copy);
+  /** Names the copy by its content, so that later starts neither overwrite nor multiply it. */
+  private void keepCopy(String reason, Path file) throws IOException {
+    byte[] bytes = Files.readAllBytes(file);
+    Files.write(placeForDamaged(reason, file, Hashing.crc32c().hashBytes(bytes)), bytes);
+  }
+
+  private Path placeForDamaged(String reason, Path file, Object suffix) throws IOException {
+    Path place =
+        Files.createDirectories(root.resolve("damaged")).resolve(file.getFileName() + "." + suffix);
+    LOG.log(System.Logger.Level.WARNING, root + ": " + reason + "; keeping " + place);
+    return place;
+  }
+
+  private static Optional<byte[]> read(Path file) {
+    try {
+      return Optional.of(Files.readAllBytes(file));
+    } catch (IOException _) {
+      return Optional.empty();
     }
   }
 

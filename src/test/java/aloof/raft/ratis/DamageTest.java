@@ -45,6 +45,35 @@ final class DamageTest {
     }
   }
 
+  /** A folder in a file's place fails every read, as a bad sector does, also for root. */
+  @Test
+  @Tag("long")
+  void aFileThatCannotBeReadIsMendedFromThePeers() throws IOException {
+    try (TestRaftGroup group = new TestRaftGroup(root, "x", "y", "z").up()) {
+      String victim = group.followers().getFirst();
+      group.leader().add("kept");
+      for (String kind : List.of("log_inprogress", "raft-meta", "snapshot.")) {
+        group.node(victim).read();
+        group.stop(victim);
+        Path file = group.files(victim, kind).getFirst();
+        Files.delete(file);
+        Files.createFile(Files.createDirectory(file).resolve("so that it has a size"));
+        assertEquals(List.of("kept"), group.up().node(victim).read(), kind);
+      }
+    }
+  }
+
+  @Test
+  void aMemberThatLostItsFolderOfSnapshotsTakesThemAgain() throws IOException {
+    try (TestRaftGroup group = new TestRaftGroup(root, "x").up()) {
+      group.kill("x");
+      Files.delete(group.files("x", "log_").getFirst().getParent().resolveSibling("sm"));
+      group.up().node("x").add("word");
+      group.stop("x");
+      assertEquals(1, group.files("x", "snapshot.").size());
+    }
+  }
+
   @Test
   @Tag("long")
   void runningMembersRewriteTheirDamagedFilesBeforeTheyAreNeeded() throws IOException {
