@@ -13,7 +13,6 @@ import aloof.task.Scheduler;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 
@@ -62,15 +61,15 @@ public final class Backup {
   }
 
   private Summary attempt(Optional<SiteState> previous) throws IOException {
-        long now = scheduler.now().toEpochMilli();
-        SiteState state = site.save();
-        BackupManifest.Builder manifest = state.manifest(name).setTakenMillis(now);
-        previous.ifPresent(earlier -> requireSuccessor(earlier, state));
-        copyPieces(state);
-        copyFiles(state);
-        writer.commit(manifest, state);
-        site.noteBackup(now);
-        return Summary.of(manifest, state, writer.copiedBytes());
+    long now = scheduler.now().toEpochMilli();
+    SiteState state = site.save();
+    BackupManifest.Builder manifest = state.manifest(name).setTakenMillis(now);
+    previous.ifPresent(earlier -> requireSuccessor(earlier, state));
+    copyPieces(state);
+    copyFiles(state);
+    writer.commit(manifest, state);
+    site.noteBackup(now);
+    return Summary.of(manifest, state, writer.copiedBytes());
   }
 
   /** A nightly job must not replace the only good backup with one of a site that has lost data. */

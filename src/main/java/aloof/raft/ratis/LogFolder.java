@@ -1,9 +1,8 @@
 package aloof.raft.ratis;
 
-import java.util.UUID;
-import com.google.common.hash.Hashing;
 import aloof.model.Refusal;
 import aloof.raft.FileSync;
+import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
@@ -17,6 +16,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
