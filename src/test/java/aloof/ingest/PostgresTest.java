@@ -249,4 +249,17 @@ class PostgresTest extends ServerCases {
     database.execute(retype("mark", "numeric(9, 4)"));
     assertEquals(List.of(), night());
   }
+
+  @Test
+  void aRoleNeedsNoRightsToTheTablesUnderAView() throws SQLException {
+    database.execute(
+        "CREATE SCHEMA \"Hidden\"",
+        "CREATE TABLE \"Hidden\".\"order\" AS SELECT 1 AS id, 2 AS a, 3 AS b",
+        "CREATE VIEW shown AS TABLE \"Hidden\".\"order\"",
+        "CREATE ROLE reader LOGIN PASSWORD 'reads'",
+        "GRANT SELECT ON shown TO reader");
+    var reader =
+        new Database(database.url(), "reader", "reads", null, null, null, Database.DEFAULT_TIMEOUT);
+    assertEquals(1, TestDatabase.read(reader, "SELECT * FROM shown", AB, options()).rows.size());
+  }
 }

@@ -218,6 +218,19 @@ abstract class WatermarkCases {
     insert("(0, %s)".formatted(value));
     assertEquals(List.of(0), night());
     assertEquals(List.of(), night());
+    database.execute("UPDATE t SET a = 7 WHERE id = 1");
+    assertEquals(List.of(1), night());
+  }
+
+  @Test
+  void aSourceThatIsEmptyForAMomentIsNotTakenAgain() throws SQLException {
+    table("int");
+    insert("(1, 1), (2, 2)");
+    night();
+    database.execute("DELETE FROM t");
+    assertEquals(List.of(), night());
+    insert("(1, 1), (2, 2), (3, 1)");
+    assertEquals(List.of(3), night());
   }
 
   /** Some nights a row arrives where another has left, so that no count changes. */

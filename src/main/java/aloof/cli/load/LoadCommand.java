@@ -1,5 +1,6 @@
 package aloof.cli.load;
 
+import java.util.function.Supplier;
 import aloof.cli.common.ClusterOption;
 import aloof.cli.common.ConfirmOption;
 import aloof.gateway.Feed;
@@ -101,7 +102,8 @@ abstract class LoadCommand implements Runnable {
             json ? JsonMapper.shared().writeValueAsString(receipt.json()) : receipt.sentence());
       }
       if (!dryRun && !day.isEmpty()) {
-        complete(folder, day);
+        System.err.println(
+ FeedCommand.sentence(bank, afterCommit(() -> FeedCommand.tell(folder, bank, day))));
       }
     }
     if (!dryRun) {
@@ -109,11 +111,11 @@ abstract class LoadCommand implements Runnable {
     }
   }
 
-  private void complete(ClusterFolder folder, String day) {
+  /** A refusal would say that nothing is stored. */
+  static String afterCommit(Supplier<String> completion) {
     try {
-      System.err.println(FeedCommand.sentence(bank, FeedCommand.tell(folder, bank, day)));
+      return completion.get();
     } catch (Refusal refusal) {
-      // A refusal would say that nothing is stored.
       throw new Unavailable(
           "The load stands, but the day is not complete. " + refusal.getMessage());
     }

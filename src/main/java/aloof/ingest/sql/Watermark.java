@@ -25,8 +25,6 @@ import org.jspecify.annotations.Nullable;
  * {@link ClosedRanges} finds the rows that appear among them all the same.
  */
 public final class Watermark implements AutoCloseable {
-  private static final BigDecimal MICROSECOND = BigDecimal.valueOf(1, 6);
-
   private final SqlSource source;
   private final WatermarkNote last;
   private final long generation;
@@ -129,26 +127,11 @@ public final class Watermark implements AutoCloseable {
         wasOpen = row -> !taken.contains(row);
       }
       highest = mark.lowest();
-      BigDecimal newest = mark.newest();
-      boolean bulk = overlap.signum() == 0 && isBulkStamp(session, newest);
-      openFrom = mark.lowest().max(bulk ? newest.add(MICROSECOND) : newest.subtract(overlap));
+      openFrom = mark.lowest().max(mark.newest().subtract(overlap));
       closed =
           new ClosedRanges(
               session, mark, wasKey, files, last.getRangesList(), wasOpenFrom, openFrom);
       ranges = closed.survey();
-    }
-
-    /** Left open, all rows that one statement stamped would be fetched again by the next load. */
-    private boolean isBulkStamp(Session session, BigDecimal time) throws SQLException {
-      if (mark.kind() == MarkColumn.Kind.NUMBER || mark.kind() == MarkColumn.Kind.DATE) {
-        return false;
-      }
-      try (ResultSet row =
-          session.run(
-              "SELECT count(*) "
-                  + session.from(mark.atLeast(time) + " AND " + mark.atMost(time)))) {
-        return row.next() && row.getLong(1) > HashFiles.MAX_LISTED;
-      }
     }
 
     /** Covers every row that may be new, and those without a value. */
@@ -204,6 +187,12 @@ public final class Watermark implements AutoCloseable {
       if (lateRows > 0) {
         listener.note(
             "Note: %s of the rows had appeared behind the watermark.".formatted(lateRows));
+      }
+      boolean empty =
+          open.count() == 0 && ranges.stream().allMatch(range -> range.getKeys().getCount() == 0);
+      if (empty && !last.getKind().isEmpty()) {
+        // A job may be about to refill the table with the rows that were taken.
+        return last;
       }
       return WatermarkNote.newBuilder()
           .setGeneration(generation)
