@@ -21,9 +21,10 @@ Only the last was built. The others were reasoned about.
 | Count and sum by range in the note, and each range's hashes in a file beside the loader | Chosen |
 
 Telling one arrival among any number of departures takes state for each row, which doesn't belong in a Raft
-snapshot. So the note alone guarantees that nothing is missed, and the files only spare reloading. A file is
-named after its count and sum. It therefore needs no sync and no step at commit, and a failed load can't
-leave a wrong one.
+snapshot. So the note alone shows that a range has changed, and its file which rows are new. A file is
+named after its count and sum. It therefore needs no step at commit, and a failed load can't
+leave a wrong one. Until 0.4.0 a lost file meant reloading its range, which proved harmful: see
+bugs/loaders-deletion-feed-replays-old-deletions.md.
 
 The hash covers the id and the value only. Whole rows would also catch changes under an old value, but
 the database would print every float of the table each night. Rows at the newest value are still compared

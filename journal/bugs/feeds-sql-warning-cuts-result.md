@@ -10,5 +10,6 @@
 The message leaves values out.
 
 **Test** `MariaDbTest.aResultThatTheServerWarnsAboutIsRefused`. It failed before the fix.
+The watermark's cases were also run once on MySQL 9.6, where the loader's own SQL drew no warning.
 
 **Cost** A query that divides by zero or casts with loss is now refused.

@@ -32,6 +32,7 @@ import java.util.UUID;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Loads files, queries and generated records into one bank. Each load is all or nothing. */
 public final class Loader {
@@ -47,6 +48,12 @@ public final class Loader {
   private interface Source {
     Map<String, ByteString> read(Scan scan, Consumer<Batch> sink);
   }
+
+  /**
+   * @param identity tells it from other queries under one key
+   * @param watermark the note that it goes on from, if it has one
+   */
+  private record Query(long identity, BankClient.@Nullable Note watermark) {}
 
   private record Checked(long accepted, long rejected, List<String> warnings) {}
 
@@ -78,7 +85,7 @@ public final class Loader {
     return load(
         fingerprint + options,
         options,
-        OptionalLong.empty(),
+        null,
         (scan, sink) -> {
           scan.read(input, sink);
           if (!input.fingerprint().equals(fingerprint)) {
@@ -94,26 +101,25 @@ public final class Loader {
    * @param folder where the bank's watermarks keep what doesn't fit the catalog
    */
   public Receipt query(SqlSource source, Path folder, LoadOptions options) {
+    String note = source.noteName(options.delete());
+    BankClient.Note last = source.watermarkColumn() == null ? null : bank.readNote(note);
+    Path files = folder.resolve(note.replace('/', '-'));
     return load(
         UUID.randomUUID().toString(),
         options,
-        OptionalLong.of(source.identity(options.delete()).asLong()),
+        new Query(source.identity(options.delete()).asLong(), last),
         (scan, sink) -> {
-          String note = source.noteName(options.delete());
           try (Watermark watermark =
-              source.watermarkColumn() == null ? null : watermark(source, note, folder, options)) {
+              last == null
+                  ? null
+                  : new Watermark(
+                      source, last.value().orElse(null), files, options.dryRun(), listener)) {
             try (Table table = new SqlTable(source, options.read().idColumn(), watermark)) {
               scan.read(table, sink);
             }
             return watermark == null ? Map.of() : Map.of(note, watermark.toNote());
           }
         });
-  }
-
-  private Watermark watermark(SqlSource source, String note, Path folder, LoadOptions options) {
-    ByteString last = bank.note(note).orElse(null);
-    return new Watermark(
-        source, last, folder.resolve(note.replace('/', '-')), options.dryRun(), listener);
   }
 
   /** Loads generated rows, with their event times. Progress is in rows. */
@@ -154,7 +160,8 @@ public final class Loader {
   }
 
   /** An announced feature is stored if the whole source has it. */
-  private Receipt load(String fingerprint, LoadOptions options, OptionalLong query, Source source) {
+  private Receipt load(
+      String fingerprint, LoadOptions options, @Nullable Query query, Source source) {
     Columns columns = bank.columns();
     try {
       return load(fingerprint, options, query, source, columns);
@@ -175,10 +182,14 @@ public final class Loader {
   /**
    * Under a key that is used up, files are read again to compare their rows.
    *
-   * @param query the identity of a query, which is compared instead, since its rows move on
+   * @param query null for files. Its rows move on, so its identity is compared instead
    */
   private Receipt load(
-      String fingerprint, LoadOptions options, OptionalLong query, Source source, Columns columns) {
+      String fingerprint,
+      LoadOptions options,
+      @Nullable Query query,
+      Source source,
+      Columns columns) {
     Schema schema = columns.wanted();
     if (options.dryRun()) {
       try (var ids = new DuplicateIds()) {
@@ -195,15 +206,18 @@ public final class Loader {
         schema,
         load -> {
           if (load.committed().isPresent()) {
-            return query.isPresent()
-                ? repeatQuery(load.committed().get(), query.getAsLong(), options)
+            return query != null
+                ? repeatQuery(load.committed().get(), query.identity(), options)
                 : repeatFiles(load, options, source);
+          }
+          if (query != null && query.watermark() != null) {
+            load.require(query.watermark());
           }
           Checked checked = check(load.schema(), columns, options, source, load::add, load::note);
           load.describe(
               LoadReceipt.newBuilder()
                   .setRejected(checked.rejected())
-                  .setQuery(query.orElse(0))
+                  .setQuery(query == null ? 0 : query.identity())
                   .build());
           return new Receipt(
               checked.accepted(), checked.rejected(), checked.warnings(), load.commit(), false);

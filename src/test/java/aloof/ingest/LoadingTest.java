@@ -9,6 +9,7 @@ import aloof.ingest.sql.SqlSource;
 import aloof.ingest.table.Listener;
 import aloof.ingest.table.ReadOptions;
 import aloof.model.Refusal;
+import aloof.model.Unavailable;
 import aloof.server.local.Launcher;
 import aloof.storage.load.BankClient;
 import aloof.testing.Aloof;
@@ -257,6 +258,38 @@ class LoadingTest {
       JsonNode receipt = texts.run("delete", "--bank", BANK, ids, "--json").ok().json();
       assertTrue(receipt.get("warnings").toString().contains("like 101.0"), receipt.toString());
     }
+  }
+
+  @Test
+  void aFeedWhoseWatermarkMovesUnderItStoresNothing() throws Exception {
+    var database = new Postgres(dir);
+    try {
+      database.execute("CREATE TABLE t AS SELECT 9200 AS id, 1 AS a, 2 AS b, 1 AS seq");
+      var source =
+          new SqlSource(TestDatabase.at(database.url()), "SELECT * FROM t", "seq", null, false);
+      Runnable other = () -> feed(source, LoadKeys.given("overtaking"), () -> {});
+      assertThrows(Unavailable.class, () -> feed(source, LoadKeys.random(), other));
+      database.execute("INSERT INTO t VALUES (9201, 1, 2, 2)");
+      Runnable undo = () -> client.undo("overtaking");
+      assertThrows(Unavailable.class, () -> feed(source, LoadKeys.random(), undo));
+      assertEquals(2, feed(source, LoadKeys.random(), () -> {}).stored().getAdded());
+    } finally {
+      database.stop();
+    }
+  }
+
+  private Receipt feed(SqlSource source, LoadKeys keys, Runnable whileReading) {
+    var listener =
+        new Listener() {
+          @Override
+          public void note(String sentence) {}
+
+          @Override
+          public void progress(long step) {
+            whileReading.run();
+          }
+        };
+    return new Loader(client, keys, listener).query(source, dir, LoadOptions.INGEST);
   }
 
   private static Result feed(Postgres database, String... more) {

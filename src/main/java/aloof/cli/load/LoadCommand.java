@@ -1,6 +1,5 @@
 package aloof.cli.load;
 
-import java.util.function.Supplier;
 import aloof.cli.common.ClusterOption;
 import aloof.cli.common.ConfirmOption;
 import aloof.gateway.Feed;
@@ -17,6 +16,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Mixin;
@@ -103,7 +103,7 @@ abstract class LoadCommand implements Runnable {
       }
       if (!dryRun && !day.isEmpty()) {
         System.err.println(
- FeedCommand.sentence(bank, afterCommit(() -> FeedCommand.tell(folder, bank, day))));
+            FeedCommand.sentence(bank, afterCommit(() -> FeedCommand.tell(folder, bank, day))));
       }
     }
     if (!dryRun) {
