@@ -13,6 +13,7 @@ import aloof.proto.LeaderRequest;
 import aloof.proto.LedgerCommand;
 import aloof.proto.Seating;
 import aloof.proto.ToBank;
+import aloof.raft.GroupClock;
 import aloof.raft.ReplicatedLog;
 import aloof.rpc.Endpoint;
 import aloof.rpc.Link;

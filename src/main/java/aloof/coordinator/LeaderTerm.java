@@ -7,6 +7,7 @@ import aloof.model.Unavailable;
 import aloof.proto.LedgerCommand;
 import aloof.proto.Seating;
 import aloof.raft.FeatureLevel;
+import aloof.raft.GroupClock;
 import aloof.raft.ReplicatedLog;
 import aloof.task.Scheduler;
 import aloof.task.Signal;

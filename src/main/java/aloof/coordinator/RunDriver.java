@@ -6,6 +6,7 @@ import aloof.ledger.Stored;
 import aloof.model.Entry;
 import aloof.model.Refusal;
 import aloof.model.Unavailable;
+import aloof.proto.BankTally;
 import aloof.proto.LedgerCommand;
 import aloof.proto.Progress;
 import aloof.proto.RunRecord;
@@ -254,6 +255,14 @@ final class RunDriver implements RunKeeper {
   @Override
   public int round() {
     return lead.ledger.saved(id).round();
+  }
+
+  @Override
+  public long logged(String bank) {
+    return tally().getBanksList().stream()
+        .filter(counted -> counted.getBank().equals(bank))
+        .mapToLong(BankTally::getDisclosedRecords)
+        .sum();
   }
 
   @Override

@@ -160,8 +160,8 @@ public final class History {
 
   /**
    * The last attempt at a latest list that has ended, with a list or without. Reruns of listed
-   * snapshots don't count. While there is no schedule, the operator's other questions do, and so do
-   * members' runs that the banks have joined.
+   * snapshots don't count, nor do members' requests that were refused, nor other questions, except
+   * the operator's while there is no schedule.
    */
   public synchronized Optional<RunRecord> lastEnded() {
     return lastEnded(StandingQuestions.main(standing()));
@@ -180,10 +180,7 @@ public final class History {
         .takeWhile(run -> countNight(run, nights) < 3)
         .filter(run -> isSettled(run) && makesList(run.getQuestion()))
         .filter(run -> run.getQuestion().getSnapshot() > listed)
-        .filter(
-            run ->
-                !Records.isMembers(run)
-                    || (!status.getScheduled() && run.getStatus() != RunRecord.Status.REFUSED))
+        .filter(run -> !Records.isMembers(run) || run.getStatus() != RunRecord.Status.REFUSED)
         .filter(
             run ->
                 asks(run, nightly)

@@ -199,6 +199,12 @@ public final class Ledger implements StateMachine {
       throw new Refusal(DEPOSED);
     }
     long now = command.getNow();
+    // The leader has checked this too, but a removal may have come between.
+    if (command.getFormat() > 3
+        && (command.hasStart() || command.hasCut())
+        && !command.getRequestedBy().equals(OPERATOR)) {
+      members.member(command.getRequestedBy());
+    }
     switch (command.getKindCase()) {
       case START -> {
         return start(command.getStart(), command.getRequestedBy(), now, command.getFormat());

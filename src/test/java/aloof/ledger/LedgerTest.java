@@ -506,7 +506,8 @@ class LedgerTest {
       if (i % 50 == 0) {
         ledger.restore(state);
       }
-      LedgerCommand.Builder command = LeaderTerm.command().setFormat(Ledger.FORMAT).setTerm(term);
+      LedgerCommand.Builder command =
+          LeaderTerm.command().setFormat(Ledger.FORMAT).setTerm(term).setRequestedBy("a");
       switch (i % 5) {
         case 0 -> RandomMessages.fill(command.getStartBuilder(), random);
         case 1 -> RandomMessages.fill(command.getCutBuilder(), random);

@@ -91,6 +91,12 @@ class SettingsTest {
   }
 
   @Test
+  void aRequestThatABanksRemovalHasOvertakenIsRefused() {
+    test.change(read().setRemove("b"));
+    assertThrows(Refusal.class, () -> test.start("b", top(2)));
+  }
+
+  @Test
   void aBackupsRetentionWaitsForTheOperator() {
     test.restore(test.ledger.save());
     assertEquals(test.now + Duration.ofDays(7).toMillis(), test.ledger.settings().getRetireFrom());

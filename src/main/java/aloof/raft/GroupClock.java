@@ -1,6 +1,5 @@
-package aloof.coordinator;
+package aloof.raft;
 
-import aloof.raft.ReplicatedLog;
 import aloof.task.Scheduler;
 import java.time.Duration;
 import java.util.Map;
@@ -8,12 +7,11 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.LongStream;
 
 /**
- * The median of the coordinators' wall clocks, so that no single one begins a night, ends a run or
- * retires a snapshot before its time. Of two it is the earlier, since late can be made good and
- * early can't. A peer's last reading runs on by this process's steady clock, also while that peer
- * is down.
+ * The median of the members' wall clocks, so that no single one makes anything begin or end before
+ * its time. Of two it is the earlier, since late can be made good and early can't. A peer's last
+ * reading runs on by this process's steady clock, also while that peer is down.
  */
-final class GroupClock {
+public final class GroupClock {
   private static final Duration INTERVAL = Duration.ofMillis(500);
   private static final Duration TIMEOUT = Duration.ofMillis(250);
 
@@ -26,12 +24,12 @@ final class GroupClock {
   /** By seat, each peer's wall clock less the steady clock here, in milliseconds. */
   private final Map<Integer, Long> offsets = new ConcurrentHashMap<>();
 
-  GroupClock(ReplicatedLog log, Scheduler scheduler) {
+  public GroupClock(ReplicatedLog log, Scheduler scheduler) {
     this.log = log;
     this.scheduler = scheduler;
   }
 
-  long now() {
+  public long now() {
     long own = scheduler.now().toEpochMilli();
     long steady = steady();
     long[] clocks =
@@ -44,13 +42,13 @@ final class GroupClock {
   }
 
   /** A process that has just started may lead before it has heard of any other clock. */
-  void compareIfNew() {
+  public void compareIfNew() {
     if (offsets.isEmpty()) {
       compare();
     }
   }
 
-  void compareForever() {
+  public void compareForever() {
     while (true) {
       compare();
       scheduler.sleep(INTERVAL);
