@@ -191,6 +191,7 @@ public final class StoreCommands {
       }
       if (keep != null || off) {
         client.keepFor(keep == null ? Duration.ZERO : keep);
+        client.keepReceipt().ifPresent(this::confirm);
       }
       Duration age = client.keptFor();
       System.out.println(

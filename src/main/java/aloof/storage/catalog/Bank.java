@@ -199,6 +199,11 @@ public final class Bank implements Machines {
   }
 
   @Override
+  public void catchUp() {
+    log.catchUp(RAFT_TIMEOUT);
+  }
+
+  @Override
   public long term() {
     return log.leaderTerm();
   }

@@ -41,14 +41,17 @@ final class BankSettings {
       CatalogCommand command, CatalogHead head, LoadBook loads, CatalogHead.Builder next) {
     long millis = command.getKeepMillis();
     next.setKeepMillis(millis);
-    if (command.hasIfSettings()
-        && head.getKeepMillis() > 0
-        && (millis == 0 || millis > head.getKeepMillis())) {
+    if (!command.hasIfSettings() || millis == head.getKeepMillis()) {
+      return;
+    }
+    next.clearKeepReceipt();
+    if (head.getKeepMillis() > 0 && (millis == 0 || millis > head.getKeepMillis())) {
       next.setPosition(head.getPosition() + 1);
+      next.setKeepReceipt("keep rule at position " + next.getPosition());
       var receipt =
           LoadReceipt.newBuilder()
               .setKeepRule(true)
-              .setKey("keep rule at position " + next.getPosition())
+              .setKey(next.getKeepReceipt())
               .setSource(millis == 0 ? "ended" : "lengthened")
               .setBy(command.getBy())
               .setPosition(next.getPosition())

@@ -151,12 +151,7 @@ public final class BankClient {
    */
   public Undone undo(String key) {
     LoadReceipt load =
-        peers
-            .askCatalog(BankCalls.LOADS, LoadsQuery.newBuilder().setKey(key).build())
-            .getReceiptsList()
-            .stream()
-            .findFirst()
-            .orElseThrow(() -> new Refusal("No acknowledged load has the key '" + key + "'."));
+        receipt(key).orElseThrow(() -> new Refusal("No acknowledged load has the key '" + key + "'."));
     if (load.getKeepRule()) {
       throw new Refusal("The keep rule is not undone. Set it again with aloof expire.");
     }
@@ -168,6 +163,11 @@ public final class BankClient {
             () ->
                 new Undo(load, claim(chains.nextKey(load.getPosition()), false), peers, scheduler)
                     .run());
+  }
+
+  private Optional<LoadReceipt> receipt(String key) {
+    var query = LoadsQuery.newBuilder().setKey(key).build();
+    return peers.askCatalog(BankCalls.LOADS, query).getReceiptsList().stream().findFirst();
   }
 
   /** The first position whose load can still be undone. */
@@ -218,6 +218,11 @@ public final class BankClient {
       throw new Refusal("The age to keep records for can't be negative.");
     }
     set(CatalogCommand.newBuilder().setKeepMillis(age.toMillis()));
+  }
+
+  /** The receipt of the rule's last change, if that ended or lengthened it. */
+  public Optional<LoadReceipt> keepReceipt() {
+    return receipt(state().getHead().getKeepReceipt());
   }
 
   /** The age set by {@link #keepFor}. */

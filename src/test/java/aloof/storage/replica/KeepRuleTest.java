@@ -1,5 +1,7 @@
 package aloof.storage.replica;
 
+import aloof.proto.LoadReceipt;
+import java.util.Optional;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -59,7 +61,12 @@ class KeepRuleTest {
     bank.client.keepFor(Duration.ofDays(days));
     assertEquals(2, bank.bank().lastMark().getPosition());
     assertNotEquals(0, bank.bank().lastMark().getStamp());
-    assertThrows(Refusal.class, () -> bank.client.undo(bank.client.loads(1).getFirst().getKey()));
+    bank.client.keepFor(Duration.ofDays(days));
+    LoadReceipt receipt = bank.client.keepReceipt().orElseThrow();
+    assertEquals(List.of(receipt), bank.client.loads(1));
+    assertThrows(Refusal.class, () -> bank.client.undo(receipt.getKey()));
+    bank.client.keepFor(Duration.ofDays(30));
+    assertEquals(Optional.empty(), bank.client.keepReceipt());
     bank.assertHolds(bank.rows(0, 9, 1));
   }
 }
