@@ -151,7 +151,8 @@ public final class BankClient {
    */
   public Undone undo(String key) {
     LoadReceipt load =
-        receipt(key).orElseThrow(() -> new Refusal("No acknowledged load has the key '" + key + "'."));
+        receipt(key)
+            .orElseThrow(() -> new Refusal("No acknowledged load has the key '" + key + "'."));
     if (load.getKeepRule()) {
       throw new Refusal("The keep rule is not undone. Set it again with aloof expire.");
     }

@@ -1,19 +1,19 @@
 package aloof.storage.replica;
 
-import aloof.proto.LoadReceipt;
-import java.util.Optional;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import aloof.model.Refusal;
 import aloof.model.Schema;
+import aloof.proto.LoadReceipt;
 import aloof.proto.PositionMark;
 import aloof.storage.replica.SimBank.Row;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;

@@ -1,0 +1,16 @@
+# A dead machine counted among the three that must stay
+
+**Found by** the feeds tester, a model.
+
+**Showed as:** In a bank of four with one dead, a running machine could be retired, and then the
+dead one could not.
+
+**Cause:** The guard left out only retired machines.
+
+**Fix:** Retiring an active machine must leave three active ones. A machine that has only just died
+still counts, until others take its copies.
+
+**Test:** `StorageFaultTest.aMachineThatIsAwayDoesNotCountAmongTheThreeThatMustStay`. Written with
+the fix, and seen to fail with it switched off.
+
+**Cost:** None.
