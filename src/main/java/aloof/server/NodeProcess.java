@@ -103,6 +103,7 @@ public final class NodeProcess {
     return new SeatKeeper.Duties(
         () -> {
           gateway.start();
+          seat.scheduler.start("erased notes", state::purgeErasedNotesForever);
           context.scheduler.start("https", () -> web.serve(context.scheduler));
           seat.scheduler.start("succession", new Succession(context, seat, bank)::runForever);
         },

@@ -6,6 +6,12 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import aloof.testing.KnownBug;
+import org.junit.jupiter.api.Tag;
+import java.util.Set;
+import java.util.HashSet;
+import java.nio.charset.StandardCharsets;
+import java.util.stream.Stream;
 import aloof.model.Unavailable;
 import aloof.proto.StoredAccess;
 import aloof.rpc.KeyChain;
@@ -186,6 +192,24 @@ class StaffApiTest {
   }
 
   @Test
+  void anErasedNoteLeavesEveryGatewaysDisk() {
+    String note = "Cardholder Jane Roe";
+    admin.send("PUT", "/v1/verdicts?id=r6", Map.of("verdict", "fraud", "note", note)).ok();
+    assertTrue(isOnDisk(note));
+    admin.send("DELETE", "/v1/verdicts?id=r6", "").ok();
+    Eventually.holds("no file with the note", () -> !isOnDisk(note));
+  }
+
+  private static boolean isOnDisk(String text) {
+    try (Stream<Path> files = Files.walk(cluster.dir().resolve("data"))) {
+      return files.filter(Files::isRegularFile).anyMatch(file -> read(file).contains(text));
+    } catch (IOException | UncheckedIOException _) {
+      // A file was moved meanwhile, and may be the one.
+      return true;
+    }
+  }
+
+  @Test
   void ofTheLastTwoOperatorsWhoRevokeThemselvesAtOnceOneStays(@TempDir Path folder) {
     try (TestCluster own = TestCluster.start(folder, 1, 1)) {
       Http keeper = Http.admin(own, BANK);
@@ -199,6 +223,35 @@ class StaffApiTest {
         assertEquals(List.of(200, 409), answers.stream().sorted().toList());
         keeper = pair.get(answers.indexOf(409));
       }
+    }
+  }
+
+  @Test
+  @Tag("long")
+  @KnownBug("limits-K10-put-back-bank-honors-revoked-token")
+  void aBankThatWasPutBackHonorsNoRevokedToken(@TempDir Path folder) {
+    String node = BANK + "-node-01";
+    try (TestCluster own = TestCluster.start(folder, 1, 1)) {
+      Http leaver = Http.admin(own, BANK).issue("Leaver", "analyst");
+      String path = tokenPath(leaver);
+      Path copy = own.backUp(node);
+      own.up();
+      Http.admin(own, BANK).send("DELETE", path, "").ok();
+      own.local().down();
+      own.putBack(node, copy);
+      own.local().start(node);
+      Set<Integer> answers = new HashSet<>();
+      Eventually.holds(
+          "an answer",
+          () -> {
+            try {
+              answers.add(leaver.get("/v1/runs").status());
+            } catch (UncheckedIOException _) {
+              // It doesn't listen yet.
+            }
+            return answers.contains(200) || answers.contains(401);
+          });
+      assertFalse(answers.contains(200));
     }
   }
 
@@ -267,7 +320,7 @@ class StaffApiTest {
 
   private static String read(Path file) {
     try {
-      return Files.readString(file);
+      return Files.readString(file, StandardCharsets.ISO_8859_1);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -1,5 +1,6 @@
 package aloof.raft.ratis;
 
+import aloof.raft.LogRetention;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
@@ -80,18 +81,18 @@ final class RatisSettings {
     Log.setCorruptionPolicy(p, Log.CorruptionPolicy.WARN_AND_RETURN);
     Log.Appender.setBufferByteLimit(p, ENTRY_LIMIT);
     Log.setWriteBufferSize(p, SizeInBytes.valueOf(ENTRY_LIMIT.getSize() + 8));
-    Log.setSegmentSizeMax(p, SizeInBytes.ONE_MB);
+    Log.setSegmentSizeMax(p, SizeInBytes.valueOf(LogRetention.SEGMENT_BYTES));
     Log.setPreallocatedSize(p, SizeInBytes.valueOf("256KB"));
     Log.setSegmentCacheSizeMax(p, SizeInBytes.valueOf("8MB"));
 
     Snapshot.setAutoTriggerEnabled(p, true);
-    Snapshot.setAutoTriggerThreshold(p, 1024);
+    Snapshot.setAutoTriggerThreshold(p, LogRetention.SNAPSHOT_ENTRIES);
     Log.Appender.setSnapshotChunkSizeMax(p, SizeInBytes.ONE_MB);
     Log.setPurgeUptoSnapshotIndex(p, true);
     Log.setPurgeGap(p, 1);
     // A follower a little behind needs no snapshot. Fewer writes than that may be pending, so a
     // deposed leader's uncommitted tail ends before any snapshot that it is sent.
-    Log.setPurgePreservationLogNum(p, 512);
+    Log.setPurgePreservationLogNum(p, LogRetention.KEPT_ENTRIES);
     RaftServerConfigKeys.Write.setElementLimit(p, 256);
     return p;
   }

@@ -1,5 +1,6 @@
 package aloof.web.state;
 
+import aloof.raft.LogRetention;
 import aloof.ledger.Stored;
 import aloof.model.RecordId;
 import aloof.model.Refusal;
@@ -26,10 +27,14 @@ public final class Verdicts implements StateMachine {
   /** Past this many replaced verdicts and removals, the oldest are forgotten. */
   static final int MAX_PAST = 100_000;
 
+  /** After an erasure: one of a segment's size, then empty ones. */
+  static final int FILLERS = 1 + LogRetention.TURNOVER_ENTRIES;
+
   private final Map<RecordId, StoredVerdict> verdicts = new TreeMap<>();
   private final LinkedListMultimap<RecordId, StoredVerdict> past = LinkedListMultimap.create();
   private final RecentKeys recentKeys = new RecentKeys();
   private volatile long version;
+  private int fillersDue;
 
   public synchronized Optional<StoredVerdict> of(RecordId id) {
     return Optional.ofNullable(verdicts.get(id));
@@ -50,6 +55,10 @@ public final class Verdicts implements StateMachine {
   /** Rises with every change that this member sees. */
   public long version() {
     return version;
+  }
+
+  synchronized int fillersDue() {
+    return fillersDue;
   }
 
   public static long revision(StoredVerdict verdict) {
@@ -77,6 +86,13 @@ public final class Verdicts implements StateMachine {
           return obstacle.get().toByteString();
         }
         change(command.getChange());
+      }
+      case FILLER -> {
+        boolean closesSegment = command.getFiller().size() >= LogRetention.SEGMENT_BYTES;
+        if (fillersDue > 0 && (fillersDue < FILLERS || closesSegment)) {
+          fillersDue--;
+        }
+        return ByteString.EMPTY;
       }
       case KIND_NOT_SET -> throw StateMachine.unknownCommand();
     }
@@ -137,7 +153,7 @@ public final class Verdicts implements StateMachine {
     boolean erasure =
         change.getHeedsRemovals()
             && change.getEraseNotes()
-            && before.stream().anyMatch(each -> !each.getNote().isEmpty());
+            && history(id).stream().anyMatch(each -> !each.getNote().isEmpty());
     // A request that is repeated after a lost answer adds nothing to the history.
     if (erasure || !standing.map(each -> same(each, wanted)).orElse(removal)) {
       long earlier =
@@ -150,6 +166,9 @@ public final class Verdicts implements StateMachine {
       if (removal) {
         retire(next);
       }
+    }
+    if (erasure) {
+      fillersDue = FILLERS;
     }
     if (change.getEraseNotes()) {
       past.get(id)
@@ -203,6 +222,7 @@ public final class Verdicts implements StateMachine {
         .addAllVerdicts(verdicts.values())
         .addAllRecentKeys(recentKeys.saved())
         .addAllPast(past.values())
+        .setFillersDue(fillersDue)
         .build()
         .toByteString();
   }
@@ -216,6 +236,7 @@ public final class Verdicts implements StateMachine {
     return merged
         .addAllPast(past.values())
         .addAllVerdicts(verdicts.values())
+        .setFillersDue(fillersDue)
         .build()
         .toByteString();
   }
@@ -228,6 +249,7 @@ public final class Verdicts implements StateMachine {
     past.clear();
     state.getVerdictsList().forEach(each -> verdicts.put(idOf(each), each));
     state.getPastList().forEach(this::retire);
+    fillersDue = state.getFillersDue();
     recentKeys.restore(state.getRecentKeysList());
     version = version + 1;
   }

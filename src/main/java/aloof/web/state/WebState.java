@@ -1,5 +1,8 @@
 package aloof.web.state;
 
+import aloof.raft.LogRetention;
+import aloof.model.Unavailable;
+import aloof.proto.VerdictCommand;
 import aloof.gateway.RevokedTokens;
 import aloof.proto.AccountsCommand;
 import aloof.proto.HttpsConfig;
@@ -24,6 +27,9 @@ import java.util.TreeMap;
  */
 public final class WebState implements RevokedTokens {
   private static final Duration TIMEOUT = Duration.ofSeconds(15);
+
+  /** The erasures of this long share their fillers. */
+  private static final Duration PURGE_EVERY = Duration.ofSeconds(5);
 
   private final ReplicatedLog log;
   private final Scheduler scheduler;
@@ -84,6 +90,25 @@ public final class WebState implements RevokedTokens {
       command.setRevocationsSeen(accounts.revocationCount());
       check.run();
     } while (!commit(accounts, FeatureLevel.FOURTH, command.build()).isEmpty());
+  }
+
+  /**
+   * An erased note is still in the command that saved it. Raft can delete only the start of its
+   * log, and must keep the end, so the leader appends fillers until that command is old enough.
+   */
+  public void purgeErasedNotesForever() {
+    while (true) {
+      scheduler.sleep(PURGE_EVERY);
+      try {
+        for (int due = verdicts.fillersDue(); due > 0 && log.leaderTerm() != 0; due--) {
+          byte[] filler = new byte[due == Verdicts.FILLERS ? LogRetention.SEGMENT_BYTES : 0];
+          var command = VerdictCommand.newBuilder().setFiller(ByteString.copyFrom(filler));
+          log.submit(verdicts, FeatureLevel.FOURTH, command.build().toByteString(), TIMEOUT);
+        }
+      } catch (Unavailable _) {
+        // The count is in the log, so whoever leads next goes on.
+      }
+    }
   }
 
   @Override

@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import aloof.raft.LogRetention;
 import aloof.model.RecordId;
 import aloof.proto.AccountsCommand;
 import aloof.proto.HttpsConfig;
@@ -230,6 +231,25 @@ class WebStateTest {
     assertFalse(accepts(verdicts, heeding("Ana", "fraud", "a name", 2)));
     assertTrue(accepts(verdicts, heeding("Cy", "fraud", "", 0)));
     assertEquals(List.of("4 Cy fraud", "3 Bo", "2 Ana", "1 Ana fraud"), history(verdicts));
+  }
+
+  private static ByteString filler(int bytes) {
+    return VerdictCommand.newBuilder().setFiller(ByteString.copyFrom(new byte[bytes])).build().toByteString();
+  }
+
+  @Test
+  void fillersCountOnlyFromTheOneThatClosesAnErasedNotesFile() {
+    Verdicts verdicts = new Verdicts();
+    assertTrue(accepts(verdicts, heeding("Ana", "fraud", "a name", 0)));
+    assertEquals(0, verdicts.fillersDue());
+    assertTrue(accepts(verdicts, heeding("Ana", "", "", 1).setEraseNotes(true)));
+    Verdicts restored = new Verdicts();
+    restored.restore(verdicts.save());
+    restored.apply(1, filler(0));
+    assertEquals(Verdicts.FILLERS, restored.fillersDue());
+    restored.apply(2, filler(LogRetention.SEGMENT_BYTES));
+    restored.apply(3, filler(0));
+    assertEquals(Verdicts.FILLERS - 2, restored.fillersDue());
   }
 
   @Test
