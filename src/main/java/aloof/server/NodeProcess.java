@@ -89,7 +89,7 @@ public final class NodeProcess {
     seat.atEnd(node::leaveSeat);
     Bank bank = node.bank();
     WebState state = new WebState(seat.log, seat.scheduler, config.getHttps());
-    new TokenIssuer(state, seat.scheduler).serve(guarded);
+    new TokenIssuer(state).serve(guarded);
     ViewRelay.serve(guarded, state);
     Gateway gateway = newGateway(seat, guarded, bank, incarnation, state);
     BankClient storage = new BankClient(context.seats::addresses, context.network, seat.scheduler);
@@ -103,6 +103,7 @@ public final class NodeProcess {
     return new SeatKeeper.Duties(
         () -> {
           gateway.start();
+          seat.scheduler.start("clocks", state::compareClocksForever);
           seat.scheduler.start("erased notes", state::purgeErasedNotesForever);
           context.scheduler.start("https", () -> web.serve(context.scheduler));
           seat.scheduler.start("succession", new Succession(context, seat, bank)::runForever);

@@ -67,7 +67,7 @@ public final class Web {
       BankClient client,
       Gateways gateways,
       Scheduler scheduler) {
-    Authenticator authenticator = new Authenticator(state, scheduler);
+    Authenticator authenticator = new Authenticator(state);
     RunFinder runs = new RunFinder(gateway, state.freshness, scheduler);
     Reviews reviews =
         new Reviews(gateway, runs, state.verdicts, new Explanations(gateway::explain, scheduler));
@@ -76,8 +76,8 @@ public final class Web {
     AccessRecorder recorder = AccessRecorder.start(state::record, config.spool(), scheduler);
     List<Route> routes =
         Stream.of(
-                new LoginApi(gateway.bank(), state, authenticator, provider, scheduler).routes(),
-                new TokenApi(state, scheduler).routes(),
+                new LoginApi(gateway.bank(), state, authenticator, provider).routes(),
+                new TokenApi(state).routes(),
                 new AccessLogApi(state).routes(),
                 new StatusApi(gateway, bank, runs, gateways, scheduler).routes(),
                 new RunApi(gateway, runs).routes(),

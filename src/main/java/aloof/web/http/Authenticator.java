@@ -1,6 +1,5 @@
 package aloof.web.http;
 
-import aloof.task.Scheduler;
 import aloof.web.http.HttpLimits.Rate;
 import aloof.web.state.Account;
 import aloof.web.state.Accounts;
@@ -18,15 +17,13 @@ public final class Authenticator {
   private record Spender(Rate rate, String who) {}
 
   private final WebState state;
-  private final Scheduler scheduler;
   private final LoadingCache<Spender, Bucket> buckets =
       CacheBuilder.newBuilder()
           .maximumSize(4L * Accounts.MAX_TOKENS)
           .build(CacheLoader.from(spender -> spender.rate().newBucket()));
 
-  public Authenticator(WebState state, Scheduler scheduler) {
+  public Authenticator(WebState state) {
     this.state = state;
-    this.scheduler = scheduler;
   }
 
   /** Empty for an unknown, revoked or expired token, without telling which. */
@@ -41,7 +38,7 @@ public final class Authenticator {
       // It may have been made on another member a moment ago.
       state.freshness.current();
     }
-    return byHash(hash).filter(account -> account.validAt(scheduler.now()));
+    return byHash(hash).filter(account -> account.validAt(state.now()));
   }
 
   private Optional<Account> byHash(String hash) {

@@ -9,7 +9,6 @@ import aloof.proto.StoredSession;
 import aloof.proto.StoredToken;
 import aloof.proto.TokenRevocation;
 import aloof.raft.FeatureLevel;
-import aloof.task.Scheduler;
 import aloof.web.http.Authenticator;
 import aloof.web.http.Call;
 import aloof.web.http.HttpLimits.Rate;
@@ -37,11 +36,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Signing in, with a token or through the bank's provider, and out. */
 public record LoginApi(
-    String bank,
-    WebState state,
-    Authenticator authenticator,
-    @Nullable OpenIdProvider provider,
-    Scheduler scheduler) {
+    String bank, WebState state, Authenticator authenticator, @Nullable OpenIdProvider provider) {
   private static final Duration SESSION = Duration.ofHours(10);
   private static final Parameter REDIRECT =
       Parameter.optional(
@@ -153,7 +148,7 @@ public record LoginApi(
       throw new Problem(Status.FORBIDDEN_403, person.withoutRole(claims, config, bank));
     }
     String secret = Tokens.generate();
-    Instant now = scheduler.now();
+    Instant now = state.now();
     Duration life =
         config.getSessionMinutes() == 0 ? SESSION : Duration.ofMinutes(config.getSessionMinutes());
     StoredToken.Builder token =
@@ -170,7 +165,7 @@ public record LoginApi(
     TokenRevocation.Builder end =
         TokenRevocation.newBuilder()
             .setRevokedBy(call.account().name())
-            .setRevokedMillis(scheduler.now().toEpochMilli());
+            .setRevokedMillis(state.now().toEpochMilli());
     return state.sessions.byId(id).map(session -> commit(session.toBuilder().setEnd(end).build()));
   }
 
@@ -183,7 +178,7 @@ public record LoginApi(
   private SessionList sessions(Call call) {
     state.freshness.current();
     List<Account> valid =
-        state.sessions.all().stream().filter(each -> each.validAt(scheduler.now())).toList();
+        state.sessions.all().stream().filter(each -> each.validAt(state.now())).toList();
     return new SessionList(valid.size(), call.page(valid));
   }
 }

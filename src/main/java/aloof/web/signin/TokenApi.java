@@ -6,7 +6,6 @@ import static aloof.web.state.StaffRole.OPERATOR;
 import aloof.model.Refusal;
 import aloof.proto.AccountsCommand;
 import aloof.proto.TokenRevocation;
-import aloof.task.Scheduler;
 import aloof.web.http.Call;
 import aloof.web.http.Problem;
 import aloof.web.http.Route;
@@ -25,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * Issuing and revoking tokens. Auditors check on the rest of the staff, so only they give out their
  * own role, and they give out no other.
  */
-public record TokenApi(WebState state, Scheduler scheduler) {
+public record TokenApi(WebState state) {
 
   record TokenRequest(
       @JsonPropertyDescription("Its holder, in up to 100 characters.") String name,
@@ -77,7 +76,7 @@ public record TokenApi(WebState state, Scheduler scheduler) {
     String secret = Tokens.generate();
     return new NewToken(
         secret,
-        new TokenIssuer(state, scheduler)
+        new TokenIssuer(state)
             .issue(
                 secret,
                 request.name(),
@@ -96,7 +95,7 @@ public record TokenApi(WebState state, Scheduler scheduler) {
         TokenRevocation.newBuilder()
             .setHash(hash)
             .setRevokedBy(call.account().name())
-            .setRevokedMillis(scheduler.now().toEpochMilli());
+            .setRevokedMillis(state.now().toEpochMilli());
     state.changeAccounts(
         AccountsCommand.newBuilder().setRevoke(revocation),
         () -> checkRevocable(state.accounts.byHash(hash).orElseThrow(), call));
@@ -107,7 +106,7 @@ public record TokenApi(WebState state, Scheduler scheduler) {
     if (!call.account().roles().contains(OPERATOR) && !token.roles().contains(AUDITOR)) {
       throw new Problem(Status.FORBIDDEN_403, "An auditor can revoke only auditors' tokens.");
     }
-    Instant now = scheduler.now();
+    Instant now = state.now();
     if (isLast(token, OPERATOR, now)) {
       throw new Problem(
           Status.CONFLICT_409, "This is the bank's last operator token. Issue another one first.");

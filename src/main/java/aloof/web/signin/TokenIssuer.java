@@ -8,7 +8,6 @@ import aloof.proto.StoredToken;
 import aloof.rpc.Endpoint;
 import aloof.rpc.Method;
 import aloof.rpc.Role;
-import aloof.task.Scheduler;
 import aloof.web.http.HttpLimits;
 import aloof.web.state.Account;
 import aloof.web.state.StaffRole;
@@ -21,7 +20,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Makes a bank's tokens, for callers whose right to them has been checked. */
-public record TokenIssuer(WebState state, Scheduler scheduler) {
+public record TokenIssuer(WebState state) {
   /** An auditor's key gets an auditor's token, so the first one needs no operator. */
   public static final Method<AuditorTokenOrder, AuditorToken> FOR_AUDITOR =
       new Method<>(
@@ -66,7 +65,7 @@ public record TokenIssuer(WebState state, Scheduler scheduler) {
         || name.chars().anyMatch(Character::isISOControl)) {
       throw new Refusal("A token needs its holder's name: 1 to 100 printable characters.");
     }
-    Instant now = scheduler.now();
+    Instant now = state.now();
     StoredToken.Builder token = Tokens.stored(secret, name, roles, now).setCreatedBy(by);
     if (days != null) {
       if (days < 1 || days > MAX_DAYS) {

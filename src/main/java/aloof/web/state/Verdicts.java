@@ -1,6 +1,5 @@
 package aloof.web.state;
 
-import aloof.raft.LogRetention;
 import aloof.ledger.Stored;
 import aloof.model.RecordId;
 import aloof.model.Refusal;
@@ -8,6 +7,7 @@ import aloof.proto.StoredVerdict;
 import aloof.proto.VerdictChange;
 import aloof.proto.VerdictCommand;
 import aloof.proto.VerdictsState;
+import aloof.raft.LogRetention;
 import aloof.raft.StateMachine;
 import com.google.common.collect.LinkedListMultimap;
 import com.google.protobuf.ByteString;

@@ -1,21 +1,23 @@
 package aloof.web.state;
 
-import aloof.raft.LogRetention;
-import aloof.model.Unavailable;
-import aloof.proto.VerdictCommand;
 import aloof.gateway.RevokedTokens;
+import aloof.model.Unavailable;
 import aloof.proto.AccountsCommand;
 import aloof.proto.HttpsConfig;
 import aloof.proto.KnownRecords;
 import aloof.proto.StoredAccesses;
 import aloof.proto.StoredVerdict;
+import aloof.proto.VerdictCommand;
 import aloof.raft.FeatureLevel;
+import aloof.raft.GroupClock;
+import aloof.raft.LogRetention;
 import aloof.raft.ReplicatedLog;
 import aloof.raft.StateMachine;
 import aloof.task.Scheduler;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +35,7 @@ public final class WebState implements RevokedTokens {
 
   private final ReplicatedLog log;
   private final Scheduler scheduler;
+  private final GroupClock clock;
   public final Accounts accounts;
   public final Verdicts verdicts = new Verdicts();
   public final Sessions sessions = new Sessions();
@@ -45,6 +48,7 @@ public final class WebState implements RevokedTokens {
   public WebState(ReplicatedLog log, Scheduler scheduler, HttpsConfig config) {
     this.log = log;
     this.scheduler = scheduler;
+    clock = new GroupClock(log, scheduler);
     accounts = new Accounts(config);
     freshness = new Freshness(log, scheduler);
     log.register(accounts);
@@ -66,6 +70,15 @@ public final class WebState implements RevokedTokens {
           .addIds(each.getId());
     }
     return byVerdict.values().stream().map(KnownRecords.Builder::build).toList();
+  }
+
+  /** Tokens and sessions begin and expire by this, so no one gateway's clock decides. */
+  public Instant now() {
+    return Instant.ofEpochMilli(clock.now());
+  }
+
+  public void compareClocksForever() {
+    clock.compareForever();
   }
 
   public void record(StoredAccesses accesses) {

@@ -4,7 +4,6 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import aloof.raft.LogRetention;
 import aloof.model.RecordId;
 import aloof.proto.AccountsCommand;
 import aloof.proto.HttpsConfig;
@@ -15,6 +14,7 @@ import aloof.proto.TokenRevocation;
 import aloof.proto.VerdictChange;
 import aloof.proto.VerdictCommand;
 import aloof.proto.VerdictsState;
+import aloof.raft.LogRetention;
 import com.google.protobuf.ByteString;
 import java.time.Instant;
 import java.util.List;
@@ -234,7 +234,10 @@ class WebStateTest {
   }
 
   private static ByteString filler(int bytes) {
-    return VerdictCommand.newBuilder().setFiller(ByteString.copyFrom(new byte[bytes])).build().toByteString();
+    return VerdictCommand.newBuilder()
+        .setFiller(ByteString.copyFrom(new byte[bytes]))
+        .build()
+        .toByteString();
   }
 
   @Test
