@@ -9,8 +9,10 @@ import { warnOfUnsavedWork } from './record/judging';
 import { App } from './shell/App';
 import { receiveHandover } from './shell/handover';
 import { takeLoginLink } from './shell/signIn';
+import { ignoreDoubleClicks } from './ui/forms';
 import { keepKeysInOrder } from './ui/keys';
 
+ignoreDoubleClicks();
 keepKeysInOrder();
 warnOfUnsavedWork();
 await receiveHandover();

@@ -122,7 +122,7 @@ function Sessions({ provider }: { provider: string }) {
               me().may('operator') && [
                 'Session',
                 ({ id }) => (
-                  <button type="button" id={`end-${id}`} className="link" onClick={() => end.mutate(id)}>
+                  <button type="button" id={`end-${id}`} className="link" onClick={() => end.run(id)}>
                     End
                   </button>
                 ),

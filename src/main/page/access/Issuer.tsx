@@ -1,7 +1,7 @@
 import { useState } from 'react';
 import { call } from '../api/client';
 import { useAction } from '../api/queries';
-import { me } from '../api/session';
+import { me, session } from '../api/session';
 import { store } from '../api/store';
 import type { Role, Schemas } from '../api/types';
 import { capital } from '../ui/format';
@@ -24,8 +24,9 @@ export function Issuer() {
       roles: data.getAll('role') as Role[],
       expiresInDays: numberIn(data, 'days'),
     };
+    const { token } = session.get();
     const issued = await call('POST /v1/tokens', { body });
-    secrets.set([...secrets.get(), issued]);
+    if (session.get().token === token) secrets.set([...secrets.get(), issued]);
     // The answer can come between the two halves of a double click.
     setHolder('');
   }, 'GET /v1/tokens');

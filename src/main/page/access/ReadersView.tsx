@@ -1,7 +1,7 @@
 import { download } from '../api/client';
 import { useAction, useApi } from '../api/queries';
 import { me } from '../api/session';
-import { adjust, link, useOffset, usePlace } from '../shell/place';
+import { adjust, link, type Params, useOffset, usePlace } from '../shell/place';
 import { time } from '../ui/format';
 import { Failure, Field, Form, WholeNumber } from '../ui/forms';
 import { Loaded } from '../ui/Loaded';
@@ -17,22 +17,38 @@ function midnight(date: string | undefined, daysLater: number) {
   return Number.isNaN(start.getTime()) ? undefined : start.toISOString();
 }
 
+const filterOf = ({ who, run, action, from, to }: Params) => ({
+  who,
+  run,
+  action,
+  since: midnight(from, 0),
+  until: midnight(to, 1),
+});
+
 /** The access log. */
 export function ReadersView() {
   const { who, run, action, from, to } = usePlace().params;
-  const filter = { who, run, action, since: midnight(from, 0), until: midnight(to, 1) };
+  const filter = filterOf({ who, run, action, from, to });
   const [offset, turn] = useOffset();
   const query = useApi(
     'GET /v1/access-log',
     { query: { ...filter, offset, limit: PAGE + 1 } },
     { paged: true, patient: true, every: 10_000 },
   );
-  const save = useAction(() => download('GET /v1/access-log/export', { query: filter }));
+  const save = useAction((asked: Params) => download('GET /v1/access-log/export', { query: filterOf(asked) }));
+
+  /** An export searches too, so the form, the table and the file always agree. */
+  function search(data: FormData) {
+    const { exporting, ...asked } = Object.fromEntries(data) as Params;
+    adjust({ ...asked, offset: undefined });
+    if (exporting) save.run(asked);
+  }
+
   return (
     <section className="card" id="readers">
       <h1>Who viewed or exported a list at {me().bank}</h1>
       <Hint>Every export is logged. Reading a list is logged once an hour for each person, list and gateway.</Hint>
-      <Form onSubmit={(data) => adjust({ ...(Object.fromEntries(data) as Record<string, string>), offset: undefined })}>
+      <Form key={JSON.stringify(filter)} onSubmit={search}>
         <Field label="Who">
           <input id="reader" name="who" defaultValue={who} />
         </Field>
@@ -55,7 +71,7 @@ export function ReadersView() {
         <button type="submit" className="primary">
           Search
         </button>
-        <button type="button" id="export-log" className="end" aria-busy={save.isPending} onClick={() => save.run()}>
+        <button type="submit" id="export-log" name="exporting" value="csv" className="end" aria-busy={save.isPending}>
           Export CSV
         </button>
       </Form>

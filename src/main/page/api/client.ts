@@ -17,6 +17,10 @@ export class ApiError extends Error {
 
 export const hasStatus = (error: unknown, status: number) => error instanceof ApiError && error.status === status;
 
+/** Whether a change that failed so may have been made all the same. */
+export const isUnanswered = (error: unknown) =>
+  error instanceof ApiError && (error.status === 0 || error.status >= 500);
+
 interface Options {
   signal?: AbortSignal;
   /** For a read that makes the bank's machines search. */
@@ -72,8 +76,8 @@ function exchange(route: Route, parts: Parts, { signal, patient, onSent }: Optio
 const json = async (request: XMLHttpRequest) => JSON.parse(await (request.response as Blob).text());
 
 async function succeed(route: Route, parts: Parts, options: Options) {
-  const request = await exchange(route, parts, options);
-  if (request.status === 0) throw new ApiError(0, 'This gateway does not answer.');
+  const request = options.signal?.aborted ? undefined : await exchange(route, parts, options);
+  if (!request?.status) throw new ApiError(0, 'This gateway does not answer.');
   if (request.status < 300) return request;
   // A proxy's errors are not JSON.
   const { error } = await json(request).catch(() => ({ error: `The answer was status ${request.status}.` }));

@@ -1,4 +1,5 @@
 import { keepPreviousData, notifyManager, QueryClient, useMutation, useQuery } from '@tanstack/react-query';
+import { useRef, useState } from 'react';
 import { call, hasStatus } from './client';
 import { session } from './session';
 import type { Answer, Input, Route } from './types';
@@ -22,15 +23,17 @@ interface Polling<T> {
   patient?: boolean;
   enabled?: boolean;
   inBackground?: boolean;
+  /** For an answer that takes more than the one request. */
+  read?: (signal: AbortSignal) => Promise<T>;
 }
 
 const POLL_MS = 5000;
 
 export function useApi<R extends Route>(route: R, input: Input<R>, polling: Polling<Answer<R>> = {}) {
-  const { every = POLL_MS, paged, patient, enabled, inBackground } = polling;
+  const { every = POLL_MS, paged, patient, enabled, inBackground, read } = polling;
   return useQuery<Answer<R>>({
     queryKey: [route, input, session.get().token],
-    queryFn: ({ signal }) => call(route, input, { signal, patient }),
+    queryFn: ({ signal }) => read?.(signal) ?? call(route, input, { signal, patient }),
     refetchInterval: ({ state }) => {
       // Asking again would make the bank's machines search again for what they don't have.
       if (patient && hasStatus(state.error, 404)) return false;
@@ -56,8 +59,29 @@ export function amend<R extends Route>(route: R, change: (answer: Answer<R>) => 
   refresh(route);
 }
 
-/** Something that the user asks for. Its outcome stays until she asks again, whatever becomes of the refresh. */
+/**
+ * Something that the user asks for. Its outcome stays until she asks again, whatever becomes of the refresh.
+ * `run` ignores a repeat of what is under way, and anything else waits its turn. `mutate` supersedes instead.
+ */
 export function useAction<Result, Given = void>(work: (given: Given) => Promise<Result>, ...changed: Route[]) {
   const action = useMutation({ mutationFn: work, onSettled: () => refresh(...changed) });
-  return { ...action, run: (given: Given) => action.isPending || action.mutate(given) };
+  const queue = useRef(new Map<string, Promise<unknown>>()).current;
+  // The next in the queue would hide it.
+  const [failure, setFailure] = useState<Error | null>(null);
+  function run(given: Given) {
+    const name = JSON.stringify(given instanceof FormData ? [...given] : [given]);
+    if (queue.has(name)) return;
+    const start = () => action.mutateAsync(given).catch(setFailure);
+    const before = [...queue.values()].at(-1);
+    if (!before) setFailure(null);
+    queue.set(
+      name,
+      (before?.then(start) ?? start()).finally(() => queue.delete(name)),
+    );
+  }
+  function reset() {
+    setFailure(null);
+    action.reset();
+  }
+  return { ...action, error: action.error ?? failure, run, reset };
 }

@@ -1,29 +1,27 @@
-import { ApiError } from './client';
+import { hasStatus } from './client';
 import { store } from './store';
 
-/** After this, pressing again is a new wish and no retry. */
-const RETRY_MS = 10 * 60_000;
-
-/** The last change, while its outcome is not known. */
-const unsure = store<{ name: string; key: string; at: number } | null>(null, 'unsure');
-
-/** After another change, the same request means something new. */
-export const forgetKey = () => unsure.set(null);
-
-/** Asks for the same thing under the same key after a lost answer, so that it can't be doubled. */
-export async function once<T>(what: unknown, change: (key: string) => Promise<T>) {
-  const name = JSON.stringify(what);
-  const last = unsure.get();
-  const key = last?.name === name && Date.now() - last.at < RETRY_MS ? last.key : crypto.randomUUID();
-  const keep = () => unsure.set({ name, key, at: Date.now() });
-  keep();
-  try {
-    const result = await change(key);
-    forgetKey();
-    return { result, retried: key === last?.key };
-  } catch (error) {
-    if (error instanceof ApiError && error.status === 400) forgetKey();
-    else keep();
-    throw error;
-  }
+/** A kind of change that is asked for again under the same key after a lost answer, so that it can't be doubled. */
+export function keyedChange<What>(kind: string) {
+  const last = store<{ what: What; key: string } | null>(null, `unanswered.${kind}`);
+  return {
+    /** The last request, while its outcome is not known. Its form starts from it. */
+    unanswered: () => last.get()?.what,
+    /** After another change, the same request means something new. */
+    forget: () => last.set(null),
+    async once<T>(what: What, change: (key: string) => Promise<T>) {
+      const before = last.get();
+      const retried = !!before && JSON.stringify(before.what) === JSON.stringify(what);
+      const key = retried ? before.key : crypto.randomUUID();
+      last.set({ what, key });
+      try {
+        const result = await change(key);
+        last.set(null);
+        return { result, retried };
+      } catch (error) {
+        if (hasStatus(error, 400)) last.set(null);
+        throw error;
+      }
+    },
+  };
 }

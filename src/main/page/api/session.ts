@@ -13,7 +13,9 @@ export const session = store<Session>({}, 'session');
 
 export function beginSession(token: string, { bank, account }: Schemas['Identity']) {
   const before = session.get().identity;
-  if (before && before.account.name !== account.name) forgetPerson();
+  if (before && (before.account.name !== account.name || before.account.subject !== account.subject)) forgetPerson();
+  // A name can be given again, so what is kept only in memory, such as an issued secret, ends with its token.
+  else resetStores({ ...sessionStorage });
   session.set({ token, identity: { bank, account } });
 }
 

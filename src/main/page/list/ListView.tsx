@@ -92,10 +92,10 @@ function List({ run, question, showLatest }: { run: string; question: Question; 
   useKeys({ j: () => step(false), k: () => step(true) });
   const steps = (
     <>
-      <button type="button" id="step-back" onClick={() => step(true)}>
+      <button type="button" id="step-back" data-repeats onClick={() => step(true)}>
         Back <Key>k</Key>
       </button>
-      <button type="button" id="step" onClick={() => step(false)}>
+      <button type="button" id="step" data-repeats onClick={() => step(false)}>
         Next <Key>j</Key>
       </button>
     </>

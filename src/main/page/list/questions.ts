@@ -10,7 +10,7 @@ export interface Question {
 
 /** The question of the latest list comes first. Its tab also tells of the runs that ask none of them. */
 export function questionsOf(status: Schemas['BankStatus']): [Question, ...Question[]] {
-  const running = status.running.filter((run) => !run.audit);
+  const running = status.running.filter((run) => !run.audit && run.method !== 'score');
   const main = status.questions.find((each) => !each.until) ?? status.questions[0];
   const others = status.questions
     .filter((each) => each !== main)

@@ -4,7 +4,7 @@ import { call } from '../api/client';
 import { me } from '../api/session';
 import type { Row } from '../api/types';
 import { adjust } from '../shell/place';
-import { hold } from '../ui/keys';
+import { hold, leadsAway } from '../ui/keys';
 import type { Filter } from './Filters';
 
 export const PAGE = 100;
@@ -49,7 +49,8 @@ export function useSteps(shown: Page, openId: string | undefined) {
       request.current?.abort();
       setEnd(undefined);
     };
-    const clicked = ({ target }: Event) => (target as Element).closest('#step, #step-back') ?? stop();
+    const clicked = (event: Event) =>
+      leadsAway(event) && !(event.target as Element).closest('#step, #step-back') && stop();
     addEventListener('click', clicked, true);
     addEventListener('popstate', stop);
     return () => {

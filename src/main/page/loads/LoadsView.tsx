@@ -1,6 +1,5 @@
 import { call } from '../api/client';
 import { useAction, useApi } from '../api/queries';
-import { forgetKey } from '../api/requestKey';
 import { me } from '../api/session';
 import type { Schemas } from '../api/types';
 import { useConnection } from '../shell/connection';
@@ -12,9 +11,10 @@ import { Card, Chip, Fact, Facts, Id, Typed } from '../ui/parts';
 import { Pager, Table } from '../ui/Table';
 import { Counts, StoredRecord } from './Reconciling';
 import { Uploader } from './Uploader';
-import { sentence, tone, upload } from './upload';
+import { loading, sentence, tone, upload } from './upload';
 
 const PAGE = 30;
+const MOST_IN_AN_ANSWER = 1000;
 
 export const LoadsView = () => (
   <div className="view">
@@ -57,11 +57,26 @@ function Storage() {
   );
 }
 
+/** All receipts up to a place in the list, since a load's undo may be on any page before its own. */
+async function newestLoads(wanted: number, signal: AbortSignal) {
+  const loads: Schemas['Receipt'][] = [];
+  for (let offset = 0; offset < wanted && loads.length === offset; offset += MOST_IN_AN_ANSWER) {
+    const limit = Math.min(MOST_IN_AN_ANSWER, wanted - offset);
+    loads.push(...(await call('GET /v1/loads', { query: { offset, limit } }, { signal })).loads);
+  }
+  return { loads };
+}
+
 function Loads() {
   const [offset, turn] = useOffset();
-  const query = useApi('GET /v1/loads', { query: { offset, limit: PAGE + 1 } }, { paged: true });
+  const limit = offset + PAGE + 1;
+  const query = useApi(
+    'GET /v1/loads',
+    { query: { limit } },
+    { paged: true, read: (signal) => newestLoads(limit, signal) },
+  );
   const undo = useAction((key: string) => {
-    forgetKey();
+    loading.forget();
     // The last upload's green receipt would be out of date.
     if (upload.get()?.receipt) upload.set(null);
     return call('POST /v1/undo', { query: { key } });
@@ -95,7 +110,7 @@ function Loads() {
         {({ loads }) => (
           <Table
             label="Receipts"
-            rows={loads.slice(0, PAGE)}
+            rows={loads.slice(offset, offset + PAGE)}
             keyOf={(load) => String(load.position)}
             columns={[
               ['Acknowledged', (load) => load.at && time(load.at)],
@@ -116,7 +131,7 @@ function Loads() {
         open
         offset={offset}
         size={PAGE}
-        total={offset + (query.data?.loads.length ?? 0)}
+        total={query.data?.loads.length ?? offset}
         busy={query.isPlaceholderData}
         onTurn={turn}
       />

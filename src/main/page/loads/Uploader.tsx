@@ -1,9 +1,9 @@
-import { useEffect, useRef } from 'react';
+import { useEffect, useRef, useState } from 'react';
 import { percent } from '../ui/format';
 import { Failure, Field, Form } from '../ui/forms';
 import { reveal } from '../ui/hooks';
 import { Card, Hint, Id, Typed } from '../ui/parts';
-import { type Purpose, type ReadOptions, sentence, startUpload, tone, upload } from './upload';
+import { loading, type Purpose, type ReadOptions, sentence, startUpload, tone, upload } from './upload';
 
 /** Every option that a reader's message can advise, with its label and an example. */
 const TEXTS = {
@@ -32,7 +32,9 @@ const inFormTerms = (message: string) =>
 /** What describes the bank's feed, and so holds for the next file too. It is nobody's secret, and outlives the tab. */
 const REMEMBERED = ['idColumn', 'timeColumn', 'timeFormat', 'timeZone', 'listColumn'] as const;
 
-const remembered = (name: string) => localStorage.getItem(`aloof.${name}`) ?? '';
+/** The tab's own copy comes first, since a handover from another gateway leaves it there. */
+const remembered = (name: string) =>
+  sessionStorage.getItem(`aloof.${name}`) ?? localStorage.getItem(`aloof.${name}`) ?? '';
 
 function submit(data: FormData) {
   const file = data.get('file') as File;
@@ -41,13 +43,15 @@ function submit(data: FormData) {
     ...Object.keys(TEXTS).map((name) => [name, String(data.get(name)).trim()]),
     ...Object.keys(FLAGS).map((name) => [name, data.has(name)]),
   ]);
-  for (const name of REMEMBERED) localStorage.setItem(`aloof.${name}`, options[name] ?? '');
+  for (const storage of [localStorage, sessionStorage])
+    for (const name of REMEMBERED) storage.setItem(`aloof.${name}`, options[name] ?? '');
   if (purpose !== 'delete' || confirm(`Delete every record whose id is in ${file.name}?`))
     void startUpload(file, purpose, options);
 }
 
 export function Uploader() {
   const last = upload.use();
+  const [unanswered] = useState<Record<string, unknown> | undefined>(() => loading.unanswered()?.options);
   const chooser = useRef<HTMLInputElement>(null);
   const { sent, receipt, error, changed } = last ?? {};
   useEffect(() => {
@@ -63,12 +67,18 @@ export function Uploader() {
           <div className="controls options">
             {Object.entries(TEXTS).map(([name, [label, example]]) => (
               <Field key={name} label={label}>
-                <input id={name} name={name} placeholder={example} defaultValue={remembered(name)} size={12} />
+                <input
+                  id={name}
+                  name={name}
+                  placeholder={example}
+                  defaultValue={String(unanswered?.[name] ?? remembered(name))}
+                  size={12}
+                />
               </Field>
             ))}
             {Object.entries(FLAGS).map(([name, label]) => (
               <label key={name} className="check">
-                <input id={name} name={name} type="checkbox" /> {label}
+                <input id={name} name={name} type="checkbox" defaultChecked={!!unanswered?.[name]} /> {label}
               </label>
             ))}
           </div>

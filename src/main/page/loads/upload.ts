@@ -1,6 +1,6 @@
 import { call } from '../api/client';
 import { refresh } from '../api/queries';
-import { once } from '../api/requestKey';
+import { keyedChange } from '../api/requestKey';
 import { session } from '../api/session';
 import { store } from '../api/store';
 import type { Input, Schemas } from '../api/types';
@@ -25,12 +25,15 @@ interface Upload {
 /** The last upload. It goes on, and its receipt waits, while the user is in another section. */
 export const upload = store<Upload | null>(null);
 
+/** Loads and deletions. The file is named by its name, size and time. */
+export const loading = keyedChange<{ purpose: Purpose; file: [string, number, number]; options: ReadOptions }>('load');
+
 async function send(file: File, purpose: Purpose, options: ReadOptions, onSent: (fraction: number) => void) {
   if (purpose === 'check')
     return call('POST /v1/loads', { query: { ...options, dryRun: true }, body: file }, { onSent });
   const { name } = file;
   const { idColumn, decimal, encoding, verbatimIds } = options;
-  const { result } = await once([purpose, name, file.size, file.lastModified, options], (key) =>
+  const { result } = await loading.once({ purpose, file: [name, file.size, file.lastModified], options }, (key) =>
     purpose === 'load'
       ? call('POST /v1/loads', { query: { ...options, key, name }, body: file }, { onSent })
       : call(

@@ -13,10 +13,14 @@ export const describe = ({ top, neighbors, windowHours, method }: Agreed) =>
   `with ${count(neighbors)} neighbors, by ${method === 'classic' ? 'the classic method' : 'the ladder'}`;
 
 export function AgreedQuestions({ agreed }: { agreed: Agreed[] }) {
-  const change = useAction(async (body: { agree: Agreed[] } | { withdraw: Agreed[] }) => {
-    const saved = await call('PATCH /v1/policy', { body });
-    amend('GET /v1/policy', () => saved);
-  }, 'GET /v1/policy/changes');
+  const change = useAction(
+    async (body: { agree: Agreed[] } | { withdraw: Agreed[] }) => {
+      const saved = await call('PATCH /v1/policy', { body });
+      amend('GET /v1/policy', () => saved);
+    },
+    'GET /v1/policy',
+    'GET /v1/policy/changes',
+  );
   const agree = (data: FormData) => {
     const question = {
       top: Number(data.get('top')),

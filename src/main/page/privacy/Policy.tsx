@@ -1,5 +1,5 @@
 import { useState } from 'react';
-import { call } from '../api/client';
+import { call, isUnanswered } from '../api/client';
 import { amend, useAction, useApi } from '../api/queries';
 import type { Schemas } from '../api/types';
 import { useOffset } from '../shell/place';
@@ -42,20 +42,29 @@ const ANY_SCHEMA: [string, string][] = [
 /** Sends only what was edited, so that it can't undo a colleague's change to another setting. */
 export function PolicyForm({ policy, defaultCap }: { policy: Policy; defaultCap?: number }) {
   const [edits, setEdits] = useState<Partial<Record<Setting, string>>>({});
-  const save = useAction(async () => {
-    const limits = LIMITS.filter((name) => edits[name]).map((name) => [name, Number(edits[name])]);
-    const body = {
-      ...Object.fromEntries(limits),
-      memberRuns: edits.memberRuns,
-      anySchema: edits.anySchema === undefined ? undefined : edits.anySchema === 'true',
-      reset: LIMITS.filter((name) => edits[name] === ''),
-    };
-    const saved = await call('PATCH /v1/policy', { body });
-    amend('GET /v1/policy', () => saved);
-    setEdits({});
-  }, 'GET /v1/policy/changes');
+  const save = useAction(
+    async () => {
+      const limits = LIMITS.filter((name) => edits[name]).map((name) => [name, Number(edits[name])]);
+      const body = {
+        ...Object.fromEntries(limits),
+        memberRuns: edits.memberRuns,
+        anySchema: edits.anySchema === undefined ? undefined : edits.anySchema === 'true',
+        reset: LIMITS.filter((name) => edits[name] === ''),
+      };
+      const saved = await call('PATCH /v1/policy', { body });
+      amend('GET /v1/policy', () => saved);
+      setEdits({});
+    },
+    'GET /v1/policy',
+    'GET /v1/policy/changes',
+  );
   const edited = Object.keys(edits).length > 0;
   const edit = (name: Setting, value: string) => setEdits({ ...edits, [name]: value });
+  function whenEmpty(name: Setting) {
+    if (name === 'cap' && defaultCap) return `Default: ${count(defaultCap)}`;
+    // Only a trial's set-up lifts the allowance to the cap. Emptying it brings its default back.
+    return name === 'allowance' && edits.allowance === '' ? 'Default' : SETTINGS[name][1];
+  }
   return (
     <>
       <Form onSubmit={() => edited && save.run()}>
@@ -64,7 +73,7 @@ export function PolicyForm({ policy, defaultCap }: { policy: Policy; defaultCap?
             <Field key={name} label={SETTINGS[name][0]}>
               <WholeNumber
                 id={`policy-${name}`}
-                placeholder={name === 'cap' && defaultCap ? `Default: ${count(defaultCap)}` : SETTINGS[name][1]}
+                placeholder={whenEmpty(name)}
                 value={edits[name] ?? policy[name] ?? ''}
                 onChange={(event) => edit(name, event.target.value)}
               />
@@ -89,14 +98,18 @@ export function PolicyForm({ policy, defaultCap }: { policy: Policy; defaultCap?
           Save
         </button>
         <span id="policy-outcome" role="status">
-          {edited ? 'Not saved yet.' : save.isSuccess && 'Saved.'}
+          {isUnanswered(save.error)
+            ? 'Not confirmed: it may be in force. Save again to be sure.'
+            : edited
+              ? 'Not saved yet.'
+              : save.isSuccess && 'Saved.'}
         </span>
       </Form>
       <Failure text={save.error?.message} />
       <Hint>
-        Empty a limit to return it to its default. The cap’s is a tenth of the bank, from 5,000 to 100,000. Runs that
-        are not agreed share the allowance, and five times as much in 30 days. A run that would pass a limit ends
-        incomplete for all banks.
+        Empty a limit to return it to its default. The cap’s is a tenth of the bank, from 5,000 to 100,000, and the
+        allowance’s is 2,000. Runs that are not agreed share the allowance, and five times as much in 30 days. A run
+        that would pass a limit ends incomplete for all banks.
       </Hint>
     </>
   );

@@ -10,7 +10,7 @@ import { Pager, Table } from '../ui/Table';
 import { AgreedQuestions } from './AgreedQuestions';
 import { EverLeft } from './EverLeft';
 import { PolicyChanges, PolicyForm } from './Policy';
-import { Report } from './Report';
+import { LostEntries, Report } from './Report';
 
 const PAGE = 30;
 
@@ -78,8 +78,9 @@ export function PrivacyView() {
       <Card title="Agreed questions" id="agreed">
         <Loaded query={policy}>{(status) => <AgreedQuestions agreed={status.policy.agreed} />}</Loaded>
       </Card>
-      <Report />
+      <Report lostEntries={log.data?.lostEntries} />
       <Card title="By run" id="by-run">
+        <LostEntries entries={log.data?.lostEntries} />
         <Failure text={save.error?.message} />
         <Loaded query={log}>
           {({ runs }) => (
@@ -97,7 +98,7 @@ export function PrivacyView() {
                 [
                   'Ids',
                   ({ run }) => (
-                    <button type="button" id={`export-${run}`} className="link" onClick={() => save.mutate(run)}>
+                    <button type="button" id={`export-${run}`} className="link" onClick={() => save.run(run)}>
                       Export CSV
                     </button>
                   ),

@@ -34,8 +34,14 @@ export const Standing = ({ row }: { row: Row }) => (
   </p>
 );
 
+interface Props {
+  record: Schemas['OwnRecord'];
+  /** A long list has no drivers for its later rows, so only a look-up shows that a record is gone. */
+  lookup: 'pending' | 'failed' | 'done';
+}
+
 /** Why a record stands where it does. */
-export function Evidence({ record }: { record: Schemas['OwnRecord'] }) {
+export function Evidence({ record, lookup }: Props) {
   const { row, cutoff, explanations, reason, features } = record;
   const { rank, score: pooled, ownBankScore: own } = row;
   return (
@@ -58,9 +64,9 @@ export function Evidence({ record }: { record: Schemas['OwnRecord'] }) {
       )}
       {row.drivers ? (
         <Features label="Driven by" features={row.drivers} />
-      ) : (
+      ) : lookup === 'failed' ? null : (
         <Hint>
-          {explanations === 'pending'
+          {explanations === 'pending' || (lookup === 'pending' && !reason)
             ? 'Measuring it against this bank’s records…'
             : (reason ?? 'It is no longer stored: it was deleted or has expired.')}
         </Hint>

@@ -4,8 +4,9 @@ import type { Schemas } from '../api/types';
 import { time } from '../ui/format';
 import { Failure } from '../ui/forms';
 import { Typed } from '../ui/parts';
-import { discard, done } from './judging';
+import { discard } from './drafts';
 import { VerdictChip } from './labels';
+import { done } from './saving';
 
 export const VerdictLine = ({ event }: { event: Schemas['VerdictEvent'] }) => (
   <>

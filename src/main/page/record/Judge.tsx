@@ -1,27 +1,13 @@
-import { type KeyboardEvent, useEffect, useRef } from 'react';
-import { me } from '../api/session';
+import { type KeyboardEvent, useRef } from 'react';
 import type { Verdict } from '../api/types';
 import { count } from '../ui/format';
 import { useKeys } from '../ui/keys';
 import { Key, Typed } from '../ui/parts';
+import { blank, clashes, type Decision, type Draft, discard, drafts, isOwn, length, NOTE_CHARACTERS } from './drafts';
 import { VerdictLine } from './History';
-import {
-  blank,
-  clashes,
-  type Decision,
-  type Draft,
-  decide,
-  discard,
-  drafts,
-  length,
-  NOTE_CHARACTERS,
-  replace,
-  saveNote,
-  saving,
-  send,
-  writeNote,
-} from './judging';
+import { decide, replace, saveNote, writeNote } from './judging';
 import { KINDS, VERDICTS } from './labels';
+import { saving, send } from './saving';
 
 interface Props {
   id: string;
@@ -36,20 +22,19 @@ export function Judge({ id, standing, pastEnd }: Props) {
   const draft = kept ?? blank(id, standing);
   const busy = saving.use().includes(id);
   const field = useRef<HTMLTextAreaElement>(null);
-  const own = standing?.by === me().name ? standing : undefined;
+  const own = isOwn(standing) ? standing : undefined;
   const asking = !busy && draft.decision && clashes(draft, standing) ? standing : undefined;
   const choose = (decision: Decision) => decide(id, decision, standing);
   const characters = length(draft.note);
 
-  // After a lost answer, the bank may turn out to hold the draft.
-  const held = !busy && own && kept?.decision === own.verdict && kept.note === own.note;
-  useEffect(() => {
-    if (held) discard(id);
-  }, [held, id]);
+  function goToNote() {
+    field.current?.focus();
+    field.current?.setSelectionRange(draft.note.length, draft.note.length);
+  }
 
   useKeys({
     ...Object.fromEntries(KINDS.map((kind) => [VERDICTS[kind].key, () => pastEnd || choose(kind)])),
-    n: () => field.current?.focus(),
+    n: goToNote,
     r: asking && (() => pastEnd || replace(draft, asking)),
   });
 
@@ -111,7 +96,11 @@ export function Judge({ id, standing, pastEnd }: Props) {
               </button>
             ))}
           </div>
-          <DraftState draft={kept} busy={busy} onSave={own && (() => saveNote(id, standing))} />
+          <DraftState
+            draft={kept}
+            busy={busy}
+            onSave={own || kept?.decision ? () => saveNote(id, standing) : undefined}
+          />
         </>
       )}
     </section>
@@ -137,11 +126,11 @@ function Clash({ draft, standing }: { draft: Draft; standing: Verdict }) {
 
 function DraftState({ draft, busy, onSave }: { draft?: Draft; busy: boolean; onSave?: () => void }) {
   if (!draft || busy) return <p className="draft-state hint">{busy && 'Saving…'}</p>;
-  const save = draft.decision ? () => send(draft.id) : onSave;
+  const save = draft.failure?.passing ? () => send(draft.id) : onSave;
   const kind = draft.decision === 'removed' ? 'The removal' : draft.decision && VERDICTS[draft.decision].text;
   return (
     <p className={`draft-state ${kind ? 'error' : 'hint'}`} role={kind ? 'alert' : undefined}>
-      {kind ? (draft.failure ?? `${kind} is not confirmed.`) : 'A draft, until saved with a verdict.'}{' '}
+      {kind ? (draft.failure?.text ?? `${kind} is not confirmed.`) : 'A draft, until saved with a verdict.'}{' '}
       {save && (
         <button type="button" id="save" className="link" onClick={save}>
           {kind ? 'Try again' : 'Save'}

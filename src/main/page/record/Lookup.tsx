@@ -21,7 +21,12 @@ async function resolve(run: string, id: string) {
 
 export function Lookup({ run }: { run: string }) {
   const field = useRef<HTMLInputElement>(null);
-  const find = useAction(async (text: string) => adjust({ id: await resolve(run, text) }));
+  const find = useAction(async (text: string) => {
+    const id = await resolve(run, text);
+    // A record that is open already doesn't take the focus.
+    field.current?.blur();
+    adjust({ id });
+  });
   useHold(find.isPending);
   useKeys({ '/': () => field.current?.select() });
   return (

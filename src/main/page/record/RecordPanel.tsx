@@ -1,4 +1,4 @@
-import type { ReactNode } from 'react';
+import { type ReactNode, useState } from 'react';
 import { hasStatus } from '../api/client';
 import { useApi } from '../api/queries';
 import type { Schemas } from '../api/types';
@@ -9,8 +9,8 @@ import { Hint, Id, Typed } from '../ui/parts';
 import { Evidence, Standing } from './Evidence';
 import { History } from './History';
 import { Judge } from './Judge';
-import { newest } from './judging';
 import { PooledScore } from './PooledScore';
+import { acknowledged, newest } from './saving';
 
 interface Props {
   id: string;
@@ -44,7 +44,11 @@ export function RecordPanel({ id, run, listed, colleagues, leaving = false, past
   const shown = record.data?.row.id === id ? record.data : listed;
   const gone = hasStatus(record.error, 404);
   const { question } = usePlace().params;
-  const judgeable = !!shown || !!verdict.data?.history.length;
+  // Once there, the form stays: without it, the rest of a note would be taken for keys.
+  const [judgeable, setJudgeable] = useState(false);
+  if (!judgeable && (shown || verdict.data?.history.length)) setJudgeable(true);
+  // Until the first read comes, only this tells of her own change.
+  acknowledged.use();
   // Keys wait until there is a form for them, and it knows which verdict it would change.
   useHold(!listed && (verdict.isPending || (!judgeable && record.isPending)));
   useKeys({ escape: close });
@@ -68,7 +72,12 @@ export function RecordPanel({ id, run, listed, colleagues, leaving = false, past
           </p>
         )}
         {shown && <Standing row={shown.row} />}
-        {shown && <Evidence record={shown} />}
+        {shown && (
+          <Evidence
+            record={shown}
+            lookup={shown === record.data || gone ? 'done' : record.error ? 'failed' : 'pending'}
+          />
+        )}
         {shown?.features && !shown.row.rank && <PooledScore key={`${run} ${id}`} id={id} run={run} />}
         {record.error ? (
           <p className={`notice ${gone ? 'plain' : 'warn'}`}>{record.error.message}</p>

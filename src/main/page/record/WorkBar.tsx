@@ -1,11 +1,12 @@
 import { useEffect } from 'react';
-import { useConnection } from '../shell/connection';
 import { adjust } from '../shell/place';
 import { plural } from '../ui/format';
 import { dropKeys, dropped, useKeys, waiting } from '../ui/keys';
-import { Id, Key } from '../ui/parts';
-import { done, drafts, saving, sendAll, undo } from './judging';
+import { Id, Key, Typed } from '../ui/parts';
+import { drafts } from './drafts';
+import { undo } from './judging';
 import { VerdictChip } from './labels';
+import { done, notUndone, saving } from './saving';
 
 const SHOWN = 3;
 
@@ -16,18 +17,22 @@ export function WorkBar() {
   const last = done.use();
   const keys = waiting.use().length;
   const lost = dropped.use();
-  const { current } = useConnection();
-  // At another gateway, after a reload, and when this gateway is back.
-  useEffect(() => void (current && sendAll()), [current]);
+  const overtaken = notUndone.use();
   useEffect(() => dropKeys, []);
   const takeBack = () => undo((id) => adjust({ id }));
   useKeys({ u: takeBack });
   return (
     <div className="work" id="work" role="status">
       {keys > 0 && <span id="keys-waiting">{plural(keys, 'key')} waiting…</span>}
-      {lost > 0 && (
+      {lost.length > 0 && (
         <span id="keys-dropped" className="error">
-          You moved on before your last {plural(lost, 'key')} could act.
+          You moved on before your last {plural(lost.length, 'key')} could act:{' '}
+          <Typed>{lost.map(({ key, text }) => (key === 'Enter' ? '⏎' : (text ?? `‹${key}›`))).join('')}</Typed>
+        </span>
+      )}
+      {overtaken !== null && (
+        <span id="not-undone" className="error">
+          Not undone: a colleague has changed the verdict on <Id>{overtaken}</Id>.
         </span>
       )}
       {unsaved.length > 0 && (

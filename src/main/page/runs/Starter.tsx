@@ -1,7 +1,7 @@
 import { useState } from 'react';
 import { call } from '../api/client';
 import { useAction } from '../api/queries';
-import { once } from '../api/requestKey';
+import { keyedChange } from '../api/requestKey';
 import { useConnection } from '../shell/connection';
 import { link } from '../shell/place';
 import { time } from '../ui/format';
@@ -11,11 +11,14 @@ import { Card, Hint } from '../ui/parts';
 
 const timeIn = (data: FormData, name: string) => (data.get(name) ? `${data.get(name)}Z` : undefined);
 
+const starting = keyedChange<Record<string, unknown>>('run');
+
 /** The form begins as a standing question, since by default the banks join no other. */
 export function Starter() {
   const { questions } = useConnection().status;
   const [name, setName] = useState('');
   const question = questions.find((each) => each.name === name) ?? questions[0];
+  const [unanswered] = useState(starting.unanswered);
   const start = useAction(async (data: FormData) => {
     const body = {
       top: numberIn(data, 'top'),
@@ -24,29 +27,33 @@ export function Starter() {
       until: timeIn(data, 'until'),
       deadlineSeconds: 60 * Number(data.get('minutes')),
     };
-    const { result: run, retried } = await once(['run', body], (key) =>
+    const { result: run, retried } = await starting.once(Object.fromEntries(data), (key) =>
       call('POST /v1/runs', { query: { key }, body }),
     );
+    // Or a second Enter would start another.
+    (document.activeElement as HTMLElement | null)?.blur();
     location.hash = link('runs', run.run);
     // The run may be the one that the earlier press started, on older data.
     if (retried) return run;
     scrollTo(0, 0);
     return undefined;
   }, 'GET /v1/runs');
+  // A field is filled in anew when its question changes. After a reload it repeats a press that was not answered.
+  const filled = (id: string, value: string | number | undefined) =>
+    String((name ? value : (unanswered?.[id] ?? value)) ?? '');
   const field = (id: string, label: string, value: number | undefined) => (
-    <Field label={label}>
-      <WholeNumber key={name} id={id} name={id} defaultValue={value} required />
+    <Field key={`${id} ${name} ${value}`} label={label}>
+      <WholeNumber id={id} name={id} defaultValue={filled(id, value)} required />
     </Field>
   );
   const edge = (id: 'since' | 'until', label: string) => (
-    <Field label={label}>
+    <Field key={`${id} ${name} ${question?.[id]}`} label={label}>
       <input
-        key={name}
         id={id}
         name={id}
         type="datetime-local"
         step="any"
-        defaultValue={question?.[id]?.slice(0, -1)}
+        defaultValue={filled(id, question?.[id]?.slice(0, -1))}
       />
     </Field>
   );

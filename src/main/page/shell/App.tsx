@@ -6,7 +6,7 @@ import type { Role } from '../api/types';
 import { ListView, lastFilters } from '../list/ListView';
 import { LoadsView } from '../loads/LoadsView';
 import { PrivacyView } from '../privacy/PrivacyView';
-import { drafts } from '../record/judging';
+import { drafts } from '../record/drafts';
 import { RunsView } from '../runs/RunsView';
 import { plural } from '../ui/format';
 import { useTitle } from '../ui/hooks';

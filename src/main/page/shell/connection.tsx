@@ -2,6 +2,7 @@ import { createContext, type ReactNode, useContext, useEffect } from 'react';
 import { useApi } from '../api/queries';
 import { store } from '../api/store';
 import type { Schemas } from '../api/types';
+import { useResending } from '../record/saving';
 import { clock } from '../ui/format';
 import { useNow } from '../ui/hooks';
 import { handOver } from './handover';
@@ -28,6 +29,7 @@ export function Connected({ children }: { children: ReactNode }) {
   const { data: status, error, dataUpdatedAt } = useApi('GET /v1/status', {}, { every: ASK_EVERY_MS });
   const now = useNow();
   const current = !error && (!status || now - dataUpdatedAt < CURRENT_MS);
+  useResending(current && !!status);
   const others = gateways.use().filter((origin) => origin !== location.origin);
   const named = status?.gateways;
   useEffect(() => {
@@ -44,7 +46,7 @@ export function Connected({ children }: { children: ReactNode }) {
               : 'The page keeps trying.'}
           </span>
           {others.map((origin) => (
-            <button key={origin} type="button" onClick={() => handOver(origin)}>
+            <button key={origin} type="button" data-keeps-keys onClick={() => handOver(origin)}>
               Continue at {new URL(origin).host}
             </button>
           ))}

@@ -2,6 +2,8 @@
 // place to a new tab at another, by message: in an address they would reach the browser's history.
 import { forgetPerson, session } from '../api/session';
 import { resetStores } from '../api/store';
+import { withoutGateway } from '../record/saving';
+import { dropKeys, playOut } from '../ui/keys';
 
 const HANDOVER = '#handover';
 const PATIENCE_MS = 3000;
@@ -16,9 +18,15 @@ export function handOver(origin: string) {
   addEventListener('message', function answer(event) {
     if (event.source !== opened || event.origin !== origin) return;
     removeEventListener('message', answer);
-    opened?.postMessage({ saved: { ...sessionStorage }, hash: location.hash } satisfies Handover, origin);
-    forgetPerson();
-    session.set({ ended: `Your work goes on at ${new URL(origin).host}, in another tab.` });
+    // Keys that waited for a save become drafts. Those whose record never came are given up, as the new tab says.
+    void withoutGateway(async () => {
+      await playOut();
+      dropKeys();
+      const given: Handover = { saved: { ...localStorage, ...sessionStorage }, hash: location.hash };
+      opened?.postMessage(given, origin);
+      forgetPerson();
+      session.set({ ended: `Your work goes on at ${new URL(origin).host}, in another tab.` });
+    });
   });
 }
 

@@ -48,7 +48,9 @@ export function takeLoginLink(address: string) {
   const token = new URL(address).hash.match(/^#token=([\w-]+)$/)?.[1];
   const answer = new URLSearchParams(location.search);
   if (token) {
-    forgetPerson();
+    history.replaceState(null, '', '/');
+    // Her drafts stay until it is known whose link this is.
+    session.set({ identity: session.get().identity });
     void signInWithToken(token);
   } else if (answer.has('state')) {
     void attempting(() => returnFromProvider(answer));

@@ -62,6 +62,7 @@ export function Pager({ offset, size, total, open, busy, onTurn }: PagerProps) {
     <button
       type="button"
       className={text.toLowerCase()}
+      data-repeats
       aria-disabled={busy || !possible}
       onClick={() => !busy && possible && onTurn(to)}
     >

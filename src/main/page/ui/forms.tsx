@@ -1,6 +1,16 @@
 import type { ComponentProps, ReactNode } from 'react';
 import { reveal } from './hooks';
 
+/** By the second click, the first may have put another row's button under the pointer. */
+export function ignoreDoubleClicks() {
+  const ignore = (event: MouseEvent) => {
+    if (event.detail < 2 || !(event.target as Element).closest('button:not([data-repeats])')) return;
+    event.preventDefault();
+    event.stopImmediatePropagation();
+  };
+  addEventListener('click', ignore, true);
+}
+
 export const Form = ({ onSubmit, children }: { onSubmit: (data: FormData) => unknown; children: ReactNode }) => (
   <form
     className="controls"

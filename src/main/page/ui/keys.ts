@@ -14,8 +14,10 @@ interface Stroke {
 /** The keys that are kept back. */
 export const waiting = store<Stroke[]>([]);
 
-/** How many keys were given up, until the next one is pressed. */
-export const dropped = store(0);
+/** The keys that were given up, until the next one is pressed. */
+export const dropped = store<Stroke[]>([], 'dropped');
+
+const steps = new Set<Promise<void>>();
 
 const holds = new Set<object>();
 
@@ -34,8 +36,24 @@ export function hold() {
 /** Takes a step before any later key. The step's changes are on the screen by then. */
 export function inTurn(ready: Promise<unknown>, step: () => void) {
   const release = hold();
-  void ready.then(() => flushSync(step)).finally(release);
+  const taken = ready.then(() => flushSync(step));
+  steps.add(taken);
+  void taken.finally(() => {
+    steps.delete(taken);
+    release();
+  });
 }
+
+/** Plays all keys that wait for no more than such steps. It sets no timer, which a hidden tab would delay. */
+export async function playOut() {
+  do {
+    await Promise.allSettled(steps);
+    play();
+  } while (steps.size);
+}
+
+/** Whether a click may lead away from the record that waiting keys are meant for. */
+export const leadsAway = ({ target }: Event) => !(target as Element).closest('[data-keeps-keys]');
 
 export function useHold(held: boolean) {
   useEffect(() => (held ? hold() : undefined), [held]);
@@ -43,7 +61,7 @@ export function useHold(held: boolean) {
 
 /** For when the keys' record can no longer be reached. */
 export function dropKeys() {
-  if (waiting.get().length) dropped.set(waiting.get().length);
+  if (waiting.get().length) dropped.set(waiting.get());
   waiting.set([]);
 }
 
@@ -84,7 +102,7 @@ function keepBack(event: Event, stroke: Stroke) {
 function onKey(event: KeyboardEvent) {
   const { key, shiftKey, isTrusted, repeat } = event;
   if (!isTrusted) return;
-  dropped.set(0);
+  if (dropped.get().length) dropped.set([]);
   const text = key === 'Enter' ? '\n' : [...key].length === 1 ? key : undefined;
   const modified = (event.ctrlKey || event.metaKey || event.altKey) && !event.getModifierState('AltGraph');
   if (!isHeld() || modified || !(text || key === 'Escape' || key in EDITS)) return;
@@ -100,7 +118,7 @@ export function keepKeysInOrder() {
     true,
   );
   // A click, a link or the browser's Back button may lead away from the keys' record.
-  addEventListener('click', dropKeys, true);
+  addEventListener('click', (event) => leadsAway(event) && dropKeys(), true);
   addEventListener('popstate', dropKeys);
 }
 

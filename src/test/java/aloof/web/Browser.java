@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -98,6 +99,54 @@ public final class Browser implements AutoCloseable {
       };
       """,
         seed, millis);
+  }
+
+  /** Until the next call or a reload, requests whose addresses match this expression hang. */
+  void stall(String addresses) {
+    driver.executeScript(
+        """
+      const wrapped = window.stalled;
+      window.stalled?.held.forEach(send => send());
+      window.stalled = {addresses: new RegExp(arguments[0]), held: new Set()};
+      if (wrapped) return;
+      const {open, send} = XMLHttpRequest.prototype;
+      XMLHttpRequest.prototype.open = function (method, address) {
+        this.address = address;
+        open.call(this, method, address);
+      };
+      XMLHttpRequest.prototype.send = function (body) {
+        const {addresses, held} = window.stalled;
+        const go = () => {
+          delete this.abort;
+          send.call(this, body);
+        };
+        if (!addresses.test(this.address)) return go();
+        held.add(go);
+        this.abort = () => held.delete(go) && this.dispatchEvent(new Event('loadend'));
+      };
+      """,
+        addresses);
+  }
+
+  void unstall() {
+    stall("^$");
+  }
+
+  /** Leaves the page, and all that its tab remembers. */
+  public void forget() {
+    driver.executeScript("sessionStorage.clear()");
+    driver.get("about:blank");
+  }
+
+  /** Takes the offer of another gateway, and goes on in the tab that it opens. */
+  public void continueAt(String origin) {
+    String first = driver.getWindowHandle();
+    click("#trouble button", URI.create(origin).getAuthority());
+    shows("#sign-in", "goes on at");
+    String next =
+        driver.getWindowHandles().stream().filter(tab -> !tab.equals(first)).findAny().orElseThrow();
+    driver.close();
+    driver.switchTo().window(next);
   }
 
   /** Whether the page would have the browser ask before its tab closes. */

@@ -72,7 +72,7 @@ class KeysPageTest {
     }
 
     void note(String text) {
-      keys.append('n').append(Keys.END).append(text).append('?').append(Keys.BACK_SPACE);
+      keys.append('n').append(text).append('?').append(Keys.BACK_SPACE);
       keys.append(Keys.ENTER);
       if (!pastEnd) {
         notes.merge(open, text, String::concat);
@@ -86,10 +86,15 @@ class KeysPageTest {
       if (undo != null && !pastEnd) {
         keys.append('u');
         open = undo.record();
+        String shown = notes.getOrDefault(open, "");
+        boolean draft = !shown.equals(kinds.get(open) == null ? "" : savedNotes.get(open));
         if (undo.kind() != null) {
           notes.put(open, undo.note());
         }
         save(undo.kind());
+        if (draft) {
+          notes.put(open, shown);
+        }
       }
     }
 
@@ -129,9 +134,10 @@ class KeysPageTest {
 
   @AfterEach
   void forgetAll() throws IOException {
+    // A page of rows that is on its way is dimmed, which would count as poor contrast.
+    browser.lists("[aria-busy=true]", List.of());
     browser.checkSound();
-    browser.driver.executeScript("sessionStorage.clear()");
-    browser.driver.get("about:blank");
+    browser.forget();
     stored().keySet().forEach(id -> ana.send("DELETE", "/v1/verdicts" + Http.id(id), "").ok());
   }
 

@@ -9,7 +9,6 @@ import aloof.web.Browser;
 import aloof.web.Cards;
 import aloof.web.Http;
 import java.io.IOException;
-import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -84,6 +83,7 @@ class JudgingPageTest {
   void thePageIsSound() throws IOException {
     browser.delay(Duration.ZERO);
     browser.checkSound();
+    browser.forget();
   }
 
   private static void open(Browser in, int index) {
@@ -262,11 +262,11 @@ class JudgingPageTest {
     browser.block("*replaces=*");
     browser.press("jbj");
     browser.shows("#unsaved", ids.get(61));
+    browser.click("#unsaved button");
+    browser.shows("#verdict", "Not confirmed", "Try again");
+    assertTrue(verdict(61).isMissingNode());
     browser.block();
     browser.lists("#rows .notice", List.of());
-    browser.click("#unsaved button");
-    browser.shows("#verdict", "Not confirmed");
-    browser.click("#save");
     becomes(61, "benign", "");
 
     // A save whose answer is lost turns out to be saved. A letter typed in a menu judges nothing.
@@ -313,18 +313,7 @@ class JudgingPageTest {
       browser.shows("#trouble", "does not answer", "how things stood at");
       browser.shows(".stale #headline", "Last known list");
       browser.screenshot("hung");
-      String first = browser.driver.getWindowHandle();
-      browser.click("#trouble button", URI.create(gateways.get(1)).getAuthority());
-      browser.shows("#sign-in", "goes on at");
-      browser.driver.close();
-      browser
-          .driver
-          .switchTo()
-          .window(
-              browser.driver.getWindowHandles().stream()
-                  .filter(tab -> !tab.equals(first))
-                  .findAny()
-                  .orElseThrow());
+      browser.continueAt(gateways.get(1));
       browser.holds("#note", "written before the hang");
       becomes(68, "fraud", "");
       becomes(69, "benign", "");

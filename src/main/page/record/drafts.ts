@@ -1,0 +1,61 @@
+// What an analyst has typed or decided is a draft from the first key until the bank has acknowledged it. So it
+// survives another record, a failed request, a reload and a change of gateway.
+import { me } from '../api/session';
+import { store } from '../api/store';
+import type { Schemas, Verdict, VerdictKind } from '../api/types';
+
+export const NOTE_CHARACTERS = 1000;
+
+export type Decision = VerdictKind | 'removed';
+
+export interface Draft {
+  id: string;
+  note: string;
+  decision?: Decision;
+  /** The revision of her own verdict that this changes, or of a colleague's that she chose to replace, or 0. */
+  replaces: number;
+  /** The verdict of that revision, for undo. */
+  before?: Verdict;
+  /** Of an undo: the note that it puts back. What she has typed besides is not sent. */
+  restores?: string;
+  /** What was sent for this draft and never answered. The bank may hold any of it. */
+  unanswered?: { decision: Decision; note: string }[];
+  failure?: { text: string; passing: boolean };
+}
+
+export const drafts = store<Draft[]>([], 'drafts');
+
+export const draftOn = (id: string) => drafts.get().find((draft) => draft.id === id);
+
+export const keep = (draft: Draft) => drafts.set([...drafts.get().filter(({ id }) => id !== draft.id), draft]);
+
+export const discard = (id: string) => drafts.set(drafts.get().filter((draft) => draft.id !== id));
+
+/** Counts as the server does: by code points. */
+export const length = (note: string) => [...note].length;
+
+export const isOwn = (event?: Schemas['VerdictEvent']) => event?.by === me().name;
+
+/** The draft that a record starts from. A colleague's verdict is not hers to change unasked. */
+export function blank(id: string, standing?: Verdict): Draft {
+  const own = isOwn(standing) ? standing : undefined;
+  return { id, note: own?.note ?? '', replaces: own?.revision ?? 0, before: own };
+}
+
+/** Keeps a note without a decision, unless the verdict that it starts from has it already. */
+export function keepNote(id: string, note: string, standing?: Verdict) {
+  const start = blank(id, standing);
+  if (note === start.note) discard(id);
+  else keep({ ...start, note });
+}
+
+/** Whether an event is the work of one of the draft's own unanswered requests. */
+export const cameFrom = (draft: Draft, event?: Schemas['VerdictEvent']) =>
+  isOwn(event) &&
+  !!draft.unanswered?.some(({ decision, note }) =>
+    event?.verdict ? decision === event.verdict && note === event.note : decision === 'removed',
+  );
+
+/** Whether a verdict stands that the draft's author has not agreed to replace. */
+export const clashes = (draft: Draft, standing?: Verdict): standing is Verdict =>
+  !!standing && standing.revision !== draft.replaces && !cameFrom(draft, standing);

@@ -1,0 +1,411 @@
+package aloof.web;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+
+import aloof.testing.Eventually;
+import aloof.testing.TestCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.openqa.selenium.By;
+import org.openqa.selenium.Keys;
+import org.openqa.selenium.interactions.Actions;
+import tools.jackson.databind.JsonNode;
+
+/** Lost answers, hung requests, double clicks and ended sign-ins lose and misstate no work. */
+@Tag("long")
+class MishapsPageTest {
+  private static final String OPEN = "#record header h2";
+  private static final String STATUS = "*/v1/status";
+  private static final String CHANGES = "*replaces=*";
+
+  @TempDir static Path folder;
+  private static TestCluster cluster;
+  private static Browser browser;
+  private static Http admin;
+  private static Http ana;
+  private static String otherGateway;
+
+  /** The first list. Each test judges other records. */
+  private static List<String> ids;
+
+  @BeforeAll
+  static void start() throws IOException {
+    cluster = TestCluster.start(folder, 1, 3, "--schema", Cards.schemaFile(folder));
+    browser = new Browser(folder);
+    var cards = Cards.ordinary(1, 1000);
+    cards.put("quarter", Cards.paying(1048576.25));
+    cards.put("narrow", Cards.paying(0.1f));
+    Cards.load(cluster, "bank-01", cards);
+    var list = cluster.run("run", "--top", 104, "--json").ok().json().path("outliers");
+    ids = list.valueStream().map(row -> row.path("id").asString()).toList();
+    admin = Http.admin(cluster, "bank-01");
+    admin.joinAnyRun();
+    ana = admin.issue("Ana", "analyst");
+    otherGateway = cluster.folder().apis("bank-01").get(1);
+  }
+
+  @AfterAll
+  static void stop() {
+    try (var _ = cluster;
+        var _ = browser) {}
+  }
+
+  @AfterEach
+  void forget() {
+    browser.block();
+    browser.forget();
+  }
+
+  private static void visit(Http person, String name, String place) {
+    browser.signIn(person, name);
+    browser.driver.get(person.origin() + "/#" + place);
+  }
+
+  private static void open(Http person, String name, int record) {
+    visit(person, name, "list/1");
+    browser.click("#rows a", ids.get(record));
+    browser.shows(OPEN, ids.get(record));
+  }
+
+  private static void open(int record) {
+    open(ana, "Ana", record);
+  }
+
+  private static JsonNode history(int record) {
+    return ana.get("/v1/verdicts/record" + Http.id(ids.get(record))).ok();
+  }
+
+  private static void becomes(int record, String kind, String note) {
+    Eventually.holds(
+        kind + " on record " + record,
+        () -> {
+          JsonNode verdict = history(record).path("verdict");
+          return verdict.path("verdict").asString("").equals(kind)
+              && verdict.path("note").asString("").equals(note);
+        });
+  }
+
+  /** The page thinks its gateway lost, and so sends nothing again by itself. */
+  private static void loseTouch() {
+    Eventually.holds(
+        "the page knows the others",
+        () ->
+            String.valueOf(browser.driver.executeScript("return sessionStorage['aloof.gateways']"))
+                .contains(otherGateway));
+    browser.block(STATUS);
+    browser.shows("#trouble");
+  }
+
+  private static void revoke(Http person) {
+    String id = person.get("/v1/me").ok().at("/account/id").asString();
+    admin.send("DELETE", "/v1/tokens/" + id, "").ok();
+    browser.shows("#sign-in", "revoked");
+  }
+
+  private static JsonNode loads() {
+    return admin.get("/v1/loads").ok().path("loads");
+  }
+
+  private static long load(String id) {
+    Cards.load(cluster, "bank-01", Map.of(id, Cards.paying(20)));
+    return loads().at("/0/position").asLong();
+  }
+
+  @Test
+  void keysThatWaitedForAHungGatewayGoOnAtAnother() {
+    open(97);
+    loseTouch();
+    browser.stall("replaces|next");
+    browser.press("fn", "first", Keys.ENTER, "jbn", "second", Keys.ENTER);
+    browser.continueAt(otherGateway);
+    becomes(97, "fraud", "first");
+    becomes(98, "benign", "second");
+  }
+
+  @Test
+  void keysWhoseRecordNeverCameAreShownAtTheOtherGateway() {
+    open(99);
+    JsonNode before = history(99);
+    loseTouch();
+    browser.stall("next");
+    browser.press("jdn", "third", Keys.ENTER);
+    browser.continueAt(otherGateway);
+    browser.shows("#keys-dropped", "8 keys", "dnthird");
+    assertEquals(before, history(99));
+  }
+
+  @Test
+  void aChangeOfMindAfterALostAnswerIsSavedWithoutAClash() {
+    ana.send("PUT", "/v1/verdicts" + Http.id(ids.get(1)), Map.of("verdict", "fraud")).ok();
+    open(1);
+    browser.shows("#history", "(1)");
+    loseTouch();
+    browser.block(STATUS, "*/verdicts/record*", "*/review*");
+    browser.loseNextAnswer();
+    browser.press("b");
+    browser.shows("#verdict", "Not confirmed");
+    becomes(1, "benign", "");
+    browser.block("*/v1/*");
+    browser.press("f");
+    browser.shows("#unsaved", ids.get(1));
+    browser.block();
+    becomes(1, "fraud", "");
+    browser.lists("#unsaved, #clash", List.of());
+  }
+
+  @Test
+  void aNoteIsContinuedAtItsEnd() {
+    open(2);
+    browser.press("fn", "old", Keys.ENTER, "jkn", " new", Keys.ENTER);
+    becomes(2, "fraud", "old new");
+  }
+
+  @Test
+  void aNoteIsSavedThoughReadsAreLate() {
+    open(99);
+    browser.stall("/record|/review");
+    browser.press("jfn", "late", Keys.ENTER, "j");
+    becomes(100, "fraud", "late");
+  }
+
+  @Test
+  void undoBringsNoErasedNoteBack() {
+    open(4);
+    browser.press("n", "private", Keys.ENTER, "f");
+    becomes(4, "fraud", "private");
+    browser.click("#remove-verdict");
+    browser.shows("#saved", "Removed");
+    admin.issue("Ben", "analyst").send("DELETE", "/v1/verdicts" + Http.id(ids.get(4)), "").ok();
+    browser.press("u");
+    browser.shows("#not-undone", ids.get(4));
+    browser.holds("#note", "");
+    assertFalse(history(4).toString().contains("private"));
+  }
+
+  @Test
+  void undoKeepsADraftNote() {
+    open(5);
+    browser.press("fbn", "a thought", Keys.ESCAPE, "u");
+    browser.shows("#history", "(3)");
+    becomes(5, "fraud", "");
+    browser.holds("#note", "a thought");
+  }
+
+  @Test
+  void undoTakesBackAVerdictThatWasNotConfirmed() {
+    open(6);
+    loseTouch();
+    browser.loseNextAnswer();
+    browser.press("f");
+    becomes(6, "fraud", "");
+    browser.press("u");
+    becomes(6, "", "");
+  }
+
+  @Test
+  void aFailedSaveIsSentAgain() {
+    open(7);
+    browser.block(CHANGES);
+    browser.press("f");
+    browser.shows("#verdict", "Not confirmed");
+    browser.block();
+    becomes(7, "fraud", "");
+  }
+
+  @Test
+  void aDraftOutlivesANewLoginLinkButNotAnotherPersons() {
+    Http cleo = admin.issue("Cleo", "analyst");
+    open(cleo, "Cleo", 8);
+    browser.press("n", "half");
+    revoke(cleo);
+    browser.signIn(admin.issue("Cleo", "analyst"), "Cleo");
+    browser.click("#unsaved button", ids.get(8));
+    browser.holds("#note", "half");
+    open(8);
+    browser.holds("#note", "");
+  }
+
+  @Test
+  void valuesAreShownAsLoaded() {
+    visit(admin, "admin", "loads");
+    browser.type("#stored-id", "quarter", Keys.ENTER);
+    browser.shows("#stored", "amount 1048576.25\n");
+    browser.type("#stored-id", "narrow", Keys.ENTER);
+    browser.shows("#stored", "amount 0.1\n");
+  }
+
+  @Test
+  void aRecordIsNotCalledGoneBeforeItIsLookedUp() {
+    visit(ana, "Ana", "list/1");
+    browser.shows("#rows td.drivers", "amount");
+    // As on a long list, whose later rows have no drivers.
+    browser.driver.executeScript(
+        """
+      const text = Blob.prototype.text;
+      Blob.prototype.text = function () {
+        return text.call(this).then(json => json.replaceAll('"drivers":', '"omitted":'));
+      };
+      """);
+    Eventually.holds("rows without", () -> !browser.texts("#rows").getFirst().contains("amount"));
+    browser.stall("results/1/record");
+    browser.click("#rows a", ids.get(9));
+    browser.shows("#record", ids.get(9), "Measuring it");
+  }
+
+  @Test
+  void keysActAfterLookingUpTheOpenRecord() {
+    open(10);
+    browser.press("/", ids.get(10), Keys.ENTER, "f");
+    becomes(10, "fraud", "");
+  }
+
+  @Test
+  void aSecondExportFollowsOneThatIsUnderWay() throws IOException {
+    open(11);
+    browser.stall("export");
+    browser.click("#export-csv");
+    browser.click("#export-json");
+    browser.unstall();
+    browser.downloaded("aloof-run-1.csv");
+    browser.downloaded("aloof-run-1.json");
+  }
+
+  @Test
+  void aLoadWhoseAnswerWasLostIsRepeatedAsItWasAtAnotherGateway() throws IOException {
+    String text = "id,at,%s\ntimed,2027-01-05T23:30:00Z,9,1,1,1,1,1\n";
+    Path file = folder.resolve("timed.csv");
+    Files.writeString(file, text.formatted(String.join(",", Cards.NAMES)));
+    visit(admin, "admin", "loads");
+    browser.type("#file", file.toString());
+    browser.type("#timeColumn", "at");
+    browser.click("#verbatimIds");
+    browser.loseNextAnswer();
+    browser.click("#load");
+    browser.shows("#upload-outcome", "does not answer");
+    loseTouch();
+    browser.continueAt(otherGateway);
+    browser.type("#file", file.toString());
+    browser.click("#load");
+    browser.shows("#upload-outcome", "The earlier attempt had succeeded");
+    browser.driver.navigate().refresh();
+    browser.holds("#timeColumn", "at");
+  }
+
+  @Test
+  void anUndoThatIsConfirmedDuringAnotherIsSent() {
+    long first = load("first");
+    long second = load("second");
+    visit(admin, "admin", "loads");
+    browser.stall("undo");
+    for (long position : List.of(second, first)) {
+      browser.click("#undo-" + position);
+      browser.confirm();
+    }
+    browser.unstall();
+    browser.shows("#loads", "Took back position " + first, "Took back position " + second);
+  }
+
+  @Test
+  void aLoadIsShownUndoneWhenItsUndoIsOnAnotherPage() {
+    load("undone");
+    String key = loads().at("/0/key").asString();
+    admin.send("POST", "/v1/undo?key=" + key, "").ok();
+    visit(admin, "admin", "loads?offset=1");
+    browser.shows("#loads tbody tr:first-child", key, "Undone");
+  }
+
+  @Test
+  void aDoubleClickWithdrawsOneQuestion() {
+    var questions = List.of(Map.of("top", 7, "neighbors", 3), Map.of("top", 8, "neighbors", 2));
+    admin.send("PATCH", "/v1/policy", Map.of("agree", questions)).ok();
+    int agreed = admin.get("/v1/policy").ok().at("/policy/agreed").size();
+    visit(admin, "admin", "privacy");
+    browser.shows("#agreed", "The top 7 ");
+    var button = By.cssSelector("#agreed tr:nth-last-child(2) .withdraw");
+    new Actions(browser.driver).click(browser.driver.findElement(button)).perform();
+    Eventually.holds("one row less", () -> browser.texts(".withdraw").size() == agreed - 1);
+    browser.driver.executeScript(
+        "arguments[0].dispatchEvent(new MouseEvent('click', {bubbles: true, detail: 2}))",
+        browser.driver.findElement(By.cssSelector("#agreed tr:last-child .withdraw")));
+    browser.type("#agree-hours", "171", Keys.ENTER);
+    browser.shows("#agreed", "171 hours");
+    assertEquals(agreed, admin.get("/v1/policy").ok().at("/policy/agreed").size());
+  }
+
+  @Test
+  void aPolicyWhoseAnswerWasLostIsNotCalledUnsaved() {
+    visit(admin, "admin", "privacy");
+    browser.type("#policy-budget", "900000");
+    browser.loseNextAnswer();
+    browser.click("#save-policy");
+    browser.shows("#policy-outcome", "Not confirmed");
+  }
+
+  @Test
+  void exportsOfALogWithLostEntriesSaySo() {
+    visit(admin, "admin", "runs");
+    browser.driver.executeScript(
+        """
+      const text = Blob.prototype.text;
+      Blob.prototype.text = function () {
+        return text.call(this).then(json => json.replace('"totalRuns":', '"lostEntries":12,$&'));
+      };
+      """);
+    browser.click("nav a", "Privacy");
+    browser.shows("#report", "lost 12 entries");
+    browser.shows("#by-run", "lost 12 entries");
+  }
+
+  @Test
+  void theReadersExportAndTableFollowTheForm() throws IOException {
+    ana.get("/v1/results/1/export").is(200);
+    visit(admin, "admin", "readers");
+    browser.shows("#readers tbody", "Ana");
+    browser.type("#reader", "nobody");
+    browser.click("#export-log");
+    assertEquals(1, browser.downloaded("aloof-access-log.csv").lines().count());
+    browser.click("nav a", "Readers");
+    browser.holds("#reader", "");
+  }
+
+  @Test
+  void aSecretIsNotShownToTheNextTokenOfThatName() {
+    Http issuer = admin.issue("Dag", "auditor");
+    visit(issuer, "Dag", "access");
+    browser.type("#holder", "Eli", Keys.ENTER);
+    browser.shows(".secret");
+    revoke(issuer);
+    browser.type("#token", admin.issue("Dag", "operator").token(), Keys.ENTER);
+    browser.shows("#tokens", "Eli");
+    assertEquals(List.of(), browser.texts(".secret"));
+  }
+
+  @Test
+  void aStartWhoseAnswerWasLostIsRepeatedAfterAReloadAndAnHour() {
+    visit(admin, "admin", "runs");
+    browser.type("#top", "7");
+    browser.loseNextAnswer();
+    browser.click("#start-run");
+    browser.shows("#starter", "does not answer");
+    browser.driver.navigate().refresh();
+    browser.holds("#top", "7");
+    browser.driver.executeScript(
+        "const [later, now] = [arguments[0], Date.now]; Date.now = () => now() + later",
+        Duration.ofHours(1).toMillis());
+    browser.click("#start-run");
+    browser.shows("#starter .warn", "repeated the unanswered one");
+    // Or a second Enter would start another.
+    assertEquals(List.of(), browser.texts("#starter :focus"));
+  }
+}
