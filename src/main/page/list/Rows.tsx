@@ -1,8 +1,9 @@
 import { me } from '../api/session';
 import type { Row, Schemas } from '../api/types';
-import { drafts, saving } from '../record/judging';
+import { drafts } from '../record/drafts';
 import { ChangeChip, VerdictChip } from '../record/labels';
 import { RecordLink, recordRow } from '../record/RecordLink';
+import { saving } from '../record/saving';
 import { count, score } from '../ui/format';
 import { Chip, Id, Typed } from '../ui/parts';
 import { Table } from '../ui/Table';

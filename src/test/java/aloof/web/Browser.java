@@ -177,16 +177,22 @@ public final class Browser implements AutoCloseable {
       """);
   }
 
-  /** Until a reload, the gateway's clock seems to show that year. */
-  void skipToYear(int year) {
+  /** Until a reload, the gateway's answers seem to have other text wherever this matches. */
+  void rewriteAnswers(String expression, String replacement) {
     driver.executeScript(
         """
+      const [expression, replacement] = arguments;
       const text = Blob.prototype.text;
       Blob.prototype.text = function () {
-        return text.call(this).then(json => json.replace(/"now":"[0-9]+/, '"now":"%d'));
+        return text.call(this).then(json => json.replace(new RegExp(expression, 'g'), replacement));
       };
-      """
-            .formatted(year));
+      """,
+        expression, replacement);
+  }
+
+  /** Until a reload, the gateway's clock seems to show that year. */
+  void skipToYear(int year) {
+    rewriteAnswers("\"now\":\"[0-9]+", "\"now\":\"" + year);
   }
 
   /** Sends keys to whatever has the focus. */

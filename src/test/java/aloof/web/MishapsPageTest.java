@@ -65,6 +65,8 @@ class MishapsPageTest {
   void forget() {
     browser.block();
     browser.forget();
+    // A tab that a handover opened has another size.
+    browser.resize(1440, 1000);
   }
 
   private static void visit(Http person, String name, String place) {
@@ -250,13 +252,7 @@ class MishapsPageTest {
     visit(ana, "Ana", "list/1");
     browser.shows("#rows td.drivers", "amount");
     // As on a long list, whose later rows have no drivers.
-    browser.driver.executeScript(
-        """
-      const text = Blob.prototype.text;
-      Blob.prototype.text = function () {
-        return text.call(this).then(json => json.replaceAll('"drivers":', '"omitted":'));
-      };
-      """);
+    browser.rewriteAnswers("\"drivers\":", "\"omitted\":");
     Eventually.holds("rows without", () -> !browser.texts("#rows").getFirst().contains("amount"));
     browser.stall("results/1/record");
     browser.click("#rows a", ids.get(9));
@@ -355,13 +351,7 @@ class MishapsPageTest {
   @Test
   void exportsOfALogWithLostEntriesSaySo() {
     visit(admin, "admin", "runs");
-    browser.driver.executeScript(
-        """
-      const text = Blob.prototype.text;
-      Blob.prototype.text = function () {
-        return text.call(this).then(json => json.replace('"totalRuns":', '"lostEntries":12,$&'));
-      };
-      """);
+    browser.rewriteAnswers("\"totalRuns\":", "\"lostEntries\":12,$&");
     browser.click("nav a", "Privacy");
     browser.shows("#report", "lost 12 entries");
     browser.shows("#by-run", "lost 12 entries");
@@ -389,6 +379,36 @@ class MishapsPageTest {
     browser.type("#token", admin.issue("Dag", "operator").token(), Keys.ENTER);
     browser.shows("#tokens", "Eli");
     assertEquals(List.of(), browser.texts(".secret"));
+  }
+
+  @Test
+  void aSingleScoreIsNoComingList() {
+    visit(ana, "Ana", "list/1");
+    browser.rewriteAnswers(
+        "\"running\":\\[.*?],\"gateways\"",
+        """
+        "running":[{"run":"98","method":"score"},{"run":"99","method":"ladder"}],"gateways"
+        """);
+    browser.shows("#notices", "Run 99 is under way");
+    assertFalse(browser.texts("#notices").getFirst().contains("Run 98"));
+  }
+
+  @Test
+  void anEmptiedAllowanceIsShownAsItsDefault() {
+    admin.send("PATCH", "/v1/policy", Map.of("allowance", 9)).ok();
+    visit(admin, "admin", "privacy");
+    browser.holds("#policy-allowance", "9");
+    browser.driver.findElement(By.id("policy-allowance")).sendKeys(Keys.BACK_SPACE);
+    browser.lists("#policy-allowance[placeholder=Default]", List.of(""));
+    admin.send("PATCH", "/v1/policy", Map.of("reset", List.of("allowance"))).ok();
+  }
+
+  @Test
+  void anOpenStartFormFollowsItsQuestion() {
+    visit(admin, "admin", "runs");
+    browser.shows("#starter");
+    browser.rewriteAnswers("\"top\":[0-9]+", "\"top\":77");
+    browser.holds("#top", "77");
   }
 
   @Test
