@@ -51,6 +51,10 @@ export function refresh(...routes: Route[]) {
   for (const route of routes) void queries.invalidateQueries({ queryKey: [route] });
 }
 
+/** The answers of a route that are on the screen. */
+export const answersOf = <R extends Route>(route: R) =>
+  queries.getQueriesData<Answer<R>>({ queryKey: [route] }).map(([, answer]) => answer);
+
 /** Shows a change at once. An answer that was on its way is older, so it is dropped and asked for again. */
 export function amend<R extends Route>(route: R, change: (answer: Answer<R>) => Answer<R>) {
   queries.setQueriesData<Answer<R>>({ queryKey: [route] }, (answer) => answer && change(answer));

@@ -37,6 +37,7 @@ export function me() {
   const { bank = '', account } = session.get().identity ?? {};
   return {
     bank,
+    id: account?.subject ?? account?.id,
     name: account?.name ?? '',
     may: (...roles: Role[]) => roles.some((role) => account?.roles.includes(role)),
   };

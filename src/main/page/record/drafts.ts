@@ -12,7 +12,7 @@ export interface Draft {
   id: string;
   note: string;
   decision?: Decision;
-  /** The revision of her own verdict that this changes, or of a colleague's that she chose to replace, or 0. */
+  /** The revision of her own verdict that this changes, of a colleague's verdict or removal that she replaces, or 0. */
   replaces: number;
   /** The verdict of that revision, for undo. */
   before?: Verdict;
@@ -34,7 +34,9 @@ export const discard = (id: string) => drafts.set(drafts.get().filter((draft) =>
 /** Counts as the server does: by code points. */
 export const length = (note: string) => [...note].length;
 
-export const isOwn = (event?: Schemas['VerdictEvent']) => event?.by === me().name;
+/** Names can repeat. Only what was saved before release 0.4.0 has no more than a name. */
+export const isOwn = (event?: Schemas['VerdictEvent']) =>
+  event?.byId ? event.byId === me().id : event?.by === me().name;
 
 /** The draft that a record starts from. A colleague's verdict is not hers to change unasked. */
 export function blank(id: string, standing?: Verdict): Draft {

@@ -2,7 +2,7 @@
 import type { Verdict } from '../api/types';
 import { inTurn, waiting } from '../ui/keys';
 import { blank, clashes, type Decision, type Draft, discard, draftOn, drafts, keep, keepNote } from './drafts';
-import { done, latest, newest, notUndone, requestFor, send } from './saving';
+import { done, latest, newest, notUndone, removalSeen, requestFor, send } from './saving';
 
 /** A change builds on the one before, so it waits for the record's request, and later keys wait with it. */
 function afterSave(id: string, standing: Verdict | undefined, change: (standing?: Verdict) => void) {
@@ -39,8 +39,10 @@ export function saveNote(id: string, read?: Verdict) {
 }
 
 /** Where she sees no verdict she replaces none, though the draft may have begun on one that is now removed. */
-const choose = (draft: Draft, decision: Decision, standing?: Verdict) =>
-  change({ ...draft, decision, restores: undefined, ...(!standing && { replaces: 0, before: undefined }) }, standing);
+function choose(draft: Draft, decision: Decision, standing?: Verdict) {
+  const start = standing ? draft : { ...draft, replaces: removalSeen(draft.id), before: undefined };
+  change({ ...start, decision, restores: undefined }, standing);
+}
 
 export const replace = (draft: Draft, standing: Verdict) =>
   change({ ...draft, replaces: standing.revision, before: standing });

@@ -1,7 +1,7 @@
 // Sends drafts to the bank, again and again until it answers, and shows what it has acknowledged.
 import { useEffect } from 'react';
 import { ApiError, call, hasStatus, isUnanswered } from '../api/client';
-import { amend, refresh } from '../api/queries';
+import { amend, answersOf, refresh } from '../api/queries';
 import { me, session } from '../api/session';
 import { store } from '../api/store';
 import type { Verdict } from '../api/types';
@@ -45,6 +45,13 @@ let patience = new AbortController();
 export function newest(id: string, read?: Verdict) {
   const own = acknowledged.get()[id];
   return own && (read?.revision ?? 0) <= own.revision ? own.verdict : read;
+}
+
+/** What a record without a verdict is changed from: a colleague's removal, if she has seen one since her own changes. */
+export function removalSeen(id: string) {
+  const last = answersOf('GET /v1/verdicts/record').find((known) => known?.id === id)?.history[0];
+  const own = acknowledged.get()[id]?.revision ?? 0;
+  return last && !last.verdict && !isOwn(last) && last.revision > own ? last.revision : 0;
 }
 
 /** During the work, saves wait for no answer, and stay as unconfirmed drafts. */
@@ -108,13 +115,13 @@ async function deliver(draft: Draft, decision: Decision, note: string, signal: A
   };
   const over = length(note) - NOTE_CHARACTERS;
   if (decision !== 'removed' && over > 0) throw new ApiError(400, `The note is too long by ${over} of its characters.`);
-  // Erasing the notes of a removed verdict makes no revision, so `replaces` doesn't notice it.
+  // The undo of a removal replaces no verdict, so `replaces` doesn't notice that the note was erased since.
   if (draft.restores && !(await read()).history.some((event) => event.note === note))
     throw new ApiError(409, 'The note was erased.');
   try {
     return await write(draft.replaces);
   } catch (error) {
-    if (!hasStatus(error, 409)) throw error;
+    if (!hasStatus(error, 409) || !draft.unanswered?.length) throw error;
     const { verdict, history } = await read();
     if (!cameFrom(draft, history[0])) throw error;
     return write(verdict?.revision ?? 0);

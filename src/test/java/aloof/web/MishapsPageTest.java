@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 
 import aloof.testing.Eventually;
+import aloof.testing.KnownBug;
 import aloof.testing.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -193,6 +194,47 @@ class MishapsPageTest {
     browser.shows("#not-undone", ids.get(4));
     browser.holds("#note", "");
     assertFalse(history(4).toString().contains("private"));
+  }
+
+  @Test
+  void aVerdictIsGivenAgainAfterAColleagueRemovedIt() {
+    open(12);
+    browser.press("f");
+    browser.shows("#saved", "Fraud");
+    String removal = "/v1/verdicts" + Http.id(ids.get(12)) + "&replaces=1";
+    admin.send("DELETE", removal, "").ok();
+    browser.shows("#history", "(2)");
+    browser.press("f");
+    becomes(12, "fraud", "");
+  }
+
+  @Test
+  @KnownBug("pages-issue-after-lost-answer")
+  void issuingAgainAfterALostAnswerLeavesOneToken() {
+    visit(admin, "admin", "access");
+    browser.type("#holder", "Fay");
+    browser.loseNextAnswer();
+    browser.click("#issue-token");
+    browser.shows("#issuer", "does not answer");
+    browser.click("#issue-token");
+    browser.shows(".secret");
+    var tokens = admin.get("/v1/tokens").ok().path("tokens").valueStream();
+    assertEquals(
+        1,
+        tokens
+            .filter(each -> each.path("name").asString().equals("Fay") && !each.has("revokedAt"))
+            .count());
+  }
+
+  @Test
+  void aNamesakesVerdictIsNotReplacedUnasked() {
+    var verdict = Map.of("verdict", "fraud", "note", "hers");
+    admin.issue("Ana", "analyst").send("PUT", "/v1/verdicts" + Http.id(ids.get(13)), verdict).ok();
+    open(13);
+    browser.press("b");
+    browser.shows("#clash", "Ana has judged this record Fraud");
+    browser.press("r");
+    becomes(13, "benign", "");
   }
 
   @Test
