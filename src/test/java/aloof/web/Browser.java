@@ -45,7 +45,13 @@ public final class Browser implements AutoCloseable {
                 "--disable-component-update",
                 "--hide-scrollbars")
             .setExperimentalOption(
-                "prefs", Map.of("download.default_directory", downloads.toString()));
+                "prefs",
+                Map.of(
+                    "download.default_directory",
+                    downloads.toString(),
+                    // Or it asks before a second download that follows no click.
+                    "profile.default_content_setting_values.automatic_downloads",
+                    1));
     // Chromium's sandbox can't start as root, nor in most containers.
     options.addArguments("--no-sandbox");
     // The API's tests verify the certificate; Chromium has no option to trust one authority's file.
