@@ -6,7 +6,7 @@
 
 **Cause** Every click gave the waiting keys up, and their count was not handed over.
 
-**Fix** The handover stops waiting for saves and plays the keys, which become drafts that the new tab sends. Keys whose record never came are given up, and the new tab shows them. Playing keys in the new tab was considered and not built: they depend on the focus and on a step under way, and a slip would judge the wrong record.
+**Fix** The handover stops waiting for saves and plays the keys, which become drafts that the new tab sends. Keys whose record never came are given up, and the new tab shows them. Playing keys in the new tab was considered and not built: they depend on the focus and on a step under way, and a slip would judge the wrong record. The old tab also forgets its work only once the new one has taken it; that race was found by reading, and has no test.
 
 **Test** `MishapsPageTest.keysThatWaitedForAHungGatewayGoOnAtAnother`, which was seen to fail before the fix. So was `keysWhoseRecordNeverCameAreShownAtTheOtherGateway`.
 

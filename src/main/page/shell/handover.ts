@@ -6,7 +6,8 @@ import { withoutGateway } from '../record/saving';
 import { dropKeys, playOut } from '../ui/keys';
 
 const HANDOVER = '#handover';
-const PATIENCE_MS = 3000;
+const TAKEN = 'taken';
+const PATIENCE_MS = 10_000;
 
 interface Handover {
   saved: Record<string, string>;
@@ -17,15 +18,19 @@ export function handOver(origin: string) {
   const opened = window.open(`${origin}/${HANDOVER}`);
   addEventListener('message', function answer(event) {
     if (event.source !== opened || event.origin !== origin) return;
-    removeEventListener('message', answer);
+    // A new tab that grew tired of waiting takes nothing, and then this one must keep the work.
+    if (event.data === TAKEN) {
+      removeEventListener('message', answer);
+      forgetPerson();
+      session.set({ ended: `Your work goes on at ${new URL(origin).host}, in another tab.` });
+      return;
+    }
     // Keys that waited for a save become drafts. Those whose record never came are given up, as the new tab says.
     void withoutGateway(async () => {
       await playOut();
       dropKeys();
       const given: Handover = { saved: { ...localStorage, ...sessionStorage }, hash: location.hash };
       opened?.postMessage(given, origin);
-      forgetPerson();
-      session.set({ ended: `Your work goes on at ${new URL(origin).host}, in another tab.` });
     });
   });
 }
@@ -33,11 +38,12 @@ export function handOver(origin: string) {
 export async function receiveHandover() {
   const opener: Window | null = window.opener;
   if (location.hash !== HANDOVER || !opener) return;
-  const given = await new Promise<Handover>((resolve) => {
+  const given = await new Promise<Handover | undefined>((resolve) => {
     addEventListener('message', (event) => event.source === opener && resolve(event.data));
-    setTimeout(() => resolve({ saved: {}, hash: '' }), PATIENCE_MS);
+    setTimeout(() => resolve(undefined), PATIENCE_MS);
     opener.postMessage('ready', '*');
   });
-  resetStores(given.saved);
-  history.replaceState(null, '', `/${given.hash}`);
+  resetStores(given?.saved);
+  history.replaceState(null, '', `/${given?.hash ?? ''}`);
+  if (given) opener.postMessage(TAKEN, '*');
 }

@@ -150,7 +150,10 @@ public final class Browser implements AutoCloseable {
     click("#trouble button", URI.create(origin).getAuthority());
     shows("#sign-in", "goes on at");
     String next =
-        driver.getWindowHandles().stream().filter(tab -> !tab.equals(first)).findAny().orElseThrow();
+        driver.getWindowHandles().stream()
+            .filter(tab -> !tab.equals(first))
+            .findAny()
+            .orElseThrow();
     driver.close();
     driver.switchTo().window(next);
   }
@@ -193,7 +196,8 @@ public final class Browser implements AutoCloseable {
         return text.call(this).then(json => json.replace(new RegExp(expression, 'g'), replacement));
       };
       """,
-        expression, replacement);
+        expression,
+        replacement);
   }
 
   /** Until a reload, the gateway's clock seems to show that year. */
