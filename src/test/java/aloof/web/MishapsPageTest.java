@@ -321,9 +321,10 @@ class MishapsPageTest {
 
   @Test
   void aLoadWhoseAnswerWasLostIsRepeatedAsItWasAtAnotherGateway() throws IOException {
-    String text = "id,at,%s\ntimed,2027-01-05T23:30:00Z,9,1,1,1,1,1\n";
+    String text =
+        "id,at," + String.join(",", Cards.NAMES) + "\ntimed,2027-01-05T23:30:00Z,9,1,1,1,1,1\n";
     Path file = folder.resolve("timed.csv");
-    Files.writeString(file, text.formatted(String.join(",", Cards.NAMES)));
+    Files.writeString(file, text);
     visit(admin, "admin", "loads");
     browser.type("#file", file.toString());
     browser.type("#timeColumn", "at");
