@@ -11,6 +11,9 @@ had no copy left.
 turned back, and two machines that stay fetch and confirm the pieces first. Undos do the same, and a
 retirement ends the compactions under way; those two have no test of their own.
 
+The first version kept a backup's last retirement beside the restored bank's new layout, so that
+every load was turned back for ever. `CatalogRestoreTest` now covers that.
+
 **Test:** `LateCommandTest.aLoadIsNotAcknowledgedOnMachinesThatWereRetiredMeanwhile`. Written with
 the fix, and seen to fail with it switched off.
 

@@ -44,6 +44,8 @@ final class CatalogRestore {
         .setRevision(Math.max(head.getRevision(), old.getRevision()) + 1)
         .setHistory(head.getHistory() + 1)
         .setLayout(head.getLayout())
+        .setRetiredEpoch(head.getRetiredEpoch())
+        .setSettingsVersion(Math.max(head.getSettingsVersion(), old.getSettingsVersion()) + 1)
         // Loads after the backup may have been acknowledged and never reported. And the position
         // must rise, or a node that still knows the bank as empty would answer for it with no rows.
         .setPosition(Math.max(head.getPosition() + 1, old.getPosition() + Bank.SKIPPED_POSITIONS))

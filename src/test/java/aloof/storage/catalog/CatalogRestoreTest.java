@@ -1,9 +1,11 @@
 package aloof.storage.catalog;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import aloof.proto.CatalogHead;
 import aloof.proto.SavedCatalog;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -23,5 +25,19 @@ class CatalogRestoreTest {
 
     assertTrue(restored > skippedTo, "It is at " + restored);
     assertTrue(restored >= BACKED_UP + Bank.SKIPPED_POSITIONS, "It is at " + restored);
+  }
+
+  /** No load could ever confirm its pieces under a layout that is as new as the backup's. */
+  @Test
+  void theBackupsRetirementsDoNotApplyToTheNewLayout() {
+    var empty = CatalogHead.newBuilder().setRestoring(true).setRetiredEpoch(2);
+    empty.getLayoutBuilder().setEpoch(3);
+    var backup = SavedCatalog.newBuilder();
+    backup.getHeadBuilder().setRetiredEpoch(9).getLayoutBuilder().setEpoch(9);
+
+    CatalogHead restored = CatalogRestore.finish(empty.build(), backup.build()).getHead();
+
+    assertEquals(3, restored.getLayout().getEpoch());
+    assertEquals(2, restored.getRetiredEpoch());
   }
 }
