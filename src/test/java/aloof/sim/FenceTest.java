@@ -109,7 +109,16 @@ class FenceTest {
   void aCopyOfTheFoldersDoesNotTakeTheLinkOfASlowGateway() {
     Site copy = disasters.copyOf(disasters.takeImage(), "bank cloned");
     Host slow = line.world.host(line.bank().group.leader().orElseThrow());
+    // The copy gets the higher Raft term.
+    cutOff(copy);
     Disasters.started(copy);
+    line.sim.runFor(Duration.ofSeconds(10));
+    for (int starts = 0; starts < 3; starts++) {
+      copy.hosts.forEach(Host::kill);
+      Disasters.started(copy);
+      line.sim.runFor(Duration.ofSeconds(10));
+    }
+    line.world.network.heal();
     for (int stalls = 0; stalls < 20; stalls++) {
       slow.process().pause();
       line.sim.runFor(Duration.ofMillis(900));
