@@ -139,7 +139,8 @@ final class Routine implements AutoCloseable {
             .collect(Collectors.joining("", "id,a,b,c\n", ""));
     try {
       Path file = Files.writeString(cluster.dir().resolveSibling(bank + ".csv"), csv);
-      cluster.run("ingest", "--bank", bank, file).ok();
+      // A member still waits for the ledger under this option.
+      cluster.run("ingest", "--bank", bank, "--before-joining", file).ok();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -156,6 +156,7 @@ class DeploymentTest {
       await("hub");
     }
     renew("hub", COORDINATORS);
+    Aloof.run("banks", "--cluster", temp.resolve("hub"), "--add", west).ok();
     await("west");
     load("west", 60, 101);
     assertEquals("north/0 west/100", topTwo());
