@@ -87,10 +87,8 @@ class MembersTest {
           "a reason",
           () ->
               cluster.run("status").ok().out().matches("(?s).*refuse west: [^\\n]*not a member.*"));
-      cluster
-          .run(
-              "ingest", "--bank", "west", Files.writeString(dir.resolve("b.csv"), "id,f0\n1,8.5\n"))
-          .ok();
+      Path rows = Files.writeString(dir.resolve("b.csv"), "id,f0\n1,8.5\n");
+      cluster.run("ingest", "--bank", "west", "--before-joining", rows).ok();
 
       cluster.run("banks", "--add", cluster.dir().resolve("config/west-node-01.crt")).exits(2);
       cluster.run("banks", "--add", cluster.dir().resolve("authority/consortium.crt")).exits(2);
