@@ -25,6 +25,9 @@ final class InboundLink implements Consumer<FromBank> {
   /** A follower holds a hello this long, so that the bank is linked the moment it is elected. */
   private static final Duration HOLD = Duration.ofSeconds(20);
 
+  private static final String LATER_HISTORY =
+      "It holds later history, from another copy of the ledger.";
+
   private record Admitted(BankSession line, BankSession.Session session, RequestHandler handler) {}
 
   private final Link<ToBank> link;
@@ -111,9 +114,12 @@ final class InboundLink implements Consumer<FromBank> {
       return;
     }
     if (verdict != Fence.Verdict.ADMIT) {
-      // The loads of a drill that has met its own ledger say nothing of this one's bank.
+      // The loads of a drill that has met its own ledger say nothing of this one's bank, and
+      // this ledger's word must not close it.
       if (hasHistory(hello, leader.lead)) {
         line.fence.claim(hello.getMark());
+      } else if (verdict == Fence.Verdict.WAIT && !line.fence.isLive(hello)) {
+        throw new Refusal(LATER_HISTORY);
       }
       turnAway(hello, verdict == Fence.Verdict.SHUT_OUT);
       return;
@@ -157,7 +163,7 @@ final class InboundLink implements Consumer<FromBank> {
       lead.write(LeaderTerm.command().setShutOutBy(bank));
     }
     throw new Refusal(
-        lead.ledger.shutOut().orElse("It holds later history, from another copy of the ledger."));
+        lead.ledger.shutOut().orElse(LATER_HISTORY));
   }
 
   private static boolean hasHistory(LinkHello hello, LeaderTerm lead) {

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import aloof.proto.TakeOver;
 import aloof.gateway.ConsortiumClient;
 import aloof.gateway.HeldLink;
 import aloof.gateway.TrustLog;
@@ -129,9 +130,16 @@ class CoordinatorTest {
   @Test
   void aStaleGatewayNeverDisplacesTheRealOne() {
     Played real = new Played("a");
-    assertTrue(new Played("a", hello -> hello.setTerm(4)).link.closed().isDone());
+    Played stale = new Played("a", hello -> hello.setTerm(4));
+    real.answer(ToBank::hasConfirm, FromBank.newBuilder().setConfirmed(false));
+    sim.runFor(Duration.ofMillis(1));
+    assertTrue(stale.link.closed().isDone());
     assertFalse(real.link.closed().isDone());
-    assertFalse(new Played("a", hello -> hello.setTerm(6)).link.closed().isDone());
+
+    Played successor = new Played("a", hello -> hello.setTerm(6));
+    assertFalse(real.link.closed().isDone(), "A second of silence is only a slow link.");
+    sim.runFor(Duration.ofSeconds(6));
+    assertFalse(successor.link.closed().isDone());
     assertTrue(real.link.closed().isDone());
   }
 
@@ -174,14 +182,19 @@ class CoordinatorTest {
   }
 
   @Test
-  void aRestoreDoesNotTakeOverDuringTheLiveBanksFailover() {
+  void aRestoreTakesOverOnlyOnTheOperatorsWord() {
     Played live = new Played("a", hello -> hello.setIncarnation(1));
     sim.runFor(Duration.ofMinutes(1));
     live.link.close();
     UnaryOperator<LinkHello.Builder> restored = hello -> hello.setIncarnation(2).setRestored(true);
-    assertTrue(new Played("a", restored).link.closed().isDone());
-    sim.runFor(Duration.ofSeconds(10));
-    assertFalse(new Played("a", restored).link.closed().isDone());
+    new Played("a", restored).link.take(sim, ToBank::hasWait);
+    sim.runFor(Duration.ofMinutes(10));
+    new Played("a", restored).link.take(sim, ToBank::hasWait);
+
+    new Played("a", hello -> restored.apply(hello).setWaiting(true));
+    operator.change(
+        ChangeSettings.newBuilder().setTakeOver(TakeOver.newBuilder().setBank("a")).build());
+    new Played("a", restored).link.take(sim, ToBank::hasWelcome);
     new Played("a", hello -> hello.setIncarnation(1).setTerm(99))
         .link.take(sim, ToBank::hasShutOut);
   }
