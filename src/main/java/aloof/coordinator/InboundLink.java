@@ -162,8 +162,7 @@ final class InboundLink implements Consumer<FromBank> {
     if (line.fence.isLive(hello)) {
       lead.write(LeaderTerm.command().setShutOutBy(bank));
     }
-    throw new Refusal(
-        lead.ledger.shutOut().orElse(LATER_HISTORY));
+    throw new Refusal(lead.ledger.shutOut().orElse(LATER_HISTORY));
   }
 
   private static boolean hasHistory(LinkHello hello, LeaderTerm lead) {

@@ -5,7 +5,6 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import aloof.proto.TakeOver;
 import aloof.gateway.ConsortiumClient;
 import aloof.gateway.HeldLink;
 import aloof.gateway.TrustLog;
@@ -32,6 +31,7 @@ import aloof.proto.SnapshotRecord.State;
 import aloof.proto.StartRun;
 import aloof.proto.SyncReply;
 import aloof.proto.SyncRequest;
+import aloof.proto.TakeOver;
 import aloof.proto.ToBank;
 import aloof.raft.MemoryLog;
 import aloof.rpc.Caller;

@@ -27,8 +27,7 @@ public @interface KnownBug {
     @Override
     public void interceptTestMethod(
         Invocation<Void> test, ReflectiveInvocationContext<Method> call, ExtensionContext context) {
-      assertThrows(
-          AssertionError.class, test::proceed, "The known bug didn't show. Is it fixed?");
+      assertThrows(AssertionError.class, test::proceed, "The known bug didn't show. Is it fixed?");
     }
   }
 }
