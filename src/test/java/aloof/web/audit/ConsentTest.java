@@ -103,7 +103,7 @@ class ConsentTest {
             () -> cluster.run("results", "--question", question).exit() == 0);
       }
 
-      assertStopped(hours(cluster, 4, 1, 1000), "Ask again after");
+      assertStopped(hours(cluster, 4, 1, 1000), "its allowance", "kept for the schedule");
       for (String bank : BANKS) {
         cluster.run("policy", "--bank", bank, "--agree", "top=1200,window=1h").ok();
       }
