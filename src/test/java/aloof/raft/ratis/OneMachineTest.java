@@ -18,6 +18,16 @@ final class OneMachineTest {
   @TempDir Path root;
 
   @Test
+  @KnownBug("history-unreachable-leader-keeps-the-lead")
+  void aLeaderThatNoFollowerCanCallIsReplaced() {
+    try (TestRaftGroup group = new TestRaftGroup(root, "x", "y", "z").up()) {
+      group.deaf.add(group.leader().name);
+      var follower = group.node(group.followers().getFirst());
+      assertDoesNotThrow(() -> follower.add("word", SEVERAL_ELECTIONS));
+    }
+  }
+
+  @Test
   @KnownBug("history-K17-one-down-one-restarts")
   void aMemberThatRestartsVotesWhileAnotherIsDown() throws IOException {
     try (TestRaftGroup group = new TestRaftGroup(root, "x", "y", "z").up()) {

@@ -59,6 +59,9 @@ public final class TestRaftGroup implements AutoCloseable {
   private final Set<List<String>> cuts = ConcurrentHashMap.newKeySet();
   private final Set<String> muted = ConcurrentHashMap.newKeySet();
 
+  /** Members whose port takes no calls. Their own calls work. */
+  final Set<String> deaf = ConcurrentHashMap.newKeySet();
+
   /** One life of a member's process. */
   public final class Node implements Network, Endpoint {
     public final String name;
@@ -120,7 +123,7 @@ public final class TestRaftGroup implements AutoCloseable {
               "call",
               () -> {
                 travel(name, address, timeout);
-                if (isMuted(name)) {
+                if (isMuted(name) || deaf.contains(address)) {
                   throw new Unavailable("muted");
                 }
                 Node target = running.get(address);

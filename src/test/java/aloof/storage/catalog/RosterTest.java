@@ -9,9 +9,11 @@ import aloof.proto.BankHealth;
 import aloof.proto.BankLayout;
 import aloof.proto.BankMachine;
 import aloof.proto.CatalogHead;
+import aloof.proto.MachineHealth;
 import aloof.proto.NodeHeartbeat;
 import aloof.proto.NodeReport;
 import aloof.sim.Simulation;
+import aloof.testing.KnownBug;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.List;
@@ -59,6 +61,29 @@ class RosterTest {
     assertTrue(isUpAt("new:1"));
   }
 
+  @Test
+  @KnownBug("core-old-host-takes-seat-back")
+  void theOldHostOfANodeThatHasMovedDoesNotTakeItsPlace() {
+    roster.hear("node", NodeHeartbeat.newBuilder().setAddress("new:1").build());
+    roster.hear("node", NodeHeartbeat.newBuilder().setAddress("old:1").build());
+    assertTrue(isUpAt("new:1"));
+  }
+
+  @Test
+  @KnownBug("storage-full-member-called-survivable")
+  void aMemberWithAFullDiskIsNoMemberToSpare() {
+    long room = 1L << 30;
+    assertFalse(healthWith(room, 0, room, room).getSurvivable());
+  }
+
+  @Test
+  @KnownBug("storage-seat-kills-full-node")
+  void aMachineWithAFullDiskGetsNoSeat() {
+    var full = MachineHealth.newBuilder().setUp(true).setStandby(true);
+    full.getReportBuilder().setFreeBytes(0);
+    assertFalse(Bank.canTakeOver(full.build()));
+  }
+
   private BankHealth healthWith(long... freeBytes) {
     List<BankMachine> machines = new ArrayList<>();
     for (long free : freeBytes) {
@@ -78,7 +103,7 @@ class RosterTest {
         head,
         new Placement(head.getLayout()),
         List.of(),
-        Lists.transform(machines, BankMachine::getAddress));
+        Lists.transform(machines, BankMachine::getAddress).subList(0, 3));
   }
 
   @Test
