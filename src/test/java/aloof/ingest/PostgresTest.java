@@ -12,6 +12,7 @@ import aloof.ingest.sql.Database;
 import aloof.model.Unavailable;
 import aloof.proto.WatermarkNote;
 import aloof.proto.WatermarkNote.Hashes;
+import aloof.testing.KnownBug;
 import com.google.common.hash.Hashing;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -248,6 +249,50 @@ class PostgresTest extends ServerCases {
     assertEquals(List.of(4, 5), night());
     database.execute(retype("mark", "numeric(9, 4)"));
     assertEquals(List.of(), night());
+  }
+
+  /** A note of 0.3.0 whose only row is open, under the value 5. */
+  private void noteOfTheThirdVersion(String row) {
+    long open = Hashing.sha256().hashString(row, UTF_8).asLong();
+    note =
+        WatermarkNote.newBuilder()
+            .setKind("NUMBER")
+            .setValue("5")
+            .setHighest("5")
+            .setOpen(Hashes.newBuilder().setCount(1).setSum(open).addListed(open))
+            .build()
+            .toByteString();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1::bit(1), true", "5::bit(4), 0101", "B'1'::varbit, 1"})
+  void bitsThatTheThirdVersionTookAreNotNew(String bits, String spelled) {
+    query = "SELECT 3 AS id, 5 AS mark, " + bits + " AS a, 2 AS b";
+    noteOfTheThirdVersion("[3, 5, " + spelled + ", 2]");
+    assertEquals(List.of(), night());
+    assertEquals(List.of(), night());
+  }
+
+  @Test
+  @KnownBug("readers-first-feed-after-upgrade-revives-records")
+  void aTypeThatWasWidenedSinceTheThirdVersionMakesNoRowNew() {
+    query = "SELECT 3 AS id, 5.00 AS mark, 1 AS a, 2 AS b";
+    noteOfTheThirdVersion("[3, 5, 1, 2]");
+    assertEquals(List.of(), night());
+  }
+
+  @Test
+  void aWiderTimeColumnMakesNoRowNew() {
+    reading = options("timeColumn", "at");
+    String rows =
+        "SELECT id, 5 AS mark, 1 AS a, 2 AS b, at::%s AS at"
+            + " FROM (VALUES (1, '2026-01-01'), (2, 'infinity')) v (id, at)";
+    query = rows.formatted("date");
+    assertEquals(List.of(1, 2), night());
+    for (String type : List.of("timestamp", "timestamptz")) {
+      query = rows.formatted(type);
+      assertEquals(List.of(), night(), type);
+    }
   }
 
   @Test

@@ -57,6 +57,7 @@ abstract class WatermarkCases {
   List<String> notes;
   private Schema schema;
   private boolean deleting;
+  ReadOptions reading;
 
   abstract TestDatabase start(Path folder) throws Exception;
 
@@ -83,6 +84,7 @@ abstract class WatermarkCases {
     note = null;
     schema = AB;
     deleting = false;
+    reading = ReadOptions.DEFAULT;
     query = "SELECT * FROM t";
   }
 
@@ -106,7 +108,7 @@ abstract class WatermarkCases {
     notes = new ArrayList<>();
     var source = new SqlSource(TestDatabase.at(url), query, "mark", overlap, false);
     try (var watermark = new Watermark(source, note, marks, false, notes::add);
-        var scan = new Scan(schema, deleting, ReadOptions.DEFAULT, null, Listener.SILENT);
+        var scan = new Scan(schema, deleting, reading, null, Listener.SILENT);
         var table = new SqlTable(source, "id", watermark)) {
       scan.read(table, batch -> ids.addAll(ids(batch)));
       note = watermark.toNote();

@@ -59,7 +59,23 @@ record HashTable(MemorySegment memory) {
     // Setting its lowest bit adds 0 or 1 to each hash.
     return count == set.getCount()
         ? excess >= 0 && excess <= count
-        : merged && count > 0 && count < set.getCount();
+        : merged && count > 0 && count < set.getCount() && !hasHole(count);
+  }
+
+  /**
+   * Whether a run of empty slots is too long for chance, as a zeroed page is. All hashes miss a
+   * given run with a chance under exp(-members * run / slots), and e^-45 for each of 2^31 runs is
+   * under 1e-10 in all.
+   */
+  private boolean hasHole(long members) {
+    long run = 0;
+    for (long at = 0; at < slots(); at++) {
+      run = held(at) == 0 ? run + 1 : 0;
+      if (members * run > 45 * slots()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** The first slot on the hash's path that is empty or wanted. */

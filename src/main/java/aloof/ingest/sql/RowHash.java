@@ -5,6 +5,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.collect.Lists;
 import com.google.common.hash.Hashing;
 import java.math.BigDecimal;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.OffsetDateTime;
+import java.time.ZoneOffset;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -46,6 +50,12 @@ record RowHash(List<Integer> columns, boolean legacy) {
       case Float narrow -> spelled(narrow.doubleValue());
       case Double odd when !Double.isFinite(odd) -> odd.toString();
       case Number number -> new BigDecimal(number.toString()).stripTrailingZeros().toPlainString();
+      case LocalDate day -> spelled(day.equals(LocalDate.MAX) ? LocalDateTime.MAX : day.atStartOfDay());
+      case OffsetDateTime time ->
+          spelled(
+              time.equals(OffsetDateTime.MAX) || time.equals(OffsetDateTime.MIN)
+                  ? time.toLocalDateTime()
+                  : LocalDateTime.ofInstant(time.toInstant(), ZoneOffset.UTC));
       case List<?> items -> items.stream().map(RowHash::spelled).toList().toString();
       case byte[] bytes -> HexFormat.of().formatHex(bytes);
       case null, default -> String.valueOf(cell);

@@ -49,7 +49,7 @@ record SqlColumn(String name, String quoted, int type, String conversion, boolea
       // The driver gives both kinds of timestamp one type code.
       case "timestamptz" -> as(Types.TIMESTAMP_WITH_TIMEZONE, "%s", false);
       case "money" -> surely ? as(Types.NUMERIC, "%s::numeric", false) : this;
-      case "bit", "varbit" -> surely ? as(Types.BIT, "%s::text", true) : this;
+      case "bit", "varbit" -> surely ? as(type, "%s::text", true) : this;
       case "_money" -> as(Types.ARRAY, "%s::numeric[]", false);
       default -> this;
     };
@@ -89,7 +89,7 @@ record SqlColumn(String name, String quoted, int type, String conversion, boolea
   @Nullable Object read(ResultSet row, int at) throws SQLException {
     if (asText) {
       String text = row.getString(at);
-      return text == null ? null : type == Types.BIT ? bits(text) : time(text);
+      return text == null ? null : isBits() ? bits(text) : time(text);
     }
     return switch (type) {
       case Types.TIMESTAMP_WITH_TIMEZONE -> row.getObject(at, OffsetDateTime.class);
@@ -113,6 +113,20 @@ record SqlColumn(String name, String quoted, int type, String conversion, boolea
             default -> row.getString(at);
           };
     };
+  }
+
+  /** As before 0.4.0, when bits were the driver's text, or its boolean for a bit(1). */
+  @Nullable Object readLegacy(ResultSet row, int at) throws SQLException {
+    if (!isBits()) {
+      return read(row, at);
+    }
+    String text = row.getString(at);
+    return text != null && type == Types.BIT && text.length() == 1 ? text.equals("1") : text;
+  }
+
+  /** The driver's type for varbit is OTHER. */
+  private boolean isBits() {
+    return asText && (type == Types.BIT || type == Types.OTHER);
   }
 
   private static Object bits(String text) {

@@ -12,7 +12,9 @@ import java.nio.file.Path;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -178,7 +180,15 @@ public final class Watermark implements AutoCloseable {
         open.add(hash.of(cells));
         highest = highest.max(value);
       }
-      return wasClosed ? late : value.compareTo(wasHighest) > 0 || wasOpen.isNew(wasHash.of(cells));
+      return wasClosed ? late : value.compareTo(wasHighest) > 0 || wasOpen.isNew(wasHash.of(wasHash.legacy() ? legacyCells(row) : cells));
+    }
+
+    private IntFunction<@Nullable Object> legacyCells(ResultSet row) throws SQLException {
+      Map<Integer, @Nullable Object> cells = new HashMap<>();
+      for (int column : selected()) {
+        cells.put(column, columns.get(column).readLegacy(row, cells.size() + 1));
+      }
+      return cells::get;
     }
 
     private WatermarkNote finish() {
