@@ -9,8 +9,8 @@ values.
 
 **Fix:** Under `psql`'s rule, quotes are plain text (`CsvDialect`). Elsewhere a record of several
 lines is refused if its first and last lines are each a whole row without the quotes. Asking that of
-any inner line would refuse notes that really hold such a line. A last line with a comma before a
-space is taken for prose.
+any inner line would refuse notes that really hold such a line. Where only text ids are read, a last
+line with a comma before a space is taken for prose.
 
 **Test:** `CsvLinesTest.strayQuotesSwallowNoRows` and `whatOnlyResemblesAFlawLoads`.
 

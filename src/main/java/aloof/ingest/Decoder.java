@@ -13,6 +13,7 @@ import aloof.model.Limits;
 import aloof.model.Schema;
 import aloof.storage.piece.Batch;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
@@ -94,13 +95,9 @@ final class Decoder {
     ColumnMap layout = plan.layout();
     width = plan.features().size();
     idCells = block.cells(layout.id());
-    // Only commas between fields make the id 12.000 a 12. A rejects file has them whatever its
-    // source had.
+    // Only commas between fields make the id 12.000 a 12.
     NumberText ofIds = spelling(layout.id());
-    boolean unclear =
-        plan.fromRejects()
-            ? plan.givenSpelling() == null
-            : ofIds == NumberText.POINT_LIKELY && idCells.spelling() == null;
+    boolean unclear = ofIds == NumberText.POINT_LIKELY && idCells.spelling() == null;
     idSpelling = unclear ? NumberText.UNKNOWN : ofIds;
     featureCells = layout.features().stream().map(block::cells).toArray(ColumnCells[]::new);
     listCells = layout.list() == ColumnMap.NONE ? null : block.cells(layout.list());
@@ -119,7 +116,12 @@ final class Decoder {
   }
 
   private NumberText spelling(int column) {
-    return spellings.getOrDefault(column, NumberText.UNKNOWN);
+    return hidesMark() ? NumberText.UNKNOWN : spellings.getOrDefault(column, NumberText.UNKNOWN);
+  }
+
+  /** A rejects file's separators and respelled cells prove nothing of its source's decimal mark. */
+  private boolean hidesMark() {
+    return plan.fromRejects() && plan.givenSpelling() == null;
   }
 
   static Decoded decode(Plan plan, RowBlock block, Map<Integer, NumberText> spellings) {
@@ -171,6 +173,11 @@ final class Decoder {
   }
 
   private void fillTile(int from, int to) {
+    if (hidesMark()) {
+      // Each cell is then read with care, and not by the mark that the block takes for proven.
+      Arrays.fill(tile, Double.NaN);
+      return;
+    }
     if (block.columnar()) {
       for (int f = 0; f < featureCells.length; f++) {
         featureCells[f].numbers(from, to, tile, f, width);
@@ -363,6 +370,11 @@ final class Decoder {
 
   /** Respelled, so that the mended row has the very same values with the same options, or none. */
   private String featureText(@Nullable Object cell, NumberText spelling) {
+    boolean unproven = spelling == NumberText.UNKNOWN || spelling == NumberText.POINT_LIKELY;
+    if (unproven && cell instanceof String whole && whole.matches("-?\\d+")) {
+      // Without a mark, it suits whichever --decimal is given for an unclear cell.
+      return whole;
+    }
     try {
       return Objects.requireNonNullElse(plan.givenSpelling(), NumberText.POINT)
           .write(Values.number(cell, spelling));

@@ -10,6 +10,7 @@ import aloof.ingest.table.Listener;
 import aloof.ingest.table.ReadOptions;
 import aloof.model.RecordId;
 import aloof.model.Schema;
+import aloof.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -55,6 +56,8 @@ class CsvLinesTest {
   void aSeparatorAtTheEndOfOnlyMostRowsIsRefused() {
     assertRefused(
         "line 4", () -> withRejects(AB, "id,a,b,note\n8,1,234.5,7,\n9,1,234.5,7,\n1,2,3,\n"));
+    assertRefused(
+        "line 4", () -> withRejects(AB, "id,a,b,note\n8,1,5,2,\n9,1,5,2,\n1,2,3,checked\n"));
   }
 
   @ParameterizedTest
@@ -112,6 +115,32 @@ class CsvLinesTest {
   void strayQuotesSwallowNoRows(String text) {
     assertRefused("line 2: a quote", () -> withRejects(AB, text));
     assertRefused("line 2: a quote", () -> ids(TEXT, text));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "id, a, b, note\n1, 1, 2, \"big\n2, 3, 4, ok\n3, 5, 6, tv 32\"\n",
+        "id,note,a,b\n1,\"big,1,2\n2,ok,3,4\n3, tv 32\",5,6\n"
+      })
+  void strayQuotesSwallowNoRowsThatHaveSpaces(String text) {
+    assertRefused("line 2: a quote", () -> withRejects(AB, text));
+    assertRefused("line 2: a quote", () -> withRejects(TEXT, text));
+    assertRefused("line 2: a quote", () -> ids(AB, text));
+  }
+
+  @Test
+  @KnownBug("readers-quote-swallows-rows-beside-comma-space")
+  void strayQuotesSwallowNoTextIdsThatHaveSpaces() {
+    assertRefused("a quote", () -> ids(TEXT, "id, note\nA1, \"big\nA2, tv 32\"\n"));
+  }
+
+  @Test
+  void aSecondHeaderThatMovesATextIdIsRefused() throws IOException {
+    assertRefused(
+        "line 3: a second header",
+        () -> ids(TEXT, "id,reason\nA1,closed\nreplaced_by,id\nB7,A2\n"));
+    assertEquals(ids(TEXT, "id\nA1\n"), ids(TEXT, "id,country\nA1,ID\n"));
   }
 
   @Test

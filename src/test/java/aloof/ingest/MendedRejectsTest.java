@@ -59,6 +59,16 @@ class MendedRejectsTest {
   }
 
   @Test
+  void anUnclearValueWaitsForTheDecimalOption() throws IOException {
+    for (String value : List.of("1,250", "1.250")) {
+      Path file = mended(AB, "id;a;b\n5;4;" + value + "\n", options());
+      assertRefused("--decimal", () -> Scanned.of(AB, file));
+      String mark = value.contains(",") ? "comma" : "point";
+      assertEquals(List.of("5:[4.0, 1.25]"), Scanned.of(AB, file, options("decimal", mark)).rows);
+    }
+  }
+
+  @Test
   void aListOfAnotherLengthIsKeptAsTextAndLoadsNoEmptyRecord() throws IOException {
     Path file = mended(AB, "id,v\n5,\"{4321.5,2,3}\"\n", options("listColumn", "v"));
     String line = Files.readAllLines(file).getLast();

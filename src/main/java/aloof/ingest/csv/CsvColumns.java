@@ -63,6 +63,10 @@ final class CsvColumns {
     return expected.textIds();
   }
 
+  boolean hasNumbers() {
+    return !textIds() || features.length > 0;
+  }
+
   /** Those of the wanted columns that hold the features. */
   List<Integer> numeric(Set<Integer> wanted) {
     List<Integer> others = expected.others().stream().map(this::column).toList();
@@ -76,8 +80,8 @@ final class CsvColumns {
         || cell(cells, id).equalsIgnoreCase(expected.id())) {
       return true;
     }
-    // Beside a text id, a lone ID may be Indonesia.
-    return !textIds()
+    // Beside a text id, a lone ID may be Indonesia. But a deletion has no other name to go by.
+    return (!textIds() || (expected.features().isEmpty() && DIGIT.matchesNoneOf(cell(cells, id))))
         && cells.stream().anyMatch(expected.id()::equalsIgnoreCase)
         && cells.stream().noneMatch(NumberText::isNumber);
   }

@@ -126,8 +126,10 @@ final class CsvRows {
       Splitter splitter = Splitter.on(separator).trimResults();
       List<String> first = splitter.splitToList(bare.getFirst());
       List<String> last = splitter.splitToList(bare.getLast());
-      // A comma before a space is prose.
-      return !(separator.equals(",") && bare.getLast().contains(", "))
+      // Where no cell must be a number, only the space after its comma tells prose from a row.
+      boolean prose =
+          !columns.hasNumbers() && separator.equals(",") && bare.getLast().contains(", ");
+      return !prose
           && first.size() == last.size()
           && columns.isWholeRow(first)
           && columns.isWholeRow(last);

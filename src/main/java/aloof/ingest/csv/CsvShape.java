@@ -75,7 +75,7 @@ record CsvShape(
   CsvRows.@Nullable Break contradiction(CsvRows rows) {
     int own = columns.header.size();
     for (int row = 0; width > own && row < rows.rows(); row++) {
-      if (rows.width(row) == own && rows.emptyFrom(row, own - 1)) {
+      if (rows.width(row) == own) {
         return new CsvRows.Break(
             rows.line(row),
             ("the row has the header's %s fields where most have %s, so it is not known which rows"

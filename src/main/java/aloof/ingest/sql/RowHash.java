@@ -50,7 +50,8 @@ record RowHash(List<Integer> columns, boolean legacy) {
       case Float narrow -> spelled(narrow.doubleValue());
       case Double odd when !Double.isFinite(odd) -> odd.toString();
       case Number number -> new BigDecimal(number.toString()).stripTrailingZeros().toPlainString();
-      case LocalDate day -> spelled(day.equals(LocalDate.MAX) ? LocalDateTime.MAX : day.atStartOfDay());
+      case LocalDate day ->
+          spelled(day.equals(LocalDate.MAX) ? LocalDateTime.MAX : day.atStartOfDay());
       case OffsetDateTime time ->
           spelled(
               time.equals(OffsetDateTime.MAX) || time.equals(OffsetDateTime.MIN)

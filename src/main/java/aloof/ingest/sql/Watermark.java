@@ -180,7 +180,10 @@ public final class Watermark implements AutoCloseable {
         open.add(hash.of(cells));
         highest = highest.max(value);
       }
-      return wasClosed ? late : value.compareTo(wasHighest) > 0 || wasOpen.isNew(wasHash.of(wasHash.legacy() ? legacyCells(row) : cells));
+      return wasClosed
+          ? late
+          : value.compareTo(wasHighest) > 0
+              || wasOpen.isNew(wasHash.of(wasHash.legacy() ? legacyCells(row) : cells));
     }
 
     private IntFunction<@Nullable Object> legacyCells(ResultSet row) throws SQLException {
