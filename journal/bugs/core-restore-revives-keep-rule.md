@@ -11,7 +11,7 @@ confirm. A bank without it is behind, also if its folders were put back. `restor
 backup has a rule. Suspending the rule at each restore was rejected: it misses folders that are put
 back, and keeps records that must go.
 
-**Test:** `KeepRuleTest.endingOrLengtheningItIsAMark`. Written with the fix, and seen to fail with
+**Test:** `KeepRuleTest.everyChangeOfItIsAMark`. Written with the fix, and seen to fail with
 it switched off.
 
 **Cost:** Such a change needs the link to the coordinators to exit with 0. After `accept-loss` the

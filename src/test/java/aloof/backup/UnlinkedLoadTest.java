@@ -46,7 +46,8 @@ class UnlinkedLoadTest {
               },
               new Object[] {"delete", "--bank", BANK, "--key", "gone", dir.resolve("1.csv")},
               new Object[] {"undo", "--bank", BANK, "--key", "load 2"},
-              new Object[] {"expire", "--bank", BANK, "--before", "2020-01-01"});
+              new Object[] {"expire", "--bank", BANK, "--before", "2020-01-01"},
+              new Object[] {"expire", "--bank", BANK, "--keep", "90d"});
       List<String> requests = List.of("/v1/loads?key=sent", "/v1/undo?key=load%203");
       String token = cluster.folder().token(BANK).orElseThrow();
       String api = cluster.folder().apis(BANK).getFirst();

@@ -269,7 +269,7 @@ final class Books {
           result.getPosition(), before, rows -> rows.values().removeIf(row -> row.time() < before));
     } else if (command.hasKeepMillis()) {
       long millis = command.getKeepMillis();
-      if (keepMillis > 0 && (millis == 0 || millis > keepMillis)) {
+      if (millis != keepMillis) {
         append(result.getPosition() + 1, _ -> {});
       }
       keepMillis = millis;

@@ -221,7 +221,7 @@ public final class BankClient {
     set(CatalogCommand.newBuilder().setKeepMillis(age.toMillis()));
   }
 
-  /** The receipt of the rule's last change, if that ended or lengthened it. */
+  /** The receipt of the rule's last change, unless an earlier release made it. */
   public Optional<LoadReceipt> keepReceipt() {
     return receipt(state().getHead().getKeepReceipt());
   }

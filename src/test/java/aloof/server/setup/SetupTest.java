@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import aloof.testing.KnownBug;
 import aloof.model.Refusal;
 import aloof.model.Schema;
 import aloof.proto.ProcessConfig;
@@ -100,6 +101,15 @@ class SetupTest {
 
     assertEquals(List.of(), north.stream().filter(Files::exists).toList());
     assertTrue(Files.exists(layout.seating("south")));
+  }
+
+  @Test
+  @KnownBug("copies-drill-on-fewer-machines-joins-production")
+  void aDrillOnFewerMachinesKnowsNoneOfProduction() throws IOException {
+    FolderPaths layout = trial();
+    String three = HOSTS.replace("n4 north\n", "").replaceAll("n([1-3]) ", "drill$1 ");
+    new Setup(layout.dir()).write(plan(three), List.of());
+    assertFalse(config(layout, "north-node-01").toString().contains("n4:"));
   }
 
   @Test

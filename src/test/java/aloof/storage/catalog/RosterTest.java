@@ -62,11 +62,13 @@ class RosterTest {
   }
 
   @Test
-  @KnownBug("core-old-host-takes-seat-back")
   void theOldHostOfANodeThatHasMovedDoesNotTakeItsPlace() {
     roster.hear("node", NodeHeartbeat.newBuilder().setAddress("new:1").build());
     roster.hear("node", NodeHeartbeat.newBuilder().setAddress("old:1").build());
     assertTrue(isUpAt("new:1"));
+    listen(5);
+    roster.hear("node", NodeHeartbeat.newBuilder().setAddress("newer:1").build());
+    assertTrue(isUpAt("newer:1"));
   }
 
   @Test

@@ -13,7 +13,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -52,21 +51,19 @@ class KeepRuleTest {
 
   /** So a bank that is restored from before it is behind, and pins nothing by the old rule. */
   @ParameterizedTest
-  @ValueSource(ints = {0, 91})
-  void endingOrLengtheningItIsAMark(int days) {
+  @ValueSource(ints = {0, 30, 91})
+  void everyChangeOfItIsAMark(int days) {
     SimBank bank = new SimBank(3, 1, SCHEMA);
     bank.load(bank.rows(0, 9, 1));
     bank.client.keepFor(Duration.ofDays(90));
-    assertEquals(1, bank.bank().lastMark().getPosition());
-    bank.client.keepFor(Duration.ofDays(days));
     assertEquals(2, bank.bank().lastMark().getPosition());
+    bank.client.keepFor(Duration.ofDays(days));
+    assertEquals(3, bank.bank().lastMark().getPosition());
     assertNotEquals(0, bank.bank().lastMark().getStamp());
     bank.client.keepFor(Duration.ofDays(days));
     LoadReceipt receipt = bank.client.keepReceipt().orElseThrow();
     assertEquals(List.of(receipt), bank.client.loads(1));
     assertThrows(Refusal.class, () -> bank.client.undo(receipt.getKey()));
-    bank.client.keepFor(Duration.ofDays(30));
-    assertEquals(Optional.empty(), bank.client.keepReceipt());
     bank.assertHolds(bank.rows(0, 9, 1));
   }
 }
