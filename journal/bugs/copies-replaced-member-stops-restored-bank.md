@@ -1,6 +1,6 @@
 # A replaced member stops a restored bank
 
-**Open.** No fix has been tried.
+**Open** in part: the seat no longer goes back while the new host is heard.
 
 **Found by** the copies tester, a model.
 
@@ -8,6 +8,6 @@
 
 **Cause.** Its heartbeat [takes the seat back](core-old-host-takes-seat-back.md). By reading, the Raft log of its earlier founding then sets a vote floor that nobody reaches. Release 0.3.0 passed one try, so this may be new.
 
-**What may fix it.** Keep a name at its address while that is heard, and set aside a Raft folder of another founding.
+**What may fix it.** Set aside a Raft folder of another founding.
 
-**Test.** `RosterTest` has the first half, expected to fail.
+**Test.** `RosterTest` has the first half. The second has none yet.

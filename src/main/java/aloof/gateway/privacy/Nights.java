@@ -64,7 +64,10 @@ record Nights(Disclosures disclosures, History history, Clocks.Now now) {
     return disclosures.charges().stream().filter(charge -> charge.getRun() == run);
   }
 
-  /** The runs that use up a run's 24 hours: all but, for one of a night, those of earlier ones. */
+  /**
+   * The runs that use up a run's 24 hours: all but, for one of a night, those of earlier ones.
+   * Reruns count against each other, or each night that is kept would give one more cap.
+   */
   LongPredicate countedAgainst(RunRecord run) {
     Optional<RunRecord> own = of(run);
     if (own.isEmpty()) {
@@ -77,7 +80,10 @@ record Nights(Disclosures disclosures, History history, Clocks.Now now) {
         counts.computeIfAbsent(
             other,
             _ ->
-                of(other)
+                history
+                    .run(other)
+                    .filter(earlier -> isScheduled(run) || isScheduled(earlier))
+                    .flatMap(this::of)
                     .filter(night -> night.getRequestedAt() <= latest && next(night) == 0)
                     .isEmpty());
   }

@@ -34,8 +34,9 @@ final class BankSettings {
   }
 
   /**
-   * A bank that has lost a change of its rule would erase records by the old one, or list those that
-   * the new one had expired. So each has a position and a receipt, and a bank without it is behind.
+   * A bank that has lost a change of its rule would erase records by the old one, or list those
+   * that the new one had expired. So each has a position and a receipt, and a bank without it is
+   * behind.
    */
   private static void keep(
       CatalogCommand command, CatalogHead head, LoadBook loads, CatalogHead.Builder next) {
@@ -44,17 +45,17 @@ final class BankSettings {
     if (!command.hasIfSettings() || millis == head.getKeepMillis()) {
       return;
     }
-      next.setPosition(head.getPosition() + 1);
-      next.setKeepReceipt("keep rule at position " + next.getPosition());
-      var receipt =
-          LoadReceipt.newBuilder()
-              .setKeepRule(true)
-              .setKey(next.getKeepReceipt())
-              .setSource(millis == 0 ? "ended" : "set")
-              .setBy(command.getBy())
-              .setPosition(next.getPosition())
-              .setTimeMillis(command.getTimeMillis());
-      loads.add(receipt.build(), List.of(), Catalog.undoableFrom(next));
+    next.setPosition(head.getPosition() + 1);
+    next.setKeepReceipt("keep rule at position " + next.getPosition());
+    var receipt =
+        LoadReceipt.newBuilder()
+            .setKeepRule(true)
+            .setKey(next.getKeepReceipt())
+            .setSource(millis == 0 ? "ended" : "set")
+            .setBy(command.getBy())
+            .setPosition(next.getPosition())
+            .setTimeMillis(command.getTimeMillis());
+    loads.add(receipt.build(), List.of(), Catalog.undoableFrom(next));
   }
 
   /** What is being written may lie only on retired machines, so it must not be listed as it is. */

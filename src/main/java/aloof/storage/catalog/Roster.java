@@ -61,7 +61,9 @@ public final class Roster {
     return listenedAtTick + Math.min(scheduler.nanos() - lastTick, LONGEST_TICK.toNanos());
   }
 
-  /** A name keeps its address while that is heard, since a host that it has left may start again. */
+  /**
+   * A name keeps its address while that is heard, since a host that it has left may start again.
+   */
   void hear(String node, NodeHeartbeat beat) {
     Heard last = heard.get(node);
     if (last != null

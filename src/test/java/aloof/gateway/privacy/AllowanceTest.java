@@ -222,6 +222,19 @@ class AllowanceTest {
   }
 
   @Test
+  void rerunsOfOldNightsShareOneCap() {
+    bank.set("{'cap': 5000}");
+    for (int night = 50; night < 52; night++) {
+      assertEquals(3000, draw(ask("schedule", full().setSnapshot(night)), 3000));
+      bank.pass(Duration.ofHours(24));
+    }
+    bank.pass(Duration.ofHours(24));
+    nextId = 0;
+    assertEquals(3000, draw(ask("operator", full().setSnapshot(50)), 3000));
+    assertEquals(2000, draw(ask("operator", full().setSnapshot(51)), 3000));
+  }
+
+  @Test
   void aNightThatBeganToDiscloseLateLeavesTheNextItsTurn() {
     long late = ask("schedule", full());
     bank.pass(Duration.ofHours(13));

@@ -6,7 +6,6 @@ import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import aloof.testing.KnownBug;
 import aloof.model.Refusal;
 import aloof.model.Schema;
 import aloof.proto.ProcessConfig;
@@ -24,6 +23,7 @@ import aloof.server.process.Configs;
 import aloof.server.process.DataFolder;
 import aloof.server.process.TrustKeeper;
 import aloof.server.setup.ConsortiumPlan.Machine;
+import aloof.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
