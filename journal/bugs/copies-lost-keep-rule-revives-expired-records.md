@@ -1,6 +1,6 @@
 # A restore from before a keep rule listed expired records again
 
-**Found by** the copies tester, a model.
+**Found by** the copies tester and the clocks tester, both models.
 
 **Showed as** a list with a record that the rule had expired, from a bank that was not behind. No release had this bug.
 

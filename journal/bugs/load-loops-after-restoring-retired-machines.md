@@ -1,6 +1,6 @@
 # Loads never ended after a restore of a bank with retired machines
 
-**Found by** the script of [the returning node](restores-K23-returning-node-empties-restored-bank.md), run by the lead, a model.
+**Found by** the script of [the returning node](restores-K23-returning-node-empties-restored-bank.md), run by the fixer of the live copy, a model.
 
 **Showed as** an `ingest` that hung. No release had this bug: it came with the fix of [retiring during a load](ops-retire-ignores-load-under-way.md).
 

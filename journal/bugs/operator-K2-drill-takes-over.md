@@ -12,5 +12,6 @@ That put a wait into every restored bank's log, and the simulation's seed 29 sho
 Emptied machines that had waited also counted as a second waiting copy for ten seconds after their restore, which refused the takeover. The hello now names the id that they waited under.
 
 **Test.** `FenceTest.aDrillThatIsRestoredWhileTheLiveBankIsAwayWaits`. `OneLiveCopyTest` no longer repeats its takeover. The tests that restore a bank gained that step.
+The planted bug "a drill that was turned away waits for no word" broke that takeover instead, so it now admits a drill that has met the live copy once that is away.
 
 **Cost.** Every restore of a bank needs `aloof banks --take-over` from the consortium's operator.

@@ -30,7 +30,22 @@ public final class PlantedBugs {
               new Edit("coordinator/Fence.java", "!confirms(holder)", "true")),
           new Variant(
               "a missing fence: a drill that was turned away waits for no word",
-              new Edit("coordinator/Fence.java", "hello.getWaiting() &&", "false &&")));
+              // Only a copy that has met the live one, so that a restore's takeover still works.
+              new Edit(
+                  "coordinator/Fence.java",
+                  "private long liveSeenAt;",
+                  "private long liveSeenAt; static final java.util.Set<Long> DRILLS = java.util.concurrent.ConcurrentHashMap.newKeySet();"),
+              new Edit(
+                  "coordinator/Fence.java",
+                  "noteWaiting(id);",
+                  """
+                  if (holder != null && holder.hello.getIncarnation() == known.getLive()) {
+                    DRILLS.add(id);
+                  } else if (DRILLS.contains(id) && isLiveGone()) {
+                    return Verdict.ADMIT;
+                  }
+                  noteWaiting(id);
+                  """)));
   static final Variant DEAD_WITNESS =
       new Variant(
           "a lease that outlives its witness",
