@@ -2,7 +2,7 @@
 
 **Open.** No fix has been tried, and it has no test yet.
 
-**Found by** the access tester, a model. It was shown once, without a control.
+**Found by** the access tester, a model.
 
 **Showed as** a cap of 50,000 after its lowering to 10 was confirmed. The raise had timed out at a paused gateway.
 

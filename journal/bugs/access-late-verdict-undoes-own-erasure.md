@@ -2,7 +2,7 @@
 
 **Open.** No fix has been tried, and it has no test yet.
 
-**Found by** the access tester, a model. It was shown once, without a control.
+**Found by** the access tester, a model.
 
 **Showed as** an erased note that came back when a paused gateway went on.
 

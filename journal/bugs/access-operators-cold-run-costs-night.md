@@ -2,7 +2,7 @@
 
 **Open.** No fix has been tried, and it has no test yet.
 
-**Found by** the access tester, a model. It was shown once, without a control.
+**Found by** the access tester, a model. It was shown once.
 
 **Showed as** an incomplete night under a cap that suits warm nights.
 

@@ -1,6 +1,6 @@
 # A replaced member stops a restored bank
 
-**Open** in part: the seat no longer goes back while the new host is heard.
+**Open** in part. The seat no longer goes back while the new host is heard, so its script passes.
 
 **Found by** the copies tester, a model.
 
