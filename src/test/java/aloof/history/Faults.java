@@ -1,5 +1,6 @@
 package aloof.history;
 
+import aloof.model.Refusal;
 import aloof.model.Unavailable;
 import aloof.storage.load.BankClient;
 import java.io.IOException;
@@ -112,11 +113,26 @@ final class Faults {
   void retire(Machine machine) {
     BankClient bank = cluster.bank(machine.site());
     try {
-      bank.retireMachine(machine.name());
+      // It is refused while another fault keeps one of the three that must stay away.
+      if (!Waits.until(Waits.PATIENCE, () -> retires(bank, machine))) {
+        throw new IllegalStateException(machine.name() + " could never be retired.");
+      }
       Waits.sleep(2000 + someMillis());
       bank.readmitMachine(machine.name());
     } catch (Unavailable _) {
       // The bank is whole with or without the machine.
+    }
+  }
+
+  private static boolean retires(BankClient bank, Machine machine) {
+    try {
+      bank.retireMachine(machine.name());
+      return true;
+    } catch (Refusal e) {
+      if (!e.getMessage().contains("fewer than three machines")) {
+        throw e;
+      }
+      return false;
     }
   }
 
