@@ -11,3 +11,5 @@
 **Test** `RunLimitsTest.aCountedRecordWithNewValuesCountsAgainAgainstTheCapAndTheBudget`, which failed before the fix.
 
 **Cost** After a reload, a change of schema or a new member, a second run on the same day needs room for its records again.
+
+**Afterwards** `HistoryCheckTest` failed once in three runs. It relied on having fewer ids than the default cap, while its clients keep giving those ids new values. Its banks now have a cap that it can't reach. Its rounds under a low cap are unchanged.

@@ -21,6 +21,9 @@ import picocli.CommandLine.Parameters;
     showDefaultValues = true,
     scope = CommandLine.ScopeType.INHERIT)
 public final class HistoryCheck {
+  /** Out of reach. The clients keep replacing records, and each new value counts against it. */
+  static final OptionalLong CAP = OptionalLong.of(1_000_000);
+
   private HistoryCheck() {}
 
   public static void main(String[] args) {
@@ -40,7 +43,7 @@ public final class HistoryCheck {
       @Option(names = "--seed", defaultValue = "1") long seed)
       throws Exception {
     Schema schema = Schema.numbered(features, textIds);
-    ConsortiumPlan plan = ConsortiumPlan.local(schema, banks, nodes, OptionalLong.empty(), true);
+    ConsortiumPlan plan = ConsortiumPlan.local(schema, banks, nodes, CAP, true);
     new LocalTrial(
             Files.createDirectory(out),
             plan,

@@ -12,7 +12,7 @@ import java.util.function.BooleanSupplier;
 
 /** Cuts snapshots and asks for runs of all kinds. It leaves some, cancels some and repeats some. */
 final class Runner implements Client {
-  /** The default disclosure cap allows a list this long whatever the banks' sizes. */
+  /** The disclosure cap allows a list this long whatever the banks' sizes. */
   private static final int WHOLE_LIST = 4000;
 
   private final Session session;
