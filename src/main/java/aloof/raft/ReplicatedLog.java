@@ -36,6 +36,12 @@ public interface ReplicatedLog {
    */
   long leaderTerm();
 
+  /**
+   * If this member leads, it stops and lets the others elect one of them. For a leader that can't do
+   * work which they could.
+   */
+  default void resign(String why) {}
+
   /** The name of the member believed to lead. */
   Optional<String> leader();
 

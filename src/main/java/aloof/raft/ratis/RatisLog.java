@@ -49,8 +49,9 @@ import org.jspecify.annotations.Nullable;
  * safe.
  */
 public final class RatisLog implements ReplicatedLog, AutoCloseable {
+  private static final System.Logger LOG = System.getLogger("aloof.raft");
   private static final Duration RETRY_PAUSE = Duration.ofMillis(20);
-
+  private static final Duration PING_PAUSE = Duration.ofSeconds(1);
   private static final Duration ATTEMPT = Duration.ofSeconds(3);
   private static final Duration LEVEL_PAUSE = Duration.ofSeconds(1);
   private static final Duration SCRUB_PAUSE = Duration.ofMinutes(1);
@@ -59,6 +60,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
   private final Scheduler scheduler;
   private final LongSupplier socketBytes;
   private final MemberCalls peers;
+  private final Contacts contacts;
   private final StateMachines machines;
   private final FeatureLevel level;
   private final Handovers handovers;
@@ -85,6 +87,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     this.scheduler = scheduler;
     this.socketBytes = socketBytes;
     peers = new MemberCalls(config, network);
+    contacts = new Contacts(peers);
     BulkFolder bulk = new BulkFolder(config.folder().resolve("files"));
     BulkTransfer transfer = new BulkTransfer(bulk, peers, scheduler);
     transfer.serve(endpoint);
@@ -101,6 +104,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
             replica().standing().toBuilder()
                 .setSupportedLevel(level.supported())
                 .setNow(scheduler.now().toEpochMilli())
+                .addAllCannotCall(contacts.cannotCall())
                 .build());
     peers.serve(endpoint, MemberCalls.READ, _ -> readPoint());
     peers.serve(
@@ -145,8 +149,29 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
       keeper = started;
       started.start();
       scheduler.start("raise the level", this::raiseLevel);
+      scheduler.start("ping the members", this::keepInTouch);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  private void keepInTouch() {
+    // A member that has just come back is still missed until the others' next ping.
+    int missed = 0;
+    while (!scheduler.await(closed, PING_PAUSE)) {
+      missed = contacts.areCutOffFrom(config.seat()) ? missed + 1 : 0;
+      if (missed > 2) {
+        resign("no other member can call it");
+      }
+      contacts.ping();
+    }
+  }
+
+  @Override
+  public void resign(String why) {
+    if (leaderTerm() != 0) {
+      LOG.log(System.Logger.Level.WARNING, config.self() + " gives up the lead: " + why + ".");
+      openReplica().ifPresent(Replica::resign);
     }
   }
 
@@ -406,7 +431,8 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
         config.self(),
         standing.getVoting(),
         standing.getLeads(),
-        standing.getCommitted().getIndex());
+        standing.getCommitted().getIndex(),
+        contacts.cannotCall().stream().map(peers::name).toList());
   }
 
   private Optional<Replica> openReplica() {

@@ -7,6 +7,7 @@ import aloof.proto.RaftSubmission;
 import aloof.raft.membership.MemberCalls;
 import aloof.raft.membership.RaftConfig;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -17,6 +18,7 @@ import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.RaftClientReply;
 import org.apache.ratis.protocol.RaftClientRequest;
 import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.raftlog.RaftLog;
@@ -27,12 +29,16 @@ import org.jspecify.annotations.Nullable;
 
 /** One life of a member's Ratis server, from opening its folder to closing it. */
 final class Replica implements AutoCloseable {
+  /** Time for several elections. If the others fail in all of them, this member is still needed. */
+  private static final Duration ABSTENTION = Duration.ofSeconds(15);
+
   private final LogFolder folder;
   private final RatisMachine machine;
   private final RaftServer server;
   private final RaftServer.Division division;
   private final VoteGate gate;
   private volatile @Nullable VoteFloor floor;
+  private volatile long abstainsUntil = System.nanoTime();
 
   Replica(RaftConfig config, LogFolder folder, StateMachines machines, MemberCalls peers)
       throws IOException {
@@ -149,6 +155,29 @@ final class Replica implements AutoCloseable {
                     .setTerm(last.term())
                     .setIndex(Math.max(0, last.index())))
             .build());
+  }
+
+  /** Steps down, and doesn't stand for a while. */
+  void resign() {
+    abstainsUntil = System.nanoTime() + ABSTENTION.toNanos();
+    try {
+      // Without a successor, this is Ratis's request to step down.
+      var _ =
+          server.transferLeadershipAsync(
+              new TransferLeadershipRequest(
+                  ClientId.randomId(),
+                  server.getId(),
+                  RatisSettings.GROUP,
+                  0,
+                  null,
+                  ABSTENTION.toMillis()));
+    } catch (IOException _) {
+      // A server that has stopped leads nothing.
+    }
+  }
+
+  boolean abstains() {
+    return System.nanoTime() - abstainsUntil < 0;
   }
 
   /** Appends a command here. It fails with {@link Unavailable} unless this member leads. */

@@ -124,7 +124,7 @@ final class Transport implements RaftServerRpc, ServerFactory {
   @Override
   public RequestVoteReplyProto requestVote(RequestVoteRequestProto bid) throws IOException {
     VoteGate gate = replica.gate();
-    if (!gate.allows(bid)) {
+    if (replica.abstains() || !gate.allows(bid)) {
       return gate.reject(bid);
     }
     return IOUtils.getFromFuture(

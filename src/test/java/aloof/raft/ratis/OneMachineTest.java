@@ -1,11 +1,13 @@
 package aloof.raft.ratis;
 
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import aloof.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -18,12 +20,29 @@ final class OneMachineTest {
   @TempDir Path root;
 
   @Test
-  @KnownBug("history-unreachable-leader-keeps-the-lead")
   void aLeaderThatNoFollowerCanCallIsReplaced() {
     try (TestRaftGroup group = new TestRaftGroup(root, "x", "y", "z").up()) {
       group.deaf.add(group.leader().name);
       var follower = group.node(group.followers().getFirst());
       assertDoesNotThrow(() -> follower.add("word", SEVERAL_ELECTIONS));
+    }
+  }
+
+  @Test
+  void aFollowerThatTakesNoCallsIsNamedAndCostsNoElection() {
+    try (TestRaftGroup group = new TestRaftGroup(root, "x", "y", "z").up()) {
+      var leader = group.leader();
+      long term = leader.log.leaderTerm();
+      String one = group.followers().getFirst();
+      String other = group.followers().getLast();
+      group.deaf.add(other);
+      group.eventually(
+          "the loss is noticed",
+          () -> group.node(one).log.health().cannotCall().equals(List.of(other)));
+      group.deaf.clear();
+      group.eventually(
+          "the return is noticed", () -> group.node(one).log.health().cannotCall().isEmpty());
+      assertEquals(term, leader.log.leaderTerm());
     }
   }
 
