@@ -67,6 +67,15 @@ final class Connection extends ChannelInboundHandlerAdapter {
     return connection.meter;
   }
 
+  /** Closes a socket beneath gRPC, which would wait for its streams to end. */
+  @SuppressWarnings("FutureReturnValueIgnored") // Closing can't fail in a way that matters.
+  static void cut(Channel socket) {
+    ChannelHandlerContext beneath = socket.pipeline().context(Connection.class);
+    if (beneath != null) {
+      beneath.close();
+    }
+  }
+
   @Override
   public void channelActive(ChannelHandlerContext context) throws Exception {
     traffic.opened(meter, () -> peer);
@@ -79,17 +88,13 @@ final class Connection extends ChannelInboundHandlerAdapter {
     if (peer.equals(Traffic.STRANGER)) {
       SslHandler tls = context.pipeline().get(SslHandler.class);
       if (tls != null && tls.handshakeFuture().isSuccess()) {
-        watch(context, Credentials.chainOf(tls.engine().getSession()));
+        watch(context.channel(), Credentials.chainOf(tls.engine().getSession()));
       }
     }
   }
 
-  /**
-   * Commands are checked at each call. A renewed server reconnects, so that peers see it is. The
-   * socket closes from here, beneath gRPC, which would wait for its streams to end.
-   */
-  @SuppressWarnings("FutureReturnValueIgnored") // Closing can't fail in a way that matters.
-  private void watch(ChannelHandlerContext socket, List<X509Certificate> chain) {
+  /** Commands are checked at each call. A renewed server reconnects, so that peers see it is. */
+  private void watch(Channel socket, List<X509Certificate> chain) {
     peer = Subject.of(chain.getFirst()).caller();
 
     unwatch =
@@ -97,13 +102,13 @@ final class Connection extends ChannelInboundHandlerAdapter {
             () -> {
               if (!presented.equals(credentials.own())
                   || (peer.role().serves() && credentials.withdrawn(chain).isPresent())) {
-                socket.close();
+                cut(socket);
               }
             });
     // A resumed session skips the trust manager.
     if (!presented.equals(credentials.own())
         || (peer.role().serves() && credentials.refusal(chain).isPresent())) {
-      socket.close();
+      cut(socket);
     }
   }
 

@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -42,13 +43,15 @@ import org.jspecify.annotations.Nullable;
  * Receives calls over gRPC and mutual TLS. A bank's node completes the handshake only with its own
  * bank. A coordinator also admits the banks' gateways, but only to streams.
  */
-public final class GrpcEndpoint implements Endpoint, AutoCloseable {
+public final class GrpcEndpoint implements Endpoint, Suspendable, AutoCloseable {
   private final Credentials credentials;
   private final Caller self;
   private final String address;
   private final Server server;
   private final Map<String, ServerMethodDefinition<?, ?>> methods = new ConcurrentHashMap<>();
   private final Map<SocketAddress, Meter> meters = new ConcurrentHashMap<>();
+  private final Set<Channel> sockets = ConcurrentHashMap.newKeySet();
+  private volatile @Nullable Status suspension;
 
   public GrpcEndpoint(Credentials credentials, String host, int port, Traffic traffic) {
     this.credentials = credentials;
@@ -102,6 +105,8 @@ public final class GrpcEndpoint implements Endpoint, AutoCloseable {
                 meters.put(remote, meter);
                 var _ = socket.closeFuture().addListener(_ -> meters.remove(remote, meter));
                 super.channelRead(context, accepted);
+                sockets.add(socket);
+                var _ = socket.closeFuture().addListener(_ -> sockets.remove(socket));
               }
             });
     return listener;
@@ -114,6 +119,17 @@ public final class GrpcEndpoint implements Endpoint, AutoCloseable {
       throw new Unavailable(
           "Can't listen on " + address + ": " + Throwables.getRootCause(e).getMessage() + ".", e);
     }
+  }
+
+  @Override
+  public void suspend(String why) {
+    suspension = Status.ABORTED.withDescription(why);
+    sockets.forEach(Connection::cut);
+  }
+
+  @Override
+  public void resume() {
+    suspension = null;
   }
 
   public int port() {
@@ -223,7 +239,7 @@ public final class GrpcEndpoint implements Endpoint, AutoCloseable {
           "%s, with the role %s, may not call %s on %s."
               .formatted(caller.name(), caller.role(), method.name(), self.name()));
     }
-    return Status.OK;
+    return Objects.requireNonNullElse(suspension, Status.OK);
   }
 
   @Override

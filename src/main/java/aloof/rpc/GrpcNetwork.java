@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  * Calls over gRPC and mutual TLS. The handshake confines {@link #call} to the holder's own side and
  * {@link #open} to coordinators, so a wrong or forged address can't lead data anywhere else.
  */
-public final class GrpcNetwork implements Network, AutoCloseable {
+public final class GrpcNetwork implements Network, Suspendable, AutoCloseable {
   private static final String DNS_NAME =
       "(?i)(%1$s\\.)*(?=[a-z])%1$s".formatted("[a-z0-9]([a-z0-9-]{0,61}[a-z0-9])?");
   private static final long REDIAL_MILLIS = 250;
@@ -52,6 +52,7 @@ public final class GrpcNetwork implements Network, AutoCloseable {
   private final Map<String, ManagedChannel> channels = new ConcurrentHashMap<>();
   private final Set<Link<?>> links = ConcurrentHashMap.newKeySet();
   private final Future<?> redialer;
+  private volatile Optional<String> suspension = Optional.empty();
 
   public GrpcNetwork(Credentials credentials) {
     this(credentials, Map.of(), null, new Traffic());
@@ -86,8 +87,10 @@ public final class GrpcNetwork implements Network, AutoCloseable {
   @Override
   public <Q extends Message, R extends Message> CompletableFuture<R> call(
       String address, Method<Q, R> method, Q request, Duration timeout) {
-    if (redialer.isCancelled()) {
-      return CompletableFuture.failedFuture(new Unavailable("This process is stopping."));
+    Optional<String> refused =
+        redialer.isCancelled() ? Optional.of("This process is stopping.") : suspension;
+    if (refused.isPresent()) {
+      return CompletableFuture.failedFuture(new Unavailable(refused.get()));
     }
     var call =
         newCall(
@@ -123,7 +126,7 @@ public final class GrpcNetwork implements Network, AutoCloseable {
       String address, Method<Q, R> method, Consumer<R> receiver) {
     Meter meter = new Meter();
     StreamLink<Q> link = new StreamLink<>(null, meter);
-    Optional<String> refused = proxy == null ? Optional.empty() : proxy.admit();
+    Optional<String> refused = suspension.or(() -> proxy == null ? Optional.empty() : proxy.admit());
     if (refused.isPresent()) {
       link.end(refused.get());
       return link;
@@ -221,6 +224,17 @@ public final class GrpcNetwork implements Network, AutoCloseable {
         channel.resetConnectBackoff();
       }
     }
+  }
+
+  @Override
+  public void suspend(String why) {
+    suspension = Optional.of(why);
+    links.forEach(Link::close);
+  }
+
+  @Override
+  public void resume() {
+    suspension = Optional.empty();
   }
 
   @Override

@@ -264,6 +264,47 @@ class WireTest {
   }
 
   @Test
+  void aSuspendedEndpointEndsWhatWaitsAndTellsCallersWhy() {
+    GrpcEndpoint endpoint = endpoint(holder(north, Role.NODE, "north"), 0);
+    var arrived = new CompletableFuture<Void>();
+    var hung = new Method<>("hung", TEXT, TEXT, ECHO.callers());
+    endpoint.serve(
+        hung,
+        (_, _) -> {
+          arrived.complete(null);
+          return scheduler.join(new CompletableFuture<>());
+        });
+    String node = "127.0.0.1:" + endpoint.port();
+    Network peer = network(north, Role.GATEWAY, "north");
+    var waiting = peer.call(node, hung, TEXT, Duration.ofHours(1));
+    scheduler.join(arrived);
+
+    endpoint.suspend("The disk hangs.");
+    assertTrue(scheduler.await(waiting, PATIENCE));
+    assertEquals(
+        "The disk hangs.",
+        assertThrows(Unavailable.class, () -> call(peer, node, "a")).getMessage());
+    endpoint.resume();
+    assertEquals("a", call(peer, node, "a"));
+  }
+
+  @Test
+  void aSuspendedNetworkKeepsNoLinkAndMakesNoCall() {
+    String node = node();
+    String coordinator = "127.0.0.1:" + coordinatorPort();
+    GrpcNetwork gateway = network(north, Role.GATEWAY, "north");
+    gateway.open(coordinator, STREAM, _ -> {}).send(TEXT);
+    Link<StringValue> far = scheduler.join(accepted);
+
+    gateway.suspend("The disk hangs.");
+    assertTrue(scheduler.await(far.closed(), PATIENCE));
+    assertEquals("The disk hangs.", gateway.open(coordinator, STREAM, _ -> {}).closeReason());
+    assertThrows(Unavailable.class, () -> call(gateway, node, "a"));
+    gateway.resume();
+    assertEquals("a", call(gateway, node, "a"));
+  }
+
+  @Test
   void bothEndsNoticeAOneWayPartition() throws Exception {
     Relay relay = opened.keep(new Relay(coordinatorPort()));
     Link<StringValue> link =

@@ -43,8 +43,9 @@ public final class Monitor {
     Supplier<Optional<String>> lacking =
         () ->
             context
-                .credentials
-                .defect()
+                .disk
+                .trouble()
+                .or(context.credentials::defect)
                 .or(
                     () ->
                         context

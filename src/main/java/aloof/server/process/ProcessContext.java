@@ -48,6 +48,7 @@ public final class ProcessContext {
   public final ThreadScheduler scheduler = new ThreadScheduler();
   public final GrpcNetwork network;
   public final GrpcEndpoint endpoint;
+  public final DiskWatch disk;
   public final Seats seats;
   public final SeatGossip gossip;
   private final CompletableFuture<?> revocationsFetched;
@@ -81,6 +82,8 @@ public final class ProcessContext {
     network = files.network(credentials, traffic);
     endpoint = new GrpcEndpoint(credentials, config.getListenHost(), port, traffic);
     endpoint.serve(DataFolder.WAS_USED, (_, _) -> BoolValue.of(used));
+    disk = new DiskWatch(self.name(), new DiskWatch.Probe(data), List.of(endpoint, network), scheduler);
+    scheduler.start("watch the disk", disk::runForever);
     scheduler.start("heap", () -> HeapTrimmer.trimForever(scheduler));
     seats = new Seats(members(config.getMembersList()), seatingFile(data));
     gossip = new SeatGossip(seats, network);
