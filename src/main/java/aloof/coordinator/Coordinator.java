@@ -17,6 +17,7 @@ import aloof.raft.GroupClock;
 import aloof.raft.ReplicatedLog;
 import aloof.rpc.Endpoint;
 import aloof.rpc.Link;
+import aloof.rpc.Network;
 import aloof.rpc.Pem;
 import aloof.task.Scheduler;
 import aloof.task.Signal;
@@ -30,6 +31,7 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One of the consortium's coordinators. All hold the ledger; the Raft leader does the work. */
@@ -41,8 +43,9 @@ public final class Coordinator {
    * The schema and the banks count only when the ledger is founded.
    *
    * @param banks the PEM certificates of each bank's authority
+   * @param members the coordinators' addresses
    */
-  public record Config(String name, Schema schema, SortedMap<String, String> banks) {}
+  public record Config(String name, Schema schema, SortedMap<String, String> banks, Supplier<List<String>> members) {}
 
   private final Config config;
   private final ReplicatedLog log;
@@ -51,11 +54,12 @@ public final class Coordinator {
   private final Signal changed;
   private final Ledger ledger;
   private final GroupClock clock;
+  private final DialWatch dials;
   private volatile @Nullable Leader leader;
 
   /** Construct it before the log starts. */
   public Coordinator(
-      Config config, ReplicatedLog log, TrustLog trust, Endpoint endpoint, Scheduler scheduler) {
+      Config config, ReplicatedLog log, TrustLog trust, Network network, Endpoint endpoint, Scheduler scheduler) {
     this.config = config;
     this.log = log;
     this.trust = trust;
@@ -64,16 +68,19 @@ public final class Coordinator {
     clock = new GroupClock(log, scheduler);
     ledger = new Ledger(log.files(Ledger.NAME), changed::fire);
     log.register(ledger);
+    dials = new DialWatch(config.members(), log, network, endpoint, scheduler);
     endpoint.serve(ConsortiumClient.LEADER, (_, request) -> answer(request));
   }
 
   public void start() {
     scheduler.start("lead", this::leadWhenElected);
     scheduler.start("compare clocks", clock::compareForever);
+    scheduler.start("watch the banks dial", () -> dials.watchForever(this::unreachable));
   }
 
   /** Takes a gateway's new link, and returns its receiver. */
   public Consumer<FromBank> accept(Link<ToBank> link) {
+    dials.dialed(link);
     return new InboundLink(link, this, new TrustExchange(trust, link, scheduler), scheduler);
   }
 

@@ -79,6 +79,7 @@ public final class Gateway {
   private final LoadConfirmer confirmer;
   private final LiveRuns live;
   private final LinkWatch linkWatch;
+  private final RouteCheck routes;
 
   /**
    * Construct it before the log starts.
@@ -165,6 +166,7 @@ public final class Gateway {
     confirmer = new LoadConfirmer(network, config.members(), scheduler, false);
     linkWatch = new LinkWatch(config.members(), network, scheduler);
     endpoint.serve(LinkWatch.LINKED, (_, _) -> BoolValue.of(uplink.linked()));
+    routes = new RouteCheck(config.members(), coordinators::addresses, log, dialer, network, endpoint, scheduler);
     DisclosureService.serve(endpoint, log, disclosures);
   }
 
@@ -178,6 +180,7 @@ public final class Gateway {
 
   public void start() {
     scheduler.start("link", uplink::linkForever);
+    scheduler.start("check the route", () -> routes.checkForever(uplink::isAnswered));
     scheduler.start("tidy", host::tidyForever);
     scheduler.start("keep the schema", schemas::keepForever);
     scheduler.start("tidy disclosures", privacy::tidyForever);

@@ -51,6 +51,11 @@ final class LinkTrouble {
     failure = "";
   }
 
+  /** Distrust doesn't count, since it may be of this machine's certificate alone. */
+  boolean isRefused() {
+    return refusals.values().stream().anyMatch(why -> !why.equals(DISTRUSTED));
+  }
+
   boolean hasLeft() {
     return refusals.containsValue(LEFT);
   }

@@ -106,6 +106,11 @@ final class Uplink {
     return current != null;
   }
 
+  /** Whether it has a link, or the coordinators' reason for having none. */
+  boolean isAnswered() {
+    return linked() || incarnation.isTurnedAway() || trouble.isRefused();
+  }
+
   /** Why the bank has no link. Empty if it has one, or if only the member that leads can tell. */
   String trouble() {
     if (linked()) {
@@ -117,7 +122,7 @@ final class Uplink {
     if (log.leaderTerm() == 0) {
       return log.leader().isPresent() ? "" : trouble.noQuorum();
     }
-    return trouble.describe(tries.values().stream().anyMatch(Connection::isHeld));
+    return trouble.describe(tries.values().stream().anyMatch(tried -> tried.link.isAnswered()));
   }
 
   /** Passes a request of the bank's staff to the leading coordinator. */
@@ -280,10 +285,6 @@ final class Uplink {
       return now.getRestore() != self.getRestore()
           || now.getRenamed() != self.getRenamed()
           || now.getShutOut() != self.getShutOut();
-    }
-
-    boolean isHeld() {
-      return !isClosed() && link.bytesReceived() > 0;
     }
 
     void check() {

@@ -28,4 +28,9 @@ public interface Link<M extends Message> {
   long bytesSent();
 
   long bytesReceived();
+
+  /** Whether it is open, and the peer has been heard, if only in the handshake. */
+  default boolean isAnswered() {
+    return !closed().isDone() && bytesReceived() > 0;
+  }
 }

@@ -3,6 +3,7 @@ package aloof.sim;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import aloof.proto.Question;
+import aloof.proto.RunRecord;
 import aloof.testing.KnownBug;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
@@ -17,15 +18,41 @@ class LastingCutsTest {
     line.world.network.cut(other.name, one.name);
   }
 
+  private Host leadingCoordinator() {
+    return line.world.host(line.world.ledger.leader().orElseThrow());
+  }
+
   private void assertARunCommits() {
     assertEquals(Line.LEADERS, line.list(line.start(Duration.ofMinutes(2))));
   }
 
   @Test
-  @KnownBug("core-cut-off-gateway-keeps-the-lead")
   void anotherGatewayTakesTheLinkFromOneThatReachesNoCoordinator() {
     line.world.coordinators.forEach(coordinator -> cut(leader, coordinator));
     assertARunCommits();
+  }
+
+  @Test
+  void anotherGatewayTakesTheLinkFromOneThatMissesOnlyTheLeadingCoordinator() {
+    Host coordinator = leadingCoordinator();
+    cut(leader, coordinator);
+    assertARunCommits();
+    assertEquals(coordinator, leadingCoordinator());
+  }
+
+  @Test
+  void anotherCoordinatorTakesTheLeadFromOneThatABankCannotReach() {
+    Host coordinator = leadingCoordinator();
+    line.bank().hosts.forEach(host -> cut(host, coordinator));
+    assertARunCommits();
+  }
+
+  @Test
+  void aBankThatIsCutOffAltogetherCostsNoElection() {
+    line.bank().hosts.forEach(host -> line.world.coordinators.forEach(other -> cut(host, other)));
+    assertEquals(
+        RunRecord.Status.INCOMPLETE, line.await(line.start(Duration.ofMinutes(2))).run().getStatus());
+    assertEquals(0, line.sim.marks().getOrDefault("resignation", 0L));
   }
 
   @Test

@@ -24,6 +24,7 @@ public final class SimLink<M extends Message> implements Link<M> {
   private Consumer<M> delivery;
   private String closeReason = "";
   private long heardAt;
+  private boolean greeted;
   private long bytesSent;
   private long bytesReceived;
 
@@ -109,6 +110,7 @@ public final class SimLink<M extends Message> implements Link<M> {
         && network.reaches(here, there)
         && network.reaches(there, here)) {
       heardAt = sim.nanos();
+      greeted = true;
     }
     if (sim.nanos() - heardAt > SimNetwork.SILENCE.toNanos()) {
       end("the peer went silent");
@@ -147,6 +149,11 @@ public final class SimLink<M extends Message> implements Link<M> {
   @Override
   public String closeReason() {
     return closeReason;
+  }
+
+  @Override
+  public boolean isAnswered() {
+    return greeted && !closed.isDone();
   }
 
   @Override

@@ -73,6 +73,7 @@ public final class SimRaft {
     int held;
     Saved saved;
     boolean votes = true;
+    long abstainsUntil;
     Log log;
 
     Member(String name) {
@@ -252,6 +253,7 @@ public final class SimRaft {
 
   private boolean electable(Member candidate) {
     return candidate.votes
+        && sim.nanos() >= candidate.abstainsUntil
         && candidate.held == committed.size()
         && majority(members.values().stream().filter(m -> m.votes && linked(candidate, m)).count());
   }
@@ -501,6 +503,16 @@ public final class SimRaft {
     @Override
     public long leaderTerm() {
       return applied >= readyAt ? leadingTerm : 0;
+    }
+
+    @Override
+    public void resign(String why) {
+      if (leaderTerm() != 0) {
+        sim.note(member.name + " gives up the lead: " + why);
+        sim.mark("resignation");
+        leadingTerm = 0;
+        member.abstainsUntil = sim.nanos() + Duration.ofSeconds(15).toNanos();
+      }
     }
 
     @Override

@@ -319,12 +319,13 @@ final class World {
   private void boot(Host host) {
     var identity = new Caller(Role.COORDINATOR, "", host.name);
     SimRaft.Log log = ledger.join(host.process());
+    var port = network.attach(host.process(), host.address(), identity);
     var coordinator =
         new Coordinator(
-            new Coordinator.Config(host.name, plan.schema(), founders()),
+            new Coordinator.Config(host.name, plan.schema(), founders(), () -> coordinators.stream().map(Host::address).toList()),
             log,
             new TrustLog(log, _ -> true),
-            network.attach(host.process(), host.address(), identity),
+port, port,
             host.process());
     coordinatorAt.put(host.name, coordinator);
     histories.put(host.name, coordinator.ledger().history());
