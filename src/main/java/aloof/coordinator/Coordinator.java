@@ -45,7 +45,11 @@ public final class Coordinator {
    * @param banks the PEM certificates of each bank's authority
    * @param members the coordinators' addresses
    */
-  public record Config(String name, Schema schema, SortedMap<String, String> banks, Supplier<List<String>> members) {}
+  public record Config(
+      String name,
+      Schema schema,
+      SortedMap<String, String> banks,
+      Supplier<List<String>> members) {}
 
   private final Config config;
   private final ReplicatedLog log;
@@ -59,7 +63,12 @@ public final class Coordinator {
 
   /** Construct it before the log starts. */
   public Coordinator(
-      Config config, ReplicatedLog log, TrustLog trust, Network network, Endpoint endpoint, Scheduler scheduler) {
+      Config config,
+      ReplicatedLog log,
+      TrustLog trust,
+      Network network,
+      Endpoint endpoint,
+      Scheduler scheduler) {
     this.config = config;
     this.log = log;
     this.trust = trust;

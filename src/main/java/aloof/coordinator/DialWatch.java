@@ -94,6 +94,7 @@ final class DialWatch {
         .map(
             call ->
                 call.handle(
-                    (holds, _) -> Optional.of(bank).filter(_ -> holds != null && holds.getValue())));
+                    (holds, _) ->
+                        Optional.of(bank).filter(_ -> holds != null && holds.getValue())));
   }
 }

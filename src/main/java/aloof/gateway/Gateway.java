@@ -166,7 +166,9 @@ public final class Gateway {
     confirmer = new LoadConfirmer(network, config.members(), scheduler, false);
     linkWatch = new LinkWatch(config.members(), network, scheduler);
     endpoint.serve(LinkWatch.LINKED, (_, _) -> BoolValue.of(uplink.linked()));
-    routes = new RouteCheck(config.members(), coordinators::addresses, log, dialer, network, endpoint, scheduler);
+    routes =
+        new RouteCheck(
+            config.members(), coordinators::addresses, log, dialer, network, endpoint, scheduler);
     DisclosureService.serve(endpoint, log, disclosures);
   }
 

@@ -17,9 +17,9 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /**
- * Only a bank's leader dials, so its own broken route would cut off the whole bank. A leader without
- * a link gives way if another member reaches more coordinators. An outage of the whole site, or of
- * the coordinators, costs no election.
+ * Only a bank's leader dials, so its own broken route would cut off the whole bank. A leader
+ * without a link gives way if another member reaches more coordinators. An outage of the whole
+ * site, or of the coordinators, costs no election.
  */
 final class RouteCheck {
   private static final Method<Empty, Int32Value> REACHED =
@@ -90,7 +90,8 @@ final class RouteCheck {
             .map(
                 member ->
                     network
-                        .call(member, REACHED, Empty.getDefaultInstance(), HANDSHAKE.multipliedBy(2))
+                        .call(
+                            member, REACHED, Empty.getDefaultInstance(), HANDSHAKE.multipliedBy(2))
                         .handle((answer, _) -> answer == null ? 0 : answer.getValue()))
             .toList();
     int most = asked.stream().map(scheduler::join).reduce(0, Math::max);

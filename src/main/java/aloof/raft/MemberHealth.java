@@ -9,4 +9,5 @@ import java.util.List;
  * @param applied the index of the last entry it applied, or -1
  * @param cannotCall the other members that its calls don't reach
  */
-public record MemberHealth(String name, boolean voting, boolean leader, long applied, List<String> cannotCall) {}
+public record MemberHealth(
+    String name, boolean voting, boolean leader, long applied, List<String> cannotCall) {}

@@ -37,8 +37,8 @@ public interface ReplicatedLog {
   long leaderTerm();
 
   /**
-   * If this member leads, it stops and lets the others elect one of them. For a leader that can't do
-   * work which they could.
+   * If this member leads, it stops and lets the others elect one of them. For a leader that can't
+   * do work which they could.
    */
   default void resign(String why) {}
 

@@ -126,7 +126,8 @@ public final class GrpcNetwork implements Network, Suspendable, AutoCloseable {
       String address, Method<Q, R> method, Consumer<R> receiver) {
     Meter meter = new Meter();
     StreamLink<Q> link = new StreamLink<>(null, meter);
-    Optional<String> refused = suspension.or(() -> proxy == null ? Optional.empty() : proxy.admit());
+    Optional<String> refused =
+        suspension.or(() -> proxy == null ? Optional.empty() : proxy.admit());
     if (refused.isPresent()) {
       link.end(refused.get());
       return link;

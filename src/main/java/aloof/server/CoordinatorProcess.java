@@ -45,10 +45,14 @@ public final class CoordinatorProcess {
     RatisLog log = seat.log;
     Coordinator coordinator =
         new Coordinator(
-            new Coordinator.Config(context.self.name(), context.schema, configuredBanks(context), context.seats::addresses),
+            new Coordinator.Config(
+                context.self.name(),
+                context.schema,
+                configuredBanks(context),
+                context.seats::addresses),
             log,
             context.trust.keepIn(log),
- context.network,
+            context.network,
             seat,
             seat.scheduler);
     seat.accept(Dialer.LINK, coordinator::accept);

@@ -110,7 +110,8 @@ class CoordinatorTest {
   @BeforeEach
   void start() {
     var config =
-        new Coordinator.Config("coordinator", SCHEMA, new TreeMap<>(Map.of("a", "", "b", "")), List::of);
+        new Coordinator.Config(
+            "coordinator", SCHEMA, new TreeMap<>(Map.of("a", "", "b", "")), List::of);
     var port = network.attach(process, "coordinator:1", new Caller(Role.COORDINATOR, "", "c"));
     coordinator = new Coordinator(config, log, new TrustLog(log, _ -> true), port, port, process);
     coordinator.start();

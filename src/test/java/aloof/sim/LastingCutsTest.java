@@ -51,7 +51,8 @@ class LastingCutsTest {
   void aBankThatIsCutOffAltogetherCostsNoElection() {
     line.bank().hosts.forEach(host -> line.world.coordinators.forEach(other -> cut(host, other)));
     assertEquals(
-        RunRecord.Status.INCOMPLETE, line.await(line.start(Duration.ofMinutes(2))).run().getStatus());
+        RunRecord.Status.INCOMPLETE,
+        line.await(line.start(Duration.ofMinutes(2))).run().getStatus());
     assertEquals(0, line.sim.marks().getOrDefault("resignation", 0L));
   }
 

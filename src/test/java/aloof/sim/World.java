@@ -322,10 +322,15 @@ final class World {
     var port = network.attach(host.process(), host.address(), identity);
     var coordinator =
         new Coordinator(
-            new Coordinator.Config(host.name, plan.schema(), founders(), () -> coordinators.stream().map(Host::address).toList()),
+            new Coordinator.Config(
+                host.name,
+                plan.schema(),
+                founders(),
+                () -> coordinators.stream().map(Host::address).toList()),
             log,
             new TrustLog(log, _ -> true),
-port, port,
+            port,
+            port,
             host.process());
     coordinatorAt.put(host.name, coordinator);
     histories.put(host.name, coordinator.ledger().history());

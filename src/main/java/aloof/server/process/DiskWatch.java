@@ -52,7 +52,9 @@ public final class DiskWatch {
     return Optional.ofNullable(trouble);
   }
 
-  /** Whether the last probe failed, as on a disk that has become read-only. It can still be read. */
+  /**
+   * Whether the last probe failed, as on a disk that has become read-only. It can still be read.
+   */
   public boolean isFailing() {
     return failing;
   }

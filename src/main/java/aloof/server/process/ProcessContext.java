@@ -82,7 +82,9 @@ public final class ProcessContext {
     network = files.network(credentials, traffic);
     endpoint = new GrpcEndpoint(credentials, config.getListenHost(), port, traffic);
     endpoint.serve(DataFolder.WAS_USED, (_, _) -> BoolValue.of(used));
-    disk = new DiskWatch(self.name(), new DiskWatch.Probe(data), List.of(endpoint, network), scheduler);
+    disk =
+        new DiskWatch(
+            self.name(), new DiskWatch.Probe(data), List.of(endpoint, network), scheduler);
     scheduler.start("watch the disk", disk::runForever);
     scheduler.start("heap", () -> HeapTrimmer.trimForever(scheduler));
     seats = new Seats(members(config.getMembersList()), seatingFile(data));
