@@ -1,13 +1,14 @@
-# A cut between two followers shows as `ok`
-
-**Open.** No fix has been tried.
+# A cut between two followers showed as `ok`
 
 **Found by** the feeds tester, a model.
 
 **Showed as** a bank that was called survivable, and could elect nobody once its leader was killed.
 
-**Cause.** Status counts the members that vote, and doesn't ask whether they hear each other.
+**Cause.** Status counted the members that vote, and didn't ask whether they reach each other. Nothing looked at the routes between plain nodes either.
 
-**What may fix it.** Each member reports whom it hears.
+**Fix.** Each member tells the status which members miss its pings. In a bank, each node also pings one machine a second (`PeerWatch`), and names in its heartbeat those that failed three times.
+A failing route between two machines that have been up for 10 s makes the bank `AT RISK`. Forgetting the failures of a machine that is said to be down would not do: two followers that are cut each say so of the other.
 
-**Test.** None yet. 
+**Test.** `OneMachineFaultTest.twoMachinesThatCannotReachEachOtherAreNamed`, `RaftGroupStatusTest`.
+
+**Cost.** One small call a second from each node, beside its three heartbeats. A route between plain nodes of a bank of 60 takes up to 75 s to show.

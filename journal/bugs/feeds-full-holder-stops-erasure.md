@@ -1,13 +1,14 @@
-# A full machine stops the erasure of its partitions
-
-**Open.** No fix has been tried.
+# A full machine stopped the erasure of its partitions
 
 **Found by** the feeds tester, a model.
 
 **Showed as** expired records that stayed on machines with room.
 
-**Cause.** Only a partition's first running holder compacts it, also when it is full.
+**Cause.** Only a partition's first running holder compacted it, also when it was full and could not fetch the newest pieces.
 
-**What may fix it.** Pass over full holders.
+**Fix.** The answer to a heartbeat names the full machines, and the next holder compacts for them. Free space alone doesn't tell: a disk can have room by the count and none for the next piece, or fail every write.
+So a node also reports that its last repair could not store a copy.
 
-**Test.** None yet. 
+**Test.** `OneMachineFaultTest.theOthersEraseTheRowsOfAFullMachinesPartitions`.
+
+**Cost.** None.

@@ -1,13 +1,13 @@
-# A member with a full disk counts as one to spare
-
-**Open.** No fix has been tried.
+# A member with a full disk counted as one to spare
 
 **Found by** the storage tester, a model.
 
 **Showed as** `ok`, and then no election once the leader was killed.
 
-**Cause.** It goes on appending to its preallocated segment, but a vote needs a new file. Neither the bank's health nor the coordinators' status knows that.
+**Cause.** It goes on appending to its preallocated segment, but a vote needs a new file. Neither the bank's health nor the coordinators' status knew that.
 
-**What may fix it.** A process that can't write a probe file counts as no voter.
+**Fix.** A bank's health counts no member to spare while one is full. Each member also tells the status whether its disk is full or fails the probe, which covers the coordinators.
 
-**Test.** `RosterTest`, expected to fail.
+**Test.** `RosterTest.aMemberWithAFullDiskIsNoMemberToSpare`, `RaftGroupStatusTest`.
+
+**Cost.** Full means under 65 MiB, so `AT RISK` comes a little before a vote would fail.

@@ -82,6 +82,7 @@ public final class BankNode {
   private final NodeHoldings holdings;
   private final Repairer repairer;
   private final Indexer indexer;
+  private final PeerWatch watch;
   private final List<Chore> chores = new ArrayList<>();
   private boolean standby;
   private volatile Optional<Seat> seat = Optional.empty();
@@ -109,6 +110,7 @@ public final class BankNode {
     store = new PieceStore(disk);
     var peers = new BankCaller(config::members, network, scheduler);
     pace = new Throttle(scheduler);
+    watch = new PeerWatch(name, network, scheduler);
     follower = new CatalogCache(config.schema(), peers, scheduler);
     var slices = new SliceCache(store, follower, peers, scheduler);
     var fetcher = new PieceFetcher(name, store, slices, follower, peers);
@@ -154,6 +156,7 @@ public final class BankNode {
     serveBacktests(endpoint);
 
     chores.add(new Chore("heartbeat", FIRST_HEARTBEATS, this::sendHeartbeats));
+    chores.add(new Chore("watch of the routes", SECOND, this::watchRoutes));
     chores.add(new Chore("repair", SECOND, () -> repairer.restore(pace::spend)));
     chores.add(new Chore("scrub", Duration.ofSeconds(15), repairer::scrubSlowly));
     chores.add(new Chore("sweep", Duration.ofSeconds(3), sweeper::sweep));
@@ -270,6 +273,10 @@ public final class BankNode {
         .bank();
   }
 
+  private void watchRoutes() {
+    watch.step(follower.view().head().getLayout().getMachinesList(), follower.down());
+  }
+
   /** Every member hears every node, so that a new leader knows at once who is up. */
   private void sendHeartbeats() {
     var beat =
@@ -278,6 +285,7 @@ public final class BankNode {
             .setStandby(standby)
             .setVoting(seat.filter(held -> held.log().voting()).isPresent())
             .setReport(report())
+            .addAllCannotCall(watch.unreachable())
             .build();
     for (String member : config.members()) {
       var _ =

@@ -57,7 +57,7 @@ public final class CoordinatorProcess {
             seat.scheduler);
     seat.accept(Dialer.LINK, coordinator::accept);
     BackupService backups = BackupService.serve(seat, log);
-    StatusService.serveCoordinator(seat, log, coordinator.ledger());
+    StatusService.serveCoordinator(seat, context, log, coordinator.ledger());
     CoordinatorMove.serve(seat);
     return new SeatKeeper.Duties(
         () -> {

@@ -96,7 +96,7 @@ public final class NodeProcess {
     new BacktestService(context.self.bank(), bank, storage, state::judged, seat.scheduler)
         .serve(guarded);
     Gateways gateways = newGateways(seat);
-    StatusService.serveGateway(seat, seat.log, bank, gateway);
+    StatusService.serveGateway(seat, context, seat.log, bank, gateway);
     WebKeeper web =
         new WebKeeper(context.files, () -> newWeb(seat, state, gateway, bank, gateways));
     seat.atEnd(web::stop);

@@ -117,6 +117,11 @@ public final class SimDisk {
     this.admitsFull = full && sim.chance(0.5);
   }
 
+  /** The free space stays as it is. */
+  public void failWrites() {
+    full = true;
+  }
+
   public void capacity(long bytes) {
     capacityBytes = bytes;
   }

@@ -11,6 +11,7 @@ import aloof.raft.membership.MemberCalls;
 import aloof.raft.membership.RaftConfig;
 import aloof.task.Scheduler;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,27 +36,30 @@ final class MemberSupervisor implements AutoCloseable {
   private final MemberCalls peers;
   private final Scheduler scheduler;
   private final Duration scrubPause;
-  private final LogFolder folder;
   private final CompletableFuture<Void> closed = new CompletableFuture<>();
   private volatile @Nullable Replica replica;
+  private @Nullable LogFolder folder;
 
   MemberSupervisor(
       RaftConfig config,
       StateMachines machines,
       MemberCalls peers,
       Scheduler scheduler,
-      Duration scrubPause)
-      throws IOException {
+      Duration scrubPause) {
     this.config = config;
     this.machines = machines;
     this.peers = peers;
     this.scheduler = scheduler;
     this.scrubPause = scrubPause;
-    folder = new LogFolder(config.folder(), config.size());
   }
 
-  void start() throws IOException {
-    scheduler.await(machines.reaching(open().replay()), Duration.ofMinutes(1));
+  void start() {
+    try {
+      scheduler.await(machines.reaching(open().replay()), Duration.ofMinutes(1));
+    } catch (IOException | UncheckedIOException e) {
+      // Until then it is like a member with an empty folder.
+      LOG.log(ERROR, "Raft failed and will be opened again: " + e);
+    }
     scheduler.start("raft keeper", this::keep);
   }
 
@@ -65,12 +69,19 @@ final class MemberSupervisor implements AutoCloseable {
     return open != null && !machines.stopped() && open.isAlive() ? open : null;
   }
 
+  private synchronized LogFolder folder() throws IOException {
+    if (folder == null) {
+      folder = new LogFolder(config.folder(), config.size());
+    }
+    return folder;
+  }
+
   private synchronized Replica open() throws IOException {
     if (closed.isDone() || machines.stopped()) {
       throw new CancellationException("stopping");
     }
-    Replica opened = new Replica(config, folder, machines, peers);
-    if (peers.others().isEmpty() && !opened.last().reaches(folder.mark().place())) {
+    Replica opened = new Replica(config, folder(), machines, peers);
+    if (peers.others().isEmpty() && !opened.last().reaches(folder().mark().place())) {
       opened.close();
       throw new Refusal(
           config.folder() + " has lost committed entries, and no other member has a copy.");
@@ -154,11 +165,11 @@ final class MemberSupervisor implements AutoCloseable {
         scrubAt = scheduler.nanos() + scrubPause.toNanos();
         machines.files().scrub();
         if (looksSound()) {
-          folder.dropDamaged();
+          folder().dropDamaged();
         } else if (everyoneVotes(open)) {
           // Memory is intact, so nothing applied is lost when the damaged files are set aside.
           LOG.log(WARNING, config.folder() + " is damaged and will be written again.");
-          folder.snapshots().write(machines);
+          folder().snapshots().write(machines);
           return;
         }
       }
@@ -168,11 +179,11 @@ final class MemberSupervisor implements AutoCloseable {
 
   /** Looks twice, because a segment may be rolled or purged during one look. */
   private boolean looksSound() throws IOException {
-    if (folder.isSound()) {
+    if (folder().isSound()) {
       return true;
     }
     pause(WATCH_PAUSE);
-    return folder.isSound();
+    return folder().isSound();
   }
 
   private boolean everyoneVotes(Replica open) {
@@ -200,8 +211,10 @@ final class MemberSupervisor implements AutoCloseable {
   @Override
   public void close() throws IOException {
     closed.complete(null);
-    try (folder) {
-      shut();
+    synchronized (this) {
+      try (var _ = folder) {
+        shut();
+      }
     }
   }
 }

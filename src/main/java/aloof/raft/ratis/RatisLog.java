@@ -143,16 +143,11 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
   }
 
   void start(Duration scrubPause) {
-    try {
-      MemberSupervisor started =
-          new MemberSupervisor(config, machines, peers, scheduler, scrubPause);
-      keeper = started;
-      started.start();
-      scheduler.start("raise the level", this::raiseLevel);
-      scheduler.start("ping the members", this::keepInTouch);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    var started = new MemberSupervisor(config, machines, peers, scheduler, scrubPause);
+    keeper = started;
+    started.start();
+    scheduler.start("raise the level", this::raiseLevel);
+    scheduler.start("ping the members", this::keepInTouch);
   }
 
   private void keepInTouch() {

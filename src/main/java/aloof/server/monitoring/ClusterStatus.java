@@ -5,12 +5,15 @@ import aloof.model.Refusal;
 import aloof.model.Unavailable;
 import aloof.proto.CertificateReport;
 import aloof.proto.ConsortiumOverview;
+import aloof.proto.MemberReport;
 import aloof.proto.ProcessEntry;
 import aloof.server.process.Expiries;
 import aloof.server.setup.ClusterFolder;
 import aloof.task.Scheduler;
 import com.google.common.collect.Maps;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -33,9 +36,11 @@ public record ClusterStatus(
     Optional<RaftGroupStatus> ledger,
     SortedMap<String, RaftGroupStatus> banks,
     List<String> certificates) {
+  private static final Duration NEXT_PING = Duration.ofSeconds(2);
+
   public static ClusterStatus ask(ClusterFolder cluster) {
     List<ProcessEntry> members = members(cluster);
-    var reports = cluster.askAll(members, StatusService.REPORT, StatusService.NOTHING);
+    Map<ProcessEntry, MemberReport> reports = reports(cluster, members);
     List<CertificateReport.Certificate> known = new ArrayList<>();
     cluster
         .askAll(List.copyOf(reports.keySet()), Expiries.REPORT, StatusService.NOTHING)
@@ -61,6 +66,20 @@ public record ClusterStatus(
     }
     Optional<RaftGroupStatus> ledger = Optional.ofNullable(banks.remove(""));
     return new ClusterStatus(overview(cluster, members, banks), ledger, banks, warnings);
+  }
+
+  /** A member that has just come back is still missed until the others' next ping. */
+  private static Map<ProcessEntry, MemberReport> reports(
+      ClusterFolder cluster, List<ProcessEntry> members) {
+    var reports = cluster.askAll(members, StatusService.REPORT, StatusService.NOTHING);
+    List<String> answering = reports.keySet().stream().map(ProcessEntry::getName).toList();
+    if (reports.values().stream()
+        .allMatch(report -> Collections.disjoint(report.getCannotCallList(), answering))) {
+      return reports;
+    }
+    cluster.scheduler().sleep(NEXT_PING);
+    return cluster.askAll(
+        List.copyOf(reports.keySet()), StatusService.REPORT, StatusService.NOTHING);
   }
 
   /** All sites are asked side by side, since each silent one costs seconds. */

@@ -2,6 +2,7 @@ package aloof.server.monitoring;
 
 import aloof.proto.BankHealth;
 import aloof.proto.MemberReport;
+import aloof.storage.catalog.Roster;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -54,7 +55,10 @@ public record RaftGroupStatus(List<Seat> members) {
 
   /** Whether it still could, with all its data, after losing any one more machine. */
   public boolean survivable() {
-    return ready() && spare() > 0 && bank().map(BankHealth::getSurvivable).orElse(true);
+    return ready()
+        && spare() > 0
+        && weakness().isEmpty()
+        && bank().map(BankHealth::getSurvivable).orElse(true);
   }
 
   /** One sentence on the worst thing that is true. */
@@ -76,12 +80,30 @@ public record RaftGroupStatus(List<Seat> members) {
     if (count(State.LEADER) == 0) {
       return "It is electing a leader.";
     }
-    if (bank().filter(health -> !health.getSurvivable() || spare() > 0).isPresent()) {
+    if (bank().filter(health -> !health.getSurvivable()).isPresent()) {
       return bank().orElseThrow().getSummary();
     }
-    return spare() > 0
-        ? "All vote, and a lost machine is survivable."
-        : "Another lost machine is not survivable: " + votes + ".";
+    if (spare() == 0) {
+      return "Another lost machine is not survivable: " + votes + ".";
+    }
+    return weakness()
+        .map(Roster::atRisk)
+        .or(() -> bank().map(BankHealth::getSummary))
+        .orElse("All vote, and a lost machine is survivable.");
+  }
+
+  /** Why two members that vote now might not elect a leader between them. */
+  private Optional<String> weakness() {
+    for (Seat seat : members) {
+      MemberReport report = seat.report().orElse(MemberReport.getDefaultInstance());
+      if (report.getCannotWrite()) {
+        return Optional.of("the disk of " + seat.name() + " is full or failing");
+      }
+      if (report.getCannotCallCount() > 0) {
+        return Optional.of(seat.name() + " can't reach " + report.getCannotCall(0));
+      }
+    }
+    return Optional.empty();
   }
 
   private long spare() {

@@ -48,6 +48,10 @@ public final class Readiness {
     if (!log.health().voting()) {
       return Optional.of("It must hear from the other members of its Raft group before it votes.");
     }
+    Optional<String> outOfReach = log.leader().filter(log.health().cannotCall()::contains);
+    if (outOfReach.isPresent()) {
+      return Optional.of("It can't reach " + outOfReach.get() + ", which leads its Raft group.");
+    }
     boolean led =
         log.leaderTerm() != 0
             || log.leader().filter(n -> !n.equals(log.health().name())).isPresent();

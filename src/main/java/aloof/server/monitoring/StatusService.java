@@ -9,7 +9,9 @@ import aloof.raft.ratis.RatisLog;
 import aloof.rpc.Endpoint;
 import aloof.rpc.Method;
 import aloof.rpc.Role;
+import aloof.server.process.ProcessContext;
 import aloof.storage.catalog.Bank;
+import aloof.storage.piece.PieceStore;
 import com.google.protobuf.Empty;
 import java.time.Duration;
 import java.util.Set;
@@ -34,15 +36,18 @@ public final class StatusService {
 
   private StatusService() {}
 
-  public static void serveCoordinator(Endpoint endpoint, RatisLog log, Ledger ledger) {
-    endpoint.serve(REPORT, (_, _) -> report(log).setClosed(ledger.shutOut().orElse("")).build());
+  public static void serveCoordinator(
+      Endpoint endpoint, ProcessContext context, RatisLog log, Ledger ledger) {
+    endpoint.serve(
+        REPORT, (_, _) -> report(context, log).setClosed(ledger.shutOut().orElse("")).build());
   }
 
-  public static void serveGateway(Endpoint endpoint, RatisLog log, Bank bank, Gateway gateway) {
+  public static void serveGateway(
+      Endpoint endpoint, ProcessContext context, RatisLog log, Bank bank, Gateway gateway) {
     endpoint.serve(
         REPORT,
         (_, _) ->
-            report(log)
+            report(context, log)
                 .setBank(bank.health())
                 .setLinkTrouble(gateway.linkTrouble())
                 .setBehind(gateway.behind().orElse(""))
@@ -51,8 +56,14 @@ public final class StatusService {
     endpoint.serve(OVERVIEW, (_, _) -> gateway.consortium().withPatience(PATIENCE).overview());
   }
 
-  private static MemberReport.Builder report(RatisLog log) {
+  private static MemberReport.Builder report(ProcessContext context, RatisLog log) {
     MemberHealth health = log.health();
-    return MemberReport.newBuilder().setVoting(health.voting()).setLeader(health.leader());
+    return MemberReport.newBuilder()
+        .setVoting(health.voting())
+        .setLeader(health.leader())
+        .addAllCannotCall(health.cannotCall())
+        .setCannotWrite(
+            context.disk.isFailing()
+                || !PieceStore.hasRoom(context.data.toFile().getUsableSpace()));
   }
 }

@@ -135,7 +135,11 @@ public final class Bank implements Machines {
 
   /** Whether a machine could take a member's place now. */
   public static boolean canTakeOver(MachineHealth machine) {
-    return machine.getStandby() && machine.getUp() && !machine.getRetired() && !machine.getMember();
+    return machine.getStandby()
+        && machine.getUp()
+        && !machine.getRetired()
+        && !machine.getMember()
+        && !Roster.isFull(machine.getReport());
   }
 
   /** Whether the bank holds this record at the newest position that this member knows. */

@@ -170,6 +170,7 @@ public final class CatalogService {
         .setHistory(head.getHistory())
         .setRevision(head.getRevision())
         .addAllDown(roster.down(head.getLayout().getMachinesList()))
+        .addAllFull(roster.full())
         .build();
   }
 }

@@ -7,14 +7,18 @@ import aloof.proto.BankMachine;
 import aloof.proto.CatalogHead;
 import aloof.proto.MachineHealth;
 import aloof.proto.NodeHeartbeat;
+import aloof.proto.NodeReport;
 import aloof.proto.PartitionPieces;
 import aloof.storage.piece.PieceStore;
 import aloof.task.Scheduler;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -30,7 +34,11 @@ public final class Roster {
    */
   private static final Duration GONE_AFTER = Duration.ofSeconds(10);
 
-  private record Heard(long nanos, long listened, NodeHeartbeat beat) {}
+  /** A machine that has just come back has yet to be pinged by those that it failed. */
+  private static final Duration SETTLED_AFTER = Duration.ofSeconds(10);
+
+  /** By the clock of {@link #listened}, it was last heard then and has been up since then. */
+  private record Heard(long nanos, long listened, long since, NodeHeartbeat beat) {}
 
   private final Scheduler scheduler;
   private final Map<String, Heard> heard = new ConcurrentHashMap<>();
@@ -71,7 +79,21 @@ public final class Roster {
         && heardWithin(node, DOWN_AFTER)) {
       return;
     }
-    heard.put(node, new Heard(scheduler.nanos(), listened(), beat));
+    long since = last != null && heardWithin(node, DOWN_AFTER) ? last.since() : listened();
+    heard.put(node, new Heard(scheduler.nanos(), listened(), since, beat));
+  }
+
+  static boolean isFull(NodeReport report) {
+    return report.getCannotStore() || !PieceStore.hasRoom(report.getFreeBytes());
+  }
+
+  /** By name. */
+  List<String> full() {
+    return heard.entrySet().stream()
+        .filter(last -> isFull(last.getValue().beat().getReport()))
+        .map(Map.Entry::getKey)
+        .sorted()
+        .toList();
   }
 
   synchronized Duration silence(String node) {
@@ -170,16 +192,39 @@ public final class Roster {
     List<MachineHealth> serving = up.stream().filter(node -> !node.getRetired()).toList();
     List<String> full =
         serving.stream()
-            .filter(node -> !PieceStore.hasRoom(node.getReport().getFreeBytes()))
+            .filter(node -> isFull(node.getReport()))
             .map(MachineHealth::getName)
             .toList();
-    long spareMembers =
-        up.stream().filter(MachineHealth::getVoting).count() - (members.size() / 2 + 1);
-    judge(health, placement.copies(), serving.size() - full.size(), spareMembers);
+    List<MachineHealth> voters = up.stream().filter(MachineHealth::getVoting).toList();
+    int spareMembers = voters.size() - (members.size() / 2 + 1);
+    // A full member may still append to its log, but a vote needs a new file.
+    if (voters.stream().anyMatch(member -> isFull(member.getReport()))) {
+      spareMembers = Math.min(0, spareMembers);
+    }
+    judge(health, placement.copies(), serving.size() - full.size(), spareMembers, cut(up));
     if (!full.isEmpty()) {
       health.setSummary(health.getSummary() + " Full disks: " + String.join(", ", full) + ".");
     }
     return health.build();
+  }
+
+  /** The first of the routes that fail between machines that are up and in use. */
+  private Optional<String> cut(List<MachineHealth> up) {
+    Map<String, NodeHeartbeat> settled = new LinkedHashMap<>();
+    for (MachineHealth machine : up) {
+      Heard last = Objects.requireNonNull(heard.get(machine.getName()));
+      if ((machine.getMember() || !machine.getRetired())
+          && listened() - last.since() > SETTLED_AFTER.toNanos()) {
+        settled.put(machine.getName(), last.beat());
+      }
+    }
+    return settled.entrySet().stream()
+        .flatMap(
+            from ->
+                from.getValue().getCannotCallList().stream()
+                    .filter(settled::containsKey)
+                    .map(to -> from.getKey() + " can't reach " + to))
+        .findFirst();
   }
 
   private boolean heardWithin(String node, Duration time) {
@@ -199,9 +244,18 @@ public final class Roster {
     return false;
   }
 
+  /** The summary for a fault that would matter once another machine is lost. */
+  public static String atRisk(String fault) {
+    return "Another lost machine may not be survivable: " + fault + ".";
+  }
+
   @CanIgnoreReturnValue
   private static BankHealth.Builder judge(
-      BankHealth.Builder health, int copies, long serving, long spareMembers) {
+      BankHealth.Builder health,
+      int copies,
+      long serving,
+      long spareMembers,
+      Optional<String> cut) {
     if (spareMembers < 0) {
       return health.setSummary("Most of the catalog's members are down, so loads and runs wait.");
     }
@@ -225,6 +279,9 @@ public final class Roster {
     }
     if (serving < 3) {
       return health.setSummary(risk + "loads need two machines.");
+    }
+    if (cut.isPresent()) {
+      return health.setSummary(atRisk(cut.get()));
     }
     return health
         .setSurvivable(true)

@@ -23,6 +23,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +43,7 @@ public final class CatalogCache {
   private long heardRevision;
   private long heardHistory;
   private List<String> down = List.of();
+  private List<String> full = List.of();
 
   public CatalogCache(Schema schema, BankCaller peers, Scheduler scheduler) {
     this.scheduler = scheduler;
@@ -54,7 +56,7 @@ public final class CatalogCache {
     return view;
   }
 
-  synchronized List<String> down() {
+  public synchronized List<String> down() {
     return down;
   }
 
@@ -67,11 +69,30 @@ public final class CatalogCache {
 
   /** The partitions for which a machine is the first holder that is up. */
   List<Integer> ledBy(String machine) {
+    return firstHeldBy(machine, List.of());
+  }
+
+  /** The same, but a full machine comes last, since it can't fetch the pieces to rewrite. */
+  List<Integer> compactedBy(String machine) {
+    return firstHeldBy(machine, full());
+  }
+
+  private synchronized List<String> full() {
+    return full;
+  }
+
+  private List<Integer> firstHeldBy(String machine, List<String> last) {
     Placement placement = current(List.of()).placement();
     List<String> silent = down();
+    List<String> passedOver = Stream.concat(silent.stream(), last.stream()).toList();
     return placement.partitionsOf(machine).stream()
         .filter(
-            p -> placement.firstUp(p, silent).filter(m -> m.getName().equals(machine)).isPresent())
+            p ->
+                placement
+                    .firstUp(p, passedOver)
+                    .or(() -> placement.firstUp(p, silent))
+                    .filter(m -> m.getName().equals(machine))
+                    .isPresent())
         .toList();
   }
 
@@ -119,6 +140,7 @@ public final class CatalogCache {
     if (reply.getRevision() >= heardRevision) {
       heardRevision = reply.getRevision();
       down = reply.getDownList();
+      full = reply.getFullList();
     }
   }
 

@@ -27,8 +27,8 @@ import java.util.Map;
 import java.util.Optional;
 
 /**
- * Rewrites the partitions for which this node is the first running holder. Output is stored like a
- * load, and one catalog entry then swaps it in.
+ * Rewrites the partitions for which this node is the first running holder with room. Output is
+ * stored like a load, and one catalog entry then swaps it in.
  */
 public final class Compactor {
   /** A little waste in a large piece waits this long, so that one rewrite erases many rows. */
@@ -99,7 +99,7 @@ public final class Compactor {
     if (!pace.inRun()) {
       idleAt = scheduler.nanos();
     }
-    List<Integer> partitions = follower.ledBy(self);
+    List<Integer> partitions = follower.compactedBy(self);
     Need need = spreadTimer.need(follower.current(partitions).head(), scheduler.nanos());
     List<Job> jobs = new ArrayList<>();
     partitions.forEach(partition -> dueJob(partition, need).ifPresent(jobs::add));
@@ -167,7 +167,7 @@ public final class Compactor {
 
   /** Returns the jobs that it did. */
   private List<Job> rewriteNext() {
-    List<Integer> partitions = follower.ledBy(self);
+    List<Integer> partitions = follower.compactedBy(self);
     CatalogView view = follower.latest(partitions);
     List<Job> jobs = new ArrayList<>();
     for (int partition : partitions) {

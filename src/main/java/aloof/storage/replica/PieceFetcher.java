@@ -17,6 +17,12 @@ import java.util.List;
 
 /** Gets a node the pieces it needs, from its own disk or else from the bank's other machines. */
 public final class PieceFetcher {
+  /** The fault is this machine's disk, and no other source would help. */
+  static final class CannotStore extends Unavailable {
+    CannotStore(String self, IOException cause) {
+      super(self + " can't store a copy: " + cause.getMessage(), cause);
+    }
+  }
 
   private final String self;
   private final PieceStore store;
@@ -96,7 +102,7 @@ public final class PieceFetcher {
         store.put(files);
       }
     } catch (IOException e) {
-      throw new Unavailable(self + " can't store a copy: " + e.getMessage(), e);
+      throw new CannotStore(self, e);
     }
   }
 }

@@ -28,6 +28,7 @@ public final class Repairer {
   private final PieceFetcher fetcher;
   private final Throttle pace;
   private final Scheduler scheduler;
+  private volatile boolean cannotStore;
 
   public Repairer(
       String self,
@@ -48,6 +49,7 @@ public final class Repairer {
   public void restore(LongConsumer pacing) {
     List<Integer> own = follower.current(List.of()).placement().partitionsOf(self);
     Unavailable failure = null;
+    boolean refused = false;
     for (int partition : own) {
       CatalogView view = follower.current(own);
       // Oldest first, because a run that needs the same partition fetches from the other end.
@@ -58,9 +60,14 @@ public final class Repairer {
           fetcher.fetch(view, batch);
         } catch (Unavailable e) {
           failure = e;
+          refused |= e instanceof PieceFetcher.CannotStore;
+          if (refused) {
+            cannotStore = true;
+          }
         }
       }
     }
+    cannotStore = refused;
     if (failure != null) {
       throw failure;
     }
@@ -122,6 +129,7 @@ public final class Repairer {
         NodeReport.newBuilder()
             .setRevision(view.head().getRevision())
             .setFreeBytes(store.freeBytes())
+            .setCannotStore(cannotStore)
             .setDamaged(store.damagedCount())
             .setRepaired(store.repairedCount());
     SortedSet<Integer> stored = store.partitions();

@@ -63,6 +63,18 @@ final class DamageTest {
     }
   }
 
+  /** A file in the folder's place fails every write, as a full disk does, also for root. */
+  @Test
+  void aMemberThatCannotOpenItsFolderAtFirstTriesAgain() throws IOException {
+    try (TestRaftGroup group = new TestRaftGroup(root, "x")) {
+      Path obstacle = Files.createFile(group.folder("x"));
+      assertFalse(group.start("x").log.voting());
+      Files.delete(obstacle);
+      group.up().node("x").add("word");
+      assertEquals(List.of("word"), group.node("x").read());
+    }
+  }
+
   @Test
   void aMemberThatLostItsFolderOfSnapshotsTakesThemAgain() throws IOException {
     try (TestRaftGroup group = new TestRaftGroup(root, "x").up()) {

@@ -13,7 +13,6 @@ import aloof.proto.MachineHealth;
 import aloof.proto.NodeHeartbeat;
 import aloof.proto.NodeReport;
 import aloof.sim.Simulation;
-import aloof.testing.KnownBug;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.List;
@@ -72,14 +71,12 @@ class RosterTest {
   }
 
   @Test
-  @KnownBug("storage-full-member-called-survivable")
   void aMemberWithAFullDiskIsNoMemberToSpare() {
     long room = 1L << 30;
     assertFalse(healthWith(room, 0, room, room).getSurvivable());
   }
 
   @Test
-  @KnownBug("storage-seat-kills-full-node")
   void aMachineWithAFullDiskGetsNoSeat() {
     var full = MachineHealth.newBuilder().setUp(true).setStandby(true);
     full.getReportBuilder().setFreeBytes(0);

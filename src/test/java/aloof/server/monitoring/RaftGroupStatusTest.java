@@ -1,0 +1,42 @@
+package aloof.server.monitoring;
+
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import aloof.proto.MemberReport;
+import aloof.server.monitoring.RaftGroupStatus.Seat;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+class RaftGroupStatusTest {
+  private static RaftGroupStatus withFollower(MemberReport.Builder follower) {
+    var voting = MemberReport.newBuilder().setVoting(true);
+    return new RaftGroupStatus(
+        List.of(
+            new Seat("a", Optional.of(voting.clone().setLeader(true).build())),
+            new Seat("b", Optional.of(follower.setVoting(true).build())),
+            new Seat("c", Optional.of(voting.build()))));
+  }
+
+  private static void assertAtRisk(RaftGroupStatus group, String why) {
+    assertTrue(group.ready());
+    assertFalse(group.survivable());
+    assertTrue(group.summary().contains(why), group.summary());
+  }
+
+  @Test
+  void threeSoundMembersSurviveALoss() {
+    assertTrue(withFollower(MemberReport.newBuilder()).survivable());
+  }
+
+  @Test
+  void aMemberThatCannotWriteCouldNotVoteAgain() {
+    assertAtRisk(withFollower(MemberReport.newBuilder().setCannotWrite(true)), "the disk of b");
+  }
+
+  @Test
+  void followersThatCannotReachEachOtherCouldElectNobody() {
+    assertAtRisk(withFollower(MemberReport.newBuilder().addCannotCall("c")), "b can't reach c");
+  }
+}
