@@ -1,5 +1,8 @@
 package aloof.coordinator;
 
+import aloof.solve.coordinator.RunKeeper.Precedent;
+import java.util.function.Predicate;
+import java.util.Optional;
 import aloof.ledger.History;
 import aloof.model.Entry;
 import aloof.proto.Question;
@@ -8,7 +11,7 @@ import aloof.proto.TimeWindow;
 import java.time.Duration;
 import java.util.List;
 
-/** Finds a committed list whose cut-off is likely near a run's. A poor choice only costs time. */
+/** Finds a committed list whose cut-off is likely near a run's. A poor choice changes no list. */
 final class Precedents {
   /** Nightly questions recur well within this time. */
   private static final Duration RECENT = Duration.ofDays(64);
@@ -18,14 +21,19 @@ final class Precedents {
 
   private Precedents() {}
 
-  /** Empty if there is none. */
-  static List<Entry> list(RunRecord run, History history) {
+  static Optional<Precedent> find(RunRecord run, History history) {
+    Question question = run.getQuestion();
+    Predicate<RunRecord> like =
+        earlier -> earlier.getStatus() == RunRecord.Status.COMMITTED && alike(earlier, run);
     return history
-        .newestRun(
-            run.getRequestedAt() - RECENT.toMillis(),
-            earlier -> earlier.getStatus() == RunRecord.Status.COMMITTED && alike(earlier, run))
-        .map(history::list)
-        .orElse(List.of());
+        .snapshot(question.getSnapshot())
+        .flatMap(
+            snapshot ->
+                history.newestRun(
+                    snapshot.getRequestedAt(),
+                    like.and(earlier -> Precedent.isRepeated(earlier.getQuestion(), question))))
+        .or(() -> history.newestRun(run.getRequestedAt() - RECENT.toMillis(), like))
+        .map(earlier -> new Precedent(earlier.getQuestion(), history.list(earlier)));
   }
 
   private static boolean alike(RunRecord earlier, RunRecord run) {

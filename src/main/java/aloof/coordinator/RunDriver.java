@@ -266,8 +266,8 @@ final class RunDriver implements RunKeeper {
   }
 
   @Override
-  public List<Entry> precedent() {
-    return Precedents.list(run, lead.history);
+  public Optional<Precedent> precedent() {
+    return Precedents.find(run, lead.history);
   }
 
   @Override

@@ -230,11 +230,7 @@ class SchemaChangeTest {
         changes.contains("missing of a 3.0 -> -9.0, clip of a none -> [-2.0, 1.0]"), changes);
     JsonNode run = assertPooled(second);
     assertTrue(run.get("newlyDisclosedRecords").intValue() >= 20, "other values leave anew");
-    // A rerun may pick a few other candidates, but the list's records have left with these values.
-    JsonNode again = run("--snapshot", run.get("snapshot"));
-    assertTrue(
-        again.get("disclosedRecords").intValue() - again.get("newlyDisclosedRecords").intValue()
-            >= 20);
+    assertEquals(0, run("--snapshot", run.get("snapshot")).get("newlyDisclosedRecords").intValue());
     assertExplained(run, second);
     assertRerun(old);
     cluster.run("audit", "--run", run.get("run").stringValue()).ok();

@@ -34,7 +34,8 @@ final class AllowedFields {
           "Question run snapshot top neighbors method cold batch",
           "CutSnapshot key deadline_millis",
           // Bounds, distances without ids, and digests.
-          "SurveyReply records bounds rungs accompanied costs number resting version groups frontier highest lone grouped logged leases",
+          "SurveyReply records bounds rungs accompanied costs number resting version groups frontier highest lone grouped logged leases"
+              + " withheld limit scarce",
           "Bins bins counts",
           "Hint name salt bound verdict radius search group",
           "Distances counts squares uppers",

@@ -54,15 +54,7 @@ class ForecastTest {
     consortium.cap = Long.MAX_VALUE;
     var unlimited = run(consortium);
     consortium.cap = consortium.mostDisclosed() * 102L / 100;
-    var capped = run(consortium);
-    // The need depends on the order of replies. A run may reach the cap, but no forecast may end
-    // it.
-    for (int raise = 0; raise < 4 && capped.outcome() instanceof Outcome.OutOfReach; raise++) {
-      assertTrue(reason(capped).contains("has reached"), reason(capped));
-      consortium.cap = consortium.cap * 21 / 20;
-      capped = run(consortium);
-    }
-    assertEquals(unlimited.list(), capped.list());
+    assertEquals(unlimited.list(), run(consortium).list());
   }
 
   @ParameterizedTest

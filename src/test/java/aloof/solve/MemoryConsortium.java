@@ -1,5 +1,6 @@
 package aloof.solve;
 
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import aloof.index.build.Transformer;
 import aloof.index.store.IndexStore;
 import aloof.model.Entry;
@@ -61,7 +62,7 @@ import java.util.stream.Stream;
 final class MemoryConsortium implements Banks {
   record Result(Outcome outcome, Progress progress, long disclosed, long bytes) {
     List<Entry> list() {
-      return ((Outcome.Proposal) outcome).list();
+      return assertInstanceOf(Outcome.Proposal.class, outcome, outcome::toString).list();
     }
   }
 
@@ -126,11 +127,14 @@ final class MemoryConsortium implements Banks {
 
   private final Scheduler scheduler;
   private final Map<String, Set<RecordId>> disclosed = new ConcurrentHashMap<>();
+  private final Map<List<Object>, List<RecordId>> logs = new ConcurrentHashMap<>();
+  private final Map<String, Set<RecordId>> today = new ConcurrentHashMap<>();
   private final Map<String, Set<Candidate>> leftNow = new ConcurrentHashMap<>();
   private final Map<String, Set<Candidate>> leftEarlier = new ConcurrentHashMap<>();
   private final LongAdder bytes = new LongAdder();
-  private final Map<List<Object>, List<Entry>> lists = new HashMap<>();
+  private final Map<List<Object>, RunKeeper.Precedent> lists = new HashMap<>();
   private long runs;
+  private long snapshot;
   private Map<String, RecordId> subjects = Map.of();
 
   MemoryConsortium(Schema schema, int banks, int nodes, Scheduler scheduler) {
@@ -240,12 +244,16 @@ final class MemoryConsortium implements Banks {
       @Override
       public Room room(long run, long records) {
         long most = cap < 0 ? Limits.defaultDisclosureCap(records) : cap;
-        return new Room(most - count(run), most, String.format("its cap of %,d records", most));
+        return new Room(most - counted().size(), most, String.format("its cap of %,d records", most));
       }
 
       @Override
       public synchronized boolean isFree(long run, RecordId id) {
-        return disclosed.getOrDefault(bank, Set.of()).contains(id);
+        return counted().contains(id);
+      }
+
+      private Set<RecordId> counted() {
+        return today.computeIfAbsent(bank, _ -> ConcurrentHashMap.newKeySet());
       }
 
       @Override
@@ -265,7 +273,7 @@ final class MemoryConsortium implements Banks {
 
       @Override
       public synchronized List<RecordId> ids(long run) {
-        return List.copyOf(disclosed.getOrDefault(bank, Set.of()));
+        return logs.getOrDefault(List.of(bank, run), List.copyOf(disclosed.getOrDefault(bank, Set.of())));
       }
 
       @Override
@@ -273,7 +281,8 @@ final class MemoryConsortium implements Banks {
         long most = room(run, records).most();
         Set<RecordId> out = disclosed.computeIfAbsent(bank, _ -> new LinkedHashSet<>());
         int taken = 0;
-        while (taken < batch.size() && (out.size() < most || out.contains(batch.get(taken).id()))) {
+        while (taken < batch.size() && (counted().size() < most || isFree(run, batch.get(taken).id()))) {
+          counted().add(batch.get(taken).id());
           out.add(batch.get(taken).id());
           leftNow.computeIfAbsent(bank, _ -> ConcurrentHashMap.newKeySet()).add(batch.get(taken++));
         }
@@ -381,7 +390,16 @@ final class MemoryConsortium implements Banks {
         Question.newBuilder().setMethod(Question.Method.SCORE).setTop(1).setNeighbors(neighbors));
   }
 
+  /** On a new snapshot, and a day after the last run: the cap counts nothing of that. */
   Result run(Question.Builder question) {
+    snapshot = runs + 1;
+    today.clear();
+    return rerun(question);
+  }
+
+  /** On the last run's snapshot, and under the same cap as that. */
+  Result rerun(Question.Builder question) {
+    disclosed.forEach((bank, ids) -> logs.put(List.of(bank, runs), List.copyOf(ids)));
     runs++;
     disclosed.clear();
     leftNow.forEach((bank, all) -> leftEarlier.put(bank, Set.copyOf(all)));
@@ -408,8 +426,8 @@ final class MemoryConsortium implements Banks {
           }
 
           @Override
-          public List<Entry> precedent() {
-            return lists.getOrDefault(kind, List.of());
+          public Optional<Precedent> precedent() {
+            return Optional.ofNullable(lists.get(kind));
           }
 
           @Override
@@ -425,14 +443,14 @@ final class MemoryConsortium implements Banks {
     try {
       Outcome outcome =
           new RunSolver(
-                  question.setRun(runs).setSnapshot(runs).build(),
+                  question.setRun(runs).setSnapshot(snapshot).build(),
                   this,
                   keeper,
                   planners.get(),
                   scheduler)
               .solve();
       if (outcome instanceof Outcome.Proposal proposal) {
-        lists.put(kind, proposal.list());
+        lists.put(kind, new RunKeeper.Precedent(question.build(), proposal.list()));
       }
       return new Result(
           outcome, last[0], disclosed.values().stream().mapToLong(Set::size).sum(), bytes.sum());

@@ -1,5 +1,7 @@
 package aloof.solve;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -132,12 +134,7 @@ class SolverNightsTest {
       consortium.generate(new Generator(Workload.named("planted"), seed, 24_000, 2, true));
       var question = Question.newBuilder().setTop(200).setNeighbors(K);
       List<Entry> list = consortium.run(question).list();
-      // What a cold run needs depends on the order of replies.
-      long cap = 0;
-      for (int run = 0; run < 6; run++) {
-        consortium.run(question.clone().setCold(true));
-        cap = Math.max(cap, consortium.mostDisclosed() * 11L / 10);
-      }
+      long cap = consortium.mostDisclosed() * 21L / 20;
       for (var bank : consortium.data) {
         IntStream.range(0, bank.getFirst().getFirst().count() / 10)
             .forEach(row -> bank.getFirst().getFirst().dead().set(10 * row));
@@ -149,6 +146,21 @@ class SolverNightsTest {
                   .set(0, new LiveRows(bank.getFirst().getFirst().rows(), new BitSet())));
       consortium.cap = cap;
       assertEquals(list, consortium.run(question).list(), "seed " + seed);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"planted", "cards", "uniform", "plans", "copies"})
+  void aRerunLetsOutNoNewRecordAndSoCommitsAtTheCap(String workload) {
+    MemoryConsortium consortium = consortium(workload, 12_000, 3, 2);
+    var question = Question.newBuilder().setTop(200).setNeighbors(K);
+    List<Entry> list = consortium.run(question).list();
+    long left = consortium.everDisclosed();
+    int most = consortium.mostDisclosed();
+    for (int rerun = 0; rerun < 4; rerun++) {
+      consortium.cap = rerun < 2 ? Long.MAX_VALUE : most;
+      assertEquals(list, consortium.rerun(question.setCold(rerun % 2 == 1)).list());
+      assertEquals(left, consortium.everDisclosed(), "rerun " + rerun);
     }
   }
 

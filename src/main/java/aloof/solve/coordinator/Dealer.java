@@ -68,6 +68,12 @@ final class Dealer {
   private double level;
   private double floor;
 
+  /**
+   * The highest bound that a bank withholds, or 0. No lower offer can raise the cut-off past it, so
+   * none leaves: a run that one bank's limit may end must not spend the others'.
+   */
+  private double withheld;
+
   /** {@code guess} is a little under the likely cut-off, or 0. */
   Dealer(
       Question question,
@@ -269,6 +275,7 @@ final class Dealer {
    * stopped.
    */
   void deal(boolean quiet) {
+    withheld = Impasse.withholding(banks).map(bank -> bank.survey.getWithheld()).orElse(0.0);
     List<BankLine> behind = banks.stream().filter(BankLine::hasBacklog).toList();
     recovering = !behind.isEmpty() || (recovering && !isThrough());
     if (recovering) {
@@ -284,7 +291,8 @@ final class Dealer {
                           .setCredit((int) Math.min(each, creditLeft()))));
     } else if (isLadder()) {
       groupsGoOn = groupsFirst && dealGroups();
-      if (!groupsGoOn) {
+      // Near a limit, an offer first meets every verdict so far, since any may save it.
+      if (!groupsGoOn && (quiet || !Impasse.isNear(banks))) {
         dealInOrder(quiet);
       }
     } else if (quiet) {
@@ -332,7 +340,7 @@ final class Dealer {
   }
 
   private boolean isWanted(double bound, double least) {
-    return bound >= least && standings.isOpen(bound);
+    return bound >= Math.max(least, withheld) && standings.isOpen(bound);
   }
 
   private void dealInOrder(boolean quiet) {
@@ -414,7 +422,7 @@ final class Dealer {
               .setSource(source)
               .setCount(count)
               .setCredit(allowed)
-              .setLeast(least));
+              .setLeast(Math.max(least, withheld)));
     }
   }
 }

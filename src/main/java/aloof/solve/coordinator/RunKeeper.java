@@ -1,5 +1,7 @@
 package aloof.solve.coordinator;
 
+import java.util.Optional;
+import aloof.proto.Question;
 import aloof.model.Entry;
 import aloof.proto.Progress;
 import java.util.List;
@@ -20,9 +22,18 @@ public interface RunKeeper {
     return 0;
   }
 
-  /** A committed list of a like question, or an empty one. */
-  default List<Entry> precedent() {
-    return List.of();
+  /** A committed run of a like question. */
+  record Precedent(Question question, List<Entry> list) {
+    /** Whether a like question is the same one, on the same snapshot. */
+    public static boolean isRepeated(Question earlier, Question now) {
+      return earlier.getSnapshot() == now.getSnapshot()
+          && earlier.getWindow().equals(now.getWindow());
+    }
+  }
+
+  /** The run that this one repeats, or else the newest like it. */
+  default Optional<Precedent> precedent() {
+    return Optional.empty();
   }
 
   /** For display only. Never blocks. */

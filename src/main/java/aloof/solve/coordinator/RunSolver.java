@@ -1,5 +1,6 @@
 package aloof.solve.coordinator;
 
+import aloof.solve.coordinator.RunKeeper.Precedent;
 import aloof.model.Entry;
 import aloof.model.RecordId;
 import aloof.model.Refusal;
@@ -58,6 +59,7 @@ public final class RunSolver {
   private final List<BankLine> banks;
   private final Standings standings;
   private final Dealer dealer;
+  private final Impasse impasse;
   private final CandidateLadder ladder;
   private final Lessor lessor;
   private final Phases phases;
@@ -80,7 +82,9 @@ public final class RunSolver {
             .mapToObj(b -> new BankLine(b, keeper.logged(names.get(b)), exchange))
             .toList();
     standings = new Standings(question.getTop(), names, this::identify);
-    List<Entry> precedent = isLadder() && !question.getCold() ? keeper.precedent() : List.of();
+    Optional<Precedent> like = isLadder() ? keeper.precedent() : Optional.empty();
+    impasse = new Impasse(question, like.map(Precedent::question), banks);
+    List<Entry> precedent = like.filter(_ -> !question.getCold()).map(Precedent::list).orElse(List.of());
     hasPrecedent = !precedent.isEmpty();
     // Without its floor, an audit's random sample would fill the first batch.
     double guess = hasPrecedent ? nextFloor(precedent) : question.getAudit().getFloor();
@@ -224,6 +228,11 @@ public final class RunSolver {
     }
     dealer.deal(quiet);
     if (quiet && banks.stream().noneMatch(BankLine::isDisclosing)) {
+      Optional<BankLine> withholding =
+          Impasse.withholding(banks).filter(bank -> standings.isOpen(bank.survey.getWithheld()));
+      if (withholding.isPresent()) {
+        return impasse.resolve(withholding.get());
+      }
       // Only records that tie the cut-off can be left.
       BrokenInvariant.check(standings.full() && !standings.breaksTies(), Invariant.STALLED);
       standings.breakTies();
@@ -241,8 +250,8 @@ public final class RunSolver {
     vouching &= opening || !lessor.isIdle();
     exchange.guide(
         b ->
-            dealer
-                .guidance(banks.get(b))
+            impasse
+                .guide(dealer.guidance(banks.get(b)))
                 .setPrecedent(hasPrecedent)
                 .setOpening(opening)
                 .setVouching(

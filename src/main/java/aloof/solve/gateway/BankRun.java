@@ -306,8 +306,16 @@ final class BankRun {
     standing.offers().stream()
         .filter(offer -> tokens.isLogged(offer.id()))
         .forEach(offer -> (offer.group() ? grouped : lone).add(offer.bound(), -1));
-    List<Offer> offers = offers(standing);
-    return SurveyReply.newBuilder()
+    List<Offer> offers = offers(result);
+    var survey = SurveyReply.newBuilder();
+    standing.offers().stream()
+        .filter(offer -> !tokens.isLogged(offer.id()) && isWithheld(offer, result))
+        .mapToDouble(offer -> Offer.blurred(offer.bound()))
+        .max()
+        .ifPresent(survey::setWithheld);
+    return survey
+        .setScarce(discloser.isScarce())
+        .setLimit(discloser.limit().map(this::reached).orElse(""))
         .setRecords(view.records())
         .addAllBounds(Lists.transform(offers, offer -> Offer.blurred(offer.bound())))
         .addAllGroups(Lists.transform(offers, Offer::group))
@@ -329,11 +337,16 @@ final class BankRun {
   }
 
   /** Those that can leave now. After a failure, two regions may offer the same record. */
-  private List<Offer> offers(Nominator.Standing standing) {
+  private List<Offer> offers(Passes.Result result) {
     Set<RecordId> seen = new HashSet<>();
-    return standing.offers().stream()
+    return result.standing().offers().stream()
         .filter(offer -> seen.add(offer.id()) && !tokens.isLogged(offer.id()) && !isHeld(offer))
+        .filter(offer -> !isWithheld(offer, result))
         .toList();
+  }
+
+  private boolean isWithheld(Offer offer, Passes.Result result) {
+    return discloser.withholds(offer, result.order().guidance());
   }
 
   private synchronized boolean isHeld(Offer offer) {
@@ -377,15 +390,13 @@ final class BankRun {
                 disclose.getCredit() <= asking.credit(), Invariant.CREDIT_OVERDRAWN);
             passes
                 .result()
-                .ifPresent(
-                    result -> discloser.add(choose(result.standing(), disclose, asking), disclose));
+                .ifPresent(result -> discloser.add(choose(result, disclose, asking), disclose));
           }
+          case EARLIER -> discloser.addFree(disclose.getEarlierRun());
           case NOTHING, UNRECOGNIZED -> {}
         }
       }
       return reply.setDisclose(discloser.read(disclose));
-    } catch (Discloser.LimitReached _) {
-      return reply.setHopeless(reached(room().limit()));
     } finally {
       changed.fire();
     }
@@ -400,10 +411,11 @@ final class BankRun {
   }
 
   /** A held-back offer's place goes to another only where the order means nothing. */
-  private List<Offer> choose(Nominator.Standing standing, Disclose disclose, Attempt asking) {
+  private List<Offer> choose(Passes.Result result, Disclose disclose, Attempt asking) {
+    Nominator.Standing standing = result.standing();
     boolean groups = disclose.getSource() == Disclose.Source.GROUP_OFFERS;
     List<Offer> eligible =
-        offers(standing).stream()
+        offers(result).stream()
             .filter(
                 offer ->
                     Offer.blurred(offer.bound()) >= disclose.getLeast()

@@ -1,5 +1,11 @@
 package aloof.solve.gateway;
 
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Set;
+import aloof.proto.Guidance;
 import aloof.model.RecordId;
 import aloof.model.Squares;
 import aloof.model.Unavailable;
@@ -23,8 +29,7 @@ import java.util.Objects;
  * again, and no others. For one thread at a time.
  */
 final class Discloser {
-  /** One of the bank's limits forbids the records. */
-  static final class LimitReached extends RuntimeException {}
+  private static final int SHARES = 3;
 
   private final BankView view;
   private final long run;
@@ -36,6 +41,12 @@ final class Discloser {
   private Map<RecordId, Offer> staged = Map.of();
 
   private Map<RecordId, Hint> hints = Map.of();
+
+  /** The offers that a limit has forbidden. */
+  private final Set<RecordId> forbidden = ConcurrentHashMap.newKeySet();
+
+  private volatile @Nullable String limit;
+  private volatile boolean scarce;
 
   /** {@code judged} has the logged records that have a verdict, with that as their bound. */
   Discloser(
@@ -57,13 +68,12 @@ final class Discloser {
   Recalled recall(List<Hint> kept, long room) {
     Map<RecordId, Hint> byId = new LinkedHashMap<>();
     kept.stream().limit(room / 2).forEach(hint -> byId.put(new RecordId(hint.getName()), hint));
-    Map<RecordId, Offer> found = fetch(List.copyOf(byId.keySet()));
-    return new Recalled(
-        byId.keySet().stream()
-            .map(found::get)
-            .filter(offer -> offer != null && !isNew(offer))
-            .toList(),
-        byId);
+    return new Recalled(unchanged(List.copyOf(byId.keySet())), byId);
+  }
+
+  private List<Offer> unchanged(List<RecordId> ids) {
+    Map<RecordId, Offer> found = fetch(ids);
+    return ids.stream().map(found::get).filter(offer -> offer != null && !isNew(offer)).toList();
   }
 
   private Map<RecordId, Offer> fetch(List<RecordId> ids) {
@@ -87,25 +97,73 @@ final class Discloser {
     var _ = stage(recalled.offers);
   }
 
-  /** Logs the first offers that a request's credit covers. */
+  /** Logs those candidates of an earlier run that can leave again at no cost. */
+  void addFree(long earlier) {
+    var _ =
+        stage(
+            unchanged(
+                log.ids(earlier).stream()
+                    .filter(id -> !tokens.isLogged(id) && log.isFree(run, id))
+                    .toList()));
+  }
+
+  /** Logs the first offers that a request's credit covers, as far as the limits allow. */
   void add(List<Offer> offers, Disclose request) {
-    List<Offer> chosen = withinCredit(offers, request);
-    if (stage(chosen) < chosen.size()) {
-      throw new LimitReached();
+    List<Offer> due = withinCredit(offers, request);
+    List<Offer> chosen = withinShare(due);
+    int logged = stage(chosen);
+    if (logged < chosen.size()) {
+      limit = log.room(run, view.records()).limit();
+      forbidden.add(chosen.get(logged).id());
+      // A limit has no room left, so only a record that takes none may still fit.
+      due.stream().skip(logged).filter(this::takesRoom).map(Offer::id).forEach(forbidden::add);
     }
+  }
+
+  /** The last records of a batch are the likeliest to be needless, so none takes all the room. */
+  private List<Offer> withinShare(List<Offer> offers) {
+    long share = Math.max(1, log.room(run, view.records()).fresh() / SHARES);
+    return prefix(offers, this::takesRoom, share);
+  }
+
+  private boolean takesRoom(Offer offer) {
+    return isNew(offer) || !log.isFree(run, offer.id());
+  }
+
+  /** See {@code SurveyReply.scarce}. Any thread may ask. */
+  boolean isScarce() {
+    return scarce;
+  }
+
+  /** Whether an offer must stay at home for now. Any thread may ask. */
+  boolean withholds(Offer offer, Guidance guidance) {
+    return forbidden.contains(offer.id()) || (guidance.getSparing() && isNew(offer));
+  }
+
+  /** The limit that last forbade an offer. Any thread may ask. */
+  Optional<String> limit() {
+    return Optional.ofNullable(limit);
   }
 
   private int stage(List<Offer> offers) {
     staged = Maps.uniqueIndex(offers, Offer::id);
-    return offers.isEmpty()
-        ? 0
-        : log.record(run, Lists.transform(offers, Discloser::candidate), view.records());
+    if (offers.isEmpty()) {
+      return 0;
+    }
+    int logged = log.record(run, Lists.transform(offers, Discloser::candidate), view.records());
+    scarce = log.room(run, view.records()).fresh() < log.count(run);
+    return logged;
   }
 
   private List<Offer> withinCredit(List<Offer> offers, Disclose request) {
+    return prefix(offers, this::isNew, request.getCredit());
+  }
+
+  /** The first offers, with at most so many of some kind. */
+  private static List<Offer> prefix(List<Offer> offers, Predicate<Offer> kind, long most) {
     int count = 0;
-    for (int credit = request.getCredit(); count < offers.size(); count++) {
-      if (isNew(offers.get(count)) && --credit < 0) {
+    for (long left = most; count < offers.size(); count++) {
+      if (kind.test(offers.get(count)) && --left < 0) {
         break;
       }
     }

@@ -154,6 +154,7 @@ final class LadderNominator implements Nominator {
         .setDepth((int) Math.min(MAX_BEAM, (long) depth * (share + 4)))
         .setWanted(guidance.getWanted())
         .setGroupsFirst(guidance.getGroupsFirst())
+        .setThorough(guidance.getThorough())
         .setPouring(pouring);
   }
 

@@ -146,6 +146,7 @@ final class Passes {
             && next.getWanted() < 2 * passed.getWanted()
             && next.getCutoff().equals(passed.getCutoff())
             && next.getGroupsFirst() == passed.getGroupsFirst()
+            && next.getThorough() == passed.getThorough()
             && next.getVouching() == passed.getVouching()
             && next.getOpening() == passed.getOpening());
   }

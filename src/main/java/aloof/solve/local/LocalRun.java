@@ -38,7 +38,7 @@ public final class LocalRun implements Banks, RunKeeper {
   private final BankSolver gateway;
   private final BooleanSupplier stopped;
   private final Scheduler scheduler;
-  private List<Entry> precedent = List.of();
+  private Optional<Precedent> precedent = Optional.empty();
   private volatile long mostCandidates;
 
   /** Keeps only the tokens. No record is new to its own bank. */
@@ -101,7 +101,7 @@ public final class LocalRun implements Banks, RunKeeper {
       Outcome outcome =
           new RunSolver(question, this, this, new MeasuredPlanner(), scheduler).solve();
       if (outcome instanceof Outcome.Proposal proposal) {
-        precedent = proposal.list();
+        precedent = Optional.of(new Precedent(question, proposal.list()));
       }
       return outcome;
     } finally {
@@ -129,7 +129,7 @@ public final class LocalRun implements Banks, RunKeeper {
   }
 
   @Override
-  public List<Entry> precedent() {
+  public Optional<Precedent> precedent() {
     return precedent;
   }
 

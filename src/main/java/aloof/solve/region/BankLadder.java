@@ -123,20 +123,24 @@ final class BankLadder {
                       .mapToDouble(later -> deep(later, left.size())),
                   DoubleStream.of(costs.disclosure()))
               .toArray();
-      take(
-          DEPTHS.get(d),
-          left,
-          prices[0],
-          prices,
-          chosen -> {
-            search.deepen(
-                chosen,
-                depth > SearchCosts.DEEPEST
-                    ? search.exhaustive()
-                    : search.probing(costs.homeCells(depth)).setMeasured(true));
-            chosen.forEach(record -> record.depth = depth);
-          });
+      take(DEPTHS.get(d), left, prices[0], prices, chosen -> search(chosen, depth));
     }
+  }
+
+  /** Searches exactly for these records, whether that pays or not. */
+  void exhaust(List<OpenRecord> records) {
+    search(
+        records.stream().filter(open).filter(record -> record.depth < SearchCosts.EXACT).toList(),
+        SearchCosts.EXACT);
+  }
+
+  private void search(List<OpenRecord> records, int depth) {
+    search.deepen(
+        records,
+        depth > SearchCosts.DEEPEST
+            ? search.exhaustive()
+            : search.probing(costs.homeCells(depth)).setMeasured(true));
+    records.forEach(record -> record.depth = depth);
   }
 
   /** Has these records meet all the verdicts so far. */

@@ -223,6 +223,9 @@ public final class Region {
       }
       // A probe finds nearly all of a tight group, and no search gets past the gap around it.
       ladder.deepen(best.stream().filter(record -> !record.ready && !isGroupDue(record)).toList());
+      if (order.getThorough()) {
+        ladder.exhaust(best.stream().filter(record -> !isGroupDue(record)).toList());
+      }
       ladder.meet(best);
       if (Peers.leases(peers.roster()) > 0) {
         // No record leaves that a lease can settle.

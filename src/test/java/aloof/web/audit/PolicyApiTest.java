@@ -125,8 +125,6 @@ class PolicyApiTest {
 
   @Test
   void theCapHoldsOverRunsAndARepeatedRunIsFree() {
-    // A run's last few candidates vary with timing, so a wider one lets them all out first.
-    cluster.run("run", "--top", 80, "--cold").ok();
     cluster.run("run", "--top", 20, "--cold").ok();
     long cap = used();
     careful.send("PUT", "/v1/cap", Map.of("records", cap)).ok();

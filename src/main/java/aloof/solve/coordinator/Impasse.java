@@ -1,0 +1,68 @@
+package aloof.solve.coordinator;
+
+import aloof.proto.Disclose;
+import aloof.proto.Guidance;
+import aloof.proto.Question;
+import aloof.solve.coordinator.RunKeeper.Precedent;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * What a run does about offers that their banks withhold: those that a limit forbids and, in a
+ * rerun, those that never left before. Which records are offered depends on the order of replies,
+ * and the last ones are mostly needless. So the run waits for every verdict, and then tries what
+ * costs no limit anything, before it lets a new record out or gives up.
+ */
+final class Impasse {
+  private final List<BankLine> banks;
+  private final Optional<Question> earlier;
+  private boolean sparing;
+  private boolean thorough;
+
+  /** {@code earlier} is that of the run's precedent. */
+  Impasse(Question question, Optional<Question> earlier, List<BankLine> banks) {
+    this.banks = banks;
+    this.earlier = earlier;
+    sparing = earlier.filter(old -> Precedent.isRepeated(old, question)).isPresent();
+  }
+
+  /** The bank with the highest withheld bound. */
+  static Optional<BankLine> withholding(List<BankLine> banks) {
+    return banks.stream()
+        .filter(bank -> bank.survey.hasWithheld())
+        .max(Comparator.comparingDouble(bank -> bank.survey.getWithheld()));
+  }
+
+  /** Whether a bank is short of room, so that a needless disclosure could cost the list. */
+  static boolean isNear(List<BankLine> banks) {
+    return banks.stream().anyMatch(bank -> bank.survey.getScarce());
+  }
+
+  Guidance.Builder guide(Guidance.Builder guidance) {
+    return guidance.setSparing(sparing).setThorough(thorough || isNear(banks));
+  }
+
+  /** For when all else has stopped, and this bank still withholds an open record. */
+  Optional<Outcome> resolve(BankLine withholding) {
+    if (!thorough) {
+      // An earlier run may have settled it by a search at home, or by a candidate that no other
+      // record needs.
+      thorough = true;
+      earlier.ifPresent(old -> banks.forEach(bank -> bank.disclose(again(old))));
+    } else if (sparing) {
+      sparing = false;
+    } else {
+      return Optional.of(new Outcome.OutOfReach(withholding.survey.getLimit()));
+    }
+    return Optional.empty();
+  }
+
+  /** None of them is new, so they need no credit. */
+  private static Disclose.Builder again(Question old) {
+    return Disclose.newBuilder()
+        .setSource(Disclose.Source.EARLIER)
+        .setEarlierRun(old.getRun())
+        .setCount(Integer.MAX_VALUE);
+  }
+}
