@@ -1,15 +1,13 @@
 package aloof.coordinator;
 
-import aloof.solve.coordinator.RunKeeper.Precedent;
-import java.util.function.Predicate;
-import java.util.Optional;
 import aloof.ledger.History;
-import aloof.model.Entry;
 import aloof.proto.Question;
 import aloof.proto.RunRecord;
 import aloof.proto.TimeWindow;
+import aloof.solve.coordinator.RunKeeper.Precedent;
 import java.time.Duration;
-import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
 
 /** Finds a committed list whose cut-off is likely near a run's. A poor choice changes no list. */
 final class Precedents {

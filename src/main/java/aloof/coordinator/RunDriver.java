@@ -3,7 +3,6 @@ package aloof.coordinator;
 import aloof.ledger.History;
 import aloof.ledger.RunResult;
 import aloof.ledger.Stored;
-import aloof.model.Entry;
 import aloof.model.Refusal;
 import aloof.model.Unavailable;
 import aloof.proto.BankTally;

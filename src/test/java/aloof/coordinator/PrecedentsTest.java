@@ -14,6 +14,7 @@ class PrecedentsTest {
     test.commit(test.start(Ledger.OPERATOR, top(2)));
     test.crowd();
     long run = test.start(Ledger.OPERATOR, top(2));
-    assertEquals(2, Precedents.find(test.ledger.run(run), test.history).orElseThrow().list().size());
+    assertEquals(
+        2, Precedents.find(test.ledger.run(run), test.history).orElseThrow().list().size());
   }
 }

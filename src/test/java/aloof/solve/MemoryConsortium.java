@@ -1,6 +1,7 @@
 package aloof.solve;
 
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+
 import aloof.index.build.Transformer;
 import aloof.index.store.IndexStore;
 import aloof.model.Entry;
@@ -244,7 +245,8 @@ final class MemoryConsortium implements Banks {
       @Override
       public Room room(long run, long records) {
         long most = cap < 0 ? Limits.defaultDisclosureCap(records) : cap;
-        return new Room(most - counted().size(), most, String.format("its cap of %,d records", most));
+        return new Room(
+            most - counted().size(), most, String.format("its cap of %,d records", most));
       }
 
       @Override
@@ -273,7 +275,8 @@ final class MemoryConsortium implements Banks {
 
       @Override
       public synchronized List<RecordId> ids(long run) {
-        return logs.getOrDefault(List.of(bank, run), List.copyOf(disclosed.getOrDefault(bank, Set.of())));
+        return logs.getOrDefault(
+            List.of(bank, run), List.copyOf(disclosed.getOrDefault(bank, Set.of())));
       }
 
       @Override
@@ -281,7 +284,8 @@ final class MemoryConsortium implements Banks {
         long most = room(run, records).most();
         Set<RecordId> out = disclosed.computeIfAbsent(bank, _ -> new LinkedHashSet<>());
         int taken = 0;
-        while (taken < batch.size() && (counted().size() < most || isFree(run, batch.get(taken).id()))) {
+        while (taken < batch.size()
+            && (counted().size() < most || isFree(run, batch.get(taken).id()))) {
           counted().add(batch.get(taken).id());
           out.add(batch.get(taken).id());
           leftNow.computeIfAbsent(bank, _ -> ConcurrentHashMap.newKeySet()).add(batch.get(taken++));

@@ -1,10 +1,10 @@
 package aloof.solve.coordinator;
 
-import java.util.Optional;
-import aloof.proto.Question;
 import aloof.model.Entry;
 import aloof.proto.Progress;
+import aloof.proto.Question;
 import java.util.List;
+import java.util.Optional;
 
 /** What a {@link RunSolver} needs from the coordinator that hosts it. */
 public interface RunKeeper {

@@ -1,6 +1,5 @@
 package aloof.solve.coordinator;
 
-import aloof.solve.coordinator.RunKeeper.Precedent;
 import aloof.model.Entry;
 import aloof.model.RecordId;
 import aloof.model.Refusal;
@@ -17,6 +16,7 @@ import aloof.proto.Progress;
 import aloof.proto.Question;
 import aloof.proto.RungCount;
 import aloof.solve.coordinator.Phases.Phase;
+import aloof.solve.coordinator.RunKeeper.Precedent;
 import aloof.solve.plan.Planner;
 import aloof.solve.protocol.BrokenInvariant;
 import aloof.solve.protocol.CandidateLog;
@@ -84,7 +84,8 @@ public final class RunSolver {
     standings = new Standings(question.getTop(), names, this::identify);
     Optional<Precedent> like = isLadder() ? keeper.precedent() : Optional.empty();
     impasse = new Impasse(question, like.map(Precedent::question), banks);
-    List<Entry> precedent = like.filter(_ -> !question.getCold()).map(Precedent::list).orElse(List.of());
+    List<Entry> precedent =
+        like.filter(_ -> !question.getCold()).map(Precedent::list).orElse(List.of());
     hasPrecedent = !precedent.isEmpty();
     // Without its floor, an audit's random sample would fill the first batch.
     double guess = hasPrecedent ? nextFloor(precedent) : question.getAudit().getFloor();

@@ -1,16 +1,11 @@
 package aloof.solve.gateway;
 
-import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Set;
-import aloof.proto.Guidance;
 import aloof.model.RecordId;
 import aloof.model.Squares;
 import aloof.model.Unavailable;
 import aloof.proto.Disclose;
 import aloof.proto.DiscloseReply;
+import aloof.proto.Guidance;
 import aloof.proto.Hint;
 import aloof.solve.protocol.Codec;
 import aloof.solve.protocol.Offer;
@@ -22,6 +17,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lets a run's records out of the bank. Each is logged first, and the coordinator reads the log

@@ -1,6 +1,5 @@
 package aloof.solve.local;
 
-import aloof.model.Entry;
 import aloof.model.RecordId;
 import aloof.model.Schema;
 import aloof.proto.BankReply;
