@@ -287,7 +287,7 @@ public final class Catalog implements StateMachine {
       expire(key.setBeforeMillis(now - head.getKeepMillis()).build(), next);
     }
     next.setLastSnapshot(snapshot)
-        .addPins(SnapshotPin.newBuilder().setSnapshot(snapshot).setPosition(next.getPosition()));
+        .addPins(SnapshotPin.newBuilder().setSnapshot(snapshot).setPosition(next.getPosition()).setStamp(stamp(next, next.getPosition())));
     return next.getPosition();
   }
 
@@ -434,8 +434,17 @@ public final class Catalog implements StateMachine {
             .reduce(load, Math::max));
   }
 
-  /** The stamp is 0 if no load or expiry made this position, or its record has aged out. */
+  /** The stamp is 0 if no load or expiry made this position, or it has aged out unpinned. */
   synchronized PositionMark mark(long position) {
+    return PositionMark.newBuilder().setPosition(position).setStamp(stamp(head, position)).build();
+  }
+
+  private long stamp(CatalogHeadOrBuilder state, long position) {
+    for (SnapshotPin pin : state.getPinsList()) {
+      if (pin.getPosition() == position && pin.getStamp() != 0) {
+        return pin.getStamp();
+      }
+    }
     Stream<String> load =
         loads.from(position).stream()
             .limit(1)
@@ -444,15 +453,13 @@ public final class Catalog implements StateMachine {
                 receipt ->
                     receipt.getKey() + " " + receipt.getDigest() + " " + receipt.getTimeMillis());
     Stream<String> expiry =
-        head.getExpiriesList().stream()
+        state.getExpiriesList().stream()
             .filter(each -> each.getPosition() == position)
             .map(each -> each.getKey() + " " + each.getBeforeMillis());
-    long stamp =
-        Stream.concat(load, expiry)
+    return Stream.concat(load, expiry)
             .findFirst()
             .map(event -> Hashing.sha256().hashString(event, StandardCharsets.UTF_8).asLong() | 1)
             .orElse(0L);
-    return PositionMark.newBuilder().setPosition(position).setStamp(stamp).build();
   }
 
   /** Without a name if there is none. Its position is what a commit's {@code if_notes} gives. */
