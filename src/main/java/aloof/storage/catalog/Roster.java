@@ -167,6 +167,11 @@ public final class Roster {
             .setOpenLoads(
                 (int) head.getOpenTicketsList().stream().filter(t -> !t.getKey().isEmpty()).count())
             .addAllMachines(machines(placement, members));
+    // After a restore, a machine's last report may be about other lists.
+    health.getMachinesBuilderList().stream()
+        .map(MachineHealth.Builder::getReportBuilder)
+        .filter(report -> report.hasHistory() && report.getHistory() != head.getHistory())
+        .forEach(NodeReport.Builder::clearPartitions);
     List<MachineHealth> up =
         health.getMachinesList().stream().filter(MachineHealth::getUp).toList();
     var count = new CopyCount(placement, health.getMachinesList(), MachineHealth::getUp);
@@ -178,7 +183,7 @@ public final class Roster {
       CopyCount.Copies copies = count.of(partition);
       int running =
           copies.running() > 0 ? copies.running() : Math.min(1, withLate.of(partition).running());
-      starting |= running == 0 && awaitsReport(placement, partition.getPartition());
+      starting |= running == 0 && awaitsReport(health.getMachinesList(), placement, partition.getPartition());
       health
           .setFewestCopies(Math.min(health.getFewestCopies(), running))
           .setPartitionsShort(
@@ -233,15 +238,10 @@ public final class Roster {
   }
 
   /** Whether a holder may be up, and has yet to say what it has. */
-  private boolean awaitsReport(Placement placement, int partition) {
-    for (BankMachine holder : placement.holders(partition)) {
-      Heard last = heard.get(holder.getName());
-      if (isUp(holder.getName())
-          && (last == null || !CopyCount.isInformed(last.beat().getReport()))) {
-        return true;
-      }
-    }
-    return false;
+  private boolean awaitsReport(List<MachineHealth> machines, Placement placement, int partition) {
+    return machines.stream()
+        .filter(machine -> placement.holds(machine.getName(), partition))
+        .anyMatch(holder -> isUp(holder.getName()) && !CopyCount.isInformed(holder.getReport()));
   }
 
   /** The summary for a fault that would matter once another machine is lost. */

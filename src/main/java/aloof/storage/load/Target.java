@@ -31,8 +31,12 @@ public record Target(Placement placement, List<String> down, long position, long
         // One thread asks, and the others go on with what is known.
         if (scheduler.nanos() - asked > life.toNanos()
             && askedAt.compareAndSet(asked, scheduler.nanos())) {
-          var query = CatalogQuery.newBuilder().setMinPosition(known.position()).build();
-          known = of(peers.awaitCatalog(BankCalls.QUERY, query), known.placement());
+          // A restore changes the number of partitions, and not the position.
+          var query =
+              CatalogQuery.newBuilder()
+                  .setMinRevision(first.getHead().getRevision())
+                  .setMinPosition(known.position());
+          known = of(peers.awaitCatalog(BankCalls.QUERY, query.build()), known.placement());
         }
         return known;
       }

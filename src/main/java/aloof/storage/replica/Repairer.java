@@ -128,6 +128,7 @@ public final class Repairer {
     var report =
         NodeReport.newBuilder()
             .setRevision(view.head().getRevision())
+            .setHistory(view.head().getHistory())
             .setFreeBytes(store.freeBytes())
             .setCannotStore(cannotStore)
             .setDamaged(store.damagedCount())

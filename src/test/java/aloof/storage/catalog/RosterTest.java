@@ -2,6 +2,7 @@ package aloof.storage.catalog;
 
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -12,8 +13,11 @@ import aloof.proto.CatalogHead;
 import aloof.proto.MachineHealth;
 import aloof.proto.NodeHeartbeat;
 import aloof.proto.NodeReport;
+import aloof.proto.PartitionPieces;
+import aloof.proto.PieceRef;
 import aloof.sim.Simulation;
 import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -114,6 +118,24 @@ class RosterTest {
     BankHealth twoFull = healthWith(0, 60 << 20, room);
     assertFalse(twoFull.getReady());
     assertTrue(twoFull.getSummary().endsWith("loads fail. Full disks: node-0, node-1."));
+  }
+
+  /** Just after a restore, the machines still say that they lack nothing of an empty bank. */
+  @Test
+  void aReportOfAnotherHistoryCountsNoCopy() {
+    var machine = BankMachine.newBuilder().setName("node").setAddress("node").build();
+    var beat = NodeHeartbeat.newBuilder().setAddress("node");
+    beat.getReportBuilder().setHistory(7).addPartitionsBuilder();
+    roster.hear("node", beat.build());
+    var head =
+        CatalogHead.newBuilder().setRevision(1).setLayout(PartitionLayouts.found(List.of(machine)));
+    var placement = new Placement(head.getLayout());
+    var piece = PieceRef.newBuilder().setDigest(ByteString.copyFrom(new byte[16]));
+    var lists = List.of(PartitionPieces.newBuilder().addPieces(piece).build());
+    assertEquals(
+        1, roster.health(head.setHistory(7).build(), placement, lists, List.of()).getFewestCopies());
+    assertEquals(
+        0, roster.health(head.setHistory(8).build(), placement, lists, List.of()).getFewestCopies());
   }
 
   private boolean isUpAt(String address) {
