@@ -82,9 +82,9 @@ public final class Coordinator {
   }
 
   public void start() {
-    scheduler.start("lead", this::leadWhenElected);
-    scheduler.start("compare clocks", clock::compareForever);
-    scheduler.start("watch the banks dial", () -> dials.watchForever(this::unreachable));
+    scheduler.keep("lead", this::leadWhenElected);
+    scheduler.keep("compare clocks", clock::compareForever);
+    scheduler.keep("watch the banks dial", () -> dials.watchForever(this::unreachable));
   }
 
   /** Takes a gateway's new link, and returns its receiver. */

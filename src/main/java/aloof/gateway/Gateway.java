@@ -181,11 +181,11 @@ public final class Gateway {
   }
 
   public void start() {
-    scheduler.start("link", uplink::linkForever);
-    scheduler.start("check the route", () -> routes.checkForever(uplink::isAnswered));
-    scheduler.start("tidy", host::tidyForever);
-    scheduler.start("keep the schema", schemas::keepForever);
-    scheduler.start("tidy disclosures", privacy::tidyForever);
+    scheduler.keep("link", uplink::linkForever);
+    scheduler.keep("check the route", () -> routes.checkForever(uplink::isAnswered));
+    scheduler.keep("tidy", host::tidyForever);
+    scheduler.keep("keep the schema", schemas::keepForever);
+    scheduler.keep("tidy disclosures", privacy::tidyForever);
   }
 
   public String bank() {

@@ -62,7 +62,7 @@ public final class CoordinatorProcess {
     return new SeatKeeper.Duties(
         () -> {
           coordinator.start();
-          seat.scheduler.start(
+          seat.scheduler.keep(
               "trust the members",
               () -> coordinator.followAuthorities(context.credentials::trustBanks));
         },

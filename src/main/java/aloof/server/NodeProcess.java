@@ -74,7 +74,7 @@ public final class NodeProcess {
     node.start();
     var relay =
         new ViewRelay(views(), context.seats::addresses, context.network, context.scheduler);
-    context.scheduler.start("views", () -> relay.runForever(keeper::isSeated));
+    context.scheduler.keep("views", () -> relay.runForever(keeper::isSeated));
   }
 
   private Path views() {
@@ -103,10 +103,10 @@ public final class NodeProcess {
     return new SeatKeeper.Duties(
         () -> {
           gateway.start();
-          seat.scheduler.start("clocks", state::compareClocksForever);
-          seat.scheduler.start("erased notes", state::purgeErasedNotesForever);
+          seat.scheduler.keep("clocks", state::compareClocksForever);
+          seat.scheduler.keep("erased notes", state::purgeErasedNotesForever);
           context.scheduler.start("https", () -> web.serve(context.scheduler));
-          seat.scheduler.start("succession", new Succession(context, seat, bank)::runForever);
+          seat.scheduler.keep("succession", new Succession(context, seat, bank)::runForever);
         },
         () ->
             gateway

@@ -28,6 +28,14 @@ public interface Scheduler {
   /** Runs a background task. A failure is logged. */
   void start(String name, Runnable task);
 
+  /**
+   * Runs a background loop that the process can't do without. A real process begins it again after
+   * a failure, which a simulation would rather report.
+   */
+  default void keep(String name, Runnable loop) {
+    start(name, loop);
+  }
+
   /** Waits until the future is done, well or badly, and says whether it was in time. */
   boolean await(CompletableFuture<?> future, Duration timeout);
 

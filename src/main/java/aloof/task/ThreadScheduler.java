@@ -29,6 +29,8 @@ public final class ThreadScheduler implements Scheduler, AutoCloseable {
    */
   private static final Duration SLOW_START = Duration.ofSeconds(1);
 
+  private static final Duration RESTART_PAUSE = Duration.ofSeconds(1);
+
   /** By the task's class. Static, because compiled code belongs to the process. */
   private static final Map<Class<?>, Long> FIRST_USES = new ConcurrentHashMap<>();
 
@@ -96,6 +98,23 @@ public final class ThreadScheduler implements Scheduler, AutoCloseable {
     } catch (RejectedExecutionException e) {
       throw new CancellationException("stopping");
     }
+  }
+
+  @Override
+  public void keep(String name, Runnable loop) {
+    start(
+        name,
+        () -> {
+          try {
+            loop.run();
+          } catch (CancellationException e) {
+            throw e;
+          } catch (RuntimeException e) {
+            LOG.log(System.Logger.Level.ERROR, name + " failed, and will be begun again", e);
+            sleep(RESTART_PAUSE);
+            keep(name, loop);
+          }
+        });
   }
 
   @Override

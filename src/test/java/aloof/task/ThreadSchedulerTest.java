@@ -22,6 +22,21 @@ class ThreadSchedulerTest {
   }
 
   @Test
+  void aLoopThatFailsIsBegunAgain() {
+    var failed = new AtomicBoolean();
+    var again = new CompletableFuture<Boolean>();
+    scheduler.keep(
+        "loop",
+        () -> {
+          if (!failed.getAndSet(true)) {
+            throw new IllegalStateException("once");
+          }
+          again.complete(true);
+        });
+    assertTrue(scheduler.await(again, Duration.ofSeconds(30)));
+  }
+
+  @Test
   void runsEveryTaskOnce() {
     for (int count : new int[] {0, 1, 3, 10_000}) {
       var runs = new AtomicIntegerArray(count);

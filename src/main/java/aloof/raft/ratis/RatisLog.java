@@ -146,8 +146,8 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     var started = new MemberSupervisor(config, machines, peers, scheduler, scrubPause);
     keeper = started;
     started.start();
-    scheduler.start("raise the level", this::raiseLevel);
-    scheduler.start("ping the members", this::keepInTouch);
+    scheduler.keep("raise the level", this::raiseLevel);
+    scheduler.keep("ping the members", this::keepInTouch);
   }
 
   private void keepInTouch() {

@@ -85,13 +85,13 @@ public final class ProcessContext {
     disk =
         new DiskWatch(
             self.name(), new DiskWatch.Probe(data), List.of(endpoint, network), scheduler);
-    scheduler.start("watch the disk", disk::runForever);
-    scheduler.start("heap", () -> HeapTrimmer.trimForever(scheduler));
+    scheduler.keep("watch the disk", disk::runForever);
+    scheduler.keep("heap", () -> HeapTrimmer.trimForever(scheduler));
     seats = new Seats(members(config.getMembersList()), seatingFile(data));
     gossip = new SeatGossip(seats, network);
     gossip.serve(endpoint, self.bank().isEmpty() ? Role.COORDINATOR : Role.GATEWAY);
-    scheduler.start("gossip", () -> gossip.spreadForever(member(), knownNodes(), scheduler));
-    scheduler.start("note the seating", () -> keepWritten(seats));
+    scheduler.keep("gossip", () -> gossip.spreadForever(member(), knownNodes(), scheduler));
+    scheduler.keep("note the seating", () -> keepWritten(seats));
     trust =
         new TrustKeeper(
             credentials, data.resolve("revocations"), seats::addresses, network, endpoint);
@@ -103,7 +103,7 @@ public final class ProcessContext {
                 .addAllCertificates(certificates())
                 .setNow(System.currentTimeMillis())
                 .build());
-    scheduler.start("trust", () -> keepTrustCurrent(keyFiles));
+    scheduler.keep("trust", () -> keepTrustCurrent(keyFiles));
   }
 
   /** Opens the process's port, but not to a key that was revoked while it was down. */

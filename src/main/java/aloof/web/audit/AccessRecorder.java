@@ -50,7 +50,7 @@ public final class AccessRecorder {
   public static AccessRecorder start(
       Consumer<StoredAccesses> log, Path spool, Scheduler scheduler) {
     AccessRecorder recorder = new AccessRecorder(log, spool, scheduler);
-    scheduler.start("access log", recorder::keepMoving);
+    scheduler.keep("access log", recorder::keepMoving);
     return recorder;
   }
 
