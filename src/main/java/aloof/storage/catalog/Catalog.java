@@ -287,7 +287,11 @@ public final class Catalog implements StateMachine {
       expire(key.setBeforeMillis(now - head.getKeepMillis()).build(), next);
     }
     next.setLastSnapshot(snapshot)
-        .addPins(SnapshotPin.newBuilder().setSnapshot(snapshot).setPosition(next.getPosition()).setStamp(stamp(next, next.getPosition())));
+        .addPins(
+            SnapshotPin.newBuilder()
+                .setSnapshot(snapshot)
+                .setPosition(next.getPosition())
+                .setStamp(stamp(next, next.getPosition())));
     return next.getPosition();
   }
 
@@ -457,9 +461,9 @@ public final class Catalog implements StateMachine {
             .filter(each -> each.getPosition() == position)
             .map(each -> each.getKey() + " " + each.getBeforeMillis());
     return Stream.concat(load, expiry)
-            .findFirst()
-            .map(event -> Hashing.sha256().hashString(event, StandardCharsets.UTF_8).asLong() | 1)
-            .orElse(0L);
+        .findFirst()
+        .map(event -> Hashing.sha256().hashString(event, StandardCharsets.UTF_8).asLong() | 1)
+        .orElse(0L);
   }
 
   /** Without a name if there is none. Its position is what a commit's {@code if_notes} gives. */

@@ -183,7 +183,9 @@ public final class Roster {
       CopyCount.Copies copies = count.of(partition);
       int running =
           copies.running() > 0 ? copies.running() : Math.min(1, withLate.of(partition).running());
-      starting |= running == 0 && awaitsReport(health.getMachinesList(), placement, partition.getPartition());
+      starting |=
+          running == 0
+              && awaitsReport(health.getMachinesList(), placement, partition.getPartition());
       health
           .setFewestCopies(Math.min(health.getFewestCopies(), running))
           .setPartitionsShort(

@@ -133,9 +133,11 @@ class RosterTest {
     var piece = PieceRef.newBuilder().setDigest(ByteString.copyFrom(new byte[16]));
     var lists = List.of(PartitionPieces.newBuilder().addPieces(piece).build());
     assertEquals(
-        1, roster.health(head.setHistory(7).build(), placement, lists, List.of()).getFewestCopies());
+        1,
+        roster.health(head.setHistory(7).build(), placement, lists, List.of()).getFewestCopies());
     assertEquals(
-        0, roster.health(head.setHistory(8).build(), placement, lists, List.of()).getFewestCopies());
+        0,
+        roster.health(head.setHistory(8).build(), placement, lists, List.of()).getFewestCopies());
   }
 
   private boolean isUpAt(String address) {
