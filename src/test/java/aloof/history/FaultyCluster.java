@@ -177,10 +177,18 @@ final class FaultyCluster implements AutoCloseable {
   /** Empty if a site says that all its machines are ready and hold all their copies. */
   Optional<String> lacking(String site) {
     try {
-      for (Machine machine : site(site)) {
-        folder().scheduler().join(ask(machine, READY, Duration.ofSeconds(2)));
-      }
-      return site.equals(Machine.LEDGER) ? Optional.empty() : lacking(bank(site).health());
+      return site(site).stream().flatMap(machine -> lacking(machine).stream()).findFirst()
+          .or(() -> site.equals(Machine.LEDGER) ? Optional.empty() : lacking(bank(site).health()));
+    } catch (Unavailable e) {
+      return Optional.of(e.getMessage());
+    }
+  }
+
+  /** Empty if a machine says that it is ready. */
+  Optional<String> lacking(Machine machine) {
+    try {
+      folder().scheduler().join(ask(machine, READY, Duration.ofSeconds(2)));
+      return Optional.empty();
     } catch (Unavailable e) {
       return Optional.of(e.getMessage());
     }

@@ -35,6 +35,7 @@ public final class HistoryCheck {
       @Parameters(paramLabel = "OUT", description = "A new folder.") Path out,
       @Option(names = "--faults", defaultValue = "210") int faults,
       @Option(names = "--long-pauses", defaultValue = "2") int longPauses,
+      @Option(names = "--lasting-waves", defaultValue = "3") int lastingWaves,
       @Option(names = "--banks", defaultValue = "3") int banks,
       @Option(names = "--nodes", defaultValue = "5") int nodes,
       @Option(names = "--features", defaultValue = "8") int features,
@@ -49,6 +50,7 @@ public final class HistoryCheck {
             plan,
             faults,
             longPauses,
+ lastingWaves,
             records,
             List.of(KeptHarm.values()),
             seed)

@@ -23,6 +23,7 @@ class HistoryCheckTest {
         ConsortiumPlan.local(Schema.numbered(3, true), 2, 1, HistoryCheck.CAP, true),
         4,
         0,
+ 0,
         600,
         KeptHarm.OLDER_FOLDER);
   }
@@ -35,16 +36,20 @@ class HistoryCheckTest {
             ConsortiumPlan.local(Schema.numbered(8, false), 3, 4, HistoryCheck.CAP, true),
             24,
             1,
+ 3,
             3000,
             KeptHarm.OLDER_FOLDER,
             KeptHarm.DAMAGED_FILES);
+    for (LastingFaults.Kind kind : LastingFaults.Kind.values()) {
+      assertTrue(findings.count("lasting faults: " + kind) > 0, findings::toString);
+    }
     assertTrue(findings.count("records settled: own group") > 0, findings::toString);
   }
 
   private Findings check(
-      ConsortiumPlan plan, int faults, int longPauses, int records, KeptHarm... harms)
+      ConsortiumPlan plan, int faults, int longPauses, int lastingWaves, int records, KeptHarm... harms)
       throws Exception {
-    new LocalTrial(out, plan, faults, longPauses, records, List.of(harms), 1).record();
+    new LocalTrial(out, plan, faults, longPauses, lastingWaves, records, List.of(harms), 1).record();
     Findings findings = Checker.check(out);
     assertTrue(findings.violations().isEmpty(), () -> "See " + out + "\n" + findings);
     assertEquals(faults, findings.count("faults"));

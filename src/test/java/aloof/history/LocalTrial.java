@@ -13,6 +13,7 @@ record LocalTrial(
     ConsortiumPlan plan,
     int faults,
     int longPauses,
+    int lastingWaves,
     int records,
     List<KeptHarm> harms,
     long seed) {
@@ -38,6 +39,11 @@ record LocalTrial(
           recovered = round % 3 == 2 ? capped(cluster, session, storm) : storm.call();
           runner.mustCommit(0, true, "ladder");
           System.err.printf("%d of %d faults done%n", round * FAULTS_A_ROUND + count, faults);
+        }
+        var lasting = new LastingFaults(cluster, session, workload.banks(), new Random(seed), out);
+        for (int wave = 0; recovered && wave < lastingWaves; wave++) {
+          lasting.play(wave);
+          recovered = nemesis.awaitRecovery();
         }
         capped(cluster, session, runner::askSeveral);
         workload.stop();

@@ -6,7 +6,9 @@ import java.io.IOException;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 
 /** The network between a local cluster's processes: a relay for each caller and address. */
@@ -20,11 +22,13 @@ final class Switchboard implements AutoCloseable {
   /** Counted, because faults overlap. */
   private final Multiset<Direction> cuts = ConcurrentHashMultiset.create();
 
+  private final Set<Machine> blocked = ConcurrentHashMap.newKeySet();
+
   /** Returns the address that the caller must dial in place of one of the callee's. */
   String connect(Machine caller, Machine callee, String address) throws IOException {
     Direction outward = new Direction(caller.name(), callee.name());
     Direction back = new Direction(callee.name(), caller.name());
-    Relay relay = new Relay(address, () -> cuts.contains(outward), () -> cuts.contains(back));
+    Relay relay = new Relay(address, () -> cuts.contains(outward) || blocked.contains(callee), () -> cuts.contains(back));
     lines.add(new Line(caller, callee, relay));
     return relay.address();
   }
@@ -37,6 +41,12 @@ final class Switchboard implements AutoCloseable {
             .toList();
     cuts.addAll(directions);
     return () -> directions.forEach(cuts::remove);
+  }
+
+  /** Stops all calls to a machine but none of its own, and returns what mends that. */
+  Runnable block(Machine machine) {
+    blocked.add(machine);
+    return () -> blocked.remove(machine);
   }
 
   /** Stops both directions, and returns what mends them. */
