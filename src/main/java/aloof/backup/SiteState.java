@@ -107,7 +107,7 @@ record SiteState(ByteString bytes, RaftSnapshot snapshot) {
     boolean agedOut =
         now.getReceiptsCount() > 0 && now.getReceipts(0).getPosition() > last.getPosition();
     return agedOut
-        ? now.getHead().getHistory() == then.getHead().getHistory()
+        ? !earlier.stamps().isEmpty() || now.getHead().getHistory() == then.getHead().getHistory()
         : now.getReceiptsList().contains(last);
   }
 

@@ -68,6 +68,14 @@ public interface ReplicatedLog {
     return 0;
   }
 
+  /**
+   * Whether the group may have lost committed entries when this member started, as it has if the
+   * members' folders were put back. It is known once {@link #catchUp} has returned.
+   */
+  default boolean mayHaveGoneBack() {
+    return false;
+  }
+
   /** Whether this member counts for a quorum. After a start, it doesn't until it has caught up. */
   default boolean voting() {
     return true;

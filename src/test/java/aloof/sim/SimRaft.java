@@ -179,6 +179,15 @@ public final class SimRaft {
     member.votes = false;
   }
 
+  /** Returns what takes the group back to this moment, once all its members have stopped. */
+  public Runnable copyFolders() {
+    Image image = image();
+    return () -> {
+      members.keySet().forEach(this::wipe);
+      restore(image);
+    };
+  }
+
   /** The commands that some member has applied. */
   Image image() {
     return new Image(
@@ -308,6 +317,7 @@ public final class SimRaft {
     private int readyAt;
     private String believedLeader;
     private long lastRestore;
+    private boolean mayHaveGoneBack;
 
     private Log(Member member, SimProcess process) {
       this.member = member;
@@ -331,6 +341,9 @@ public final class SimRaft {
 
     public void start() {
       member.log = this;
+      mayHaveGoneBack =
+          members.size() == 1
+              || members.values().stream().anyMatch(m -> m != member && !(m.running() && m.votes));
       if (member.saved != null) {
         restore(member.saved);
       }
@@ -388,6 +401,11 @@ public final class SimRaft {
       files.forEach((name, own) -> own.restore(command.backup.files.get(name)));
       machines.forEach((name, machine) -> machine.restore(merged.get(name)));
       return merged.get(Catalog.NAME);
+    }
+
+    @Override
+    public boolean mayHaveGoneBack() {
+      return mayHaveGoneBack;
     }
 
     @Override

@@ -39,6 +39,7 @@ final class MemberSupervisor implements AutoCloseable {
   private final CompletableFuture<Void> closed = new CompletableFuture<>();
   private volatile @Nullable Replica replica;
   private @Nullable LogFolder folder;
+  private volatile boolean joinedVoters;
 
   MemberSupervisor(
       RaftConfig config,
@@ -74,6 +75,14 @@ final class MemberSupervisor implements AutoCloseable {
       folder = new LogFolder(config.folder(), config.size());
     }
     return folder;
+  }
+
+  /**
+   * A committed entry is on two members, and one that has forgotten it votes again only once it has
+   * it back. So the entry is lost only if the second starts while the first doesn't vote.
+   */
+  boolean mayHaveGoneBack() {
+    return !joinedVoters;
   }
 
   private synchronized Replica open() throws IOException {
@@ -129,6 +138,11 @@ final class MemberSupervisor implements AutoCloseable {
       try {
         List<RaftStanding> everyone = askEveryone(open);
         VoteFloor floor = VoteFloor.of(everyone);
+        if (!everyone.get(config.seat()).getCompared()) {
+          joinedVoters =
+              everyone.size() > 1
+                  && peers.others().stream().allMatch(seat -> everyone.get(seat).getVoting());
+        }
         open.compared(floor);
         int best =
             IntStream.range(0, everyone.size())

@@ -412,6 +412,12 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
   }
 
   @Override
+  public boolean mayHaveGoneBack() {
+    MemberSupervisor started = keeper;
+    return started == null || started.mayHaveGoneBack();
+  }
+
+  @Override
   public boolean voting() {
     return health().voting();
   }

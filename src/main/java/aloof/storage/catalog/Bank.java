@@ -43,6 +43,7 @@ public final class Bank implements Machines {
   private final Network network;
   private final Scheduler scheduler;
   private Placement placement = new Placement(BankLayout.getDefaultInstance());
+  private volatile boolean opened;
 
   public Bank(
       BankConfig config,
@@ -67,7 +68,7 @@ public final class Bank implements Machines {
    *     this machine's time, so that no one clock can expire a record early
    */
   public long pin(long snapshot, long requestedAt) {
-    found();
+    open();
     long time = Math.min(requestedAt, scheduler.now().toEpochMilli());
     return commit(CatalogCommand.newBuilder().setPinSnapshot(snapshot), time).getPosition();
   }
@@ -228,8 +229,23 @@ public final class Bank implements Machines {
   }
 
   CatalogResult submit(CatalogCommand.Builder command) {
-    found();
+    open();
     return commit(command);
+  }
+
+  /**
+   * Comes before this member's first command. Nodes may have outlived a catalog that went back, and
+   * would take what they know of its lost positions for the new ones.
+   */
+  void open() {
+    if (!opened) {
+      log.catchUp(RAFT_TIMEOUT);
+      if (log.mayHaveGoneBack() && catalog.head().getRevision() > 0) {
+        commit(CatalogCommand.newBuilder().setNewHistory(scheduler.randomLong()));
+      }
+      opened = true;
+    }
+    found();
   }
 
   /** Gives a new bank its first layout. Only the first such command has any effect. */
@@ -266,7 +282,7 @@ public final class Bank implements Machines {
     return switch (command.getKindCase()) {
       case BEGIN_COMPACTIONS, SWAPS, END_UNDO, SKIP_TO, SCHEMA, BEGIN_RESTORE, FOUND ->
           FeatureLevel.SECOND;
-      case COMMIT, EXPIRE, KEEP_MILLIS, RETIRE_MACHINE, READMIT_MACHINE, AGES ->
+      case COMMIT, EXPIRE, KEEP_MILLIS, RETIRE_MACHINE, READMIT_MACHINE, AGES, NEW_HISTORY ->
           FeatureLevel.FOURTH;
       default -> FeatureLevel.FIRST;
     };

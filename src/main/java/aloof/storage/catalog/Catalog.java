@@ -117,6 +117,7 @@ public final class Catalog implements StateMachine {
           next.setPosition(command.getSkipTo()).setHistory(head.getHistory() + command.getSkipTo());
         }
       }
+      case NEW_HISTORY -> next.setHistory(command.getNewHistory());
       case BEGIN_RESTORE -> {
         CatalogRestore.begin(head, command.getBeginRestore(), next);
         partitions.found(command.getBeginRestore());

@@ -57,6 +57,9 @@ public final class CatalogLeader {
   /** For every member, since any may come to lead. */
   public void step() {
     observe();
+    if (log.leader().isPresent()) {
+      bank.open();
+    }
     if (log.leaderTerm() == 0) {
       return;
     }

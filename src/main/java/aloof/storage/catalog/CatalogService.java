@@ -103,6 +103,7 @@ public final class CatalogService {
               SWAP,
               PIN_SNAPSHOT,
               SKIP_TO,
+              NEW_HISTORY,
               SCHEMA,
               RETIRE_SNAPSHOT,
               PRESENT,

@@ -57,6 +57,10 @@ public record CatalogView(
     return head.getExpiriesCount() == 0 ? 0 : head.getExpiriesList().getLast().getPosition();
   }
 
+  public boolean isPinned(long position) {
+    return head.getPinsList().stream().anyMatch(pin -> pin.getPosition() == position);
+  }
+
   /** The first position at or after this one that can be read: a pinned one, or the newest. */
   public long nextReadable(long position) {
     return head.getPinsList().stream()

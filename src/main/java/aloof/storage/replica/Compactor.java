@@ -178,11 +178,12 @@ public final class Compactor {
     return rewrite(jobs);
   }
 
-  /** Leaves out a job if another compaction has come since it was planned. */
+  /** Leaves out a job if another compaction or history has come since it was planned. */
   private List<Job> rewriteUnlessOvertaken(List<Job> jobs) {
     CatalogView now = follower.latest(Lists.transform(jobs, Job::partition));
     return rewrite(
         jobs.stream()
+            .filter(job -> now.head().getHistory() == job.view().head().getHistory())
             .filter(job -> now.partition(job.partition()).getCompactions() == job.compactions())
             .toList());
   }

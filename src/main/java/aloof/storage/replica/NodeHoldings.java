@@ -80,9 +80,8 @@ public final class NodeHoldings implements Holdings {
         position,
         partitions,
         known -> {
-          // A view from before a restore has passed the position too, and lacks its pin.
-          CatalogView view =
-              known.nextReadable(position) == position ? known : follower.latest(partitions);
+          // A lost history's view may have reached the position too, but lacks its pin.
+          CatalogView view = known.isPinned(position) ? known : follower.latest(partitions);
           if (view.nextReadable(position) != position) {
             throw new Refusal("The snapshot at position " + position + " is unknown or retired.");
           }

@@ -89,19 +89,25 @@ public final class Sweeper {
 
   private void dropUnlisted() {
     Map<Integer, List<PieceName>> files = filesByPartition();
-    CatalogView view = follower.current(files.keySet());
+    // The view may be of a lost history, whose tickets say nothing of the present one's.
+    if (!unlisted(files, follower.current(files.keySet())).isEmpty()) {
+      delete(unlisted(files, follower.latest(files.keySet())), () -> true);
+    }
+  }
+
+  private static List<PieceName> unlisted(Map<Integer, List<PieceName>> files, CatalogView view) {
+    List<PieceName> unlisted = new ArrayList<>();
     files.forEach(
         (partition, names) -> {
           Set<PieceName> listed =
               view.partition(partition).getPiecesList().stream()
                   .map(PieceName::of)
                   .collect(Collectors.toSet());
-          delete(
-              names.stream()
-                  .filter(name -> !listed.contains(name) && view.ended(name.ticket()))
-                  .toList(),
-              () -> true);
+          names.stream()
+              .filter(name -> !listed.contains(name) && view.ended(name.ticket()))
+              .forEach(unlisted::add);
         });
+    return unlisted;
   }
 
   /** Deletes copies of other machines' partitions, once each holder has verified its own. */

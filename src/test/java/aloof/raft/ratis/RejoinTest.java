@@ -126,6 +126,7 @@ final class RejoinTest {
         group.restore(b, oldDisk);
       }
       assertEquals(all, group.up().node(b).read());
+      assertFalse(group.node(b).log.mayHaveGoneBack());
 
       group.stop(c);
       group.node(b).add("with-b-alone");
@@ -146,6 +147,7 @@ final class RejoinTest {
       group.start("y");
       assertThrows(Unavailable.class, () -> x.add("usurper", Duration.ofSeconds(3)));
       assertEquals(List.of("kept"), group.up().node("x").read());
+      assertTrue(group.names.stream().anyMatch(name -> group.node(name).log.mayHaveGoneBack()));
     }
   }
 

@@ -28,6 +28,7 @@ import aloof.storage.load.Load;
 import aloof.storage.load.PieceCopier;
 import aloof.storage.piece.Batch;
 import aloof.storage.piece.Disk;
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.Arrays;
@@ -184,6 +185,17 @@ final class SimBank {
     config.members().forEach(member -> replaceDisk(member, Map.of()));
     group.loseLog();
     startAll();
+  }
+
+  /** Returns what puts the members' folders back as they are now. The others run on. */
+  Runnable copyMembers() {
+    Runnable log = group.copyFolders();
+    var images = Maps.toMap(config.members(), member -> disks.get(member).image());
+    return () -> {
+      images.forEach(this::replaceDisk);
+      log.run();
+      startAll();
+    };
   }
 
   /** Lets much time pass quickly, with all nodes paused. */

@@ -96,6 +96,27 @@ class StorageFaultTest {
     assertEquals(0, bank.load(bank.rows(0, 200, 2)).getReplaced());
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aNodeThatOutlivesAPutBackOfItsCatalogForgetsTheLostLoad(boolean asleep) {
+    SimBank bank = bank(1, 5, SCHEMA);
+    String plain = bank.name(4);
+    bank.load(bank.rows(0, 50, 1));
+    Runnable putBack = bank.copyMembers();
+    long lost = bank.load(bank.rows(0, 50, 2)).getPosition();
+    bank.assertReads(bank.rows(0, 50, 2), plain, lost);
+    if (asleep) {
+      bank.process(plain).pause();
+    }
+    putBack.run();
+    assertEquals(lost, bank.load(bank.rows(0, 50, 3)).getPosition());
+    long pinned = bank.pin();
+    bank.process(plain).resume();
+    bank.assertReads(bank.rows(0, 50, 3), plain, pinned);
+    bank.awaitHealthy();
+    bank.assertHolds(bank.rows(0, 50, 3));
+  }
+
   @Test
   void aNodeWithAViewOfAnotherHistoryDoesNotCallASnapshotRetired() {
     SimBank bank = bank(1, 5, SCHEMA);
