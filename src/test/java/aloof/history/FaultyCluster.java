@@ -177,7 +177,9 @@ final class FaultyCluster implements AutoCloseable {
   /** Empty if a site says that all its machines are ready and hold all their copies. */
   Optional<String> lacking(String site) {
     try {
-      return site(site).stream().flatMap(machine -> lacking(machine).stream()).findFirst()
+      return site(site).stream()
+          .flatMap(machine -> lacking(machine).stream())
+          .findFirst()
           .or(() -> site.equals(Machine.LEDGER) ? Optional.empty() : lacking(bank(site).health()));
     } catch (Unavailable e) {
       return Optional.of(e.getMessage());

@@ -50,7 +50,7 @@ public final class HistoryCheck {
             plan,
             faults,
             longPauses,
- lastingWaves,
+            lastingWaves,
             records,
             List.of(KeptHarm.values()),
             seed)

@@ -23,7 +23,7 @@ class HistoryCheckTest {
         ConsortiumPlan.local(Schema.numbered(3, true), 2, 1, HistoryCheck.CAP, true),
         4,
         0,
- 0,
+        0,
         600,
         KeptHarm.OLDER_FOLDER);
   }
@@ -36,7 +36,7 @@ class HistoryCheckTest {
             ConsortiumPlan.local(Schema.numbered(8, false), 3, 4, HistoryCheck.CAP, true),
             24,
             1,
- 3,
+            3,
             3000,
             KeptHarm.OLDER_FOLDER,
             KeptHarm.DAMAGED_FILES);
@@ -47,9 +47,15 @@ class HistoryCheckTest {
   }
 
   private Findings check(
-      ConsortiumPlan plan, int faults, int longPauses, int lastingWaves, int records, KeptHarm... harms)
+      ConsortiumPlan plan,
+      int faults,
+      int longPauses,
+      int lastingWaves,
+      int records,
+      KeptHarm... harms)
       throws Exception {
-    new LocalTrial(out, plan, faults, longPauses, lastingWaves, records, List.of(harms), 1).record();
+    new LocalTrial(out, plan, faults, longPauses, lastingWaves, records, List.of(harms), 1)
+        .record();
     Findings findings = Checker.check(out);
     assertTrue(findings.violations().isEmpty(), () -> "See " + out + "\n" + findings);
     assertEquals(faults, findings.count("faults"));

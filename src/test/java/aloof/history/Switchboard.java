@@ -28,7 +28,11 @@ final class Switchboard implements AutoCloseable {
   String connect(Machine caller, Machine callee, String address) throws IOException {
     Direction outward = new Direction(caller.name(), callee.name());
     Direction back = new Direction(callee.name(), caller.name());
-    Relay relay = new Relay(address, () -> cuts.contains(outward) || blocked.contains(callee), () -> cuts.contains(back));
+    Relay relay =
+        new Relay(
+            address,
+            () -> cuts.contains(outward) || blocked.contains(callee),
+            () -> cuts.contains(back));
     lines.add(new Line(caller, callee, relay));
     return relay.address();
   }
