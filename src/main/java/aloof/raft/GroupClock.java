@@ -13,7 +13,9 @@ import java.util.stream.LongStream;
  */
 public final class GroupClock {
   private static final Duration INTERVAL = Duration.ofMillis(500);
-  private static final Duration TIMEOUT = Duration.ofMillis(250);
+
+  /** As long as the members wait for each other, so that one that can lead can also compare. */
+  private static final Duration TIMEOUT = Duration.ofSeconds(3);
 
   /** Within this of the median, the own clock is taken, which doesn't jitter with the network. */
   private static final Duration CLOSE = Duration.ofSeconds(2);
@@ -55,7 +57,7 @@ public final class GroupClock {
     }
   }
 
-  private void compare() {
+  public void compare() {
     log.peerClocks(TIMEOUT)
         .forEach((seat, clock) -> offsets.put(seat, clock.toEpochMilli() - steady()));
   }

@@ -21,10 +21,11 @@ public final class MemoryLog implements ReplicatedLog {
   public Runnable unapplied = () -> {};
 
   public Supplier<Map<Integer, Instant>> peerClocks = Map::of;
+  public Duration roundTrip = Duration.ZERO;
 
   @Override
   public Map<Integer, Instant> peerClocks(Duration timeout) {
-    return peerClocks.get();
+    return timeout.compareTo(roundTrip) < 0 ? Map.of() : peerClocks.get();
   }
 
   @Override

@@ -25,6 +25,7 @@ import aloof.rpc.Network;
 import aloof.task.Failover;
 import aloof.task.Scheduler;
 import com.google.common.base.Preconditions;
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -393,6 +394,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
 
   @Override
   public Map<Integer, Instant> peerClocks(Duration timeout) {
+    // Each less the steady clock, so that it runs on while a slower peer is waited for.
     Map<Integer, Instant> clocks = new ConcurrentHashMap<>();
     CompletableFuture<?>[] asked =
         peers.others().stream()
@@ -400,10 +402,10 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
                 seat ->
                     peers
                         .standing(seat, ATTEMPT)
-                        .thenAccept(peer -> clocks.put(seat, Instant.ofEpochMilli(peer.getNow()))))
+                        .thenAccept(peer -> clocks.put(seat, Instant.ofEpochMilli(peer.getNow()).minusNanos(scheduler.nanos()))))
             .toArray(CompletableFuture<?>[]::new);
     scheduler.await(CompletableFuture.allOf(asked), timeout);
-    return Map.copyOf(clocks);
+    return Map.copyOf(Maps.transformValues(clocks, clock -> clock.plusNanos(scheduler.nanos())));
   }
 
   @Override
