@@ -6,8 +6,8 @@
 
 **Cause** The backup's schedule stayed armed.
 
-**Fix** A restored schedule is held until the operator sets it again or runs `aloof schedule --resume`, and banks can start no run meanwhile. A night whose deadline passes is recorded as incomplete with that reason, so the alert for a failed night fires. A ledger without a schedule holds nothing back: a removed bank can start a run there until the removal is repeated.
+**Fix** A restored schedule is held until the operator sets it again or runs `aloof schedule --resume`, and banks can start no run meanwhile. A night whose deadline passes is recorded as incomplete with that reason, so the alert for a failed night fires. The mark was the schedule's at first, so a ledger without one let a removed bank start runs. It is now the settings'.
 
-**Test** `ScheduleChangeTest.aRestoredScheduleStartsNothingUntilItIsSetAgain`. It failed before the fix.
+**Test** `ScheduleChangeTest.aRestoredScheduleStartsNothingUntilItIsSetAgain` and `aRestoredLedgerWithoutAScheduleAlsoHoldsTheBanksRuns`. Both failed before the fix.
 
 **Cost** One more command after a restore, and no nights or single scores until then. Ledger format 4.

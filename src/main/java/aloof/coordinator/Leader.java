@@ -137,7 +137,7 @@ final class Leader {
     boolean waits = lead.ledger.members().feeds(fire.getFeedDay()).getLateCount() > 0;
     // A bank that finished during a failover gets the time to tell the new leader.
     long start = waits ? Math.max(fire.getWaitsUntil(), lead.settledAt()) : fire.getDueAt();
-    if (settings.getSchedule().getHeld()) {
+    if (settings.getHeld()) {
       // The night is only recorded, once it is too late for it.
       start = Math.max(start, Nightly.deadline(settings.getSchedule(), fire, Long.MAX_VALUE));
     }

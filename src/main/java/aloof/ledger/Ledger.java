@@ -59,7 +59,7 @@ public final class Ledger implements StateMachine {
       "Another change has reached the ledger since this one was sent, so nothing was changed. Look again, and repeat it if it is still wanted.";
   public static final String NIGHT_BEGAN = "A night began while the schedule was being set.";
   public static final String HELD =
-      "The ledger was restored from a backup, and the schedule waits for its operator to check the members and run aloof schedule --resume.";
+      "The ledger was restored from a backup, and the nights and the banks' runs wait for its operator to check the members and run aloof schedule --resume.";
 
   /** How long the operator has to repeat a longer retention after a restore. */
   private static final Duration RETENTION_GRACE = Duration.ofDays(7);
@@ -268,12 +268,7 @@ public final class Ledger implements StateMachine {
     HistoryGaps.open(history, now, format);
     endAll(now);
     if (format > 3) {
-      LedgerSettings.Builder held =
-          settings.toBuilder().setRetireFrom(now + RETENTION_GRACE.toMillis());
-      if (held.hasSchedule()) {
-        held.getScheduleBuilder().setHeld(true);
-      }
-      settings = held.build();
+      settings = settings.toBuilder().setRetireFrom(now + RETENTION_GRACE.toMillis()).setHeld(true).build();
       raiseSettingsVersion();
       unmet.clear();
       unmet.addAll(members.names());
@@ -418,7 +413,7 @@ public final class Ledger implements StateMachine {
     }
     long version = question.getSnapshot();
     if (format > 3 && !requestedBy.equals(OPERATOR)) {
-      if (settings.getSchedule().getHeld()) {
+      if (settings.getHeld()) {
         throw new Refusal(HELD);
       }
       if (version != 0 && !snapshot(version).getBanksList().contains(requestedBy)) {
@@ -591,11 +586,11 @@ public final class Ledger implements StateMachine {
       case RETENTION_MILLIS ->
           next.setRetentionMillis(change.getRetentionMillis()).clearRetireFrom();
       case SCHEDULE ->
-          next.setSchedule(
+          next.clearHeld().setSchedule(
               format > 3
                   ? change.getSchedule()
                   : replacing(settings.getSchedule(), change.getSchedule()));
-      case NO_SCHEDULE -> next.clearSchedule();
+      case NO_SCHEDULE -> next.clearHeld().clearSchedule();
       case ADMIT -> members.admit(change.getAdmit());
       case REMOVE -> remove(change.getRemove());
       case ACCEPT_LOSS -> members.acceptLoss(change.getAcceptLoss());
@@ -660,7 +655,7 @@ public final class Ledger implements StateMachine {
       return;
     }
     long deadline = Nightly.deadline(schedule, fire, now);
-    if (schedule.getHeld() && now < deadline) {
+    if (settings.getHeld() && now < deadline) {
       return;
     }
     NightlySchedule.Builder next =
@@ -689,7 +684,7 @@ public final class Ledger implements StateMachine {
           LedgerCommand.End.newBuilder()
               .setStatus(Status.INCOMPLETE)
               .setReason(
-                  schedule.getHeld()
+                  settings.getHeld()
                       ? HELD
                       : "No coordinator led between the scheduled time, "
                           + Instant.ofEpochMilli(fire.getDueAt())

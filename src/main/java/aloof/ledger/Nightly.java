@@ -61,7 +61,6 @@ public final class Nightly {
         schedule.toBuilder()
             .setQuestion(schedule.getQuestion().toBuilder().clearRun().clearSnapshot())
             .clearQuestions()
-            .clearHeld()
             .setWaitedUntil(waiting ? now : 0)
             .setNextAt(next);
     for (StandingQuestion rule : questionsAt(schedule, before(schedule, next))) {

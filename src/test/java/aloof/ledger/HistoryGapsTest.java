@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import aloof.coordinator.LeaderTerm;
+import aloof.proto.ChangeSettings;
 import aloof.proto.LedgerCommand;
 import aloof.proto.RunRecord.Status;
 import com.google.protobuf.ByteString;
@@ -30,6 +31,7 @@ class HistoryGapsTest {
   @Test
   void moreSnapshotsThanSecondsUseNoNumberTwice() {
     test.restore(backup);
+    test.change(ChangeSettings.newBuilder().setNoSchedule(true));
     test.crowd();
     long used = snapshotOfARun();
     test.now += 10_000;

@@ -131,6 +131,14 @@ class ScheduleChangeTest {
   }
 
   @Test
+  void aRestoredLedgerWithoutAScheduleAlsoHoldsTheBanksRuns() {
+    test.restore(test.ledger.save());
+    assertThrows(Refusal.class, () -> test.start("b", top(2)));
+    test.change(ChangeSettings.newBuilder().setNoSchedule(true));
+    assertEquals(Status.RUNNING, test.ledger.run(test.start("b", top(2))).getStatus());
+  }
+
+  @Test
   void aRestoredScheduleStartsNothingUntilItIsSetAgain() {
     set("2027-03-01T12:00:00Z", daily("02:00", "UTC"));
     test.at("2027-03-02T03:00:00Z");

@@ -87,7 +87,7 @@ final class BackupCommands {
         System.out.println(
             "Its members are "
                 + String.join(", ", backup.members())
-                + ". Repeat any later change of members, schema, schedule or retention. A schedule then waits for aloof schedule --resume.");
+                + ". Repeat any later change of members, schema, schedule or retention. The nights and the banks' runs then wait for aloof schedule --resume.");
       }
     }
   }

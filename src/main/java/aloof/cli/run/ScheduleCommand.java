@@ -10,6 +10,7 @@ import aloof.model.Refusal;
 import aloof.proto.ChangeSettings;
 import aloof.proto.ConsortiumOverview;
 import aloof.proto.Feeds;
+import aloof.proto.LedgerSettings;
 import aloof.proto.NightlySchedule;
 import aloof.proto.StandingQuestion;
 import com.google.common.base.Preconditions;
@@ -50,7 +51,7 @@ final class ScheduleCommand extends OperatorCommand {
   @Option(
       names = "--resume",
       description =
-          "After a restore of the ledger, once the members are right: let the nights go on.")
+          "After a restore of the ledger, once the members are right: let the nights and the banks' runs go on.")
   boolean resume;
 
   @Mixin QuestionOptions asked = new QuestionOptions();
@@ -88,12 +89,16 @@ final class ScheduleCommand extends OperatorCommand {
     }
     ConsortiumOverview overview =
         time != null || off ? client.change(change.build()) : client.overview();
-    NightlySchedule found = overview.getSettings().getSchedule();
+    LedgerSettings found = overview.getSettings();
     if (resume && found.getHeld()) {
-      overview = client.change(change.setSchedule(found).build(), overview);
+      var same = found.hasSchedule() ? change.setSchedule(found.getSchedule()) : change.setNoSchedule(true);
+      overview = client.change(same.build(), overview);
     }
     System.out.println(
         overview.getSettings().hasSchedule() ? describe(overview) : "No run is scheduled.");
+    if (overview.getSettings().getHeld()) {
+      System.out.println(Ledger.HELD);
+    }
     return 0;
   }
 
@@ -155,9 +160,6 @@ final class ScheduleCommand extends OperatorCommand {
               feeds.getLateCount() == 0
                   ? "All are complete."
                   : "Not yet complete: " + String.join(", ", feeds.getLateList()) + "."));
-    }
-    if (schedule.getHeld()) {
-      lines.add(Ledger.HELD);
     }
     return String.join("\n", lines);
   }
