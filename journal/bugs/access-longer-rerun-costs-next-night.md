@@ -1,9 +1,13 @@
-# A longer rerun costs the next night
+# A longer rerun cost the next night
 
-**Open.** No fix has been tried, and it has no test yet.
-
-**Found by** the access tester, a model. It was shown once.
+**Found by** the access tester, a model.
 
 **Showed as** an incomplete night, after the last one's snapshot and window were run with a larger `top`.
 
-**Cause.** `Turns` takes that run for a retry, and `Nights` for no part of the night.
+**Cause** `Turns` took that run for a retry, and `Nights` for no part of the night. So it drew on the cap, and counted against the next night.
+
+**Fix** Neither looks at the top now.
+
+**Test** `NightsTest.aLongerRerunLeavesTheNextNightItsCap`.
+
+**Cost** None. The rerun shares its night's cap.

@@ -8,6 +8,6 @@
 
 **Fix.** Only a scheduled run ignores reruns.
 
-**Test.** `AllowanceTest.rerunsOfOldNightsShareOneCap`.
+**Test.** `AllowanceTest.rerunsOfOldNightsShareOneCap`, and for points `NightsTest.rerunsOfOldNightsShareOneLimitOfPoints`.
 
 **Cost.** Several reruns in one day can end at the cap, as in 0.3.0.

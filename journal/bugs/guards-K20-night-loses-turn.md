@@ -6,8 +6,8 @@
 
 **Cause** The schedule waited for the same turn as everyone, and other turns spent its cap.
 
-**Fix** With a schedule, only its nights and their reruns open turns of the default questions. The schedule waits only for its own last night. A turn from before there was a schedule still counts against the cap.
+**Fix** With a schedule, only its nights and their reruns open turns of the default questions. A turn from before there was a schedule [goes to the allowance if it fits](limits-schedule-had-a-second-turn.md), and still counts against the cap.
 
 **Test** `AllowanceTest.underAScheduleNoRunByDaySpendsTheNightsCap` and `aRunBeforeTheFirstNightLeavesItItsTurnWithinTheSameCap`. Both failed before the fix.
 
-**Cost** With a schedule, a plain run by day has only the allowance of new records. After a failed night, repeat it with `--snapshot`.
+**Cost** With a schedule, a plain run by day has only the allowance of new records.

@@ -10,4 +10,4 @@
 
 **Test** `ClocksTest`, for six limits and either clock. Its three tests with a clock that moves failed before the fix.
 
-**Cost** A record counts until 24 hours after its run ended. A clock that is set back by over 12 hours between two nights leaves the second only the allowance: with two clocks, that looks the same as the other one jumping ahead.
+**Cost** A record counts until 24 hours after its run ended. A lone gateway's clock that is set back [can cost a night](access-corrected-clock-costs-next-night.md).

@@ -10,4 +10,4 @@
 
 **Test** `ScheduleChangeTest`: `aMovePastMidnightSkipsNoDay` and the two after it, and `aScheduleThatWasWorkedOutBeforeANightBeganIsRefused`. They failed before the fix.
 
-**Cost** One list covers two days. That is longer than the 25 hours that banks agree to by default, so it has only their allowance, and may end as incomplete. Ledger format 4.
+**Cost** One list covers two days. It [takes two turns](clocks-moved-schedule-loses-two-days.md). Ledger format 4.

@@ -90,7 +90,7 @@ final class Advice {
   static String allowance(String bank, RunAccount account, RunRecord run) {
     String more = "--allowance N";
     if (account.getKeptForSchedule()) {
-      return "The disclosure cap is kept for the schedule's runs of this question, and for their reruns. Repeat the last night with its --snapshot, or ask %s."
+      return "The disclosure cap is kept for the schedule's runs of this question, and for their reruns. Repeat the last night, with its --snapshot if it has drawn on the cap, or ask %s."
           .formatted(auditors(bank, more));
     }
     if (account.hasNextTurnAt()) {

@@ -184,7 +184,7 @@ final class RunHost {
       RunRecord run = registered.get();
       reply =
           solver.handle(
-              request.toBuilder().setQuestion(run.getQuestion()).build(),
+              request.toBuilder().setQuestion(privacy.admission().question(run)).build(),
               Duration.ofMillis(run.getDeadline() - run.getRequestedAt()),
               scores.subject(run));
     } finally {

@@ -76,7 +76,7 @@ public final class StandingQuestions {
   }
 
   /** Of a window that rolls, while the clocks don't change. */
-  static Duration length(StandingQuestion question) {
+  public static Duration length(StandingQuestion question) {
     return Duration.ofDays(question.getDays()).plusMillis(question.getLastMillis());
   }
 

@@ -1,6 +1,5 @@
 package aloof.sim;
 
-import aloof.ledger.Ledger;
 import aloof.model.Limits;
 import aloof.model.RecordId;
 import aloof.proto.Question;
@@ -15,8 +14,7 @@ import java.util.function.Predicate;
 
 /**
  * Holds what leaves one bank against its cap and its allowance. No trial lasts 12 hours, so they
- * hold for all its runs together, and each default question has one turn, and one more for the
- * schedule.
+ * hold for all its runs together, and each default question has one turn.
  */
 final class LimitWatch {
   static final int ALLOWANCE = 2000;
@@ -53,17 +51,16 @@ final class LimitWatch {
     Set<RecordId> own = byRun.computeIfAbsent(question.getRun(), _ -> new HashSet<>());
     own.addAll(ids);
     world.sim.check(own.size() <= cap, "%s passed its cap in one run", bank);
-    if (all.size() > cap && !isAgreed(question) && first.stream().allMatch(logged)) {
+    if (all.size() > cap && first.stream().allMatch(logged)) {
       // A run with a turn has paid for them, and ended before it sent them.
       onCap.addAll(first);
     } else if (!first.isEmpty() && all.size() > cap) {
       // Only a run that has a turn doesn't count what the others have taken.
       runsOnCap.add(question.getRun());
       turnsPastTheCap.add(new Turn(question.getSnapshot(), question.getWindow()));
+      long fullLists = turnsPastTheCap.stream().filter(turn -> !turn.window().hasSince()).count();
       world.sim.check(
-          isAgreed(question)
-              && turnsPastTheCap.stream().map(this::kind).distinct().count()
-                  == turnsPastTheCap.size(),
+          isAgreed(question) && fullLists <= 1 && turnsPastTheCap.size() - fullLists <= 1,
           "%s passed its cap with %d records",
           bank,
           all.size());
@@ -73,19 +70,6 @@ final class LimitWatch {
     }
     world.sim.check(onCap.size() <= cap, "%s passed its cap with its turns' records", bank);
     return all.size();
-  }
-
-  /** Whether a turn is of a window, and whether it is the schedule's. */
-  private List<Boolean> kind(Turn turn) {
-    boolean nightly =
-        world.sites.stream()
-            .flatMap(site -> site.gateways.values().stream())
-            .flatMap(gateway -> gateway.history().runs(Integer.MAX_VALUE).stream())
-            .anyMatch(
-                run ->
-                    run.getRequestedBy().equals(Ledger.SCHEDULE)
-                        && run.getQuestion().getSnapshot() == turn.snapshot());
-    return List.of(turn.window().hasSince(), nightly);
   }
 
   private static boolean isAgreed(Question question) {

@@ -1,6 +1,7 @@
 package aloof.solve;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import aloof.model.Entry;
@@ -10,6 +11,7 @@ import aloof.model.Schema;
 import aloof.proto.Question;
 import aloof.proto.RungCount;
 import aloof.synthetic.Generator;
+import aloof.solve.coordinator.Outcome;
 import aloof.task.ThreadScheduler;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -20,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -215,6 +218,20 @@ class LeasePropertiesTest {
             Set.of(
                 Change.DELETE, Change.REPLACE, Change.UNDO, Change.COMPACT, Change.REMOVE_A_BANK)),
         listed::toString);
+  }
+
+  @Test
+  void aColdRunThatIsSetAsideAndEndsAtTheCapLeavesTheLeases() {
+    Consortium banks = new Consortium(1, 1);
+    banks.night();
+    banks.solver.cap = 1;
+    var cold = Question.newBuilder().setTop(TOP).setNeighbors(K).setCold(true).setAside(true);
+    assertInstanceOf(Outcome.OutOfReach.class, banks.solver.run(cold).outcome());
+    banks.solver.cap = Long.MAX_VALUE;
+    LongAdder witnesses = new LongAdder();
+    banks.solver.listener = (_, reply) -> witnesses.add(reply.getVouchers().getWitnessesCount());
+    banks.night();
+    assertTrue(witnesses.sum() >= GROUPS);
   }
 
   private static void apply(Consortium banks, Change change, int group) {

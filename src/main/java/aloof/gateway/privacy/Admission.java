@@ -59,6 +59,17 @@ public final class Admission {
     return verdict.rule();
   }
 
+  /**
+   * The question for the bank's nodes. Beside a schedule, another's cold run must not drop the
+   * leases, or the next night would disclose as much as a first one.
+   */
+  public Question question(RunRecord run) {
+    Question asked = run.getQuestion();
+    return asked.toBuilder()
+        .setAside(asked.getCold() && history.status().getScheduled() && !Nights.isScheduled(run))
+        .build();
+  }
+
   private Rule rule(RunRecord run, BankPolicy policy) {
     if (policy.hasAllowance() && policy.getAllowance() == 0 && datesClosely(run)) {
       return Rule.FINE_WINDOW;
@@ -103,7 +114,7 @@ public final class Admission {
     long listed =
         standing.flatMap(history::latest).map(last -> last.getQuestion().getSnapshot()).orElse(0L);
     return question.getMethod() == Question.Method.LADDER
-        // A cold run drops the leases, so the next night would disclose as much as a first one.
+        // A cold run uses no leases, so it discloses as much as a first one.
         && !question.getCold()
         && standing.isPresent()
         && (run.getOwnSnapshot() || question.getSnapshot() > listed);

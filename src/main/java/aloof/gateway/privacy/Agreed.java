@@ -1,11 +1,13 @@
 package aloof.gateway.privacy;
 
+import aloof.ledger.StandingQuestions;
 import aloof.model.Limits;
 import aloof.model.Refusal;
 import aloof.proto.AgreedList;
 import aloof.proto.AgreedQuestion;
 import aloof.proto.BankPolicy;
 import aloof.proto.Question;
+import aloof.proto.RunRecord;
 import aloof.proto.TimeWindow;
 import com.fasterxml.jackson.annotation.JsonPropertyDescription;
 import com.google.common.primitives.Ints;
@@ -74,6 +76,20 @@ public record Agreed(
 
   boolean covers(Agreed other) {
     return coversListsOf(other) && isClassic() == other.isClassic();
+  }
+
+  /** With the window of the night's standing question, which a move of the schedule stretches. */
+  Agreed inUsualNight(RunRecord night) {
+    long usual = Math.ceilDiv(StandingQuestions.length(night.getStanding()).toMillis(), HOUR_MILLIS);
+    return usual > 0 && usual < hours() ? new Agreed(top, neighbors, (int) usual, method) : this;
+  }
+
+  /**
+   * How many windows of this question cover the other's. Each record of the other's list is in the
+   * list of one of them.
+   */
+  long turnsFor(Agreed other) {
+    return windowHours == null ? 1 : Math.max(1, Math.ceilDiv(other.hours(), windowHours));
   }
 
   /** Whether it is one of those that a bank agrees to without a word of its auditors. */

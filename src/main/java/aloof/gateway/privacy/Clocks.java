@@ -2,6 +2,7 @@ package aloof.gateway.privacy;
 
 import aloof.ledger.History;
 import aloof.proto.RunRecord;
+import aloof.raft.GroupClock;
 import aloof.task.Scheduler;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -10,7 +11,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Dates what a bank has spent by two clocks: its gateway's, which stamps the log, and the
+ * Dates what a bank has spent by two clocks: its gateways' median, which stamps the log, and the
  * coordinators', which stamps the runs. Each stamp is compared only with its own clock, so a steady
  * error changes nothing.
  *
@@ -40,24 +41,24 @@ final class Clocks {
     }
 
     /**
-     * When a span will have passed since a run was asked for and since {@code at}, or 0 if it has.
+     * When a span will have passed since a run began and since {@code at}, or 0 if it has.
      */
     long over(Duration span, long run, long at) {
       RunRecord record = dated(run);
       long byOwn = at + span.toMillis();
       return Math.max(
           isPlausible(at) && byOwn > own ? byOwn : 0,
-          record != null && record.getRequestedAt() + span.toMillis() > ledger
-              ? record.getRequestedAt() + span.toMillis()
+          record != null && began(record) + span.toMillis() > ledger
+              ? began(record) + span.toMillis()
               : 0);
     }
 
     /**
-     * The gateway's time at a run's start, from that of its last work. The bank may have been away
-     * then, so the run's length is the coordinators' word, which its deadline bounds.
+     * The gateway's time at a night's start, from that of its last work in one of the night's runs.
+     * The bank may have been away at first, so the time between is the coordinators' word.
      */
-    long start(RunRecord run, long lastAt) {
-      return lastAt - Math.max(0, Math.min(end(run), ledger) - run.getRequestedAt());
+    long start(RunRecord night, RunRecord run, long lastAt) {
+      return lastAt - Math.max(0, Math.min(end(run), ledger) - began(night));
     }
 
     /** For what has only the coordinators' stamps. It is late only if both clocks are. */
@@ -65,7 +66,7 @@ final class Clocks {
       return Math.min(own, ledger);
     }
 
-    private boolean isPlausible(long at) {
+    boolean isPlausible(long at) {
       return at <= own + FAR_AHEAD;
     }
 
@@ -83,7 +84,14 @@ final class Clocks {
     }
   }
 
+  /** By the coordinators' clock. A missed night is only asked for afterwards, to be recorded. */
+  static long began(RunRecord run) {
+    long deadline = run.getDeadline();
+    return deadline > 0 ? Math.min(deadline, run.getRequestedAt()) : run.getRequestedAt();
+  }
+
   private final History history;
+  private final GroupClock gateways;
   private final Scheduler scheduler;
 
   // Guarded by this.
@@ -96,7 +104,8 @@ final class Clocks {
 
   private long newestSeen;
 
-  Clocks(History history, Scheduler scheduler) {
+  Clocks(History history, GroupClock gateways, Scheduler scheduler) {
+    this.gateways = gateways;
     this.history = history;
     this.scheduler = scheduler;
   }
@@ -129,7 +138,12 @@ final class Clocks {
     return new Now(own, own, Map.of(), List.of());
   }
 
+  /** A gateway that has just started may lead before it has heard of another's clock. */
+  void compareIfNew() {
+    gateways.compareIfNew();
+  }
+
   long own() {
-    return scheduler.now().toEpochMilli();
+    return gateways.now();
   }
 }

@@ -18,6 +18,7 @@ import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * What the disclosure log lacks because the bank lost data. The ledger holds how many records left
@@ -170,9 +171,18 @@ record LostEntries(String bank, History history, DisclosureArchive archive) {
 
   /** Whether a run that has ended is known to have drawn on the allowance here. */
   boolean usedAllowance(long run) {
+    return tally(run).anyMatch(BankTally::hasFromAllowance);
+  }
+
+  /** Whether the log has lost entries of a run that has ended. */
+  boolean lacks(long run) {
+    return tally(run).anyMatch(tally -> tally.getDisclosedRecords() > archive.count(run));
+  }
+
+  private Stream<BankTally> tally(long run) {
     return history.run(run).stream()
         .flatMap(record -> record.getTally().getBanksList().stream())
-        .anyMatch(tally -> tally.getBank().equals(bank) && tally.hasFromAllowance());
+        .filter(tally -> tally.getBank().equals(bank));
   }
 
   /** The bank's tallies of the runs that ended after a time, less what the log has of them. */

@@ -1,5 +1,7 @@
 package aloof.gateway.privacy;
 
+import static aloof.gateway.privacy.Clocks.began;
+
 import aloof.ledger.History;
 import aloof.ledger.Ledger;
 import aloof.proto.DisclosureState;
@@ -7,6 +9,7 @@ import aloof.proto.PointCharge;
 import aloof.proto.Question;
 import aloof.proto.RunRecord;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
@@ -14,8 +17,10 @@ import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 
 /**
- * What "the same night" means, for turns and for all limits. A scheduled run and its reruns belong
- * to the night at which it was asked for, however late they disclose.
+ * What "the same night" means, for turns and for all limits. A night is a scheduled run, the runs
+ * of its window on its snapshot and, if it has failed, those on later ones until the schedule asks
+ * for that window again or is removed. They belong to the time at which it began, however late they
+ * disclose.
  */
 record Nights(Disclosures disclosures, History history, Clocks.Now now) {
   /** Turns this far apart are of different nights. */
@@ -25,43 +30,86 @@ record Nights(Disclosures disclosures, History history, Clocks.Now now) {
     return run.getRequestedBy().equals(Ledger.SCHEDULE);
   }
 
-  /** The scheduled run that this one is, or repeats. */
+  /** The scheduled run that this one is, repeats or makes up for. */
   Optional<RunRecord> of(RunRecord run) {
-    return isScheduled(run)
-        ? Optional.of(run)
-        : now.scheduled().stream().filter(night -> repeats(run, night)).findFirst();
+    if (isScheduled(run)) {
+      return Optional.of(run);
+    }
+    Question asked = run.getQuestion();
+    List<RunRecord> alike =
+        now.scheduled().stream().filter(night -> isLike(asked, night.getQuestion())).toList();
+    return alike.stream()
+        .filter(night -> night.getQuestion().getSnapshot() == asked.getSnapshot())
+        .findFirst()
+        .or(
+            () ->
+                alike.stream()
+                    .filter(night -> night.getQuestion().getSnapshot() < asked.getSnapshot())
+                    .findFirst()
+                    .filter(night -> hasFailed(night) && history.status().getScheduled()));
   }
 
   Optional<RunRecord> of(long run) {
-    return history.run(run).flatMap(this::of);
+    return find(run).flatMap(this::of);
   }
 
-  private static boolean repeats(RunRecord run, RunRecord night) {
-    Question asked = run.getQuestion();
-    Question first = night.getQuestion();
-    return asked.getSnapshot() == first.getSnapshot()
-        && asked.getWindow().equals(first.getWindow())
+  /** The history may have to read a file for it. */
+  private Optional<RunRecord> find(long run) {
+    return Optional.ofNullable(now.recent().get(run)).or(() -> history.run(run));
+  }
+
+  /** Whatever the top, as for a turn's retry, or a retry could draw on the cap for no night. */
+  private static boolean isLike(Question asked, Question first) {
+    return asked.getWindow().equals(first.getWindow())
         && asked.getMethod() == first.getMethod()
-        && asked.getNeighbors() == first.getNeighbors()
-        && asked.getTop() <= first.getTop();
+        && asked.getNeighbors() == first.getNeighbors();
   }
 
-  /** When the night after this scheduled run's may begin, or 0 if it may. */
-  long next(RunRecord night) {
-    long run = night.getQuestion().getRun();
-    long start =
-        disclosures
-            .archive()
-            .run(run)
-            .map(DisclosureState.Run::getLastAt)
-            .or(() -> charges(run).map(PointCharge::getAt).findFirst())
-            .map(lastAt -> now.start(night, lastAt))
-            .orElse(night.getRequestedAt());
-    return now.over(APART, run, start);
+  private static boolean hasFailed(RunRecord night) {
+    return night.getStatus() != RunRecord.Status.RUNNING
+        && night.getStatus() != RunRecord.Status.COMMITTED;
   }
 
-  private Stream<PointCharge> charges(long run) {
-    return disclosures.charges().stream().filter(charge -> charge.getRun() == run);
+  /**
+   * When a night began by the gateway's clock. If the bank did nothing in the scheduled run, that
+   * is worked out from another {@code run} of the night.
+   *
+   * <p>It is no later than when the night was due, counted from the one before. If the two differ,
+   * either the gateway's clock was ahead, or the coordinators' was behind and the night came late.
+   */
+  long start(RunRecord night, long run) {
+    long stamped =
+        Stream.concat(Stream.of(night), find(run).stream())
+            .flatMap(each -> lastAt(each).map(at -> now.start(night, each, at)).stream())
+            .findFirst()
+            .orElse(began(night));
+    return now.scheduled().stream()
+        .filter(before -> began(before) <= began(night) - APART.toMillis())
+        .flatMap(before -> lastAt(before).map(at -> due(night, before, at)).stream())
+        .limit(1)
+        .reduce(stamped, Math::min);
+  }
+
+  private long due(RunRecord night, RunRecord before, long lastAt) {
+    return now.start(before, before, lastAt) + began(night) - began(before);
+  }
+
+  private Optional<Long> lastAt(RunRecord record) {
+    long run = record.getQuestion().getRun();
+    return disclosures
+        .archive()
+        .run(run)
+        .map(DisclosureState.Run::getLastAt)
+        .or(
+            () ->
+                disclosures.charges().stream()
+                    .filter(charge -> charge.getRun() == run)
+                    .map(PointCharge::getAt)
+                    .findFirst());
+  }
+
+  private boolean isOver(RunRecord night, long run) {
+    return now.over(APART, night.getQuestion().getRun(), start(night, run)) == 0;
   }
 
   /**
@@ -73,7 +121,7 @@ record Nights(Disclosures disclosures, History history, Clocks.Now now) {
     if (own.isEmpty()) {
       return _ -> true;
     }
-    long latest = own.get().getRequestedAt() - APART.toMillis();
+    long latest = began(own.get()) - APART.toMillis();
     // Kept, so that all batches of a run get the same answer.
     Map<Long, Boolean> counts = new ConcurrentHashMap<>();
     return other ->
@@ -84,7 +132,7 @@ record Nights(Disclosures disclosures, History history, Clocks.Now now) {
                     .run(other)
                     .filter(earlier -> isScheduled(run) || isScheduled(earlier))
                     .flatMap(this::of)
-                    .filter(night -> night.getRequestedAt() <= latest && next(night) == 0)
+                    .filter(night -> began(night) <= latest && isOver(night, other))
                     .isEmpty());
   }
 }

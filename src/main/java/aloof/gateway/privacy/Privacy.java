@@ -8,6 +8,7 @@ import aloof.proto.PolicyChange;
 import aloof.proto.PolicyEdit;
 import aloof.proto.PolicyReport;
 import aloof.proto.Safeguards;
+import aloof.raft.GroupClock;
 import aloof.raft.ReplicatedLog;
 import aloof.task.Scheduler;
 import java.lang.System.Logger.Level;
@@ -27,6 +28,7 @@ public final class Privacy {
   private final OptionalLong configuredCap;
   private final boolean trial;
   private final Scheduler scheduler;
+  private final GroupClock gateways;
   private final Disclosures disclosures;
   private final LostEntries lost;
   private final RunLimits limits;
@@ -52,7 +54,8 @@ public final class Privacy {
     this.scheduler = scheduler;
     disclosures = new Disclosures(log);
     lost = new LostEntries(bank, history, disclosures.archive());
-    Clocks clocks = new Clocks(history, scheduler);
+    gateways = new GroupClock(log, scheduler);
+    Clocks clocks = new Clocks(history, gateways, scheduler);
     limits =
         new RunLimits(disclosures, history, lost, clocks, () -> Policy.of(policy()), scheduler);
     admission = new Admission(disclosures, history, clocks);
@@ -164,6 +167,7 @@ public final class Privacy {
   }
 
   void tidy() {
+    gateways.compare();
     if (history.running().isEmpty()) {
       search.prepare();
     }

@@ -369,10 +369,7 @@ public final class RunLimits implements DisclosureLog {
             .setAt(clocks.own())
             .addAllRecipients(counted.members())
             .setSource(terms.source());
-    terms
-        .turn()
-        .agreed()
-        .ifPresent(agreed -> batch.setAgreed(agreed.toMessage()).setWindow(question.getWindow()));
+    terms.turn().grant().ifPresent(grant -> grant.mark(batch.setWindow(question.getWindow())));
     return batch;
   }
 
@@ -382,16 +379,23 @@ public final class RunLimits implements DisclosureLog {
     Lost unlogged = unlogged(counted, time);
     Policy now = policy.get();
     Question question = counted.run().getQuestion();
+    long cap = Objects.requireNonNullElse(now.cap(), Limits.defaultDisclosureCap(records));
+    Optional<Allowance> allowance =
+        Optional.ofNullable(now.allowance())
+            .map(daily -> allowance(daily, allowanceUsed(unlogged.allowance(), time)));
     Turns.Answer turn =
         spending.turns.ask(
-            counted.run(), now.agreed(), history.status().getScheduled(), nights(time));
+            counted.run(),
+            now.agreed(),
+            history.status().getScheduled(),
+            nights(time),
+            runs -> counted.all().size() + unlogged.all() <= cap && fit(runs, allowance));
     Source source =
-        turn.agreed().isPresent()
+        turn.grant().isPresent()
             ? Source.CAP
             : question.getMethod() == Question.Method.SCORE
                 ? Source.SINGLE_SCORES
                 : Source.ALLOWANCE;
-    long cap = Objects.requireNonNullElse(now.cap(), Limits.defaultDisclosureCap(records));
     Window today = source == Source.CAP ? counted.onCap() : counted.all();
     List<Limit> limits = new ArrayList<>();
     limits.add(
@@ -411,12 +415,14 @@ public final class RunLimits implements DisclosureLog {
     }
     Limit least = limits.stream().min(Comparator.comparingLong(Limit::most)).orElseThrow();
     limits.addFirst(new Limit(counted.own(), 0, least.most(), least.words()));
-    return new Terms(
-        source,
-        turn,
-        limits,
-        Optional.ofNullable(source == Source.ALLOWANCE ? now.allowance() : null)
-            .map(daily -> allowance(daily, allowanceUsed(unlogged.allowance(), time))));
+    return new Terms(source, turn, limits, allowance.filter(_ -> source == Source.ALLOWANCE));
+  }
+
+  /** Whether the allowance has room for what these runs took from the cap. */
+  private boolean fit(List<Long> runs, Optional<Allowance> allowance) {
+    return allowance.isEmpty()
+        || (runs.stream().noneMatch(lost::lacks)
+            && spending.capUsedBy(runs) <= allowance.orElseThrow().room());
   }
 
   private static Allowance allowance(long daily, Used used) {
@@ -453,7 +459,7 @@ public final class RunLimits implements DisclosureLog {
     if (known == null || known.revision() != revision) {
       List<Agreed> agreed = policy.get().agreed();
       lost.onCap(now.earlier() - DAY.toMillis())
-          .forEach(other -> spending.turns.addLost(other, agreed));
+          .forEach(other -> spending.turns.addLost(other, agreed, nights(now)));
       known =
           new Lost(
               revision,
@@ -482,6 +488,7 @@ public final class RunLimits implements DisclosureLog {
 
   private Counts begin(RunRecord record) {
     long run = record.getQuestion().getRun();
+    clocks.compareIfNew();
     Nights nights = nights(clocks.now());
     LongPredicate runs = nights.countedAgainst(record);
     boolean nightly = nights.of(record).isPresent();

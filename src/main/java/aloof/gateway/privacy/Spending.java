@@ -3,8 +3,10 @@ package aloof.gateway.privacy;
 import aloof.proto.DisclosureBatch;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
@@ -13,7 +15,11 @@ import java.util.concurrent.ConcurrentHashMap;
  * One task at a time may advance it and ask for turns or sums.
  */
 final class Spending {
-  private record Taken(long run, long at, long records) {}
+  private record Taken(long run, long at, long records) {
+    Taken and(Taken later) {
+      return new Taken(run, later.at, records + later.records);
+    }
+  }
 
   final Departures departures = new Departures();
   final Turns turns = new Turns();
@@ -21,6 +27,9 @@ final class Spending {
   // The new records that were taken from the allowance.
   private final List<Taken> allowanceByBatch = new ArrayList<>();
   private final Map<Long, Long> allowanceByRun = new ConcurrentHashMap<>();
+
+  /** The new records of the runs that had turns. */
+  private final Map<Long, Taken> capByRun = new HashMap<>();
 
   private final int edition;
   private long nextBatch;
@@ -54,14 +63,25 @@ final class Spending {
     return allowanceByRun.getOrDefault(run, 0L);
   }
 
+  /** The new records that these runs took from the cap. */
+  long capUsedBy(List<Long> runs) {
+    return runs.stream().map(capByRun::get).filter(Objects::nonNull).mapToLong(Taken::records).sum();
+  }
+
   private void add(DisclosureBatch batch) {
     nextBatch++; // One by one, so that none counts twice if a volume can't be read.
     departures.add(batch);
     turns.add(batch);
-    long taken = batch.getNewPlacesCount();
-    if (batch.getSource() == DisclosureBatch.Source.ALLOWANCE && taken > 0) {
-      allowanceByBatch.add(new Taken(batch.getRun(), batch.getAt(), taken));
-      allowanceByRun.merge(batch.getRun(), taken, Long::sum);
+    batch.getDisplacedList().stream()
+        .map(capByRun::remove)
+        .filter(Objects::nonNull)
+        .forEach(allowanceByBatch::add);
+    var taken = new Taken(batch.getRun(), batch.getAt(), batch.getNewPlacesCount());
+    if (batch.hasAgreed()) {
+      capByRun.merge(batch.getRun(), taken, Taken::and);
+    } else if (batch.getSource() == DisclosureBatch.Source.ALLOWANCE && taken.records() > 0) {
+      allowanceByBatch.add(taken);
+      allowanceByRun.merge(batch.getRun(), taken.records(), Long::sum);
     }
   }
 }

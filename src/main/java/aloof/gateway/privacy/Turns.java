@@ -7,26 +7,48 @@ import aloof.proto.RunRecord;
 import aloof.proto.TimeWindow;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * Which runs may draw on the cap. Each agreed question has a turn for one snapshot and window, and
- * the next one 12 hours later. The schedule waits only for its own last night, since the cap counts
- * the other turns against it anyway. Not thread-safe.
+ * the next one 12 hours after that turn's first record left. Not thread-safe.
+ *
+ * <p>Only the schedule may come sooner, since it dates a night's turn by when the night began, up
+ * to a day before it was used. Those dates are 12 hours apart too, so over any span a question has
+ * at most two turns more than one in 12 hours, and each of the two was left unused before.
  */
 final class Turns {
-  /** {@code run} opened it, and its first record left {@code at}. */
-  private record Turn(long snapshot, TimeWindow window, long run, long at) {}
+  /** {@code run} opened it, and its first record left {@code at}. It stands for {@code size}. */
+  private record Turn(long snapshot, TimeWindow window, long run, long at, long size) {
+    boolean isFor(long otherSnapshot, TimeWindow otherWindow) {
+      return snapshot == otherSnapshot && window.equals(otherWindow);
+    }
+  }
 
   /**
-   * Either the agreed question as which a run draws on the cap, or else when it next could, or that
-   * only the schedule can.
+   * The agreed question as which a run draws on the cap.
+   *
+   * @param size how many of its turns that takes
+   * @param displaced the runs of a turn that goes to the allowance instead
    */
-  record Answer(Optional<Agreed> agreed, OptionalLong nextAt, boolean keptForSchedule) {}
+  record Grant(Agreed agreed, long size, List<Long> displaced) {
+    void mark(DisclosureBatch.Builder batch) {
+      batch.setAgreed(agreed.toMessage()).setMoreTurns(size - 1).addAllDisplaced(displaced);
+    }
+  }
+
+  /** Either a grant, or else when the run next could have one, or that only the schedule can. */
+  record Answer(Optional<Grant> grant, OptionalLong nextAt, boolean keptForSchedule) {}
 
   /** Oldest first. */
   private final ListMultimap<Agreed, Turn> turns = ArrayListMultimap.create();
@@ -34,106 +56,199 @@ final class Turns {
   /** A run keeps its turn, however long it takes. */
   private final Map<Long, Agreed> byRun = new HashMap<>();
 
+  /** The runs that have drawn on each turn. */
+  private final ListMultimap<Turn, Long> runs = ArrayListMultimap.create();
+
   void add(DisclosureBatch batch) {
     if (batch.hasAgreed()) {
+      Agreed agreed = Agreed.of(batch.getAgreed());
+      if (batch.getDisplacedCount() > 0) {
+        batch.getDisplacedList().forEach(byRun::remove);
+        turns.get(agreed).removeIf(turn -> batch.getDisplacedList().contains(turn.run()));
+      }
+      long size = batch.getMoreTurns() + 1;
       add(
-          Agreed.of(batch.getAgreed()),
-          new Turn(batch.getSnapshot(), batch.getWindow(), batch.getRun(), batch.getAt()));
+          agreed,
+          new Turn(batch.getSnapshot(), batch.getWindow(), batch.getRun(), batch.getAt(), size));
     }
   }
 
   private void add(Agreed agreed, Turn turn) {
-    boolean begins = !agreed.equals(byRun.put(turn.run(), agreed));
+    if (agreed.equals(byRun.put(turn.run(), agreed))) {
+      return;
+    }
     // A retry begins no turn, or one in the afternoon would take the coming night's.
-    if (begins && !isRetry(agreed, turn.snapshot(), turn.window())) {
+    if (!isRetry(agreed, turn.snapshot(), turn.window())) {
       turns.put(agreed, turn);
     }
+    runs.put(turns.get(agreed).getLast(), turn.run());
   }
 
   /** Takes in, oldest first, a run that drew on the cap in entries that the log has lost. */
-  void addLost(RunRecord run, List<Agreed> all) {
+  void addLost(RunRecord run, List<Agreed> all, Nights nights) {
     Question asked = run.getQuestion();
-    var turn = new Turn(asked.getSnapshot(), asked.getWindow(), asked.getRun(), run.getEndedAt());
-    fitting(asked, all).stream()
-        .filter(agreed -> !byRun.containsKey(turn.run()))
+    fitting(run, all, nights).stream()
+        .filter(_ -> !byRun.containsKey(asked.getRun()))
         // Of one night's questions, a later one found the narrower turn taken.
-        .filter(agreed -> !Nights.isScheduled(run) || !isTakenOn(agreed, turn))
+        .filter(fit -> !Nights.isScheduled(run) || !isTakenOn(fit.agreed(), asked))
         .findFirst()
-        .filter(agreed -> latest(agreed).filter(last -> last.run() > turn.run()).isEmpty())
-        .ifPresent(agreed -> add(agreed, turn));
+        .filter(fit -> latest(fit.agreed()).filter(last -> last.run() > asked.getRun()).isEmpty())
+        .ifPresent(
+            fit ->
+                add(
+                    fit.agreed(),
+                    new Turn(
+                        asked.getSnapshot(),
+                        asked.getWindow(),
+                        asked.getRun(),
+                        run.getEndedAt(),
+                        fit.size())));
   }
 
-  private boolean isTakenOn(Agreed agreed, Turn turn) {
+  private boolean isTakenOn(Agreed agreed, Question asked) {
     return latest(agreed)
-        .filter(last -> last.snapshot() == turn.snapshot() && !last.window().equals(turn.window()))
+        .filter(last -> last.snapshot() == asked.getSnapshot())
+        .filter(last -> !last.window().equals(asked.getWindow()))
         .isPresent();
   }
 
-  /** {@code hasSchedule} keeps the default questions' turns, and so their cap, for the nights. */
-  Answer ask(RunRecord run, List<Agreed> all, boolean hasSchedule, Nights nights) {
+  /**
+   * @param hasSchedule keeps the default questions' turns, and so their cap, for the nights
+   * @param fitAllowance whether the limits would have held with these runs on the allowance
+   */
+  Answer ask(
+      RunRecord run,
+      List<Agreed> all,
+      boolean hasSchedule,
+      Nights nights,
+      Predicate<List<Long>> fitAllowance) {
     Question question = run.getQuestion();
-    List<Agreed> fitting = fitting(question, all);
-    boolean scheduled = Nights.isScheduled(run);
-    // Only the schedule goes on to a wider question, which was likely agreed for its sake.
-    List<Agreed> open =
-        scheduled
-            ? fitting
-            : fitting.stream()
-                .limit(1)
-                .filter(
-                    agreed ->
-                        !hasSchedule || !agreed.needsNoAuditor() || nights.of(run).isPresent())
-                .toList();
-    Optional<Agreed> found =
+    List<Grant> fitting = fitting(run, all, nights);
+    Optional<Grant> held =
         fitting.stream()
             .filter(
-                agreed ->
-                    agreed.equals(byRun.get(question.getRun()))
-                        || isRetry(agreed, question.getSnapshot(), question.getWindow()))
-            .findFirst()
-            .or(
-                () ->
-                    open.stream()
-                        .filter(agreed -> nextAt(agreed, scheduled, nights) == 0)
-                        .findFirst());
+                fit ->
+                    fit.agreed().equals(byRun.get(question.getRun()))
+                        || isRetry(fit.agreed(), question.getSnapshot(), question.getWindow()))
+            .findFirst();
+    if (held.isPresent()) {
+      return new Answer(held, OptionalLong.empty(), false);
+    }
+    boolean scheduled = Nights.isScheduled(run);
+    // Only the schedule goes on to a wider question, which was likely agreed for its sake.
+    List<Grant> open =
+        fitting.stream()
+            .limit(scheduled ? fitting.size() : 1)
+            .filter(
+                fit ->
+                    scheduled
+                        || !hasSchedule
+                        || !fit.agreed().needsNoAuditor()
+                        || isItsNights(run, fit.agreed(), nights))
+            .toList();
+    Optional<Grant> found =
+        open.stream().filter(fit -> nextAt(fit, scheduled, nights) == 0).findFirst();
+    if (found.isEmpty() && scheduled) {
+      found =
+          open.stream()
+              .flatMap(fit -> displacing(fit, nights).stream())
+              .filter(fit -> fitAllowance.test(fit.displaced()))
+              .findFirst();
+    }
     return new Answer(
         found,
         found.isPresent()
             ? OptionalLong.empty()
-            : open.stream().mapToLong(agreed -> nextAt(agreed, scheduled, nights)).min(),
+            : open.stream().mapToLong(fit -> nextAt(fit, scheduled, nights)).min(),
         open.isEmpty() && !fitting.isEmpty());
   }
 
   /** The narrowest first. */
-  private static List<Agreed> fitting(Question question, List<Agreed> all) {
+  private static List<Grant> fitting(RunRecord run, List<Agreed> all, Nights nights) {
+    Question question = run.getQuestion();
     Optional<Agreed> asked = Agreed.toFit(question).filter(_ -> History.makesList(question));
+    Optional<Agreed> usual = asked.map(fit -> nights.of(run).map(fit::inUsualNight).orElse(fit));
     return all.stream()
-        .filter(agreed -> asked.filter(agreed::covers).isPresent())
+        .filter(agreed -> usual.filter(agreed::covers).isPresent())
         .sorted(Agreed.NARROWEST_FIRST)
+        .map(agreed -> new Grant(agreed, agreed.turnsFor(asked.orElseThrow()), List.of()))
         .toList();
+  }
+
+  /** Whether the run is of a night that has not had this question's turn on another snapshot. */
+  private boolean isItsNights(RunRecord run, Agreed agreed, Nights nights) {
+    Optional<RunRecord> night = nights.of(run);
+    return night.isPresent()
+        && recent(agreed, nights).stream()
+            .filter(turn -> turn.snapshot() != run.getQuestion().getSnapshot())
+            .noneMatch(turn -> nights.of(turn.run()).equals(night));
+  }
+
+  /** The grant in place of the latest turn, if that is no night's and nothing else is in the way. */
+  private Optional<Grant> displacing(Grant fit, Nights nights) {
+    return latest(fit.agreed())
+        .filter(turn -> nights.of(turn.run()).isEmpty())
+        .map(turn -> new Grant(fit.agreed(), fit.size(), List.copyOf(runs.get(turn))))
+        .filter(instead -> nextNightAt(instead, nights) == 0);
   }
 
   private Optional<Turn> latest(Agreed agreed) {
     return turns.get(agreed).reversed().stream().findFirst();
   }
 
+  private List<Turn> recent(Agreed agreed, Nights nights) {
+    return turns.get(agreed).stream()
+        .filter(turn -> nights.now().within(RunLimits.MONTH, turn.run(), turn.at()))
+        .toList();
+  }
+
   private boolean isRetry(Agreed agreed, long snapshot, TimeWindow window) {
-    return latest(agreed)
-        .filter(turn -> turn.snapshot() == snapshot && turn.window().equals(window))
-        .isPresent();
+    return latest(agreed).filter(turn -> turn.isFor(snapshot, window)).isPresent();
   }
 
   /** 0 if the turn is free. */
-  private long nextAt(Agreed agreed, boolean scheduled, Nights nights) {
-    if (!scheduled) {
-      return latest(agreed)
-          .map(turn -> nights.now().over(Nights.APART, turn.run(), turn.at()))
-          .orElse(0L);
+  private long nextAt(Grant fit, boolean scheduled, Nights nights) {
+    return scheduled
+        ? nextNightAt(fit, nights)
+        : latest(fit.agreed())
+            .map(turn -> nights.now().over(apart(fit.size()), turn.run(), turn.at()))
+            .orElse(0L);
+  }
+
+  /** Gives each turn the earliest date that it can have, 12 hours after the one before. */
+  private long nextNightAt(Grant fit, Nights nights) {
+    Clocks.Now now = nights.now();
+    List<Turn> dated = new ArrayList<>();
+    Set<List<Object>> seen = new HashSet<>();
+    for (Turn turn : recent(fit.agreed(), nights)) {
+      Optional<RunRecord> night = nights.of(turn.run());
+      // A night's rerun that came after a later turn is still the night's one turn.
+      boolean repeats = !seen.add(List.of(turn.snapshot(), turn.window())) && night.isPresent();
+      if (!repeats && !fit.displaced().contains(turn.run())) {
+        dated.add(night.map(its -> asOf(its, turn, nights)).orElse(turn));
+      }
     }
-    return turns.get(agreed).reversed().stream()
-        .flatMap(turn -> nights.of(turn.run()).stream())
-        .findFirst()
-        .map(nights::next)
-        .orElse(0L);
+    dated.sort(Comparator.comparingLong(Turn::at));
+    long date = now.own() - RunLimits.MONTH.toMillis();
+    long next = 0;
+    for (Turn turn : dated) {
+      next = Math.max(next, now.over(apart(fit.size()), turn.run(), turn.at()));
+      if (now.isPlausible(turn.at()) && turn.at() > now.own() - RunLimits.MONTH.toMillis()) {
+        date = Math.max(turn.at(), date + apart(turn.size()).toMillis());
+      }
+    }
+    long due = date + apart(fit.size()).toMillis();
+    return Math.max(next, due > now.own() ? due : 0);
+  }
+
+  /** The coordinators say how late a night's turn was used, and are believed up to a day. */
+  private static Turn asOf(RunRecord night, Turn turn, Nights nights) {
+    long start = Math.max(nights.start(night, turn.run()), turn.at() - RunLimits.DAY.toMillis());
+    return new Turn(
+        turn.snapshot(), turn.window(), night.getQuestion().getRun(), start, turn.size());
+  }
+
+  private static Duration apart(long turns) {
+    return Nights.APART.multipliedBy(turns);
   }
 }

@@ -1,6 +1,8 @@
 package aloof.gateway.privacy;
 
 import static aloof.gateway.privacy.TestBank.RECORDS;
+import static aloof.gateway.privacy.TestBank.full;
+import static aloof.gateway.privacy.TestBank.window;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -8,7 +10,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import aloof.model.Refusal;
 import aloof.proto.AuditPlan;
-import aloof.proto.ConsortiumStatus;
 import aloof.proto.Question;
 import aloof.proto.RunAccount;
 import aloof.proto.RunRecord;
@@ -28,19 +29,10 @@ class AllowanceTest {
   private static final long HOUR = Duration.ofHours(1).toMillis();
 
   private TestBank bank;
-  private long nextId;
 
   @BeforeEach
   void start(@TempDir Path dir) {
     bank = new TestBank(dir.resolve("index"), false);
-  }
-
-  private static Question.Builder full() {
-    return Question.newBuilder().setTop(1000).setNeighbors(50);
-  }
-
-  private static Question.Builder window(long since, long until) {
-    return full().setWindow(TimeWindow.newBuilder().setSince(since).setUntil(until));
   }
 
   private long ask(String askedBy, Question.Builder question) {
@@ -49,8 +41,7 @@ class AllowanceTest {
 
   /** How many of so many new records may leave. */
   private int draw(long run, int records) {
-    nextId += records;
-    return bank.record(run, LongStream.range(nextId - records, nextId).toArray());
+    return bank.draw(run, records);
   }
 
   /** With no allowance, only a run that has a turn gets a new record. */
@@ -92,11 +83,11 @@ class AllowanceTest {
     long next = bank.now().plus(Duration.ofHours(12)).toEpochMilli();
     bank.pass(Duration.ofHours(11));
     assertFalse(hasTurn("operator", window(1, HOUR).setSnapshot(50)));
-    assertFalse(hasTurn("b", window(0, HOUR).setSnapshot(51)));
+    assertFalse(hasTurn("schedule", window(0, HOUR).setSnapshot(51)));
     assertEquals(next, account(ask("operator", window(1, HOUR))).getNextTurnAt());
     bank.pass(Duration.ofHours(2));
     assertTrue(hasTurn("operator", window(0, HOUR).setSnapshot(50)));
-    assertTrue(hasTurn("operator", window(1, HOUR)), "the retry began no turn");
+    assertTrue(hasTurn("schedule", window(1, HOUR)), "the retry began no turn");
     assertFalse(hasTurn("operator", window(0, HOUR).setSnapshot(50)));
   }
 
@@ -175,7 +166,7 @@ class AllowanceTest {
   @Test
   void onlyTheScheduleTakesAWiderQuestionsTurn() {
     bank.set("{'agree': [{'top': 1000, 'neighbors': 50, 'windowHours': 48}]}");
-    assertTrue(hasTurn("schedule", window(0, HOUR)));
+    assertTrue(hasTurn("operator", window(0, HOUR)));
     assertFalse(hasTurn("operator", window(1, HOUR)));
     assertTrue(hasTurn("schedule", window(2, HOUR)));
     assertFalse(hasTurn("schedule", window(3, HOUR)));
@@ -216,7 +207,7 @@ class AllowanceTest {
     bank.pass(Duration.ofHours(7));
     long rerun = ask("operator", full().setSnapshot(50));
     assertEquals(5000, bank.record(rerun, LongStream.range(0, 6000).toArray()));
-    nextId = 6000;
+    bank.nextId = 6000;
     bank.pass(Duration.ofHours(17));
     assertEquals(5000, draw(ask("schedule", full()), 6000));
   }
@@ -229,7 +220,7 @@ class AllowanceTest {
       bank.pass(Duration.ofHours(24));
     }
     bank.pass(Duration.ofHours(24));
-    nextId = 0;
+    bank.nextId = 0;
     assertEquals(3000, draw(ask("operator", full().setSnapshot(50)), 3000));
     assertEquals(2000, draw(ask("operator", full().setSnapshot(51)), 3000));
   }
@@ -254,11 +245,7 @@ class AllowanceTest {
   @Test
   void underAScheduleNoRunByDaySpendsTheNightsCap() {
     bank.set("{'cap': 5000}");
-    bank.history.merge(
-        bank.history.end().toBuilder()
-            .setRevision(1)
-            .setStatus(ConsortiumStatus.newBuilder().setRevision(1).setScheduled(true))
-            .build());
+    bank.schedule();
     assertEquals(2000, draw(ask("b", full()), 3000));
     assertEquals(0, draw(ask("operator", window(0, HOUR)), 3000));
     assertEquals(5000, draw(ask("schedule", full()), 6000));

@@ -14,6 +14,7 @@ import aloof.proto.RunAccount.Rule;
 import aloof.proto.RunRecord;
 import aloof.proto.Safeguards;
 import aloof.proto.TimeWindow;
+import aloof.testing.KnownBug;
 import com.google.protobuf.ByteString;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -276,5 +277,12 @@ class PolicyTest {
     }
     assertEquals(Rule.ADMITTED, judge("schedule", until(60_000).setSnapshot(50)));
     assertEquals(Rule.ADMITTED, judge("operator", until(60_000).setSnapshot(50)));
+  }
+
+  @Test
+  @KnownBug("limits-K16-windows-date-a-record")
+  void byDefaultNoWindowDatesARecordToTheMillisecond() {
+    bank.set("{'allowance': 2000}");
+    assertEquals(Rule.FINE_WINDOW, judge("operator", until(1)));
   }
 }

@@ -4,9 +4,11 @@ import aloof.ledger.History;
 import aloof.model.RecordId;
 import aloof.model.Schema;
 import aloof.model.Unavailable;
+import aloof.proto.ConsortiumStatus;
 import aloof.proto.Question;
 import aloof.proto.RunRecord;
 import aloof.proto.RunTally;
+import aloof.proto.TimeWindow;
 import aloof.raft.BulkFiles;
 import aloof.raft.MemoryFiles;
 import aloof.raft.ReplicatedLog;
@@ -20,6 +22,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.Callable;
@@ -50,6 +53,10 @@ final class TestBank implements ReplicatedLog, Scheduler {
 
   Duration ledgerError = Duration.ZERO;
   boolean leads = true;
+  long nextId;
+
+  /** Whether it has two fellow gateways, whose clocks are right. */
+  boolean hasPeers;
 
   /** Whether the next command times out, and stays on its way. */
   boolean cutOff;
@@ -86,6 +93,30 @@ final class TestBank implements ReplicatedLog, Scheduler {
   void pass(Duration time) {
     now = now.plus(time);
     passed = passed.plus(time);
+  }
+
+  static Question.Builder full() {
+    return Question.newBuilder().setTop(1000).setNeighbors(50);
+  }
+
+  static Question.Builder window(long since, long until) {
+    return full().setWindow(TimeWindow.newBuilder().setSince(since).setUntil(until));
+  }
+
+  /** Tells the bank that the consortium has a schedule. */
+  void schedule() {
+    long revision = history.revision() + 1;
+    history.merge(
+        history.end().toBuilder()
+            .setRevision(revision)
+            .setStatus(ConsortiumStatus.newBuilder().setRevision(revision).setScheduled(true))
+            .build());
+  }
+
+  /** How many of so many new records may leave. */
+  int draw(long run, int records) {
+    nextId += records;
+    return record(run, LongStream.range(nextId - records, nextId).toArray());
   }
 
   /** Ends the running runs and starts another. */
@@ -173,6 +204,11 @@ final class TestBank implements ReplicatedLog, Scheduler {
       throw new Unavailable("No leader has answered.");
     }
     return to.apply(commands.size(), command);
+  }
+
+  @Override
+  public Map<Integer, Instant> peerClocks(Duration timeout) {
+    return hasPeers ? Map.of(1, now, 2, now) : Map.of();
   }
 
   @Override

@@ -1,0 +1,221 @@
+package aloof.gateway.privacy;
+
+import static aloof.gateway.privacy.TestBank.full;
+import static aloof.gateway.privacy.TestBank.window;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import aloof.proto.Question;
+import aloof.proto.RunRecord;
+import aloof.proto.StandingQuestion;
+import aloof.testing.KnownBug;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Each night has one turn and one cap, whenever they are used. No run has an allowance here. */
+class NightsTest {
+  private static final int CAP = 100;
+  private static final long DAY = Duration.ofDays(1).toMillis();
+
+  private TestBank bank;
+
+  @BeforeEach
+  void start(@TempDir Path dir) {
+    bank = new TestBank(dir.resolve("index"), false);
+    bank.set("{'cap': 100, 'allowance': 0}");
+  }
+
+  private long ask(String askedBy, Question.Builder question) {
+    RunRecord run = bank.alongside(askedBy, question);
+    if (question.hasWindow() && Nights.isScheduled(run)) {
+      bank.history.change(run.toBuilder().setStanding(StandingQuestion.newBuilder().setDays(1)));
+    }
+    return run.getQuestion().getRun();
+  }
+
+  /** A whole run after some hours. Returns how many of the new records left. */
+  private int after(long hours, String askedBy, Question.Builder question, int records) {
+    bank.pass(Duration.ofHours(hours));
+    bank.restart();
+    long run = ask(askedBy, question);
+    int left = bank.draw(run, records);
+    bank.end(run, left, 0);
+    return left;
+  }
+
+  private static Question.Builder day(long number) {
+    return window(number * DAY, (number + 1) * DAY);
+  }
+
+  @Test
+  void aMissedNightIsMadeUpOnceAndTheNextStillHasItsCap() {
+    bank.schedule();
+    assertEquals(CAP, after(0, "schedule", day(0), CAP));
+    assertEquals(0, after(24, "schedule", day(1), 0));
+    assertEquals(0, after(1, "operator", day(5), 1), "no night has asked for it");
+    assertEquals(40, after(0, "operator", day(1).setSnapshot(50), 40));
+    assertEquals(0, after(13, "operator", day(1).setSnapshot(51), 1));
+    assertEquals(60, after(9, "operator", day(1).setSnapshot(50), CAP));
+    assertEquals(CAP, after(1, "schedule", day(2), CAP + 1));
+  }
+
+  @Test
+  void alsoJustBeforeTheNextUnderAClockThatIsSteadilyWrong() {
+    bank.schedule();
+    bank.ownError = Duration.ofHours(-20);
+    assertEquals(0, after(0, "schedule", full(), 0));
+    assertEquals(CAP, after(23, "b", full(), CAP));
+    assertEquals(CAP, after(1, "schedule", full(), CAP));
+  }
+
+  @Test
+  void alsoIfTheCoordinatorsWereAwayUntilTheEvening() {
+    bank.schedule();
+    assertEquals(CAP, after(0, "schedule", day(0), CAP));
+    bank.pass(Duration.ofHours(24 + 15));
+    RunRecord missed = bank.alongside("schedule", day(1));
+    bank.history.change(
+        missed.toBuilder()
+            .setStatus(RunRecord.Status.INCOMPLETE)
+            .setDeadline(missed.getRequestedAt() - Duration.ofHours(9).toMillis())
+            .setEndedAt(missed.getRequestedAt()));
+    assertEquals(CAP, after(0, "operator", day(1), CAP));
+    assertEquals(CAP, after(9, "schedule", day(2), CAP));
+  }
+
+  @Test
+  void aLongerRerunLeavesTheNextNightItsCap() {
+    bank.schedule();
+    assertEquals(10, after(0, "schedule", full().setTop(10).setSnapshot(50), 10));
+    assertEquals(90, after(7, "operator", full().setSnapshot(50), CAP));
+    assertEquals(CAP, after(17, "schedule", full().setTop(10), CAP));
+  }
+
+  @Test
+  void besideAScheduleOnlyItsOwnColdRunsDropTheLeases() {
+    assertFalse(isAside("operator", full().setCold(true)));
+    bank.schedule();
+    assertTrue(isAside("operator", full().setCold(true)));
+    assertFalse(isAside("operator", full().setAside(true)));
+    assertFalse(isAside("schedule", full().setCold(true)));
+  }
+
+  private boolean isAside(String askedBy, Question.Builder question) {
+    return bank.privacy.admission().question(bank.alongside(askedBy, question)).getAside();
+  }
+
+  @Test
+  void aWindowThatAMoveHasStretchedTakesTheTurnsOfItsDays() {
+    bank.schedule();
+    assertEquals(CAP, after(0, "schedule", day(0), CAP));
+    assertEquals(0, after(23, "schedule", window(DAY, 3 * DAY), 1), "a turn is not yet due");
+    assertEquals(0, after(4, "operator", window(0, 2 * DAY), 1), "it is no night's");
+    assertEquals(CAP, after(0, "schedule", window(DAY, 3 * DAY), CAP + 1));
+    assertEquals(CAP, after(24, "schedule", day(3), CAP));
+  }
+
+  @Test
+  void aNightThatAMoveHasBroughtForwardIsMadeUpWhenItsTurnHasCome() {
+    bank.schedule();
+    assertEquals(10, after(0, "schedule", day(0), 10));
+    assertEquals(0, after(4, "schedule", day(1), 10));
+    assertEquals(10, after(8, "operator", day(1), 10));
+    assertEquals(CAP, after(16, "schedule", day(2), CAP));
+  }
+
+  @Test
+  void nightsThatWereAskedForTogetherGetTheirTurnsOneByOne() {
+    bank.schedule();
+    List<Long> runs = LongStream.range(0, 4).mapToObj(n -> ask("schedule", day(n))).toList();
+    for (int turn = 0; turn < 3; turn++) {
+      List<Long> waiting = runs.subList(turn, runs.size());
+      assertEquals(1, waiting.stream().mapToInt(run -> bank.draw(run, 1)).sum());
+      bank.end(runs.get(turn), 1, 0);
+      bank.pass(Duration.ofHours(12));
+    }
+  }
+
+  @Test
+  void coordinatorsThatCallEveryNightLateGainTwoTurnsAtMost() {
+    bank.schedule();
+    int turns = 0;
+    for (int night = 0; night < 10; night++) {
+      long run = ask("schedule", day(night));
+      int left = bank.draw(run, 1);
+      bank.ledgerError = bank.ledgerError.plusHours(20);
+      bank.end(run, left, 0);
+      turns += left;
+    }
+    assertTrue(turns <= 3, turns + " turns");
+  }
+
+  @Test
+  void theFirstNightTakesAnEarlierRunsTurnOnlyIfTheAllowanceCoversThatRun() {
+    long earlier = ask("operator", full());
+    assertEquals(30, bank.draw(earlier, 30));
+    bank.set("{'allowance': 29}");
+    assertEquals(0, bank.privacy.report().getNewInDay());
+    assertTrue(isOnAllowance(ask("schedule", full())));
+    bank.set("{'allowance': 35}");
+    assertEquals(50, after(0, "schedule", full(), 50));
+    assertEquals(30, bank.privacy.report().getNewInDay());
+    assertEquals(5, bank.draw(earlier, 10));
+  }
+
+  private boolean isOnAllowance(long run) {
+    var _ = bank.privacy.limits().room(run, TestBank.RECORDS);
+    return bank.privacy.limits().account(run).hasFromAllowance();
+  }
+
+  @Test
+  void rerunsOfOldNightsShareOneLimitOfPoints() {
+    bank.schedule();
+    bank.set("{'points': 100}");
+    for (int night = 50; night < 53; night++) {
+      assertTrue(answers("schedule", night, 100));
+      bank.pass(Duration.ofDays(1));
+    }
+    assertEquals(
+        List.of(true, false, false),
+        Stream.of(50, 51, 52).map(night -> answers("operator", night, 60)).toList());
+  }
+
+  private boolean answers(String askedBy, long snapshot, long points) {
+    long run = ask(askedBy, full().setSnapshot(snapshot));
+    boolean answered = bank.privacy.limits().chargePoints(run, points).isEmpty();
+    bank.end(run, 0, 0);
+    return answered;
+  }
+
+  private void expectTheNightAfterAClockIsPutRight() {
+    bank.ownError = Duration.ofHours(14);
+    assertEquals(CAP, after(24, "schedule", full(), CAP));
+    bank.ownError = Duration.ZERO;
+    assertEquals(CAP, after(24, "schedule", full(), CAP));
+  }
+
+  @Test
+  void oneWrongClockOfThreeGatewaysCostsNoNight() {
+    bank.hasPeers = true;
+    expectTheNightAfterAClockIsPutRight();
+  }
+
+  @Test
+  void norDoesALoneGatewaysThatWasRightTheNightBefore() {
+    assertEquals(CAP, after(0, "schedule", full(), CAP));
+    expectTheNightAfterAClockIsPutRight();
+  }
+
+  @Test
+  @KnownBug("access-corrected-clock-costs-next-night")
+  void norALoneGatewaysThatWasNeverRight() {
+    expectTheNightAfterAClockIsPutRight();
+  }
+}
