@@ -1,5 +1,6 @@
 package aloof.coordinator;
 
+import aloof.gateway.privacy.Admission;
 import aloof.gateway.privacy.Agreed;
 import aloof.ledger.History;
 import aloof.ledger.StandingQuestions;
@@ -33,7 +34,7 @@ final class Advice {
                   ? "a single score must have 50 neighbors, or as many as a standing question. Set neighbors to 50, or ask "
                       + anyRun
                   : "a member may only ask a standing question: %s. Or ask the operator to run it, or %s"
-                      .formatted(changes(run.getQuestion(), history), anyRun);
+                      .formatted(changes(run, history), anyRun);
           case SCORES_USED ->
               "%s has had all the single scores that it allows in 24 hours. Wait, or ask %s"
                   .formatted(run.getRequestedBy(), auditors(bank, "--scores N"));
@@ -49,16 +50,19 @@ final class Advice {
   }
 
   /** The fields in which a question differs from the nearest standing one. */
-  private static String changes(Question asked, History history) {
+  private static String changes(RunRecord run, History history) {
     List<String> changes =
         history.standing().stream()
-            .map(standing -> changes(asked, standing))
+            .map(standing -> changes(run.getQuestion(), standing))
             .min(Comparator.comparingInt(List::size))
             .orElseThrow();
-    // The question is right, so the snapshot has a list already.
-    return changes.isEmpty()
-        ? "leave out the snapshot, to get a new one"
-        : String.join(" and ", changes);
+    if (!changes.isEmpty()) {
+      return String.join(" and ", changes);
+    }
+    // The question is right, so its window is still open or the snapshot has a list already.
+    return run.getOwnSnapshot()
+        ? "wait until its window has ended"
+        : "leave out the snapshot, to get a new one";
   }
 
   private static List<String> changes(Question asked, StandingQuestion standing) {
@@ -99,8 +103,8 @@ final class Advice {
       return "The question is agreed, but has drawn on the disclosure cap for another snapshot or window. Ask again after %s, or ask %s."
           .formatted(next, auditors(bank, more));
     }
-    return "Only agreed questions draw on the disclosure cap: by default a top of up to 1,000 with 50 neighbors, by the ladder, of all records or of a window of at most 25 hours. Ask one of those or a smaller top, or ask %s."
-        .formatted(auditors(bank, toAgree(run).map(q -> "--agree " + q.settings()).orElse(more)));
+    return "Only agreed questions draw on the disclosure cap: by default a top of up to 1,000 with 50 neighbors, by the ladder, of all records or of a window of at most 25 hours. Ask %sone of those or a smaller top, or ask %s."
+        .formatted(Admission.isMembers(run) ? "the operator for " : "", auditors(bank, toAgree(run).map(q -> "--agree " + q.settings()).orElse(more)));
   }
 
   private static Optional<Agreed> toAgree(RunRecord run) {
