@@ -104,7 +104,9 @@ final class Advice {
           .formatted(next, auditors(bank, more));
     }
     return "Only agreed questions draw on the disclosure cap: by default a top of up to 1,000 with 50 neighbors, by the ladder, of all records or of a window of at most 25 hours. Ask %sone of those or a smaller top, or ask %s."
-        .formatted(Admission.isMembers(run) ? "the operator for " : "", auditors(bank, toAgree(run).map(q -> "--agree " + q.settings()).orElse(more)));
+        .formatted(
+            Admission.isMembers(run) ? "the operator for " : "",
+            auditors(bank, toAgree(run).map(q -> "--agree " + q.settings()).orElse(more)));
   }
 
   private static Optional<Agreed> toAgree(RunRecord run) {

@@ -268,7 +268,11 @@ public final class Ledger implements StateMachine {
     HistoryGaps.open(history, now, format);
     endAll(now);
     if (format > 3) {
-      settings = settings.toBuilder().setRetireFrom(now + RETENTION_GRACE.toMillis()).setHeld(true).build();
+      settings =
+          settings.toBuilder()
+              .setRetireFrom(now + RETENTION_GRACE.toMillis())
+              .setHeld(true)
+              .build();
       raiseSettingsVersion();
       unmet.clear();
       unmet.addAll(members.names());
@@ -586,10 +590,11 @@ public final class Ledger implements StateMachine {
       case RETENTION_MILLIS ->
           next.setRetentionMillis(change.getRetentionMillis()).clearRetireFrom();
       case SCHEDULE ->
-          next.clearHeld().setSchedule(
-              format > 3
-                  ? change.getSchedule()
-                  : replacing(settings.getSchedule(), change.getSchedule()));
+          next.clearHeld()
+              .setSchedule(
+                  format > 3
+                      ? change.getSchedule()
+                      : replacing(settings.getSchedule(), change.getSchedule()));
       case NO_SCHEDULE -> next.clearHeld().clearSchedule();
       case ADMIT -> members.admit(change.getAdmit());
       case REMOVE -> remove(change.getRemove());

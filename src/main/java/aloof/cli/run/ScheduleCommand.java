@@ -91,7 +91,10 @@ final class ScheduleCommand extends OperatorCommand {
         time != null || off ? client.change(change.build()) : client.overview();
     LedgerSettings found = overview.getSettings();
     if (resume && found.getHeld()) {
-      var same = found.hasSchedule() ? change.setSchedule(found.getSchedule()) : change.setNoSchedule(true);
+      var same =
+          found.hasSchedule()
+              ? change.setSchedule(found.getSchedule())
+              : change.setNoSchedule(true);
       overview = client.change(same.build(), overview);
     }
     System.out.println(

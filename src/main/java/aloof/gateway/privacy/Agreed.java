@@ -80,7 +80,8 @@ public record Agreed(
 
   /** With the window of the night's standing question, which a move of the schedule stretches. */
   Agreed inUsualNight(RunRecord night) {
-    long usual = Math.ceilDiv(StandingQuestions.length(night.getStanding()).toMillis(), HOUR_MILLIS);
+    long usual =
+        Math.ceilDiv(StandingQuestions.length(night.getStanding()).toMillis(), HOUR_MILLIS);
     return usual > 0 && usual < hours() ? new Agreed(top, neighbors, (int) usual, method) : this;
   }
 

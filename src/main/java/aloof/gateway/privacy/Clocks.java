@@ -40,9 +40,7 @@ final class Clocks {
           || (record != null && end(record) > ledger - span.toMillis());
     }
 
-    /**
-     * When a span will have passed since a run began and since {@code at}, or 0 if it has.
-     */
+    /** When a span will have passed since a run began and since {@code at}, or 0 if it has. */
     long over(Duration span, long run, long at) {
       RunRecord record = dated(run);
       long byOwn = at + span.toMillis();

@@ -65,7 +65,11 @@ final class Spending {
 
   /** The new records that these runs took from the cap. */
   long capUsedBy(List<Long> runs) {
-    return runs.stream().map(capByRun::get).filter(Objects::nonNull).mapToLong(Taken::records).sum();
+    return runs.stream()
+        .map(capByRun::get)
+        .filter(Objects::nonNull)
+        .mapToLong(Taken::records)
+        .sum();
   }
 
   private void add(DisclosureBatch batch) {

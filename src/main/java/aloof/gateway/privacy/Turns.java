@@ -184,7 +184,9 @@ final class Turns {
             .noneMatch(turn -> nights.of(turn.run()).equals(night));
   }
 
-  /** The grant in place of the latest turn, if that is no night's and nothing else is in the way. */
+  /**
+   * The grant in place of the latest turn, if that is no night's and nothing else is in the way.
+   */
   private Optional<Grant> displacing(Grant fit, Nights nights) {
     return latest(fit.agreed())
         .filter(turn -> nights.of(turn.run()).isEmpty())

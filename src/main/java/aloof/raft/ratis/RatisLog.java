@@ -402,7 +402,12 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
                 seat ->
                     peers
                         .standing(seat, ATTEMPT)
-                        .thenAccept(peer -> clocks.put(seat, Instant.ofEpochMilli(peer.getNow()).minusNanos(scheduler.nanos()))))
+                        .thenAccept(
+                            peer ->
+                                clocks.put(
+                                    seat,
+                                    Instant.ofEpochMilli(peer.getNow())
+                                        .minusNanos(scheduler.nanos()))))
             .toArray(CompletableFuture<?>[]::new);
     scheduler.await(CompletableFuture.allOf(asked), timeout);
     return Map.copyOf(Maps.transformValues(clocks, clock -> clock.plusNanos(scheduler.nanos())));
