@@ -1,13 +1,14 @@
-# A drill on fewer machines joins production
-
-**Open.** No fix has been tried.
+# A drill on fewer machines joined production
 
 **Found by** the copies tester, a model.
 
 **Showed as** a drill's three machines that took the seats of a bank of five, and a deletion for the drill that took 100 of production's records.
 
-**Cause.** A repeated `aloof setup site` keeps the machines that the hosts file lacks, so the drill's folder and configs still name two of production's.
+**Cause.** A repeated `aloof setup site` kept the machines that the hosts file lacks, so the drill's folder and configs still named two of production's. A drill with one coordinator kept two of production's in the same way.
 
-**What may fix it.** Drop the unlisted machines, or refuse, when every listed one of the bank moves.
+**Fix.** When the file lists a site and none of its old addresses, the unlisted machines leave the folder and every config. Their keys stay, so that they can be revoked by their certificates.
+Dropping them always would lose a machine that `aloof setup add` wrote and nobody put in the file. Refusing would forbid a restore on fewer machines.
 
-**Test.** `SetupTest`, expected to fail.
+**Test.** `SetupTest.aDrillOnFewerMachinesKnowsNoneOfProduction`, which was expected to fail, and the same with one coordinator.
+
+**Cost.** None.

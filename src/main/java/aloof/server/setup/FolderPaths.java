@@ -77,8 +77,17 @@ public record FolderPaths(Path dir) {
 
   /** The members that a folder remembers would lead it back to the machines that it has left. */
   void forgetSeating(String site) {
+    delete(seating(site));
+  }
+
+  /** Its keys stay, so that they can still be revoked. */
+  void forgetConfig(String name) {
+    delete(config(name));
+  }
+
+  private static void delete(Path file) {
     try {
-      Files.deleteIfExists(seating(site));
+      Files.deleteIfExists(file);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -1,5 +1,6 @@
 package aloof.server.setup;
 
+import com.google.common.collect.Sets;
 import aloof.model.Refusal;
 import aloof.proto.ClusterConfig;
 import aloof.proto.HttpsConfig;
@@ -26,7 +27,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
+import java.util.stream.Collectors;
 
 /** Writes a cluster's folder: a config for each process, and what commands need to reach them. */
 public final class Setup {
@@ -186,22 +187,37 @@ public final class Setup {
         Configs.write(layout.config(entry.getName()), config.build());
       }
     }
+    Sets.difference(addresses(before).keySet(), addresses(cluster).keySet())
+        .forEach(layout::forgetConfig);
     Configs.write(layout.cluster(), cluster);
     return keys.held(cluster);
   }
 
   private static void readdress(ProcessConfig.Builder config, ClusterConfig cluster) {
-    Stream.of(
-            config.getMembersBuilderList(),
-            config.getFoundersBuilderList(),
-            config.getJoinersBuilderList(),
-            config.getCoordinatorsBuilderList())
-        .flatMap(List::stream)
-        .forEach(
-            peer ->
-                cluster.getProcessesList().stream()
-                    .filter(named -> named.getName().equals(peer.getName()))
-                    .forEach(named -> peer.setAddress(named.getAddress())));
+    ProcessConfig old = config.build();
+    config
+        .clearMembers()
+        .addAllMembers(readdressed(old.getMembersList(), cluster))
+        .clearFounders()
+        .addAllFounders(readdressed(old.getFoundersList(), cluster))
+        .clearJoiners()
+        .addAllJoiners(readdressed(old.getJoinersList(), cluster))
+        .clearCoordinators()
+        .addAllCoordinators(readdressed(old.getCoordinatorsList(), cluster));
+  }
+
+  /** Without those that the cluster no longer has. */
+  private static List<PeerAddress> readdressed(List<PeerAddress> peers, ClusterConfig cluster) {
+    Map<String, String> addresses = addresses(cluster);
+    return peers.stream()
+        .filter(peer -> addresses.containsKey(peer.getName()))
+        .map(peer -> peer.toBuilder().setAddress(addresses.get(peer.getName())).build())
+        .toList();
+  }
+
+  private static Map<String, String> addresses(ClusterConfig cluster) {
+    return cluster.getProcessesList().stream()
+        .collect(Collectors.toMap(ProcessEntry::getName, ProcessEntry::getAddress));
   }
 
   /** The folder's machines with one coordinator elsewhere. It writes nothing. */
@@ -237,16 +253,20 @@ public final class Setup {
     Configs.write(layout.cluster(), cluster);
   }
 
-  /** The machines that the plan lacks stay, and its further ones are added. */
+  /**
+   * The plan's further machines are added. Those that it lacks stay, unless it puts their site on
+   * other machines altogether: they then belong to another copy of the site.
+   */
   private static ClusterConfig moved(ClusterConfig before, ConsortiumPlan plan) {
     Map<String, ProcessEntry> planned = new LinkedHashMap<>();
     describe(plan).getProcessesList().forEach(entry -> planned.put(entry.getName(), entry));
     var cluster = before.toBuilder().clearProcesses().setSchema(plan.schema().toMessage());
     for (ProcessEntry entry : before.getProcessesList()) {
-      append(
-          cluster,
-          machine(Objects.requireNonNullElse(planned.remove(entry.getName()), entry)),
-          !entry.getApi().isEmpty());
+      ProcessEntry listed = planned.remove(entry.getName());
+      if (listed != null || !isElsewhere(entry.getBank(), before, plan)) {
+        append(
+            cluster, machine(Objects.requireNonNullElse(listed, entry)), !entry.getApi().isEmpty());
+      }
     }
     for (ProcessEntry entry : planned.values()) {
       if (entry.getBank().isEmpty() || peers(before, entry.getBank()).isEmpty()) {
@@ -256,6 +276,16 @@ public final class Setup {
       append(cluster, machine(entry), false);
     }
     return cluster.build();
+  }
+
+  private static boolean isElsewhere(String site, ClusterConfig before, ConsortiumPlan plan) {
+    List<String> listed =
+        plan.machines().stream()
+            .filter(machine -> machine.bank().equals(site))
+            .map(Machine::address)
+            .toList();
+    return !listed.isEmpty()
+        && peers(before, site).stream().noneMatch(peer -> listed.contains(peer.getAddress()));
   }
 
   private void writeJoiner(ProcessEntry entry, ClusterConfig cluster) {

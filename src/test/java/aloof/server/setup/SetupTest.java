@@ -1,5 +1,6 @@
 package aloof.server.setup;
 
+import com.google.common.collect.Lists;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
@@ -104,12 +105,25 @@ class SetupTest {
   }
 
   @Test
-  @KnownBug("copies-drill-on-fewer-machines-joins-production")
   void aDrillOnFewerMachinesKnowsNoneOfProduction() throws IOException {
     FolderPaths layout = trial();
     String three = HOSTS.replace("n4 north\n", "").replaceAll("n([1-3]) ", "drill$1 ");
     new Setup(layout.dir()).write(plan(three), List.of());
     assertFalse(config(layout, "north-node-01").toString().contains("n4:"));
+    assertFalse(Files.readString(layout.cluster()).contains("n4:"));
+    assertFalse(Files.exists(layout.config("north-node-04")));
+  }
+
+  @Test
+  void aDrillWithOneCoordinatorKnowsNoneOfProductions() throws IOException {
+    FolderPaths layout = trial();
+    new Setup(layout.dir()).write(plan("hub coordinator\ndrill north\n"), List.of());
+    assertEquals(1, config(layout, "coordinator-1").getMembersCount());
+    assertEquals(1, config(layout, "north-node-01").getCoordinatorsCount());
+    assertEquals(
+        List.of("hub:7400", "drill:7400", "s1:7400"),
+        Lists.transform(
+            ClusterFolder.readConfig(layout).getProcessesList(), ProcessEntry::getAddress));
   }
 
   @Test
