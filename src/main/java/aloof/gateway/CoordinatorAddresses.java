@@ -1,5 +1,6 @@
 package aloof.gateway;
 
+import aloof.raft.membership.Seats;
 import aloof.ledger.Stored;
 import aloof.model.Refusal;
 import aloof.proto.SeatHolder;
@@ -77,9 +78,14 @@ public final class CoordinatorAddresses extends ValueMachine {
       throw new Refusal("The coordinators sent addresses that can't be dialed.");
     }
     Seating next = withMovesOf(told, seating);
-    if (fromLeader ? !next.equals(told) : next.getVersion() > told.getVersion()) {
+    if (fromLeader ? !next.equals(told) : isLater(next)) {
       log.submit(this, FeatureLevel.SECOND, next.toByteString(), WRITE_TIMEOUT);
     }
+  }
+
+  private boolean isLater(Seating seating) {
+    return !Seats.areApart(seating.getFounding(), told.getFounding())
+        && seating.getVersion() > told.getVersion();
   }
 
   /** A restored ledger begins where its coordinators are, and doesn't know that they once moved. */
@@ -114,7 +120,7 @@ public final class CoordinatorAddresses extends ValueMachine {
     if (told.getVersion() == 0 && told.getHoldersCount() > 0) {
       return withMovesOf(saved, told).toByteString();
     }
-    return saved.getVersion() > told.getVersion() ? backup : save();
+    return isLater(saved) ? backup : save();
   }
 
   @Override

@@ -62,6 +62,9 @@ public final class CoordinatorProcess {
     return new SeatKeeper.Duties(
         () -> {
           coordinator.start();
+          seat.foundOnce(
+              () ->
+                  log.lastRestore() != 0 || !coordinator.ledger().history().snapshots(1).isEmpty());
           seat.scheduler.keep(
               "trust the members",
               () -> coordinator.followAuthorities(context.credentials::trustBanks));

@@ -40,6 +40,16 @@ class CoordinatorAddressesTest {
   }
 
   @Test
+  void aCoordinatorFromBeforeTheRestoreUndoesNoMove() {
+    CoordinatorAddresses bank = bank("old:1");
+    Seating first = foundedAt("old:1", "old:2");
+    bank.note(move(first.toBuilder().setFounding(22).build(), 0, "new:1"), true);
+    Seating earlier = first.toBuilder().setFounding(11).build();
+    bank.note(move(move(earlier, 0, "gone:1"), 1, "gone:2"), false);
+    assertEquals(List.of("new:1", "old:1"), bank.addresses());
+  }
+
+  @Test
   void aDrillWithItsOwnLedgerDoesNotDialTheBackupsCoordinators() {
     CoordinatorAddresses drill = bank("drill:1");
     drill.note(foundedAt("drill:1"), true);

@@ -1,5 +1,6 @@
 package aloof.raft.membership;
 
+import java.util.concurrent.atomic.AtomicLong;
 import aloof.model.Refusal;
 import aloof.model.Unavailable;
 import aloof.proto.RaftCall;
@@ -60,9 +61,13 @@ public final class MemberCalls {
   /** What each of the others last said that it supports. */
   private final Map<Integer, Integer> supportedLevels = new ConcurrentHashMap<>();
 
+  /** That of this member's log: the first one under which it took part. */
+  private final AtomicLong founding;
+
   public MemberCalls(RaftConfig config, Network network) {
     this.config = config;
     this.network = network;
+    founding = new AtomicLong(new RaftFolder(config.folder()).origin().getFounding());
 
     int self = config.seat();
     others = IntStream.range(0, config.size()).filter(s -> s != self).boxed().toList();
@@ -129,7 +134,9 @@ public final class MemberCalls {
 
   /** A seat that was lost and given back needs a new floor, so it is not the same seat. */
   private boolean seated(Seating seating) {
-    return seating.getHolders(config.seat()).equals(config.holder());
+    founding.compareAndSet(0, seating.getFounding());
+    return !Seats.areApart(founding.get(), seating.getFounding())
+        && seating.getHolders(config.seat()).equals(config.holder());
   }
 
   private <R> R unlessChanged(Seating seating, R reply) {

@@ -70,6 +70,11 @@ public final class Seats {
         .findFirst();
   }
 
+  /** Whether two foundings are known to differ. */
+  public static boolean areApart(long founding, long other) {
+    return founding != 0 && other != 0 && founding != other;
+  }
+
   public synchronized void learn(Seating committed) {
     if (committed.getFounding() == current.getFounding()
         ? committed.getVersion() > current.getVersion()

@@ -1,5 +1,6 @@
 package aloof.server.process;
 
+import aloof.raft.membership.RaftFolder;
 import aloof.model.Refusal;
 import aloof.model.Schema;
 import aloof.proto.CertificateReport;
@@ -49,6 +50,7 @@ public final class ProcessContext {
   public final GrpcNetwork network;
   public final GrpcEndpoint endpoint;
   public final DiskWatch disk;
+  public final RaftFolder raft;
   public final Seats seats;
   public final SeatGossip gossip;
   private final CompletableFuture<?> revocationsFetched;
@@ -88,6 +90,10 @@ public final class ProcessContext {
     scheduler.keep("watch the disk", disk::runForever);
     scheduler.keep("heap", () -> HeapTrimmer.trimForever(scheduler));
     seats = new Seats(members(config.getMembersList()), seatingFile(data));
+    raft = new RaftFolder(data.resolve("raft"));
+    // If the seating's file is lost, no single peer's founding may displace that of the log.
+    seats.learn(raft.origin());
+    raft.adopt(seats.current());
     gossip = new SeatGossip(seats, network);
     gossip.serve(endpoint, self.bank().isEmpty() ? Role.COORDINATOR : Role.GATEWAY);
     scheduler.keep("gossip", () -> gossip.spreadForever(member(), knownNodes(), scheduler));

@@ -1,5 +1,9 @@
 package aloof.server.succession;
 
+import java.util.function.BooleanSupplier;
+import java.time.Duration;
+import aloof.model.Unavailable;
+import aloof.model.Refusal;
 import aloof.proto.Seating;
 import aloof.raft.FeatureLevel;
 import aloof.raft.membership.RaftConfig;
@@ -22,6 +26,8 @@ import java.util.function.Function;
 
 /** The log, tasks, calls and links that a process has while it holds a seat. All end with it. */
 public final class HeldSeat implements Endpoint, AutoCloseable {
+  private static final Duration FOUNDING_PAUSE = Duration.ofMillis(250);
+
   public final ThreadScheduler scheduler = new ThreadScheduler();
   final RaftConfig config;
   public final RatisLog log;
@@ -38,7 +44,7 @@ public final class HeldSeat implements Endpoint, AutoCloseable {
             context.seats,
             seating,
             context.self.name(),
-            context.data.resolve("raft"),
+            context.raft.path(),
             FeatureLevel.SUPPORTED);
     // They end in the reverse order.
     atEnd(() -> links.forEach(Link::close));
@@ -53,6 +59,27 @@ public final class HeldSeat implements Endpoint, AutoCloseable {
             ProcessContext::stop);
     atEnd(log::close);
     atEnd(context.trust::leaveLog);
+  }
+
+  /**
+   * Has the leader give the group its founding once it has something to lose. Until then the group
+   * gives way to any other of its site.
+   */
+  public void foundOnce(BooleanSupplier hasData) {
+    scheduler.start(
+        "founding",
+        () -> {
+          while (config.seats().current().getFounding() == 0) {
+            try {
+              if (log.leaderTerm() != 0 && hasData.getAsBoolean()) {
+                log.found(scheduler.randomLong() | 1);
+              }
+            } catch (Unavailable | Refusal _) {
+              // The next turn tries again.
+            }
+            scheduler.sleep(FOUNDING_PAUSE);
+          }
+        });
   }
 
   public synchronized void atEnd(Runnable step) {

@@ -45,6 +45,7 @@ public final class SeatKeeper {
       context.awaitSeating();
     }
     Seating seating = context.seats.current();
+    dropLogOfAnotherFounding(seating);
     seated = context.seatIn(seating).isPresent() ? sit(seating) : null;
   }
 
@@ -84,6 +85,7 @@ public final class SeatKeeper {
       while (true) {
         CompletableFuture<Void> change = context.seats.nextChange();
         Seating seating = context.seats.current();
+        dropLogOfAnotherFounding(seating);
         Optional<SeatHolder> given = context.seatIn(seating);
         if (!given.equals(seated().map(now -> now.seat().config.holder()))) {
           seated().ifPresent(this::leave);
@@ -94,6 +96,7 @@ public final class SeatKeeper {
             now.start();
           }
         }
+        context.raft.adopt(seating);
         context.scheduler.join(change);
       }
     } catch (RuntimeException e) {
@@ -102,8 +105,15 @@ public final class SeatKeeper {
     }
   }
 
+  private void dropLogOfAnotherFounding(Seating seating) {
+    if (context.raft.isOfAnotherFounding(seating)) {
+      seated().ifPresent(this::leave);
+      context.raft.setAside();
+    }
+  }
+
   private void leave(Seated was) {
-    LOG.log(Level.INFO, "Its seat in its Raft group was handed over.");
+    LOG.log(Level.INFO, "Leaves its seat in its Raft group.");
     seated = null;
     was.seat().close();
   }

@@ -41,10 +41,10 @@ public final class Succession {
   }
 
   public void runForever() {
+    seat.foundOnce(() -> bank.lastMark().getPosition() > 0 || bank.head().getRestoring());
     while (true) {
       announce();
       if (seat.log.leaderTerm() != 0) {
-        found();
         context.seats.current().getHoldersList().forEach(this::review);
       }
       seat.scheduler.sleep(PAUSE);
@@ -66,18 +66,6 @@ public final class Succession {
                   .map(MachineHealth::getAddress)
                   .toList());
       announced = seating.getVersion();
-    }
-  }
-
-  /** A group without records has nothing to lose, so it gives way to any other of its bank. */
-  private void found() {
-    if (context.seats.current().getFounding() == 0
-        && (bank.lastMark().getPosition() > 0 || bank.head().getRestoring())) {
-      try {
-        seat.log.found(seat.scheduler.randomLong() | 1);
-      } catch (Unavailable | Refusal _) {
-        // The next turn tries again.
-      }
     }
   }
 
