@@ -1,5 +1,6 @@
 package aloof.rpc;
 
+import java.util.Optional;
 import aloof.model.Refusal;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -14,11 +15,35 @@ import java.util.List;
 public record KeyChain(PrivateKey key, List<X509Certificate> chain) {
   /** Refuses a key that isn't the certificate's, which TLS would only show as unreachable peers. */
   public static KeyChain read(Path certificate, Path key) {
-    KeyChain read = new KeyChain(Pem.readKey(key), Pem.readCertificates(certificate));
-    if (!read.fits()) {
+    List<X509Certificate> chain = Pem.readCertificates(certificate);
+    // In this order, since the pending key is renamed to the other.
+    KeyChain read =
+        readPending(key, chain)
+            .filter(KeyChain::fits)
+            .orElseGet(() -> new KeyChain(Pem.readKey(key), chain));
+    if (read.fits()) {
+      return read;
+    }
+    if (chain.equals(Pem.readCertificates(certificate))) {
       throw new Refusal(key + " is not the key of " + certificate + ".");
     }
-    return read;
+    return read(certificate, key);
+  }
+
+  /**
+   * Two files can't be replaced in one step. So a renewal puts the new key here, replaces the
+   * certificate, and then renames the key. At every moment one of the two keys fits.
+   */
+  public static Path pending(Path key) {
+    return Path.of(key + ".new");
+  }
+
+  private static Optional<KeyChain> readPending(Path key, List<X509Certificate> chain) {
+    try {
+      return Optional.of(new KeyChain(Pem.readKey(pending(key)), chain));
+    } catch (Refusal _) {
+      return Optional.empty();
+    }
   }
 
   public X509Certificate certificate() {

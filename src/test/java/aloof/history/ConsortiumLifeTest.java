@@ -185,8 +185,7 @@ class ConsortiumLifeTest {
   }
 
   private void allCertificatesAreRenewed() {
-    // A command that starts between the writing of a certificate and of its key would fail.
-    routine.betweenCommands(() -> Aloof.run("setup", "renew", cluster.dir()).ok());
+    Aloof.run("setup", "renew", cluster.dir()).ok();
     for (String bank : MEMBERS) {
       Eventually.holds(
           "new certificates",

@@ -50,7 +50,6 @@ final class Routine implements AutoCloseable {
   private final Map<String, Integer> acknowledged = new ConcurrentHashMap<>();
   private final Set<String> fed = new ConcurrentSkipListSet<>();
   private final Lock loading = new ReentrantLock(true);
-  private final Lock running = new ReentrantLock(true);
   private final AtomicInteger loadRounds = new AtomicInteger();
   private final AtomicInteger runs = new AtomicInteger();
   private final List<CompletableFuture<Void>> work;
@@ -66,7 +65,7 @@ final class Routine implements AutoCloseable {
     work =
         List.of(
             repeat(this::loadAll, loadRounds),
-            repeat(() -> holding(running, this::runAndCheck), runs));
+            repeat(this::runAndCheck, runs));
   }
 
   private CompletableFuture<Void> repeat(Runnable step, AtomicInteger count) {
@@ -93,10 +92,6 @@ final class Routine implements AutoCloseable {
 
   void betweenLoads(Runnable step) {
     holding(loading, step);
-  }
-
-  void betweenCommands(Runnable step) {
-    holding(running, () -> betweenLoads(step));
   }
 
   private static void holding(Lock lock, Runnable step) {

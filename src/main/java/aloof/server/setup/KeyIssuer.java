@@ -1,5 +1,6 @@
 package aloof.server.setup;
 
+import java.nio.file.StandardCopyOption;
 import aloof.model.Refusal;
 import aloof.proto.ClusterConfig;
 import aloof.proto.ProcessEntry;
@@ -369,7 +370,14 @@ public final class KeyIssuer {
 
   /** The key comes last, since it says that the files exist. */
   private static void write(KeyFiles files, KeyChain issued) {
+    Path pending = KeyChain.pending(files.key());
+    Configs.writeText(pending, Pem.of(issued.key()));
     Configs.writeText(files.certificate(), Pem.of(issued.chain()));
-    Configs.writeText(files.key(), Pem.of(issued.key()));
+    try {
+      Files.move(pending, files.key(), StandardCopyOption.ATOMIC_MOVE);
+      FileSync.sync(pending.resolveSibling(""));
+    } catch (IOException e) {
+      throw new UncheckedIOException("Can't write " + files.key(), e);
+    }
   }
 }

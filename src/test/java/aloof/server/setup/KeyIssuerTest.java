@@ -1,5 +1,8 @@
 package aloof.server.setup;
 
+import java.util.stream.IntStream;
+import java.util.concurrent.CompletableFuture;
+import aloof.rpc.KeyChain;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
@@ -124,6 +127,22 @@ class KeyIssuerTest {
         Syncs.during(() -> new KeyIssuer(new FolderPaths(temp.resolve("new"))).createAuthority(""));
     assertEquals(2, synced.stream().filter(path -> folder.equals(path.getParent())).count());
     assertEquals(folder, synced.getLast());
+  }
+
+  @Test
+  void aKeyCanBeReadAtEveryMomentOfItsRenewal() {
+    FolderPaths.KeyFiles files = layout().client(BANK);
+    KeyIssuer keys = keys();
+    var renewals =
+        CompletableFuture.runAsync(
+            () -> IntStream.range(0, 30).forEach(_ -> keys.renew(files.name())));
+    try {
+      while (!renewals.isDone()) {
+        KeyChain.read(files.certificate(), files.key());
+      }
+    } finally {
+      renewals.join();
+    }
   }
 
   @Test
