@@ -10,7 +10,7 @@ import picocli.CommandLine.Option;
 
 @Command(
     name = "wait",
-    description = "Waits until every process that the folder has keys for is ready.")
+    description = "Waits until every process that the folder has keys for is ready or retired.")
 final class WaitCommand implements Runnable {
   @Mixin private ClusterOption cluster = new ClusterOption();
 
@@ -20,8 +20,8 @@ final class WaitCommand implements Runnable {
   @Override
   public void run() {
     try (ClusterFolder folder = cluster.open()) {
-      Readiness.await(folder, Duration.ofSeconds(seconds), _ -> {});
-      System.out.println("All " + folder.processes().size() + " processes are ready.");
+      int ready = Readiness.awaitUnretired(folder, Duration.ofSeconds(seconds));
+      System.out.println("All " + ready + " processes are ready.");
     }
   }
 }

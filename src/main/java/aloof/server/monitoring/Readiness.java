@@ -1,5 +1,11 @@
 package aloof.server.monitoring;
 
+import java.util.function.Predicate;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.common.collect.Maps;
+import com.google.common.base.Suppliers;
+import aloof.proto.MemberReport;
+import aloof.proto.MachineHealth;
 import aloof.model.Refusal;
 import aloof.model.Unavailable;
 import aloof.proto.ProcessEntry;
@@ -27,6 +33,7 @@ public final class Readiness {
       new Method<>("server.ready", NOTHING, NOTHING, Set.of(Role.CLIENT, Role.OPERATOR));
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration PAUSE = Duration.ofMillis(100);
+  private static final Duration RETIRED_PAUSE = Duration.ofSeconds(2);
 
   private Readiness() {}
 
@@ -65,14 +72,49 @@ public final class Readiness {
    */
   public static void await(
       ClusterFolder cluster, Duration timeout, Consumer<List<ProcessEntry>> meanwhile) {
+    await(cluster, timeout, meanwhile, _ -> false);
+  }
+
+  /** The same, but for retired machines, which may be off. Returns how many are ready. */
+  public static int awaitUnretired(ClusterFolder cluster, Duration timeout) {
+    Map<String, Supplier<List<String>>> retired =
+        Maps.toMap(
+            cluster.banks(),
+            bank -> Suppliers.memoizeWithExpiration(() -> retired(cluster, bank), RETIRED_PAUSE));
+    return await(
+        cluster,
+        timeout,
+        _ -> {},
+        entry -> retired.getOrDefault(entry.getBank(), List::of).get().contains(entry.getName()));
+  }
+
+  private static List<String> retired(ClusterFolder cluster, String bank) {
+    List<ProcessEntry> members = ClusterFolder.members(bank, cluster.seating(bank));
+    return cluster.askAll(members, StatusService.REPORT, NOTHING).values().stream()
+        .filter(MemberReport::getLeader)
+        .flatMap(report -> report.getBank().getMachinesList().stream())
+        .filter(MachineHealth::getRetired)
+        .map(MachineHealth::getName)
+        .toList();
+  }
+
+  @CanIgnoreReturnValue
+  private static int await(
+      ClusterFolder cluster,
+      Duration timeout,
+      Consumer<List<ProcessEntry>> meanwhile,
+      Predicate<ProcessEntry> excused) {
+    int ready = 0;
     Scheduler scheduler = cluster.scheduler();
     long start = scheduler.nanos();
     List<ProcessEntry> awaited = cluster.processes();
     while (true) {
       meanwhile.accept(awaited);
       Map<ProcessEntry, String> reasons = ask(cluster, awaited);
+      ready += awaited.size() - reasons.size();
+      reasons.keySet().removeIf(excused);
       if (reasons.isEmpty()) {
-        return;
+        return ready;
       }
       awaited = List.copyOf(reasons.keySet());
       if (scheduler.nanos() - start > timeout.toNanos()) {

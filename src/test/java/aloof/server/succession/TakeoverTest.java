@@ -172,6 +172,7 @@ class TakeoverTest {
         // Long before the five minutes are over.
         cluster.kill(FIRST.get(1));
         takeovers.retire(BANK, FIRST.get(1));
+        cluster.run("wait", "--seconds", 60).ok();
         assertTrue(takeovers.voters(BANK).contains(FIRST.get(0)));
         Eventually.holds("pages", () -> serves(cluster, origin));
 
