@@ -21,7 +21,6 @@ import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -29,7 +28,7 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
- * Starts this release on the configs, data folders and backups that releases 0.1.0 and 0.2.0 left,
+ * Starts this release on the configs, data folders and backups that releases 0.1.0 to 0.3.0 left,
  * and finds all that they held. The first of two nights is in Raft snapshots, and the second only
  * in the logs. The script beside the fixtures made them.
  */
@@ -62,9 +61,10 @@ class UpgradeTest {
         .forEach(entry -> cluster.local().start(entry.getName()));
   }
 
-  @Test
-  void theBackupsOfTheSecondReleaseAreRestoredAndContinued() throws Exception {
-    try (TestCluster started = prepare(2)) {
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void theBackupsOfAnEarlierReleaseAreRestoredAndContinued(int format) throws Exception {
+    try (TestCluster started = prepare(format)) {
       cluster = started;
       cluster.local().processes().stream()
           .filter(entry -> !entry.getBank().equals("bank-02"))
@@ -83,7 +83,7 @@ class UpgradeTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2})
+  @ValueSource(ints = {1, 2, 3})
   void everythingThatAnEarlierReleaseStoredIsFound(int format) throws Exception {
     try (TestCluster started = prepare(format)) {
       cluster = started;
