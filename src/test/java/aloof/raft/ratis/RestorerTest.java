@@ -1,5 +1,12 @@
 package aloof.raft.ratis;
 
+import java.util.concurrent.atomic.AtomicReference;
+import aloof.proto.AccountsCommand;
+import aloof.proto.StoredToken;
+import aloof.proto.HttpsConfig;
+import aloof.web.state.WebState;
+import aloof.web.state.Tokens;
+import aloof.testing.KnownBug;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -43,6 +50,31 @@ final class RestorerTest {
     stage(node, state, 0, state.size());
     var finish = RestoreCommand.Finish.newBuilder().setKey(7).setState(BackupService.digest(state));
     send(node, RestoreCommand.newBuilder().setFinish(finish));
+  }
+
+  @Test
+  @KnownBug("operator-upgrade-drops-tokens")
+  void aTokenThatTheSecondReleaseKeptThroughARestoreOutlastsTheUpgrade() {
+    String hash = Tokens.hash("early");
+    AtomicReference<WebState> web = new AtomicReference<>();
+    try (TestRaftGroup group = new TestRaftGroup(root, "a")) {
+      group.equip =
+          log -> web.set(new WebState(log, group.scheduler, HttpsConfig.getDefaultInstance()));
+      group.levels.put("a", FeatureLevel.SECOND);
+      Node node = group.up().leader();
+      RaftSnapshot backup = node.log.machines().save();
+      var token = StoredToken.newBuilder().setHash(hash).addRoles("analyst");
+      node.log.submit(
+          web.get().accounts,
+          AccountsCommand.newBuilder().setCreate(token).build().toByteString(),
+          TestRaftGroup.PATIENCE);
+      finish(node, backup);
+
+      group.stop("a");
+      group.levels.clear();
+      group.up();
+      assertTrue(web.get().accounts.byHash(hash).isPresent());
+    }
   }
 
   @Test

@@ -1,5 +1,6 @@
 package aloof.raft.ratis;
 
+import java.util.function.Consumer;
 import static org.junit.jupiter.api.Assertions.fail;
 
 import aloof.model.Refusal;
@@ -54,6 +55,9 @@ public final class TestRaftGroup implements AutoCloseable {
   /** The feature levels that members support from their next start on. */
   final Map<String, Integer> levels = new ConcurrentHashMap<>();
 
+  /** Registers further machines with each log that starts. */
+  volatile Consumer<RatisLog> equip = _ -> {};
+
   private final Path root;
   private final Map<String, Node> running = new ConcurrentHashMap<>();
   private final Set<List<String>> cuts = ConcurrentHashMap.newKeySet();
@@ -91,6 +95,7 @@ public final class TestRaftGroup implements AutoCloseable {
       log.register(drawer);
       log.register(words);
       log.register(others);
+      equip.accept(log);
       gossip.serve(this, Role.GATEWAY);
     }
 
