@@ -1,5 +1,8 @@
 package aloof.gateway;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import java.util.function.Predicate;
+import aloof.proto.TakeOver;
 import aloof.ledger.Ledger;
 import aloof.ledger.RunResult;
 import aloof.ledger.Stored;
@@ -45,6 +48,9 @@ public final class ConsortiumClient {
 
   /** In place of a run's number, asks for the list that was committed last. */
   public static final long COMMITTED_LAST = -1;
+
+  private static final Duration LINK_WAIT = Duration.ofSeconds(10);
+  private static final Duration REPORT_WAIT = Duration.ofSeconds(2);
 
   private final LeaderFinder asker;
   private final Scheduler scheduler;
@@ -259,6 +265,27 @@ public final class ConsortiumClient {
       guarded.setIfLosses(seen.getStatus().getLosses());
     }
     return ask(request().setSettings(guarded)).getOverview();
+  }
+
+  /**
+   * Makes a bank's waiting copy the live one. Until that has linked and reported, the ledger knows
+   * only what the copy before it lacked, so this gives it a moment for each.
+   */
+  public ConsortiumOverview takeOver(String bank) {
+    change(ChangeSettings.newBuilder().setTakeOver(TakeOver.newBuilder().setBank(bank)).build());
+    overviewOnce(seen -> !seen.getUnreachableList().contains(bank), LINK_WAIT);
+    return overviewOnce(seen -> !seen.getStatus().containsBehind(bank), REPORT_WAIT);
+  }
+
+  @CanIgnoreReturnValue
+  private ConsortiumOverview overviewOnce(Predicate<ConsortiumOverview> holds, Duration most) {
+    long deadline = scheduler.nanos() + most.toNanos();
+    ConsortiumOverview seen = overview();
+    while (!holds.test(seen) && scheduler.nanos() - deadline < 0) {
+      scheduler.sleep(Duration.ofMillis(100));
+      seen = overview();
+    }
+    return seen;
   }
 
   public ConsortiumOverview overview() {

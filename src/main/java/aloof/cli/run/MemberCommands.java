@@ -7,7 +7,6 @@ import aloof.model.Unavailable;
 import aloof.proto.AdmitBank;
 import aloof.proto.ChangeSettings;
 import aloof.proto.ConsortiumOverview;
-import aloof.proto.TakeOver;
 import aloof.rpc.Authority;
 import aloof.rpc.Pem;
 import java.nio.file.Path;
@@ -73,11 +72,7 @@ public final class MemberCommands {
       } else if (remove != null) {
         overview = client.change(ChangeSettings.newBuilder().setRemove(remove).build());
       } else if (takeOver != null) {
-        overview =
-            client.change(
-                ChangeSettings.newBuilder()
-                    .setTakeOver(TakeOver.newBuilder().setBank(takeOver))
-                    .build());
+        overview = client.takeOver(takeOver);
       } else {
         overview = client.overview();
       }

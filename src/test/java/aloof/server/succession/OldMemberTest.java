@@ -51,7 +51,9 @@ class OldMemberTest {
       cluster.run("restore", "--ledger", "--from", dir.resolve("ledger")).ok();
       GATEWAYS.forEach(cluster.local()::start);
       cluster.run("restore", "--bank", BANK, "--from", dir.resolve("bank")).ok();
-      cluster.takeOver(BANK);
+      assertEquals(
+          BANK + " linked",
+          cluster.run("banks", "--take-over", BANK).ok().out().strip().replaceAll(" +", " "));
       work.loadAndRun();
       String latest = cluster.run("results", "--json").ok().out();
 
