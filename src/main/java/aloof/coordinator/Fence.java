@@ -1,5 +1,6 @@
 package aloof.coordinator;
 
+import aloof.gateway.Incarnation;
 import aloof.coordinator.BankSession.Session;
 import aloof.ledger.Members;
 import aloof.proto.BankProgress;
@@ -29,9 +30,6 @@ final class Fence {
     WAIT,
     SHUT_OUT
   }
-
-  /** Outlasts the silence that ends a link, so a slow gateway is never taken for a stalled one. */
-  private static final Duration CONFIRM_WAIT = Duration.ofSeconds(6);
 
   /** Longer than a failover, during which emptied machines must not stand in for the live ones. */
   private static final Duration GRACE = Duration.ofSeconds(8);
@@ -94,7 +92,7 @@ final class Fence {
         session
             .call(ToBank.newBuilder().setConfirm(true))
             .handle((reply, failure) -> failure == null && reply.getConfirmed());
-    return lead.scheduler.await(answer, CONFIRM_WAIT) && answer.join();
+    return lead.scheduler.await(answer, Incarnation.CONFIRM_WAIT) && answer.join();
   }
 
   /** Has the linked copy look for the last load of one that was turned away. */

@@ -31,6 +31,12 @@ import java.util.function.BooleanSupplier;
  * copy is the live one. That is replicated, so it holds after a restart without a link.
  */
 public final class Incarnation implements StateMachine {
+  /**
+   * How long a linked gateway has to confirm its lead when a twin dials in. It outlasts the silence
+   * that ends a link, so a slow gateway is never taken for a stalled one.
+   */
+  public static final Duration CONFIRM_WAIT = Duration.ofSeconds(6);
+
   private static final System.Logger LOG = System.getLogger("aloof.gateway");
   private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(10);
 

@@ -305,7 +305,7 @@ final class Uplink {
 
     private void confirm(long call) {
       try {
-        log.catchUp(CONFIRM_TIMEOUT);
+        log.catchUp(Incarnation.CONFIRM_WAIT);
         egress.confirmed(call, log.leaderTerm() == term && !isOutdated());
       } catch (Unavailable | UncheckedIOException _) {
         // Silence confirms nothing.

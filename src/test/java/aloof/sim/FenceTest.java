@@ -130,6 +130,15 @@ class FenceTest {
   }
 
   @Test
+  void norThatOfOneThatIsSlowToCatchUp() {
+    Site copy = disasters.copyOf(disasters.takeImage(), "bank cloned");
+    line.bank().group.delayReads(Duration.ofSeconds(4));
+    disasters.awaitTurnedAway(Disasters.started(copy));
+    line.bank().group.delayReads(Duration.ZERO);
+    assertEquals("", disasters.confirm(line.bank(), storeOutlier(), false));
+  }
+
+  @Test
   void aDrillStaysOutWhileTheLiveBankIsDown() {
     disasters.awaitTurnedAway(disasters.drill(disasters.takeImage()));
     line.bank().hosts.forEach(Host::kill);

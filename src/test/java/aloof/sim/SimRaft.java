@@ -1,5 +1,6 @@
 package aloof.sim;
 
+import com.google.common.collect.Comparators;
 import aloof.model.Refusal;
 import aloof.model.Unavailable;
 import aloof.raft.BulkFiles;
@@ -93,6 +94,7 @@ public final class SimRaft {
   private final List<Observer> observers = new ArrayList<>();
   private Log leader;
   private long term;
+  private Duration readDelay = Duration.ZERO;
   private long electionAt;
 
   /** The members are named by their processes. */
@@ -217,6 +219,11 @@ public final class SimRaft {
 
   private boolean majority(long count) {
     return count > members.size() / 2;
+  }
+
+  /** Has each later catch-up take this long, as with members that are slow to apply. */
+  void delayReads(Duration delay) {
+    readDelay = delay;
   }
 
   private boolean hasQuorum(Log log) {
@@ -474,6 +481,12 @@ public final class SimRaft {
 
     @Override
     public void catchUp(Duration timeout) {
+      if (readDelay.isPositive()) {
+        process.sleep(Comparators.min(readDelay, timeout));
+        if (readDelay.compareTo(timeout) > 0) {
+          throw new Unavailable("It is still catching up.");
+        }
+      }
       CompletableFuture<Boolean> caughtUp = new CompletableFuture<>();
       askLeader(
           caughtUp,
