@@ -85,6 +85,7 @@ public final class BankNode {
   private final PeerWatch watch;
   private final List<Chore> chores = new ArrayList<>();
   private boolean standby;
+  private int moves;
   private volatile Optional<Seat> seat = Optional.empty();
 
   /**
@@ -277,11 +278,17 @@ public final class BankNode {
     watch.step(follower.view().head().getLayout().getMachinesList(), follower.down());
   }
 
+  /** How often it has changed its host. Call it before {@link #start}. */
+  public void setMoves(int moves) {
+    this.moves = moves;
+  }
+
   /** Every member hears every node, so that a new leader knows at once who is up. */
   private void sendHeartbeats() {
     var beat =
         NodeHeartbeat.newBuilder()
             .setAddress(address)
+            .setMoves(moves)
             .setStandby(standby)
             .setVoting(seat.filter(held -> held.log().voting()).isPresent())
             .setReport(report())

@@ -169,6 +169,7 @@ public final class NodeProcess {
             context.network,
             context.endpoint,
             context.scheduler);
+    node.setMoves(config.getMoves());
     context.scheduler.start("warm-up", node::warmUp);
     return node;
   }

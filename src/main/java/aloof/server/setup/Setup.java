@@ -176,6 +176,7 @@ public final class Setup {
         recordTraffic(plan.recordTraffic(), entry, config);
         if (!entry.getAddress().equals(old.getAddress())) {
           keys.issueHttps(entry, cluster.getLocal());
+          config.setMoves(old.getMoves() + 1);
         }
       }
       if (!entry.getAddress().equals(old.getAddress())) {

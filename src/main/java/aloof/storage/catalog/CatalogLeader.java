@@ -75,6 +75,7 @@ public final class CatalogLeader {
           .machine(node.getName())
           .filter(known -> known.getState() != State.AWAY)
           .filter(known -> known.getAddress().equals(node.getAddress()))
+          .filter(known -> known.getMoves() >= node.getMoves())
           .isEmpty()) {
         LOG.log(System.Logger.Level.INFO, "Taking in " + node.getName() + ".");
         bank.submit(CatalogCommand.newBuilder().setPresent(node));

@@ -1,5 +1,6 @@
 package aloof.storage.catalog;
 
+import aloof.proto.BankMachine;
 import aloof.model.Refusal;
 import aloof.proto.CatalogCommand;
 import aloof.proto.CatalogHead;
@@ -165,8 +166,14 @@ public final class CatalogService {
     if (caller.name().equals(self)) {
       roster.tick();
     }
-    roster.hear(caller.name(), beat);
     CatalogHead head = catalog.head();
+    for (BankMachine known : head.getLayout().getMachinesList()) {
+      if (known.getName().equals(caller.name())
+          && PartitionLayouts.hasLeft(known, beat.getAddress(), beat.getMoves())) {
+        throw new Refusal(known.getName() + " has moved to " + known.getAddress() + ".");
+      }
+    }
+    roster.hear(caller.name(), beat);
     return NodeHeartbeatReply.newBuilder()
         .setHistory(head.getHistory())
         .setRevision(head.getRevision())

@@ -52,11 +52,20 @@ final class PartitionLayouts {
     if (index < 0) {
       return rebalance(next(layout).addMachines(node));
     }
-    State state = layout.getMachines(index).getState();
-    BankMachine now = node.toBuilder().setState(state == State.AWAY ? State.ACTIVE : state).build();
-    return now.equals(layout.getMachines(index))
+    BankMachine known = layout.getMachines(index);
+    BankMachine now =
+        node.toBuilder()
+            .setState(known.getState() == State.AWAY ? State.ACTIVE : known.getState())
+            .setMoves(Math.max(known.getMoves(), node.getMoves()))
+            .build();
+    return now.equals(known) || hasLeft(known, node.getAddress(), node.getMoves())
         ? layout
         : next(layout).setMachines(index, now).build();
+  }
+
+  /** Whether a host that tells of so many moves is one that the machine has left. */
+  static boolean hasLeft(BankMachine machine, String address, int moves) {
+    return moves < machine.getMoves() && !address.equals(machine.getAddress());
   }
 
   static BankLayout away(BankLayout layout, String name) {

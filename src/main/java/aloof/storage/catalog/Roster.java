@@ -76,6 +76,7 @@ public final class Roster {
     Heard last = heard.get(node);
     if (last != null
         && !last.beat().getAddress().equals(beat.getAddress())
+        && beat.getMoves() <= last.beat().getMoves()
         && heardWithin(node, DOWN_AFTER)) {
       return;
     }
@@ -121,6 +122,7 @@ public final class Roster {
                     BankMachine.newBuilder()
                         .setName(last.getKey())
                         .setAddress(last.getValue().beat().getAddress())
+                        .setMoves(last.getValue().beat().getMoves())
                         .build())
             .toList();
   }

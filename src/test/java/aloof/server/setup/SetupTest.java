@@ -282,6 +282,8 @@ class SetupTest {
     assertEquals(
         List.of("::", "m1:8000"),
         List.of(second.getMetricsHost(), second.getMembers(0).getAddress()));
+    assertEquals(
+        List.of(1, 0), List.of(config(north, "north-node-01").getMoves(), second.getMoves()));
     assertEquals(8002, config(north, "north-node-01").getHttps().getPort());
     assertTrue(
         Pem.readCertificates(north.https("north-node-01").certificate())

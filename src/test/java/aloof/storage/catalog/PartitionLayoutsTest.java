@@ -38,6 +38,16 @@ class PartitionLayoutsTest {
   }
 
   @Test
+  void aHostThatAMachineHasLeftIsNotTakenInUntilItIsMovedBack() {
+    BankMachine old = machine(0);
+    BankLayout moved =
+        PartitionLayouts.present(found(3), old.toBuilder().setAddress("new").setMoves(1).build());
+    assertEquals(moved, PartitionLayouts.present(moved, old));
+    BankMachine back = old.toBuilder().setMoves(2).build();
+    assertEquals(back, PartitionLayouts.present(moved, back).getMachines(0));
+  }
+
+  @Test
   void aNewBankIsExactlyEvenAndSpreadsEachMachinesWork() {
     for (int size = 1; size <= 61; size++) {
       Placement placement = new Placement(found(size));
