@@ -74,6 +74,10 @@ class UpgradeTest {
       trustTheNewKeys();
       start("bank-01");
       cluster.run("restore", "--bank", "bank-01", "--from", root.resolve("backups/bank-01")).ok();
+      // From format 3 on the ledger knows which copy of a bank is the live one.
+      if (format > 2) {
+        cluster.takeOver("bank-01");
+      }
       cluster.up();
       checkAnswers();
       assertEquals(expected("night-2.json").get("outliers"), run("--cold").get("outliers"));
