@@ -1,7 +1,7 @@
 package aloof.coordinator;
 
-import aloof.gateway.Incarnation;
 import aloof.coordinator.BankSession.Session;
+import aloof.gateway.Incarnation;
 import aloof.ledger.Members;
 import aloof.proto.BankProgress;
 import aloof.proto.Incarnations;

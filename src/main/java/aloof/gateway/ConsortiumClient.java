@@ -1,8 +1,5 @@
 package aloof.gateway;
 
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import java.util.function.Predicate;
-import aloof.proto.TakeOver;
 import aloof.ledger.Ledger;
 import aloof.ledger.RunResult;
 import aloof.ledger.Stored;
@@ -19,10 +16,12 @@ import aloof.proto.Question;
 import aloof.proto.RunRecord;
 import aloof.proto.SnapshotRecord;
 import aloof.proto.StartRun;
+import aloof.proto.TakeOver;
 import aloof.rpc.Method;
 import aloof.rpc.Network;
 import aloof.rpc.Role;
 import aloof.task.Scheduler;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
@@ -31,6 +30,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 

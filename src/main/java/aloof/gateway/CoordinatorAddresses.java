@@ -1,6 +1,5 @@
 package aloof.gateway;
 
-import aloof.raft.membership.Seats;
 import aloof.ledger.Stored;
 import aloof.model.Refusal;
 import aloof.proto.SeatHolder;
@@ -8,6 +7,7 @@ import aloof.proto.Seating;
 import aloof.raft.FeatureLevel;
 import aloof.raft.ReplicatedLog;
 import aloof.raft.ValueMachine;
+import aloof.raft.membership.Seats;
 import aloof.rpc.Method;
 import aloof.rpc.Role;
 import com.google.common.net.HostAndPort;

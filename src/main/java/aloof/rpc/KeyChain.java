@@ -1,6 +1,5 @@
 package aloof.rpc;
 
-import java.util.Optional;
 import aloof.model.Refusal;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -8,6 +7,7 @@ import java.security.PrivateKey;
 import java.security.Signature;
 import java.security.cert.X509Certificate;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * A private key, its certificate, and the certificates that lead from that to older authorities.

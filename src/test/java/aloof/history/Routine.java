@@ -62,10 +62,7 @@ final class Routine implements AutoCloseable {
   Routine(TestCluster cluster) {
     this.cluster = cluster;
     cluster.folder().banks().forEach(this::feed);
-    work =
-        List.of(
-            repeat(this::loadAll, loadRounds),
-            repeat(this::runAndCheck, runs));
+    work = List.of(repeat(this::loadAll, loadRounds), repeat(this::runAndCheck, runs));
   }
 
   private CompletableFuture<Void> repeat(Runnable step, AtomicInteger count) {

@@ -1,6 +1,5 @@
 package aloof.sim;
 
-import com.google.common.collect.Comparators;
 import aloof.model.Refusal;
 import aloof.model.Unavailable;
 import aloof.raft.BulkFiles;
@@ -8,6 +7,7 @@ import aloof.raft.MemoryFiles;
 import aloof.raft.ReplicatedLog;
 import aloof.raft.StateMachine;
 import aloof.storage.catalog.Catalog;
+import com.google.common.collect.Comparators;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import java.io.IOException;

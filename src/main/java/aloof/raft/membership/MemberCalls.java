@@ -1,6 +1,5 @@
 package aloof.raft.membership;
 
-import java.util.concurrent.atomic.AtomicLong;
 import aloof.model.Refusal;
 import aloof.model.Unavailable;
 import aloof.proto.RaftCall;
@@ -21,6 +20,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 

@@ -1,13 +1,9 @@
 package aloof.server.monitoring;
 
-import java.util.function.Predicate;
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import com.google.common.collect.Maps;
-import com.google.common.base.Suppliers;
-import aloof.proto.MemberReport;
-import aloof.proto.MachineHealth;
 import aloof.model.Refusal;
 import aloof.model.Unavailable;
+import aloof.proto.MachineHealth;
+import aloof.proto.MemberReport;
 import aloof.proto.ProcessEntry;
 import aloof.raft.ratis.RatisLog;
 import aloof.rpc.Endpoint;
@@ -15,6 +11,9 @@ import aloof.rpc.Method;
 import aloof.rpc.Role;
 import aloof.server.setup.ClusterFolder;
 import aloof.task.Scheduler;
+import com.google.common.base.Suppliers;
+import com.google.common.collect.Maps;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.Empty;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -24,6 +23,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** Asks processes whether they can do their work yet. */

@@ -1,6 +1,5 @@
 package aloof.server.process;
 
-import aloof.raft.membership.RaftFolder;
 import aloof.model.Refusal;
 import aloof.model.Schema;
 import aloof.proto.CertificateReport;
@@ -9,6 +8,7 @@ import aloof.proto.ProcessConfig;
 import aloof.proto.SeatHolder;
 import aloof.proto.Seating;
 import aloof.raft.membership.Member;
+import aloof.raft.membership.RaftFolder;
 import aloof.raft.membership.SeatGossip;
 import aloof.raft.membership.SeatingFile;
 import aloof.raft.membership.Seats;

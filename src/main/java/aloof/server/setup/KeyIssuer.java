@@ -1,6 +1,5 @@
 package aloof.server.setup;
 
-import java.nio.file.StandardCopyOption;
 import aloof.model.Refusal;
 import aloof.proto.ClusterConfig;
 import aloof.proto.ProcessEntry;
@@ -22,6 +21,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;

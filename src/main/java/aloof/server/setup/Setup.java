@@ -1,6 +1,5 @@
 package aloof.server.setup;
 
-import com.google.common.collect.Sets;
 import aloof.model.Refusal;
 import aloof.proto.ClusterConfig;
 import aloof.proto.HttpsConfig;
@@ -14,6 +13,7 @@ import aloof.server.process.Configs;
 import aloof.server.setup.ConsortiumPlan.Machine;
 import aloof.server.setup.FolderPaths.KeyFiles;
 import aloof.web.state.Tokens;
+import com.google.common.collect.Sets;
 import com.google.common.net.HostAndPort;
 import java.nio.file.Files;
 import java.nio.file.Path;

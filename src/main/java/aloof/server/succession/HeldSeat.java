@@ -1,9 +1,7 @@
 package aloof.server.succession;
 
-import java.util.function.BooleanSupplier;
-import java.time.Duration;
-import aloof.model.Unavailable;
 import aloof.model.Refusal;
+import aloof.model.Unavailable;
 import aloof.proto.Seating;
 import aloof.raft.FeatureLevel;
 import aloof.raft.membership.RaftConfig;
@@ -18,9 +16,11 @@ import com.google.common.io.Closer;
 import com.google.protobuf.Message;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 

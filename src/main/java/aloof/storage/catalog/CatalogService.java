@@ -1,7 +1,7 @@
 package aloof.storage.catalog;
 
-import aloof.proto.BankMachine;
 import aloof.model.Refusal;
+import aloof.proto.BankMachine;
 import aloof.proto.CatalogCommand;
 import aloof.proto.CatalogHead;
 import aloof.proto.CatalogQuery;

@@ -1,29 +1,29 @@
 package aloof.raft.ratis;
 
-import java.util.concurrent.atomic.AtomicReference;
-import aloof.proto.AccountsCommand;
-import aloof.proto.StoredToken;
-import aloof.proto.HttpsConfig;
-import aloof.web.state.WebState;
-import aloof.web.state.Tokens;
-import aloof.testing.KnownBug;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import aloof.model.Refusal;
+import aloof.proto.AccountsCommand;
 import aloof.proto.BackupPart;
+import aloof.proto.HttpsConfig;
 import aloof.proto.RaftSnapshot;
 import aloof.proto.RestoreCommand;
+import aloof.proto.StoredToken;
 import aloof.raft.Drawer;
 import aloof.raft.FeatureLevel;
 import aloof.raft.ratis.TestRaftGroup.Node;
+import aloof.testing.KnownBug;
+import aloof.web.state.Tokens;
+import aloof.web.state.WebState;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 

@@ -1,6 +1,5 @@
 package aloof.raft.ratis;
 
-import java.util.function.Consumer;
 import static org.junit.jupiter.api.Assertions.fail;
 
 import aloof.model.Refusal;
@@ -38,6 +37,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 

@@ -1,8 +1,5 @@
 package aloof.server.setup;
 
-import java.util.stream.IntStream;
-import java.util.concurrent.CompletableFuture;
-import aloof.rpc.KeyChain;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
@@ -16,6 +13,7 @@ import aloof.proto.TrustNote;
 import aloof.rpc.Authority;
 import aloof.rpc.Caller;
 import aloof.rpc.Credentials;
+import aloof.rpc.KeyChain;
 import aloof.rpc.Pem;
 import aloof.rpc.Role;
 import aloof.server.process.Configs;
@@ -30,6 +28,8 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;

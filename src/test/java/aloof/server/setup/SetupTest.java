@@ -1,6 +1,5 @@
 package aloof.server.setup;
 
-import com.google.common.collect.Lists;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
@@ -24,7 +23,7 @@ import aloof.server.process.Configs;
 import aloof.server.process.DataFolder;
 import aloof.server.process.TrustKeeper;
 import aloof.server.setup.ConsortiumPlan.Machine;
-import aloof.testing.KnownBug;
+import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
