@@ -163,6 +163,8 @@ public final class Gateway {
     live = new LiveRuns(history, consortium, scheduler);
     endpoint.serve(RELAY, (_, request) -> uplink.ask(request));
     endpoint.serve(LoadConfirmer.CONFIRM, (_, load) -> StringValue.of(uplink.confirm(load)));
+    var order = new ListOrder(log, history, uplink, consortium);
+    endpoint.serve(LoadConfirmer.ORDER, (_, asked) -> StringValue.of(order.obstacle(asked)));
     confirmer = new LoadConfirmer(network, config.members(), scheduler, false);
     linkWatch = new LinkWatch(config.members(), network, scheduler);
     endpoint.serve(LinkWatch.LINKED, (_, _) -> BoolValue.of(uplink.linked()));

@@ -3,18 +3,19 @@ package aloof.gateway;
 import aloof.model.Refusal;
 import aloof.model.Unavailable;
 import aloof.proto.ConfirmLoad;
+import aloof.proto.ConfirmOrder;
 import aloof.rpc.Method;
 import aloof.rpc.Network;
 import aloof.rpc.Role;
 import aloof.task.Failover;
 import aloof.task.Scheduler;
+import com.google.protobuf.Message;
 import com.google.protobuf.StringValue;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The last step of a load, a deletion, an undo or an expiry: waits until the ledger holds its mark.
@@ -34,6 +35,13 @@ public record LoadConfirmer(
           StringValue.getDefaultInstance(),
           Set.of(Role.CLIENT, Role.GATEWAY));
 
+  static final Method<ConfirmOrder, StringValue> ORDER =
+      new Method<>(
+          "gateway.ConfirmOrder",
+          ConfirmOrder.getDefaultInstance(),
+          StringValue.getDefaultInstance(),
+          CONFIRM.callers());
+
   /** Outlasts a failover of the gateways followed by one of the coordinators. */
   private static final Duration PATIENCE = Duration.ofSeconds(30);
 
@@ -48,6 +56,22 @@ public record LoadConfirmer(
             .setPosition(position)
             .setBeforeJoining(beforeJoining)
             .build();
+    ask(
+        CONFIRM,
+        request,
+        "Stored at position %d under the key '%s', but not confirmed by the coordinators. Repeat it once the bank is linked."
+            .formatted(position, key));
+  }
+
+  /** Comes before a list column is read. See {@link ListOrder}. */
+  public void confirmOrder(List<String> names) {
+    ask(
+        ORDER,
+        ConfirmOrder.newBuilder().addAllNames(names).setBeforeJoining(beforeJoining).build(),
+        "Nothing is stored, since the coordinators have not confirmed the order of a list's features. Repeat it later, or use named columns.");
+  }
+
+  private <Q extends Message> void ask(Method<Q, StringValue> method, Q request, String failure) {
     var why = new AtomicReference<>("No gateway leads the bank.");
     long start = scheduler.nanos();
     try {
@@ -56,15 +80,15 @@ public record LoadConfirmer(
           .ask(
               member ->
                   network
-                      .call(member, CONFIRM, request, CALL_TIMEOUT)
+                      .call(member, method, request, CALL_TIMEOUT)
                       .thenAccept(reply -> hear(reply.getValue(), why)),
               _ -> {
                 if (scheduler.nanos() - start > PATIENCE.toNanos()) {
-                  throw unconfirmed(request, why.get());
+                  throw new Unavailable(failure + " " + why.get());
                 }
               });
     } catch (Refusal e) {
-      throw unconfirmed(request, e.getMessage());
+      throw new Unavailable(failure + " " + e.getMessage());
     }
   }
 
@@ -73,11 +97,5 @@ public record LoadConfirmer(
       last.set(obstacle);
       throw new Unavailable(obstacle);
     }
-  }
-
-  private static Unavailable unconfirmed(ConfirmLoad load, @Nullable String why) {
-    return new Unavailable(
-        "Stored at position %d under the key '%s', but not confirmed by the coordinators. Repeat it once the bank is linked. %s"
-            .formatted(load.getPosition(), load.getKey(), why));
   }
 }

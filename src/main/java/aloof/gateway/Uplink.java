@@ -194,10 +194,11 @@ final class Uplink {
       } catch (Unavailable | Refusal | UncheckedIOException e) {
         LOG.log(Level.INFO, "Could not report to the coordinator: " + e.getMessage());
         scheduler.sleep(REDIAL);
+      } finally {
+        current = null;
+        connection.link.close();
+        connection.calls.fail(config.bank() + " lost its link to the coordinators.");
       }
-      current = null;
-      connection.link.close();
-      connection.calls.fail(config.bank() + " lost its link to the coordinators.");
       LOG.log(Level.INFO, "The link ended: " + connection.link.closeReason());
     }
   }

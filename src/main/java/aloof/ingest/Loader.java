@@ -61,15 +61,19 @@ public final class Loader {
   private final LoadKeys keys;
   private final Listener listener;
   private final boolean completesDay;
+  private final Consumer<List<String>> confirmOrder;
 
+  /** For a cluster whose schema never changes. */
   public Loader(BankClient bank, LoadKeys keys, Listener listener) {
-    this(bank, keys, listener, false);
+    this(bank, keys, listener, false, _ -> {});
   }
 
   /**
    * @param completesDay whether a day's feed is called complete once a load is acknowledged
+   * @param confirmOrder fails unless a list column holds the features with these names, in order
    */
-  public Loader(BankClient bank, LoadKeys keys, Listener listener, boolean completesDay) {
+  public Loader(BankClient bank, LoadKeys keys, Listener listener, boolean completesDay, Consumer<List<String>> confirmOrder) {
+    this.confirmOrder = confirmOrder;
     this.completesDay = completesDay;
     this.bank = bank;
     this.keys = keys;
@@ -103,6 +107,10 @@ public final class Loader {
   public Receipt query(SqlSource source, Path folder, LoadOptions options) {
     String note = source.noteName(options.delete());
     BankClient.Note last = source.watermarkColumn() == null ? null : bank.readNote(note);
+    if (last != null && last.forgotten() && !source.fromStart()) {
+      throw new Refusal(
+          "So many of this feed's loads are undone that its watermark is lost. Put the oldest of them back, go on with a --query for only the later rows, or use --from-start.");
+    }
     Path files = folder.resolve(note.replace('/', '-'));
     return load(
         UUID.randomUUID().toString(),
@@ -272,6 +280,9 @@ public final class Loader {
     try (var scan = scan(schema, options)) {
       if (!options.delete() && schema.equals(columns.wanted())) {
         scan.setOptional(columns.required().lacks(schema));
+      }
+      if (!options.delete() && !options.dryRun()) {
+        scan.beforeList(() -> confirmOrder.accept(schema.names()));
       }
       source.read(scan, rows).forEach(notes);
       List<String> warnings =

@@ -40,6 +40,7 @@ final class Scan implements AutoCloseable {
   private final Profile profile;
   private final Profile transformed;
   private List<String> optional = List.of();
+  private Runnable beforeList = () -> {};
   private long accepted;
   private long rejected;
 
@@ -80,6 +81,11 @@ final class Scan implements AutoCloseable {
     optional = names;
   }
 
+  /** Has this done once, if a table's features come from a list column. */
+  void beforeList(Runnable step) {
+    beforeList = step;
+  }
+
   void read(InputFiles input, Consumer<Batch> sink) {
     var expected = new Expected(options, schema.textIds(), features);
     for (Path file : input.files()) {
@@ -95,6 +101,8 @@ final class Scan implements AutoCloseable {
     }
     ColumnMap layout = ColumnMap.match(table, features, options);
     if (layout.list() != ColumnMap.NONE) {
+      beforeList.run();
+      beforeList = () -> {};
       note("taking the features from the list '" + table.columns().get(layout.list()).name() + "'");
     }
     List<String> ignored = layout.ignored(table);

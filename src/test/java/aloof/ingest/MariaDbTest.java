@@ -17,9 +17,11 @@ import aloof.testing.TestCluster;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -73,6 +75,29 @@ class MariaDbTest extends ServerCases {
           "sslMode",
           () -> TestDatabase.read(undermined, "SELECT 1 AS id, 2 AS a, 3 AS b", AB, options()));
       assertEquals(0, relay.fromTarget.bytes.get());
+    }
+  }
+
+  @Test
+  void aTableThatIsRestoredAsTheLoadStartsIsReadWhole() throws Exception {
+    database.execute("CREATE TABLE restored (id int, a float, b float)");
+    try (var job = database.connect();
+        var statement = job.createStatement()) {
+      statement.execute("LOCK TABLES restored WRITE");
+      statement.execute("INSERT INTO restored VALUES (1, 1, 2)");
+      var reading =
+          CompletableFuture.supplyAsync(
+              () ->
+                  TestDatabase.read(
+                      TestDatabase.at(database.url()), "SELECT * FROM restored", AB, options()));
+      String waiters =
+          "SELECT 1 FROM information_schema.processlist WHERE state LIKE 'Waiting for table%'";
+      while (!reading.isDone() && !statement.executeQuery(waiters).next()) {
+        Thread.sleep(Duration.ofMillis(10));
+      }
+      statement.execute("INSERT INTO restored VALUES (2, 1, 2)");
+      statement.execute("UNLOCK TABLES");
+      assertEquals(2, reading.join().rows.size());
     }
   }
 

@@ -319,6 +319,22 @@ abstract class WatermarkCases {
   }
 
   @Test
+  void filesAreKeptThroughAnyNumberOfLoadsInADay() throws Exception {
+    table("int");
+    insert("SELECT g, g FROM " + series(3000));
+    night();
+    ByteString first = note;
+    List<Integer> since = new ArrayList<>();
+    for (int id = -1; id >= -20; id--) {
+      insert("(" + id + ", 7)");
+      since.addFirst(id);
+      List<Integer> _ = id == -1 ? laterNight() : night();
+    }
+    note = first;
+    assertEquals(since, night(), "after 20 undos");
+  }
+
+  @Test
   void filesAreKeptAsLongAsTheirLoadsCanBeUndoneAndNoLonger() throws Exception {
     table("int");
     insert("SELECT g, g FROM " + series(3000));

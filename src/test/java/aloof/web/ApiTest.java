@@ -493,6 +493,8 @@ class ApiTest {
         0, admin.get("/v1/access-log?until=2020-01-01T00:00:00Z").ok().path("entries").size());
     assertEquals(0, neighbor.get("/v1/access-log?who=dee").ok().path("entries").size());
     admin.get("/v1/access-log?since=yesterday").is(400);
+    // Runs have such numbers after a restore of the ledger.
+    assertEquals(0, admin.get("/v1/access-log?run=1799362132255").ok().path("entries").size());
   }
 
   @Test

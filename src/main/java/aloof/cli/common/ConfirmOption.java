@@ -14,8 +14,11 @@ public final class ConfirmOption {
   boolean beforeJoining;
 
   public void confirm(ClusterFolder folder, String bank, LoadReceipt stored) {
-    new LoadConfirmer(
-            folder.bank(bank), folder.followGateways(bank), folder.scheduler(), beforeJoining)
-        .confirm(stored.getKey(), stored.getPosition());
+    confirmer(folder, bank).confirm(stored.getKey(), stored.getPosition());
+  }
+
+  public LoadConfirmer confirmer(ClusterFolder folder, String bank) {
+    return new LoadConfirmer(
+            folder.bank(bank), folder.followGateways(bank), folder.scheduler(), beforeJoining);
   }
 }

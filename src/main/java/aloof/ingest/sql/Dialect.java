@@ -38,7 +38,9 @@ enum Dialect {
               // By default the server hangs up if the loader waits a minute for its bank.
               "SET time_zone = '+00:00', net_write_timeout = 3600, sql_notes = 0, sql_select_limit = 18446744073709551615",
               "SET SESSION TRANSACTION ISOLATION LEVEL REPEATABLE READ, READ ONLY",
-              "START TRANSACTION WITH CONSISTENT SNAPSHOT");
+              // The first read takes the snapshot. One taken now would miss a change that the
+              // tables' locks then wait for.
+              "START TRANSACTION");
       case OTHER -> List.of();
     };
   }

@@ -25,10 +25,10 @@ import java.util.stream.Stream;
  * such note has a list of its files in their folder.
  */
 final class KeptFiles {
-  /** As many as the catalog keeps of a note. */
+  /** As many as the catalog keeps of a note whatever their age. */
   private static final int GENERATIONS = 16;
 
-  /** A younger file may be that of a load under way. */
+  /** A younger file may be that of a load that is under way or can be undone. */
   private static final Duration GRACE = Duration.ofDays(2);
 
   private static final Pattern LIST = Pattern.compile("note-(\\d{1,18})-\\w+");
@@ -66,15 +66,15 @@ final class KeptFiles {
       for (Path file : files) {
         Matcher list = LIST.matcher(name(file));
         if (list.matches()
-            && Long.parseLong(list.group(1)) >= committed.getGeneration() - GENERATIONS) {
+            && (Long.parseLong(list.group(1)) >= committed.getGeneration() - GENERATIONS
+                || !isOld(file))) {
           kept.add(name(file));
           kept.addAll(Files.readAllLines(file, ISO_8859_1));
         }
       }
-      Instant old = Instant.now().minus(GRACE);
       for (Path file : files) {
         if (!kept.contains(name(file))
-            && Files.getLastModifiedTime(file).toInstant().isBefore(old)) {
+            && isOld(file)) {
           Files.delete(file);
         }
       }
@@ -83,6 +83,10 @@ final class KeptFiles {
     } catch (IOException e) {
       throw FileErrors.unwritable(folder, e);
     }
+  }
+
+  private static boolean isOld(Path file) throws IOException {
+    return Files.getLastModifiedTime(file).toInstant().isBefore(Instant.now().minus(GRACE));
   }
 
   private static String name(Path file) {

@@ -55,7 +55,7 @@ final class BankSettings {
             .setBy(command.getBy())
             .setPosition(next.getPosition())
             .setTimeMillis(command.getTimeMillis());
-    loads.add(receipt.build(), List.of(), Catalog.undoableFrom(next));
+    loads.add(receipt.build(), CatalogCommand.Commit.getDefaultInstance(), Catalog.undoableFrom(next));
   }
 
   /** What is being written may lie only on retired machines, so it must not be listed as it is. */

@@ -210,7 +210,7 @@ public final class Catalog implements StateMachine {
     }
     result.setReceipt(
         admitted.getReceipt().toBuilder().setPosition(next.getPosition()).setTimeMillis(now));
-    loads.add(result.getReceipt(), commit.getNotesList(), undoableFrom(next));
+    loads.add(result.getReceipt(), commit, undoableFrom(next));
   }
 
   /**
@@ -347,7 +347,7 @@ public final class Catalog implements StateMachine {
               .setReplaced(expiry.getRecords())
               .setPosition(result.getPosition())
               .setTimeMillis(command.getTimeMillis()));
-      loads.add(result.getReceipt(), List.of(), undoableFrom(next));
+      loads.add(result.getReceipt(), CatalogCommand.Commit.getDefaultInstance(), undoableFrom(next));
     }
   }
 

@@ -1,5 +1,6 @@
 package aloof.storage.catalog;
 
+import aloof.proto.CatalogCommand;
 import aloof.proto.LoadNote;
 import aloof.proto.LoadReceipt;
 import aloof.proto.SavedCatalog;
@@ -18,10 +19,10 @@ final class LoadBook {
   /** More are kept while they can be undone. */
   private static final int KEPT_RECEIPTS = 50_000;
 
-  /**
-   * Undoing more of a note's loads than this leaves no note, so a query starts from its first row.
-   */
   private static final int KEPT_NOTE_VERSIONS = 16;
+
+  /** A feed's note keeps more versions while an undo can bring them back, up to this size. */
+  private static final long FEED_NOTE_BYTES = 4 << 20;
 
   private final Map<String, LoadReceipt> byKey = new HashMap<>();
   private final NavigableMap<Long, LoadReceipt> byPosition = new TreeMap<>();
@@ -45,10 +46,11 @@ final class LoadBook {
 
   /** That of the newest load which stands, so that a query's watermark goes back with its rows. */
   LoadNote note(String name) {
-    return notes.getOrDefault(name, List.of()).stream()
+    List<LoadNote> versions = notes.getOrDefault(name, List.of());
+    return versions.stream()
         .filter(note -> !note.getUndone())
         .findFirst()
-        .orElse(LoadNote.getDefaultInstance());
+        .orElse(LoadNote.newBuilder().setForgotten(versions.size() >= KEPT_NOTE_VERSIONS).build());
   }
 
   /** Whether {@link #note} still gives the one that a loader has read. */
@@ -61,17 +63,19 @@ final class LoadBook {
     return note.getName().isEmpty() ? -1 : note.getPosition();
   }
 
-  void add(LoadReceipt receipt, List<LoadNote> left, long undoableFrom) {
+  void add(LoadReceipt receipt, CatalogCommand.Commit commit, long undoableFrom) {
     // Undoing an undo puts its load back, and so on down the chain.
     boolean undone = true;
     for (long load = receipt.getUndoes(); load > 0; undone = !undone) {
       markNotes(load, undone);
       load = byPosition.getOrDefault(load, LoadReceipt.getDefaultInstance()).getUndoes();
     }
-    for (LoadNote note : left) {
+    for (LoadNote note : commit.getNotesList()) {
       List<LoadNote> versions = notes.computeIfAbsent(note.getName(), _ -> new ArrayList<>());
       versions.addFirst(note.toBuilder().setPosition(receipt.getPosition()).build());
-      if (versions.size() > KEPT_NOTE_VERSIONS) {
+      boolean ofFeed =
+          commit.getIfNotesList().stream().anyMatch(read -> read.getName().equals(note.getName()));
+      while (versions.size() > KEPT_NOTE_VERSIONS && !(ofFeed && needsAll(versions, undoableFrom))) {
         versions.removeLast();
       }
     }
@@ -79,6 +83,13 @@ final class LoadBook {
     while (byKey.size() > KEPT_RECEIPTS && byPosition.firstKey() < undoableFrom) {
       byKey.remove(Objects.requireNonNull(byPosition.pollFirstEntry()).getValue().getKey());
     }
+  }
+
+  /** The oldest can stand again unless a newer one stands for good. */
+  private static boolean needsAll(List<LoadNote> versions, long undoableFrom) {
+    return versions.stream().mapToLong(LoadNote::getSerializedSize).sum() <= FEED_NOTE_BYTES
+        && versions.subList(0, versions.size() - 1).stream()
+            .allMatch(note -> note.getUndone() || note.getPosition() >= undoableFrom);
   }
 
   private void markNotes(long load, boolean undone) {

@@ -56,8 +56,12 @@ public final class BankClient {
    */
   public record Undone(LoadReceipt receipt, boolean repeated) {}
 
-  /** A note as it stood when it was read, for {@link Load#require}. */
-  public record Note(String name, long version, Optional<ByteString> value) {}
+  /**
+   * A note as it stood when it was read, for {@link Load#require}.
+   *
+   * @param forgotten undos have gone back past all that the catalog keeps of it
+   */
+  public record Note(String name, long version, Optional<ByteString> value, boolean forgotten) {}
 
   /** The bank's founding schema, and see {@link BankSchemas}. */
   public record Columns(Schema founding, Schema required, Schema wanted) {}
@@ -205,7 +209,7 @@ public final class BankClient {
     return new Note(
         name,
         note.getPosition(),
-        note.getName().isEmpty() ? Optional.empty() : Optional.of(note.getValue()));
+        note.getName().isEmpty() ? Optional.empty() : Optional.of(note.getValue()), note.getForgotten());
   }
 
   /** Removes the stored rows with an earlier event time, under a key that can be undone. */

@@ -84,7 +84,7 @@ public record AccessLogApi(WebState state) {
 
   private List<Access> find(Call call, int skip, int limit) {
     Optional<String> who = call.text(WHO).map(text -> text.strip().toLowerCase(Locale.ROOT));
-    Optional<Integer> run = call.number(RUN, 1, Integer.MAX_VALUE);
+    Optional<Long> run = call.serial(RUN);
     Optional<Action> action = call.choice(ACTION, Action.class);
     long since = millis(call, SINCE).orElse(Long.MIN_VALUE);
     long until = millis(call, UNTIL).orElse(Long.MAX_VALUE);

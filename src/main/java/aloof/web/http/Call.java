@@ -124,6 +124,15 @@ public final class Call {
   }
 
   public Optional<Integer> number(Route.Parameter parameter, int least, int most) {
+    return longNumber(parameter, least, most).map(Long::intValue);
+  }
+
+  /** The number of a run or a snapshot, which has 13 digits after a restore of the ledger. */
+  public Optional<Long> serial(Route.Parameter parameter) {
+    return longNumber(parameter, 1, Long.MAX_VALUE);
+  }
+
+  private Optional<Long> longNumber(Route.Parameter parameter, long least, long most) {
     return text(parameter)
         .map(
             text -> {
@@ -133,7 +142,7 @@ public final class Call {
                     "%s must be a whole number from %d to %d."
                         .formatted(parameter.name(), least, most));
               }
-              return number.intValue();
+              return number;
             });
   }
 

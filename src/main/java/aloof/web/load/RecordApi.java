@@ -72,7 +72,7 @@ public record RecordApi(BankClient bank, LoadConfirmer confirmer) {
 
   private StoredRecords records(Call call) {
     return bank.records(
-        call.number(SNAPSHOT, 1, Integer.MAX_VALUE)
+        call.serial(SNAPSHOT)
             .map(OptionalLong::of)
             .orElseGet(OptionalLong::empty));
   }

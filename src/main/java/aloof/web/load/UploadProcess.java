@@ -1,5 +1,6 @@
 package aloof.web.load;
 
+import aloof.gateway.LoadConfirmer;
 import aloof.ingest.InputFiles;
 import aloof.ingest.LoadKeys;
 import aloof.ingest.LoadOptions;
@@ -94,7 +95,7 @@ final class UploadProcess {
                       .from(options.name())
                       .by(options.by()),
                   LoadKeys.given(options.key()),
-                  notes::add)
+                  notes::add, false, new LoadConfirmer(network, job::members, scheduler, false)::confirmOrder)
               .files(
                   new InputFiles(List.of(Path.of(FILE))),
                   new LoadOptions(

@@ -368,6 +368,31 @@ class UndoTest {
     assertEquals(Optional.of(ByteString.copyFromUtf8("monday")), bank.client.note("watermark"));
   }
 
+  /** Loads as a feed does, and returns its note once all loads but the first are undone. */
+  private static BankClient.Note noteAfterUndoing(int loads, int noteBytes) {
+    SimBank bank = new SimBank(4, 1, SCHEMA);
+    for (int i = 0; i <= loads; i++) {
+      Load load = bank.client.load("load " + i);
+      load.require(bank.client.readNote("watermark"));
+      load.note("watermark", ByteString.copyFrom(new byte[i == 0 ? 1 : noteBytes]));
+      load.commit();
+    }
+    for (int i = loads; i > 0; i--) {
+      bank.client.undo("load " + i);
+    }
+    return bank.client.readNote("watermark");
+  }
+
+  @Test
+  void aFeedsNoteGoesBackOverManyLoads() {
+    assertEquals(Optional.of(1), noteAfterUndoing(40, 100).value().map(ByteString::size));
+  }
+
+  @Test
+  void aNoteThatIsNoLongerKeptIsNotTakenForNone() {
+    assertTrue(noteAfterUndoing(70, 64_000).forgotten());
+  }
+
   /** Whenever the other load comes, its row must stay. */
   @Test
   void aLoadThatRacesAnUndoComesAfterItOrStopsIt() {

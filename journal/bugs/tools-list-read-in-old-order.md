@@ -1,0 +1,17 @@
+# A bank that has missed a change of schema reads lists in the old order
+
+**Found by** the tools tester, a model.
+
+**Showed as** an acknowledged load with two features swapped, and a wrong list. The bank had been emptied, or was no member
+during the change, or the ledger had been restored from before it.
+
+**Cause.** A list column has no names, and the loader took the order from the bank's own catalog. Named columns are safe, since
+pieces store their names.
+
+**Fix.** Before it reads a list, the loader has the leading gateway compare its order with the ledger's (`ListOrder`). Checking at the
+acknowledgement would be too late: the rows are stored by then, and a repeat would confirm them. A restored ledger confirms no order
+until its operator has resumed it.
+
+**Test.** `ListOrderTest`. It tests the new call, so only the tester's script was seen to fail without the fix.
+
+**Cost.** A load with a list column needs the link to begin, and makes one request to the ledger. A bank that has left can't load lists until it is back.
