@@ -15,8 +15,7 @@ import java.util.List;
  * A list column has no names, so a bank that has missed a change of schema would read it in an old
  * order, and nothing later could tell. The order is therefore compared with the ledger's own.
  */
-record ListOrder(
-    ReplicatedLog log, History history, Uplink uplink, ConsortiumClient consortium) {
+record ListOrder(ReplicatedLog log, History history, Uplink uplink, ConsortiumClient consortium) {
   private static final Duration PATIENCE = Duration.ofSeconds(2);
 
   /** Why a loader may not read lists in this order, or the empty string. */

@@ -72,7 +72,12 @@ public final class Loader {
    * @param completesDay whether a day's feed is called complete once a load is acknowledged
    * @param confirmOrder fails unless a list column holds the features with these names, in order
    */
-  public Loader(BankClient bank, LoadKeys keys, Listener listener, boolean completesDay, Consumer<List<String>> confirmOrder) {
+  public Loader(
+      BankClient bank,
+      LoadKeys keys,
+      Listener listener,
+      boolean completesDay,
+      Consumer<List<String>> confirmOrder) {
     this.confirmOrder = confirmOrder;
     this.completesDay = completesDay;
     this.bank = bank;

@@ -235,7 +235,8 @@ class LoadingTest {
       Receipt again = loader.query(source.apply(sql), dir, options);
       assertEquals(
           new Receipt(2, 8, first.warnings(), first.stored(), true), again, "the true counts");
-      var completing = new Loader(client, LoadKeys.given("tuesday"), Listener.SILENT, true, _ -> {});
+      var completing =
+          new Loader(client, LoadKeys.given("tuesday"), Listener.SILENT, true, _ -> {});
       Scanned.assertRefused(
           "not complete", () -> completing.query(source.apply(sql), dir, options));
       Scanned.assertRefused(

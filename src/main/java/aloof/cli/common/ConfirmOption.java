@@ -19,6 +19,6 @@ public final class ConfirmOption {
 
   public LoadConfirmer confirmer(ClusterFolder folder, String bank) {
     return new LoadConfirmer(
-            folder.bank(bank), folder.followGateways(bank), folder.scheduler(), beforeJoining);
+        folder.bank(bank), folder.followGateways(bank), folder.scheduler(), beforeJoining);
   }
 }

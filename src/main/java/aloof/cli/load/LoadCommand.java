@@ -134,7 +134,13 @@ abstract class LoadCommand implements Runnable {
               : sql != null
                   ? LoadKeys.random()
                   : LoadKeys.keptIn(folder.dir().resolve(LOADS), bank, progress);
-      return work.apply(new Loader(client, keys, progress, completes != null, names -> confirmation.confirmer(folder, bank).confirmOrder(names)));
+      return work.apply(
+          new Loader(
+              client,
+              keys,
+              progress,
+              completes != null,
+              names -> confirmation.confirmer(folder, bank).confirmOrder(names)));
     }
   }
 }

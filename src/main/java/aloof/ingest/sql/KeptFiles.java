@@ -73,8 +73,7 @@ final class KeptFiles {
         }
       }
       for (Path file : files) {
-        if (!kept.contains(name(file))
-            && isOld(file)) {
+        if (!kept.contains(name(file)) && isOld(file)) {
           Files.delete(file);
         }
       }

@@ -4,7 +4,6 @@ import aloof.proto.BankLayout;
 import aloof.proto.CatalogCommand;
 import aloof.proto.CatalogHead;
 import aloof.proto.LoadReceipt;
-import java.util.List;
 
 /**
  * The part of the {@link Catalog} that the bank's staff set: the keep rule, and which machines are
@@ -55,7 +54,8 @@ final class BankSettings {
             .setBy(command.getBy())
             .setPosition(next.getPosition())
             .setTimeMillis(command.getTimeMillis());
-    loads.add(receipt.build(), CatalogCommand.Commit.getDefaultInstance(), Catalog.undoableFrom(next));
+    loads.add(
+        receipt.build(), CatalogCommand.Commit.getDefaultInstance(), Catalog.undoableFrom(next));
   }
 
   /** What is being written may lie only on retired machines, so it must not be listed as it is. */

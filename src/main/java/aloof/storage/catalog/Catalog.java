@@ -347,7 +347,8 @@ public final class Catalog implements StateMachine {
               .setReplaced(expiry.getRecords())
               .setPosition(result.getPosition())
               .setTimeMillis(command.getTimeMillis()));
-      loads.add(result.getReceipt(), CatalogCommand.Commit.getDefaultInstance(), undoableFrom(next));
+      loads.add(
+          result.getReceipt(), CatalogCommand.Commit.getDefaultInstance(), undoableFrom(next));
     }
   }
 

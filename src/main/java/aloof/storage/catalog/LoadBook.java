@@ -75,7 +75,8 @@ final class LoadBook {
       versions.addFirst(note.toBuilder().setPosition(receipt.getPosition()).build());
       boolean ofFeed =
           commit.getIfNotesList().stream().anyMatch(read -> read.getName().equals(note.getName()));
-      while (versions.size() > KEPT_NOTE_VERSIONS && !(ofFeed && needsAll(versions, undoableFrom))) {
+      while (versions.size() > KEPT_NOTE_VERSIONS
+          && !(ofFeed && needsAll(versions, undoableFrom))) {
         versions.removeLast();
       }
     }

@@ -209,7 +209,8 @@ public final class BankClient {
     return new Note(
         name,
         note.getPosition(),
-        note.getName().isEmpty() ? Optional.empty() : Optional.of(note.getValue()), note.getForgotten());
+        note.getName().isEmpty() ? Optional.empty() : Optional.of(note.getValue()),
+        note.getForgotten());
   }
 
   /** Removes the stored rows with an earlier event time, under a key that can be undone. */

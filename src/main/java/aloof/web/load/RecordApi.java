@@ -71,10 +71,7 @@ public record RecordApi(BankClient bank, LoadConfirmer confirmer) {
   }
 
   private StoredRecords records(Call call) {
-    return bank.records(
-        call.serial(SNAPSHOT)
-            .map(OptionalLong::of)
-            .orElseGet(OptionalLong::empty));
+    return bank.records(call.serial(SNAPSHOT).map(OptionalLong::of).orElseGet(OptionalLong::empty));
   }
 
   private static ZoneId zone(Call call) {

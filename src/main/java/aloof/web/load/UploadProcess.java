@@ -95,7 +95,9 @@ final class UploadProcess {
                       .from(options.name())
                       .by(options.by()),
                   LoadKeys.given(options.key()),
-                  notes::add, false, new LoadConfirmer(network, job::members, scheduler, false)::confirmOrder)
+                  notes::add,
+                  false,
+                  new LoadConfirmer(network, job::members, scheduler, false)::confirmOrder)
               .files(
                   new InputFiles(List.of(Path.of(FILE))),
                   new LoadOptions(
