@@ -14,7 +14,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.ZoneId;
 import java.time.ZonedDateTime;
-import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterAll;
@@ -31,6 +30,8 @@ class RunFaultsTest {
   private static final String[] BANK_TWO = {
     "bank-02-node-01", "bank-02-node-02", "bank-02-node-03"
   };
+  private static final List<String> BANK_THREE =
+      List.of("bank-03-node-01", "bank-03-node-02", "bank-03-node-03");
   private static final String[] COORDINATORS = {"coordinator-1", "coordinator-2", "coordinator-3"};
 
   @TempDir static Path dir;
@@ -57,11 +58,33 @@ class RunFaultsTest {
     Eventually.holds("all banks linked", () -> operator.overview().getUnreachableCount() == 0);
   }
 
-  /** Starts a run that scores one record a round, and returns once it is under way. */
-  private static CompletableFuture<Result> slowRun() {
-    var run = cluster.begin("run", "--json", "--method", "classic", "--batch", 1, "--cold");
-    Eventually.holds("two rounds", () -> round() >= 2);
-    return run;
+  /**
+   * Starts a run that scores one record a round, and strikes once it is under way. A bank is frozen
+   * for that moment, so that the run can't end first. One that had ended by then is repeated.
+   */
+  private static CompletableFuture<Result> slowRun(Runnable fault) {
+    while (true) {
+      var run = cluster.begin("run", "--json", "--method", "classic", "--batch", 1, "--cold");
+      Eventually.holds("two rounds", () -> run.isDone() || round() >= 2);
+      BANK_THREE.forEach(cluster::pause);
+      try {
+        Eventually.holds("the run is held", () -> run.isDone() || awaits("bank-03"));
+        if (!run.isDone()) {
+          fault.run();
+          return run;
+        }
+      } finally {
+        BANK_THREE.stream()
+            .filter(node -> cluster.local().running(node).isPresent())
+            .forEach(cluster::resume);
+      }
+      assertWhole(run);
+    }
+  }
+
+  private static boolean awaits(String bank) {
+    return operator.overview().getRunningList().stream()
+        .anyMatch(run -> run.getWaitingForList().contains(bank));
   }
 
   private static int round() {
@@ -81,17 +104,14 @@ class RunFaultsTest {
   @Test
   void aRunSurvivesItsLeadersDeath() {
     String leader = operator.overview().getLeader();
-    var run = slowRun();
-    cluster.kill(leader);
-    assertFalse(run.isDone());
+    var run = slowRun(() -> cluster.kill(leader));
     assertWhole(run);
   }
 
   @Test
   void aPausedLeaderIsReplacedAndHarmlessWhenItWakes() {
     String leader = operator.overview().getLeader();
-    var run = slowRun();
-    cluster.pause(leader);
+    var run = slowRun(() -> cluster.pause(leader));
     try {
       assertNotEquals(leader, operator.overview().getLeader());
     } finally {
@@ -102,8 +122,7 @@ class RunFaultsTest {
 
   @Test
   void aRunAndItsClientOutlastAllCoordinators() {
-    var run = slowRun();
-    cluster.kill(COORDINATORS);
+    var run = slowRun(() -> cluster.kill(COORDINATORS));
     Result stranger = cluster.run("results").exits(1);
     assertTrue(stranger.err().contains("No coordinator can be reached"), stranger.err());
     assertFalse(stranger.err().contains("Exception"), stranger.err());
@@ -115,8 +134,7 @@ class RunFaultsTest {
 
   @Test
   void aRunWaitsForABankThatRestarts() {
-    var run = slowRun();
-    cluster.kill(BANK_TWO);
+    var run = slowRun(() -> cluster.kill(BANK_TWO));
     Eventually.holds(
         "the run names the bank",
         () -> operator.overview().getRunning(0).getWaitingForList().equals(List.of("bank-02")));
@@ -126,8 +144,7 @@ class RunFaultsTest {
 
   @Test
   void aRunSurvivesTheDeathOfAGatewayAtEveryBank() {
-    var run = slowRun();
-    cluster.kill("bank-01-node-01", "bank-02-node-02", "bank-03-node-03");
+    var run = slowRun(() -> cluster.kill("bank-01-node-01", "bank-02-node-02", "bank-03-node-03"));
     assertWhole(run);
   }
 
@@ -158,7 +175,7 @@ class RunFaultsTest {
 
   @Test
   void concurrentRunsDoNotDisturbEachOther() {
-    var slow = slowRun();
+    var slow = slowRun(() -> {});
     var three = cluster.begin("run", "--json", "--top", 3);
     var near = cluster.begin("run", "--json", "--top", 2, "--neighbors", 2);
     assertEquals("0:1275 100:1275 1:1226", Line.head(three.join().ok().json(), 3));
@@ -170,8 +187,7 @@ class RunFaultsTest {
   void theScheduleFiresOnceAcrossAFailover() {
     String leader = operator.overview().getLeader();
     ZoneId zone = ZoneId.of("Asia/Kolkata");
-    ZonedDateTime due = ZonedDateTime.now(zone).plusSeconds(10).truncatedTo(ChronoUnit.SECONDS);
-    cluster.run("schedule", "--at", due.toLocalTime(), "--zone", zone, "--top", 6).ok();
+    ZonedDateTime due = cluster.scheduleSoon(zone, "--top", 6);
     Eventually.holds("it is nearly due", () -> ZonedDateTime.now(zone).plusSeconds(1).isAfter(due));
     cluster.kill(leader);
     Eventually.holds("it fired", () -> !scheduled().isEmpty());

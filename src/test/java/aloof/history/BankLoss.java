@@ -42,6 +42,8 @@ record BankLoss(FaultyCluster cluster, Session session, Writes writes, Random ra
 
     session.history.add(new Event.Loss(from, session.history.now(), writes.bank, kept, through));
     cluster.acceptLoss(writes.bank);
+    // An emptied bank is back at the default.
+    cluster.liftCap(writes.bank);
     runner.mustCommit(0, true, "ladder");
     runner.tryRun(lostSnapshot);
     runner.tryRun(session.snapshots.first());

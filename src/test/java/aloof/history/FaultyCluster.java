@@ -111,6 +111,11 @@ final class FaultyCluster implements AutoCloseable {
     succeed(Aloof.run("cap", "--cluster", folder().dir(), "--bank", bank, change));
   }
 
+  /** The clients keep replacing records, and each new value counts against the cap. */
+  void liftCap(String bank) {
+    cap(bank, "1000000");
+  }
+
   void acceptLoss(String bank) {
     succeed(Aloof.run("accept-loss", "--cluster", folder().dir(), "--bank", bank));
   }

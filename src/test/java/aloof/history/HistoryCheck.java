@@ -21,9 +21,6 @@ import picocli.CommandLine.Parameters;
     showDefaultValues = true,
     scope = CommandLine.ScopeType.INHERIT)
 public final class HistoryCheck {
-  /** Out of reach. The clients keep replacing records, and each new value counts against it. */
-  static final OptionalLong CAP = OptionalLong.of(1_000_000);
-
   private HistoryCheck() {}
 
   public static void main(String[] args) {
@@ -44,7 +41,7 @@ public final class HistoryCheck {
       @Option(names = "--seed", defaultValue = "1") long seed)
       throws Exception {
     Schema schema = Schema.numbered(features, textIds);
-    ConsortiumPlan plan = ConsortiumPlan.local(schema, banks, nodes, CAP, true);
+    ConsortiumPlan plan = ConsortiumPlan.local(schema, banks, nodes, OptionalLong.empty(), true);
     new LocalTrial(
             Files.createDirectory(out),
             plan,
@@ -76,6 +73,7 @@ public final class HistoryCheck {
     try (ClusterFolder cluster = ClusterFolder.open(dir);
         Recorder history = new Recorder(Files.createDirectory(out).resolve(Checker.HISTORY));
         Workload workload = new Workload(new Session(cluster, history), records, seed, out)) {
+      workload.fill();
       workload.start();
       System.err.println("The clients are at work: begin the faults.");
       Waits.until(Duration.ofSeconds(seconds), () -> Files.exists(out.resolve("stop")));

@@ -7,6 +7,7 @@ import aloof.model.Schema;
 import aloof.server.setup.ConsortiumPlan;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.OptionalLong;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -20,7 +21,7 @@ class HistoryCheckTest {
   @Test
   void promisesHoldUnderAFewFaults() throws Exception {
     check(
-        ConsortiumPlan.local(Schema.numbered(3, true), 2, 1, HistoryCheck.CAP, true),
+        ConsortiumPlan.local(Schema.numbered(3, true), 2, 1, OptionalLong.empty(), true),
         4,
         0,
         0,
@@ -33,7 +34,7 @@ class HistoryCheckTest {
   void promisesHoldUnderEveryKindOfFault() throws Exception {
     Findings findings =
         check(
-            ConsortiumPlan.local(Schema.numbered(8, false), 3, 4, HistoryCheck.CAP, true),
+            ConsortiumPlan.local(Schema.numbered(8, false), 3, 4, OptionalLong.empty(), true),
             24,
             1,
             3,

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Stream;
 
 /** What can happen to the neighbors, leases and hints that a node keeps between runs. */
 enum KeptHarm {
@@ -15,6 +16,9 @@ enum KeptHarm {
   OLDER_FOLDER,
   OLDER_FILES,
   DAMAGED_FILES;
+
+  private static final String HINTS = "hints.kept";
+  private static final String NEIGHBORS = ".neighbors";
 
   /** The node must be dead. {@code copy} is an earlier copy of its index folder. */
   void strike(Machine node, Path copy, Random random, Recorder history) throws IOException {
@@ -30,16 +34,26 @@ enum KeptHarm {
         };
     for (Path file : harmed) {
       history.note(
-          (file.endsWith("hints.kept") ? "files of hints " : "files of neighbors ")
+          (file.endsWith(HINTS) ? "files of hints " : "files of neighbors ")
               + (this == DAMAGED_FILES ? "damaged" : "put back"),
           file.toString());
     }
   }
 
+  /** Whether there is a file of neighbors and one of hints. The nodes may be running. */
+  static boolean canStrike(List<Machine> nodes) {
+    List<String> names =
+        nodes.stream()
+            .flatMap(node -> Stream.ofNullable(Disks.index(node).toFile().list()))
+            .flatMap(Stream::of)
+            .toList();
+    return names.contains(HINTS) && names.stream().anyMatch(name -> name.endsWith(NEIGHBORS));
+  }
+
   /** What runs have left in an index folder: neighbors with their leases, and hints. */
   private static List<Path> keptFiles(Path folder) throws IOException {
     return Disks.files(folder).stream()
-        .filter(file -> file.toString().endsWith(".neighbors") || file.endsWith("hints.kept"))
+        .filter(file -> file.toString().endsWith(NEIGHBORS) || file.endsWith(HINTS))
         .toList();
   }
 

@@ -19,6 +19,9 @@ record LocalTrial(
     long seed) {
   private static final int FAULTS_A_ROUND = 30;
 
+  /** That of a bank of up to 50,000 records. */
+  private static final long DEFAULT_CAP = 5000;
+
   void record() throws Exception {
     try (FaultyCluster cluster = FaultyCluster.start(out.resolve(Checker.CLUSTER), plan);
         Recorder history = new Recorder(out.resolve(Checker.HISTORY))) {
@@ -26,6 +29,8 @@ record LocalTrial(
       Nemesis nemesis = new Nemesis(cluster, session, seed, out.resolve("old-disks"));
       Runner runner = new Runner(session);
       try (Workload workload = new Workload(session, records, seed, out)) {
+        workload.fill();
+        session.setup.banks().forEach(cluster::liftCap);
         workload.start();
         boolean recovered = true;
         for (int round = 0; recovered && round * FAULTS_A_ROUND < faults; round++) {
@@ -46,6 +51,7 @@ record LocalTrial(
           recovered = nemesis.awaitRecovery();
         }
         capped(cluster, session, runner::askSeveral);
+        capped(cluster, session, "--reset", DEFAULT_CAP, runner::askSeveral);
         workload.stop();
         for (String method : List.of("ladder", "classic")) {
           meter(cluster, history, () -> runner.mustCommit(0, false, method));
@@ -62,15 +68,22 @@ record LocalTrial(
   /** Plays a round in which the first bank may disclose only a twentieth of its records. */
   private boolean capped(FaultyCluster cluster, Session session, Callable<Boolean> storm)
       throws Exception {
+    long cap = Math.ceilDiv(records, 20 * session.setup.banks().size());
+    return capped(cluster, session, Long.toString(cap), cap, storm);
+  }
+
+  /** The same with the cap that {@code aloof cap change} sets. */
+  private static boolean capped(
+      FaultyCluster cluster, Session session, String change, long cap, Callable<Boolean> storm)
+      throws Exception {
     Recorder history = session.history;
     String bank = session.setup.banks().getFirst();
-    long cap = Math.ceilDiv(records, 20 * session.setup.banks().size());
     long from = history.now();
-    cluster.cap(bank, Long.toString(cap));
+    cluster.cap(bank, change);
     long set = history.now();
     boolean recovered = storm.call();
     long kept = history.now();
-    cluster.cap(bank, "--reset");
+    cluster.liftCap(bank);
     history.add(new Event.Capped(from, set, kept, history.now(), bank, cap));
     return recovered;
   }

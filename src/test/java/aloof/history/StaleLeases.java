@@ -28,7 +28,7 @@ record StaleLeases(
     }
     for (int group = 0; group < harms.size(); group++) {
       run();
-      letNodesStore();
+      letNodesStore(nodes);
       for (Machine node : nodes) {
         cluster.pause(node);
       }
@@ -43,7 +43,7 @@ record StaleLeases(
         write(banks.get(b), banks.get(b).beginDeletion(numbers(group, each, count)));
       }
       run();
-      letNodesStore();
+      letNodesStore(nodes);
       cluster.kill(nodes);
       for (Machine node : nodes) {
         harms.get(group).strike(node, copies.resolve(node.name()), random, session.history);
@@ -62,8 +62,9 @@ record StaleLeases(
   }
 
   /** A node stores what a run has found in the pause after it. */
-  private static void letNodesStore() {
+  private static void letNodesStore(List<Machine> nodes) {
     Waits.sleep(3000);
+    Waits.until(Waits.PATIENCE, () -> KeptHarm.canStrike(nodes));
   }
 
   private void write(Writes writes, Event.Write write) {

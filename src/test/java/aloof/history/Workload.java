@@ -33,15 +33,22 @@ final class Workload implements AutoCloseable {
     web = new WebUser(session);
   }
 
-  /** Loads every id, cuts the snapshot that is kept throughout, and sets the clients going. */
-  void start() {
+  /** Loads every id, and cuts the snapshot that is kept throughout. The seed decides all of it. */
+  void fill() {
     for (Writes writes : banks) {
       Event.Write all = writes.beginFull(random);
       if (!Waits.until(Waits.PATIENCE, () -> writes.send(all, session.bank(writes.bank)))) {
         throw new IllegalStateException(writes.bank + " did not take its first load.");
       }
     }
-    new Runner(session).mustCommit(0, true, "ladder");
+    Runner runner = new Runner(session);
+    // With one neighbor, a bank's tight groups settle their own members.
+    runner.mustCommit(10, 1);
+    runner.mustCommit(0, true, "ladder");
+  }
+
+  /** Sets the clients going. */
+  void start() {
     for (Writes writes : banks) {
       for (int i = 0; i < LOADERS_PER_BANK; i++) {
         launch(new Loader(session, writes), 2500);

@@ -2,6 +2,7 @@ package aloof.sim;
 
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.Map;
 import java.util.TreeMap;
@@ -16,8 +17,10 @@ import java.util.function.LongFunction;
 public final class Sweep {
   static final String FAILED = "FAILED: ";
 
-  /** In real time. A seed takes seconds, and a loop that never waits stops the simulated clock. */
+  /** A seed takes seconds, and a loop that never waits stops the simulated clock. */
   private static final Duration SEED_LIMIT = Duration.ofMinutes(5);
+
+  private static final Duration LOOK_AGAIN = Duration.ofMillis(250);
 
   /** How often each notable thing happened in the seeds that passed. */
   final Map<String, Long> marks = new TreeMap<>();
@@ -49,7 +52,7 @@ public final class Sweep {
     // A hung seed can't be stopped, so it gets a thread that nothing waits for.
     Thread player = Thread.ofPlatform().daemon().name("seed " + seed).start(outcome);
     try {
-      Simulation sim = Uninterruptibles.getUninterruptibly(outcome, limit);
+      Simulation sim = await(outcome, player, limit);
       synchronized (marks) {
         sim.marks().forEach((what, times) -> marks.merge(what, times, Long::sum));
         fingerprint += sim.fingerprint();
@@ -61,6 +64,24 @@ public final class Sweep {
       var hang = new TimeoutException("It hangs: no end within " + limit.toSeconds() + " s.");
       hang.setStackTrace(player.getStackTrace());
       fail(seed, hang);
+    }
+  }
+
+  /** The limit counts the time that the seed computes or is blocked, but no wait for a core. */
+  private static Simulation await(FutureTask<Simulation> outcome, Thread player, Duration limit)
+      throws ExecutionException, TimeoutException {
+    for (Duration blocked = Duration.ZERO; ; ) {
+      try {
+        return Uninterruptibles.getUninterruptibly(outcome, LOOK_AGAIN);
+      } catch (TimeoutException e) {
+        if (player.getState() != Thread.State.RUNNABLE) {
+          blocked = blocked.plus(LOOK_AGAIN);
+        }
+        long computed = ManagementFactory.getThreadMXBean().getThreadCpuTime(player.threadId());
+        if (blocked.plusNanos(computed).compareTo(limit) > 0) {
+          throw e;
+        }
+      }
     }
   }
 

@@ -7,6 +7,10 @@ import aloof.server.setup.PortClaims;
 import com.google.common.collect.ObjectArrays;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import aloof.gateway.ConsortiumClient;
+import com.google.common.collect.ObjectArrays;
+import java.time.ZoneId;
+import java.time.ZonedDateTime;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -96,6 +100,26 @@ public final class TestCluster implements AutoCloseable {
 
   public JsonNode status() {
     return Aloof.run("local", "status", dir(), "--json").ok().json();
+  }
+
+  /**
+   * Sets a schedule whose first night is some seconds away, and returns that time. If the command
+   * took so long that the night has become tomorrow's, it tries again with twice the time.
+   */
+  public ZonedDateTime scheduleSoon(ZoneId zone, Object... options) {
+    for (int seconds = 10; ; seconds *= 2) {
+      ZonedDateTime due = ZonedDateTime.now(zone).plusSeconds(seconds).withNano(0);
+      Object[] command = {"schedule", "--at", due.toLocalTime(), "--zone", zone};
+      run(ObjectArrays.concat(command, options, Object.class)).ok();
+      ConsortiumClient ledger = folder().consortium();
+      if (ZonedDateTime.now(zone).isBefore(due)
+          || ledger.overview().getSettings().getSchedule().getNextAt()
+              == due.toInstant().toEpochMilli()
+          || ledger.runs(100).stream().anyMatch(run -> run.getRequestedBy().equals("schedule"))) {
+        return due;
+      }
+      run("schedule", "--off").ok();
+    }
   }
 
   public long pid(String name) {

@@ -9,8 +9,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.time.LocalTime;
-import java.time.ZoneOffset;
+import java.time.ZoneId;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Random;
@@ -84,19 +83,7 @@ class ConsentTest {
       assertEquals("committed", again.path("status").asString());
       assertEquals(0, again.path("newlyDisclosedRecords").asInt(-1));
 
-      String soon = LocalTime.now(ZoneOffset.UTC).plusSeconds(15).withNano(0).toString();
-      cluster
-          .run(
-              "schedule",
-              "--at",
-              soon,
-              "--zone",
-              "UTC",
-              "--question",
-              "full",
-              "--question",
-              "recent:last=24h")
-          .ok();
+      cluster.scheduleSoon(ZoneId.of("UTC"), "--question", "full", "--question", "recent:last=24h");
       for (String question : List.of("full", "recent")) {
         Eventually.holds(
             "the night's list " + question,
