@@ -1,5 +1,6 @@
 package aloof.testing;
 
+import aloof.gateway.ConsortiumClient;
 import aloof.server.local.LocalCluster;
 import aloof.server.setup.ClusterFolder;
 import aloof.server.setup.FolderPaths;
@@ -7,14 +8,12 @@ import aloof.server.setup.PortClaims;
 import com.google.common.collect.ObjectArrays;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
-import aloof.gateway.ConsortiumClient;
-import com.google.common.collect.ObjectArrays;
-import java.time.ZoneId;
-import java.time.ZonedDateTime;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.ZoneId;
+import java.time.ZonedDateTime;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
