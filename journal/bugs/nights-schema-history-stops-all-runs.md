@@ -1,13 +1,13 @@
 # A long history of wide schemas stops all runs
 
-**Open.** No fix has been tried.
-
 **Found by** the nights tester, a model.
 
 **Showed as** runs that wait until their deadline, for good, after about 145 changes to a schema of 1,024 features.
 
-**Cause.** All versions are one record, which a bank must store as one Raft entry of at most 12 MiB.
+**Cause** All versions are one record, which a bank must store as one Raft entry of at most 12 MiB. The ledger set no limit.
 
-**What may fix it.** Refuse the change that would pass the limit, or keep in full only the versions that a snapshot can still use.
+**Fix** The ledger refuses a version that would bring all of them over 8 MiB. Withdrawing one still works, and commands of 0.3.0 replay as they did. Dropping old versions was rejected: `aloof schema --show` prints any of them.
 
-**Test.** `SchemasTest`, expected to fail.
+**Test** `SchemasTest`.
+
+**Cost** A consortium that reaches the limit keeps its schema. One that passed 12 MiB under 0.3.0 is not mended.

@@ -600,7 +600,7 @@ public final class Ledger implements StateMachine {
       case REMOVE -> remove(change.getRemove());
       case ACCEPT_LOSS -> members.acceptLoss(change.getAcceptLoss());
       case TAKE_OVER -> members.takeOver(change.getTakeOver());
-      case SCHEMA -> schemas.announce(change.getSchema(), schema, now);
+      case SCHEMA -> schemas.announce(change.getSchema(), schema, now, format);
       case CHANGE_NOT_SET -> throw new Refusal("Name a setting to change.");
     }
     if (next.getRetentionMillis() < 1000) {

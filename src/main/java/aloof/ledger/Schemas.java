@@ -18,6 +18,9 @@ import java.util.Optional;
  * the first change.
  */
 public final class Schemas {
+  /** A bank stores the status as one Raft entry of at most 12 MiB, with the rest of its page. */
+  static final long MAX_BYTES = 8 << 20;
+
   private final List<SchemaVersion> versions = new ArrayList<>();
 
   /** Snapshots of version 1 name none, like those of release 0.1.0. */
@@ -58,8 +61,12 @@ public final class Schemas {
         .orElse(0);
   }
 
-  /** Takes the place of any announced version. Naming the one in force only withdraws that. */
-  void announce(SchemaMessage schema, SchemaMessage founding, long now) {
+  /**
+   * Takes the place of any announced version. Naming the one in force only withdraws that.
+   *
+   * @param format that of the command. Before 4, the versions' size had no limit
+   */
+  void announce(SchemaMessage schema, SchemaMessage founding, long now, int format) {
     if (schema.getNamesCount() != schema.getScalesCount()) {
       throw new Refusal("A schema needs one scale for each feature.");
     }
@@ -80,9 +87,16 @@ public final class Schemas {
       throw new Refusal(
           "During the change, loads hold the features of both versions. " + e.getMessage());
     }
+    boolean adds = !inForce.toMessage().equals(schema);
+    long bytes = all.stream().mapToLong(SchemaVersion::getSerializedSize).sum();
+    if (format > 3 && adds && bytes + schema.getSerializedSize() > MAX_BYTES) {
+      throw new Refusal(
+          "All versions of the schema together may take %d MiB, and this one would pass that."
+              .formatted(MAX_BYTES >> 20));
+    }
     restore(all);
     move(State.ANNOUNCED, State.WITHDRAWN, now);
-    if (!inForce.toMessage().equals(schema)) {
+    if (adds) {
       versions.add(
           SchemaVersion.newBuilder()
               .setVersion(versions.size() + 1)

@@ -23,11 +23,10 @@ class SchemasTest {
   }
 
   @Test
-  @KnownBug("nights-schema-history-stops-all-runs")
   void allVersionsTogetherFitOneChangeToABanksHistory() {
     Schemas schemas = new Schemas();
     try {
-      IntStream.range(2, 300).forEach(scale -> schemas.announce(wide(scale), wide(1), scale));
+      IntStream.range(2, 300).forEach(scale -> schemas.announce(wide(scale), wide(1), scale, Ledger.FORMAT));
     } catch (Refusal _) {
       // A limit is one way to keep them small.
     }
