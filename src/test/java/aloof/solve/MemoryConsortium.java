@@ -378,6 +378,11 @@ final class MemoryConsortium implements Banks {
     disclosed.clear();
   }
 
+  /** Puts other records in the places of the present run's log, as another copy of a bank may. */
+  void reorderDisclosures() {
+    disclosed.replaceAll((_, ids) -> new LinkedHashSet<>(List.copyOf(ids).reversed()));
+  }
+
   /** Those of the last run. */
   List<RecordId> disclosedIds() {
     return disclosed.values().stream().flatMap(Set::stream).toList();

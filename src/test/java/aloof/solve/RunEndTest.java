@@ -1,5 +1,6 @@
 package aloof.solve;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -129,13 +130,18 @@ class RunEndTest {
     assertEquals(Invariant.UNEXPECTED_ERROR, broken());
   }
 
-  @Test
-  void aBankThatHasLostPartOfTheRunsLogEndsItAndSaysSo() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aBankThatHasLostPartOfTheRunsLogEndsItAndSaysSo(boolean loggedOthersInstead) {
     AtomicBoolean lost = new AtomicBoolean();
     consortium.listener =
         (_, reply) -> {
-          if (reply.getDisclose().getTokensCount() > 0 && !lost.getAndSet(true)) {
-            consortium.forgetDisclosures();
+          if (reply.getDisclose().getTokensCount() > 1 && !lost.getAndSet(true)) {
+            if (loggedOthersInstead) {
+              consortium.reorderDisclosures();
+            } else {
+              consortium.forgetDisclosures();
+            }
             consortium.term = 2;
           }
         };

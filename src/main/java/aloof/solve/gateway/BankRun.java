@@ -234,6 +234,7 @@ final class BankRun {
 
   private Attempt hear(News news) {
     Map<ByteString, RecordId> ids = Maps.toMap(news.getNamesList(), tokens::id);
+    discloser.check(news, ids);
     Attempt current;
     synchronized (this) {
       if (news.getAttempt() != attempt.number()) {

@@ -1,5 +1,6 @@
 package aloof.solve.gateway;
 
+import aloof.proto.News;
 import aloof.model.RecordId;
 import aloof.model.Squares;
 import aloof.model.Unavailable;
@@ -44,6 +45,9 @@ final class Discloser {
 
   /** The offers that a limit has forbidden. */
   private final Set<RecordId> forbidden = ConcurrentHashMap.newKeySet();
+
+  /** Of the logged records that this gateway has sent or checked. */
+  private final Map<RecordId, Long> fingerprints = new ConcurrentHashMap<>();
 
   private volatile @Nullable String limit;
   private volatile boolean scarce;
@@ -170,6 +174,28 @@ final class Discloser {
     return offers.subList(0, count);
   }
 
+  /**
+   * Checks that the bank's own candidates in some news have the values of the records that their
+   * tokens name here. Another copy of the bank may have logged others in the same places, and their
+   * verdicts would pass for these records'. Any thread may call it.
+   */
+  void check(News news, Map<ByteString, RecordId> ids) {
+    if (ids.isEmpty()) {
+      return;
+    }
+    fetch(ids.values().stream().filter(id -> !fingerprints.containsKey(id)).toList())
+        .forEach((id, offer) -> fingerprints.put(id, candidate(offer).fingerprint()));
+    List<double[]> points = Codec.points(news.getPoints(), news.getSaltsCount());
+    for (int own = 0; own < news.getOwnCount(); own++) {
+      RecordId id = Objects.requireNonNull(ids.get(news.getNames(own)));
+      double[] point = points.get(news.getOwn(own) - news.getFirstCandidate());
+      if (!Objects.equals(
+          fingerprints.get(id), DisclosureLog.Candidate.of(id, point).fingerprint())) {
+        throw new RunTokens.Lost();
+      }
+    }
+  }
+
   /** The logged records from the request's cursor on. */
   DiscloseReply read(Disclose request) {
     List<RecordId> logged = tokens.logged();
@@ -195,6 +221,7 @@ final class Discloser {
                     false));
     for (Offer offer : sent) {
       ByteString token = tokens.of(offer.id());
+      fingerprints.put(offer.id(), candidate(offer).fingerprint());
       Hint hint = offer.bound() == Double.POSITIVE_INFINITY ? hints.get(offer.id()) : null;
       reply
           .addTokens(token)
