@@ -57,7 +57,6 @@ class LastingCutsTest {
   }
 
   @Test
-  @KnownBug("history-two-nodes-cut-stall-all-runs")
   void aRunGoesAroundTwoNodesThatCannotReachEachOther() {
     var others = line.bank().hosts.stream().filter(host -> !host.equals(leader)).toList();
     cut(others.get(0), others.get(1));

@@ -1,5 +1,7 @@
 package aloof.solve.gateway;
 
+import aloof.solve.protocol.PeerFailure;
+import aloof.proto.FailedCall;
 import aloof.model.Unavailable;
 import aloof.proto.Invariant;
 import aloof.proto.NodeMeasure;
@@ -29,7 +31,7 @@ import java.util.function.IntPredicate;
 /**
  * A ladder run's nodes: how far each shard has climbed, and the tree that takes steps to all of
  * them. Only climbs choose stand-ins, through {@link Shards}. When a step in the tree fails, a
- * climb of no records finds out who answers now, and the step is repeated. Safe for many threads.
+ * climb of no records finds out who answers now, and the step is repeated. If all answer and it still fails between two nodes, stand-ins replace one of them. Safe for many threads.
  */
 final class NodeTree {
   private static final Duration POLL = Duration.ofMillis(200);
@@ -42,6 +44,7 @@ final class NodeTree {
   private final SerialQueue turns;
 
   private final List<List<Shards.Reply>> answers;
+  private final Cuts cuts = new Cuts();
   private Points poles = Points.getDefaultInstance();
   private volatile ShardRoster roster = ShardRoster.getDefaultInstance();
 
@@ -123,6 +126,14 @@ final class NodeTree {
 
   private void repair(ShardRoster failed) {
     turns.take(() -> roster.equals(failed) ? ask(_ -> true, ShardClimb.newBuilder()) : roster);
+  }
+
+  private ShardRoster goAround(FailedCall call) {
+    if (!cuts.lasts(call, view.scheduler().nanos())) {
+      return roster;
+    }
+    view.shards().avoid(cuts.ends());
+    return ask(_ -> true, ShardClimb.newBuilder());
   }
 
   /** The regions' report, and the shards' highest bound as of that same roster. */
@@ -227,6 +238,9 @@ final class NodeTree {
     } catch (Unavailable e) {
       repair(used);
       if (roster.equals(used)) {
+        if (e instanceof PeerFailure failure) {
+          turns.take(() -> goAround(failure.call()));
+        }
         view.scheduler().sleep(POLL);
       }
       return Optional.empty();

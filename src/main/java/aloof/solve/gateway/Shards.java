@@ -1,5 +1,6 @@
 package aloof.solve.gateway;
 
+import java.util.Set;
 import static aloof.solve.gateway.Machines.COPIES;
 
 import aloof.model.Unavailable;
@@ -78,6 +79,7 @@ final class Shards implements Sections {
 
   private final Signal answered;
   private volatile Duration minLag = MIN_LAG;
+  private volatile Set<String> avoided = Set.of();
 
   Shards(Question question, Machines machines, Cutoff cutoff, RunScheduler scheduler) {
     this.question = question.toBuilder().clearAudit().build();
@@ -106,6 +108,18 @@ final class Shards implements Sections {
   /** From now on, a node that only lags is waited for longer. */
   void bePatient() {
     minLag = MIN_LAG_WITH_COVERS;
+  }
+
+  /** From now on, these nodes answer for nothing while any other is up. */
+  void avoid(Set<String> nodes) {
+    avoided = Set.copyOf(nodes);
+  }
+
+  private boolean isAvoided(String node) {
+    Set<String> all = avoided;
+    return all.contains(node)
+        && machines.holders(0).stream()
+            .anyMatch(other -> !all.contains(other) && machines.isUp(other));
   }
 
   /** Whether every section has answered once. */
@@ -268,7 +282,7 @@ final class Shards implements Sections {
       section = sections.get(number);
       Shard first = section.whole;
       whole =
-          first == null ? null : new Calls(first.partitions, () -> List.of(first.node), first.node);
+          first == null || isAvoided(first.node) ? null : new Calls(first.partitions, () -> List.of(first.node), first.node);
     }
 
     /** The replies that cover the section, or none yet. */
@@ -309,9 +323,10 @@ final class Shards implements Sections {
     private List<String> standIns(int partition) {
       List<String> nodes = new ArrayList<>(machines.holders(partition));
       Shard first = section.whole;
-      if (first != null) {
+      if (first != null && whole != null) {
         nodes.remove(first.node);
       }
+      nodes.removeIf(Shards.this::isAvoided);
       String last = section.standIns.get(partition);
       if (last != null && nodes.remove(last)) {
         nodes.addFirst(last);

@@ -1,5 +1,9 @@
 package aloof.solve.node;
 
+import java.util.concurrent.CompletableFuture;
+import com.google.common.base.Throwables;
+import aloof.solve.protocol.PeerFailure;
+import aloof.proto.FailedCall;
 import aloof.index.store.IndexStore;
 import aloof.model.Refusal;
 import aloof.model.Schema;
@@ -81,6 +85,8 @@ public final class NodeSolver {
   public ShardReply handle(ShardRequest request) {
     try {
       return BrokenInvariant.checkSize(answer(request));
+    } catch (PeerFailure e) {
+      return ShardReply.newBuilder().setFailedCall(e.call()).build();
     } catch (RuntimeException e) {
       if (!BrokenInvariant.isBug(e)) {
         throw e;
@@ -138,9 +144,23 @@ public final class NodeSolver {
         (node, request) ->
             node.equals(parts.name)
                 ? scheduler.fork("own share", () -> handle(request))
-                : parts.peers.call(node, request),
+                : callPeer(node, request),
         (partitions, bytes) -> claim(first.getQuestion().getRun(), partitions, bytes),
         new RunScheduler(scheduler));
+  }
+
+  private CompletableFuture<ShardReply> callPeer(String node, ShardRequest request) {
+    var call = FailedCall.newBuilder().setCaller(parts.name).setCallee(node);
+    return parts
+        .peers
+        .call(node, request)
+        .exceptionallyCompose(
+            failure ->
+                CompletableFuture.failedFuture(
+                    Throwables.getCausalChain(failure).stream()
+                            .anyMatch(Unavailable.class::isInstance)
+                        ? new PeerFailure(call.build())
+                        : failure));
   }
 
   /** A claim replaces its shard's last one, and ends with its session. */
