@@ -1,5 +1,13 @@
 package aloof.solve;
 
+import java.util.stream.LongStream;
+import java.util.function.Consumer;
+import java.util.Optional;
+import java.time.Duration;
+import aloof.testing.KnownBug;
+import aloof.task.Scheduler;
+import aloof.sim.Simulation;
+import aloof.sim.SimProcess;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -37,8 +45,34 @@ class SolverNightsTest {
   private static final int TOP = 30;
 
   private static MemoryConsortium consortium(String workload, int records, int banks, int nodes) {
-    MemoryConsortium consortium =
-        new MemoryConsortium(Generator.SCHEMA, banks, nodes, new ThreadScheduler(2));
+    return consortium(workload, records, banks, nodes, new ThreadScheduler(2));
+  }
+
+  /** Counts of rounds and candidates depend on the order of replies, which a seed fixes. */
+  private static void inSeveralOrders(Consumer<Scheduler> test) {
+    for (int seed = 1; seed <= 4; seed++) {
+      Simulation sim = new Simulation(seed);
+      SimProcess process = sim.process("all");
+      var failure = process.fork("test", () -> failure(() -> test.accept(process)));
+      assertTrue(sim.runUntil(failure::isDone, Duration.ofHours(1)));
+      if (failure.join().isPresent()) {
+        throw new AssertionError("seed " + seed + ": " + failure.join().get(), failure.join().get());
+      }
+    }
+  }
+
+  private static Optional<AssertionError> failure(Runnable test) {
+    try {
+      test.run();
+      return Optional.empty();
+    } catch (AssertionError e) {
+      return Optional.of(e);
+    }
+  }
+
+  private static MemoryConsortium consortium(
+      String workload, int records, int banks, int nodes, Scheduler scheduler) {
+    var consortium = new MemoryConsortium(Generator.SCHEMA, banks, nodes, scheduler);
     consortium.cap = Long.MAX_VALUE;
     consortium.generate(new Generator(Workload.named(workload), 9, records, banks, false));
     return consortium;
@@ -88,7 +122,10 @@ class SolverNightsTest {
 
   @Test
   void beginsWithTheLastCandidatesAndIgnoresThemWhenCold() {
-    MemoryConsortium consortium = consortium("gauss", 6000, 3, 20);
+    inSeveralOrders(threads -> beginWithTheLastCandidates(consortium("gauss", 6000, 3, 20, threads)));
+  }
+
+  private static void beginWithTheLastCandidates(MemoryConsortium consortium) {
     LongAdder hinted = new LongAdder();
     consortium.listener = (_, reply) -> hinted.add(reply.getDisclose().getHintsCount());
     var question = Question.newBuilder().setTop(200).setNeighbors(K);
@@ -106,7 +143,10 @@ class SolverNightsTest {
 
   @Test
   void startsNearTheLastCutoffAndDisclosesNoMoreForIt() {
-    MemoryConsortium consortium = consortium("gauss", 6000, 2, 2);
+    inSeveralOrders(threads -> startNearTheLastCutoff(consortium("gauss", 6000, 2, 2, threads)));
+  }
+
+  private static void startNearTheLastCutoff(MemoryConsortium consortium) {
     var question = Question.newBuilder().setTop(200).setNeighbors(K);
     var first = consortium.run(question);
     Set<Double> floors = ConcurrentHashMap.newKeySet();
@@ -122,8 +162,48 @@ class SolverNightsTest {
         next.progress().getRound() <= first.progress().getRound(),
         next.progress().getRound() + " rounds after " + first.progress().getRound());
     assertTrue(
-        next.disclosed() <= 1.05 * first.disclosed(),
+        next.disclosed() <= 1.02 * first.disclosed(),
         next.disclosed() + " after " + first.disclosed());
+  }
+
+  @Test
+  @KnownBug("solver-speed-targets")
+  void aWarmRunTakesHalfTheRounds() {
+    inSeveralOrders(
+        threads -> {
+          var question = Question.newBuilder().setTop(200).setNeighbors(K);
+          for (var consortium :
+              List.of(
+                  consortium("gauss", 6000, 2, 2, threads),
+                  consortium("gauss", 6000, 3, 20, threads))) {
+            int first = consortium.run(question).progress().getRound();
+            int next = consortium.run(question).progress().getRound();
+            assertTrue(2 * next <= first, next + " rounds after " + first);
+          }
+        });
+  }
+
+  @Test
+  void aNightAfterABurstOfFarRecordsDisclosesLittleMore() {
+    inSeveralOrders(threads -> followABurst(consortium("planted", 42_000, 14, 1, threads)));
+  }
+
+  private static void followABurst(MemoryConsortium consortium) {
+    var question = Question.newBuilder().setTop(300).setNeighbors(K);
+    List<Entry> list = consortium.run(question).list();
+    int first = consortium.mostDisclosed();
+    // One night's burst of far records leaves a floor that nothing reaches on the next.
+    float[] far = new float[300 * Generator.FEATURES];
+    new Generator(Workload.named("gauss"), 9, 300, 1, false).fill(0, 0, 300, far);
+    IntStream.range(0, far.length).forEach(i -> far[i] *= 1000);
+    long[] ids = LongStream.range(-300, 0).toArray();
+    List<LiveRows> node = consortium.data.getLast().getFirst();
+    node.add(new LiveRows(new MemoryRows("far", Generator.FEATURES, ids, far, null), new BitSet()));
+    consortium.run(question);
+    node.removeLast();
+    assertEquals(list, consortium.run(question).list());
+    assertTrue(
+        consortium.mostDisclosed() < 1.5 * first, consortium.mostDisclosed() + " after " + first);
   }
 
   @Test
@@ -152,7 +232,10 @@ class SolverNightsTest {
   @ParameterizedTest
   @ValueSource(strings = {"planted", "cards", "uniform", "plans", "copies"})
   void aRerunLetsOutNoNewRecordAndSoCommitsAtTheCap(String workload) {
-    MemoryConsortium consortium = consortium(workload, 12_000, 3, 2);
+    inSeveralOrders(threads -> rerun(consortium(workload, 6000, 3, 2, threads)));
+  }
+
+  private static void rerun(MemoryConsortium consortium) {
     var question = Question.newBuilder().setTop(200).setNeighbors(K);
     List<Entry> list = consortium.run(question).list();
     long left = consortium.everDisclosed();
@@ -212,15 +295,17 @@ class SolverNightsTest {
 
   @Test
   void saltsACandidateAlikeEachNightAndOtherwiseUnderAnotherCoordinator() {
-    MemoryConsortium consortium = consortium("gauss", 6000, 3, 2);
+    inSeveralOrders(threads -> saltAlike(consortium("gauss", 6000, 3, 2, threads)));
+  }
+
+  private static void saltAlike(MemoryConsortium consortium) {
     Map<List<Double>, Long> first = salts(consortium);
     Map<List<Double>, Long> next = salts(consortium);
     Map<List<Double>, Long> other = salts(consortium("gauss", 6000, 3, 2));
     assertTrue(first.size() >= TOP);
     assertEquals(first.size(), Set.copyOf(first.values()).size());
     assertTrue(Maps.difference(first, next).entriesInCommon().size() >= TOP);
-    // The few that left for nothing have no hint, and may leave for nothing again.
-    assertTrue(10 * Maps.difference(first, next).entriesDiffering().size() < first.size());
+    assertEquals(Map.of(), Maps.difference(first, next).entriesDiffering());
     assertEquals(Map.of(), Maps.difference(first, other).entriesInCommon());
   }
 

@@ -1,5 +1,7 @@
 package aloof.solve.region;
 
+import static org.junit.jupiter.api.Assertions.assertNotNull;
+import aloof.testing.KnownBug;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -66,5 +68,14 @@ class RegionSearchTest {
     // The search is approximate, and misses a few at the reach that keeps strangers out.
     assertTrue(missed <= 5, missed + " missed");
     centers(50).forEach(stranger -> assertNull(points.nearest(stranger, 6, 6)));
+  }
+
+  @Test
+  @KnownBug("solver-speed-targets")
+  void noMemberMissesItsNomineeAtTheReachThatKeepsStrangersOut() {
+    List<double[]> nominees = centers(5000);
+    NearPoints points = new NearPoints();
+    nominees.forEach(points::add);
+    nominees.forEach(nominee -> assertNotNull(points.nearest(near(nominee, 0.5), 6, 6)));
   }
 }

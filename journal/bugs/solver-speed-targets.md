@@ -1,0 +1,15 @@
+# Two old targets for speed are missed
+
+**Open.** Neither can change a list.
+
+**Found by** a review of the tests that had been made easier.
+
+**Showed as** a warm run that takes two rounds where the cold one took three, and a few in 5,000 members of tight groups that miss their nominee. Each miss can cost a disclosure.
+
+**Cause** Since runs flow without barriers, a cold run on small data takes only three or four rounds. A warm one takes a second round whenever one record lacks a hint. `NearPoints` crosses a plane only where the offset is usual for the distance, which makes a search that finds nothing ten times as fast.
+
+**Fix** None: both are work on speed. Crossing more planes would slow every search among a million groups.
+
+**Test** `SolverNightsTest.aWarmRunTakesHalfTheRounds` and `RegionSearchTest.noMemberMissesItsNomineeAtTheReachThatKeepsStrangersOut`, both expected to fail.
+
+**Cost** None.
