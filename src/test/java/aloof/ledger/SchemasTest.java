@@ -6,7 +6,6 @@ import aloof.model.Refusal;
 import aloof.model.Schema;
 import aloof.proto.SchemaMessage;
 import aloof.proto.SchemaVersion;
-import aloof.testing.KnownBug;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -26,7 +25,8 @@ class SchemasTest {
   void allVersionsTogetherFitOneChangeToABanksHistory() {
     Schemas schemas = new Schemas();
     try {
-      IntStream.range(2, 300).forEach(scale -> schemas.announce(wide(scale), wide(1), scale, Ledger.FORMAT));
+      IntStream.range(2, 300)
+          .forEach(scale -> schemas.announce(wide(scale), wide(1), scale, Ledger.FORMAT));
     } catch (Refusal _) {
       // A limit is one way to keep them small.
     }

@@ -4,7 +4,6 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import aloof.proto.Question;
 import aloof.proto.RunRecord;
-import aloof.testing.KnownBug;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 

@@ -1,13 +1,5 @@
 package aloof.solve;
 
-import java.util.stream.LongStream;
-import java.util.function.Consumer;
-import java.util.Optional;
-import java.time.Duration;
-import aloof.testing.KnownBug;
-import aloof.task.Scheduler;
-import aloof.sim.Simulation;
-import aloof.sim.SimProcess;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -19,22 +11,30 @@ import aloof.model.Score;
 import aloof.proto.News;
 import aloof.proto.Question;
 import aloof.proto.RungCount;
+import aloof.sim.SimProcess;
+import aloof.sim.Simulation;
 import aloof.solve.protocol.Codec;
 import aloof.synthetic.Generator;
 import aloof.synthetic.Workload;
+import aloof.task.Scheduler;
 import aloof.task.ThreadScheduler;
+import aloof.testing.KnownBug;
 import com.google.common.collect.Maps;
 import com.google.common.primitives.Doubles;
+import java.time.Duration;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -56,7 +56,8 @@ class SolverNightsTest {
       var failure = process.fork("test", () -> failure(() -> test.accept(process)));
       assertTrue(sim.runUntil(failure::isDone, Duration.ofHours(1)));
       if (failure.join().isPresent()) {
-        throw new AssertionError("seed " + seed + ": " + failure.join().get(), failure.join().get());
+        throw new AssertionError(
+            "seed " + seed + ": " + failure.join().get(), failure.join().get());
       }
     }
   }
@@ -122,7 +123,8 @@ class SolverNightsTest {
 
   @Test
   void beginsWithTheLastCandidatesAndIgnoresThemWhenCold() {
-    inSeveralOrders(threads -> beginWithTheLastCandidates(consortium("gauss", 6000, 3, 20, threads)));
+    inSeveralOrders(
+        threads -> beginWithTheLastCandidates(consortium("gauss", 6000, 3, 20, threads)));
   }
 
   private static void beginWithTheLastCandidates(MemoryConsortium consortium) {

@@ -1,6 +1,5 @@
 package aloof.solve.gateway;
 
-import aloof.proto.News;
 import aloof.model.RecordId;
 import aloof.model.Squares;
 import aloof.model.Unavailable;
@@ -8,6 +7,7 @@ import aloof.proto.Disclose;
 import aloof.proto.DiscloseReply;
 import aloof.proto.Guidance;
 import aloof.proto.Hint;
+import aloof.proto.News;
 import aloof.solve.protocol.Codec;
 import aloof.solve.protocol.Offer;
 import com.google.common.collect.Lists;

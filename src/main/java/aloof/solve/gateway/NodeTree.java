@@ -1,8 +1,7 @@
 package aloof.solve.gateway;
 
-import aloof.solve.protocol.PeerFailure;
-import aloof.proto.FailedCall;
 import aloof.model.Unavailable;
+import aloof.proto.FailedCall;
 import aloof.proto.Invariant;
 import aloof.proto.NodeMeasure;
 import aloof.proto.NodeRelay;
@@ -17,6 +16,7 @@ import aloof.solve.protocol.BrokenInvariant;
 import aloof.solve.protocol.Codec;
 import aloof.solve.protocol.FanOut;
 import aloof.solve.protocol.Nodes;
+import aloof.solve.protocol.PeerFailure;
 import aloof.solve.region.Peers;
 import aloof.task.SerialQueue;
 import java.time.Duration;
@@ -31,7 +31,8 @@ import java.util.function.IntPredicate;
 /**
  * A ladder run's nodes: how far each shard has climbed, and the tree that takes steps to all of
  * them. Only climbs choose stand-ins, through {@link Shards}. When a step in the tree fails, a
- * climb of no records finds out who answers now, and the step is repeated. If all answer and it still fails between two nodes, stand-ins replace one of them. Safe for many threads.
+ * climb of no records finds out who answers now, and the step is repeated. If all answer and it
+ * still fails between two nodes, stand-ins replace one of them. Safe for many threads.
  */
 final class NodeTree {
   private static final Duration POLL = Duration.ofMillis(200);

@@ -14,7 +14,9 @@ import java.util.Map;
  * failover, and no record has one before it is logged.
  */
 final class RunTokens {
-  /** The bank's log lacks records that the coordinator has heard of, or has others in their places. */
+  /**
+   * The bank's log lacks records that the coordinator has heard of, or has others in their places.
+   */
   static final class Lost extends RuntimeException {}
 
   private final DisclosureLog log;

@@ -1,6 +1,5 @@
 package aloof.solve.gateway;
 
-import java.util.Set;
 import static aloof.solve.gateway.Machines.COPIES;
 
 import aloof.model.Unavailable;
@@ -26,6 +25,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
@@ -282,7 +282,9 @@ final class Shards implements Sections {
       section = sections.get(number);
       Shard first = section.whole;
       whole =
-          first == null || isAvoided(first.node) ? null : new Calls(first.partitions, () -> List.of(first.node), first.node);
+          first == null || isAvoided(first.node)
+              ? null
+              : new Calls(first.partitions, () -> List.of(first.node), first.node);
     }
 
     /** The replies that cover the section, or none yet. */

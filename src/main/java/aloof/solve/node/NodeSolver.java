@@ -1,13 +1,10 @@
 package aloof.solve.node;
 
-import java.util.concurrent.CompletableFuture;
-import com.google.common.base.Throwables;
-import aloof.solve.protocol.PeerFailure;
-import aloof.proto.FailedCall;
 import aloof.index.store.IndexStore;
 import aloof.model.Refusal;
 import aloof.model.Schema;
 import aloof.model.Unavailable;
+import aloof.proto.FailedCall;
 import aloof.proto.Invariant;
 import aloof.proto.ShardReply;
 import aloof.proto.ShardRequest;
@@ -15,14 +12,17 @@ import aloof.solve.plan.Planner;
 import aloof.solve.protocol.BrokenInvariant;
 import aloof.solve.protocol.EndedRuns;
 import aloof.solve.protocol.Nodes;
+import aloof.solve.protocol.PeerFailure;
 import aloof.solve.protocol.RunScheduler;
 import aloof.task.Scheduler;
+import com.google.common.base.Throwables;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 

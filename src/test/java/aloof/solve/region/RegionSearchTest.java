@@ -1,13 +1,13 @@
 package aloof.solve.region;
 
-import static org.junit.jupiter.api.Assertions.assertNotNull;
-import aloof.testing.KnownBug;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import aloof.model.Score;
 import aloof.solve.protocol.NearPoints;
+import aloof.testing.KnownBug;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
