@@ -5,6 +5,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import aloof.proto.Question;
 import aloof.proto.RunRecord;
+import aloof.testing.KnownBug;
+import com.google.protobuf.ByteString;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
@@ -65,6 +67,18 @@ class LostEntriesTest {
   void alsoIfThatRunDisclosedNothing() {
     lostRun(40, 40);
     lostRun(0, 70);
+    assertEquals(30, room());
+  }
+
+  @Test
+  @KnownBug("limits-K10-last-batch-counts-nowhere")
+  void alsoIfTheLossCameBeforeAnyOtherRun() {
+    ByteString backup = bank.machine.save();
+    long run = bank.run("operator");
+    assertEquals(70, bank.draw(run, 70));
+    end(run, 40, 40);
+    bank.restart();
+    bank.machine.restore(backup);
     assertEquals(30, room());
   }
 

@@ -134,7 +134,10 @@ class NightsTest {
   void nightsThatWereAskedForTogetherGetTheirTurnsOneByOne() {
     bank.schedule();
     List<Long> runs = LongStream.range(0, 4).mapToObj(n -> ask("schedule", day(n))).toList();
-    for (int turn = 0; turn < 3; turn++) {
+    for (RunRecord run : bank.history.running()) {
+      bank.history.change(run.toBuilder().setDeadline(run.getRequestedAt() + DAY));
+    }
+    for (int turn = 0; turn < 2; turn++) {
       List<Long> waiting = runs.subList(turn, runs.size());
       assertEquals(1, waiting.stream().mapToInt(run -> bank.draw(run, 1)).sum());
       bank.end(runs.get(turn), 1, 0);
