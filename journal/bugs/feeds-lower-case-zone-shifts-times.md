@@ -15,5 +15,4 @@ has at that time. That also refuses `Eastern Standard Time` in July.
 **Cost:** Times with a zone's name in a pattern are slower to read, not timed.
 Two dates were written in each zone's long name (`zzzz`) and read back. Of 1,208 cases, the 78 that
 were misread are now bad rows, and so are 26 that were right, such as `Malaysia Time`. With `vvvv`,
-152 that were right are bad rows too. `PST`, `CDT` and yearly names such as `Central Time` still mean
-the library's zone, though Manila, Havana and others share them.
+152 that were right are bad rows too.

@@ -10,7 +10,8 @@ row that had been corrected since.
 **Fix:** A commit names the last revision that its sender saw, and is not applied if a change that
 began after that has committed. A running loader sends it again. Naming the position instead would
 have made concurrent loaders turn each other away. A failed load can still commit late if nothing
-began after it.
+began after it. No fix can exclude that: a loader that hears nothing can't tell a lost commit from a
+lost answer, which is why exit 1 means whole or absent. Such a commit overrules nothing.
 
 **Test:** `LateCommandTest.aFailedLoadDoesNotCommitOverItsCorrectionButCanBeResumed` and
 `aFailedExpiryRemovesNothingThatWasLoadedSince`. Written with the fix, and seen to fail with it

@@ -1,4 +1,4 @@
-# Stray quotes swallowed rows that had a space after a comma (partly open)
+# Stray quotes swallowed rows that had a space after a comma
 
 **Found by** the readers tester, a model.
 
@@ -6,10 +6,12 @@
 
 **Cause:** A last line with a comma before a space was taken for prose, though it was a whole row.
 
-**Fix:** That guess is dropped wherever a row must hold a number. **It is open for a deletion by text
-ids**, where any line of prose with as many commas is a whole row too.
+**Fix:** That guess is dropped wherever a row must hold a number. In a deletion by text ids, a field
+is prose only if all its commas stand before a space and the header's don't. What then loads is a
+well-formed RFC 4180 file with the very form of `k,"Closed.⏎Thanks, Ann"`, so no reader can refuse
+it and still take notes of two lines.
 
-**Test:** `CsvLinesTest.strayQuotesSwallowNoRowsThatHaveSpaces`. The open case is
-`strayQuotesSwallowNoTextIdsThatHaveSpaces`.
+**Test:** `CsvLinesTest.strayQuotesSwallowNoRowsThatHaveSpaces` and
+`strayQuotesSwallowNoTextIdsThatHaveSpaces`. Both failed before their fixes.
 
 **Cost:** A quoted note whose last line reads as a whole row refuses its file.

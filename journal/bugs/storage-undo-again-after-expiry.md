@@ -11,7 +11,8 @@ for standing even if it had been undone since.
 **Fix:** A load that was put back is undone anew, under a numbered key, and the stale way is
 refused. An undo finds its rows as if the expiries that were undone since had never been. Once such
 an expiry is older than a day its rows may be erased, and the id gets what it had just before the
-load: none.
+load: none. To give more, the bank would have to keep expired rows past their day of undo, against
+the promise to erase them.
 
 **Test:** `UndoTest.aLoadThatWasPutBackToUndoAnExpiryIsUndoneAnew` and
 `anExpiryAndADeletionOfItsRowsCanBeUndoneOldestFirst`. Written with the fix, and seen to fail with

@@ -49,9 +49,7 @@ final class DecimalMarks {
     boolean commas = proven.containsValue(NumberText.COMMA);
     assumed.removeIf(column -> proven.get(column) == NumberText.POINT);
     if (commas && !assumed.isEmpty()) {
-      throw new Refusal(
-          "%s, column '%s': a point may be a thousands mark, since later rows have decimal commas; set --decimal to point or comma."
-              .formatted(table.name(), table.columns().get(Collections.min(assumed)).name()));
+      throw unclear("later rows have decimal commas");
     }
     if (!commas) {
       assumed.addAll(unclear);
@@ -62,6 +60,19 @@ final class DecimalMarks {
       spellings.put(column, Objects.requireNonNullElse(known(block, column), otherwise));
     }
     return spellings;
+  }
+
+  /** After the last block. A point in any column shows how the table's writer spells a fraction. */
+  void requireProven() {
+    if (!assumed.isEmpty() && !proven.containsValue(NumberText.POINT)) {
+      throw unclear("each has three digits after it");
+    }
+  }
+
+  private Refusal unclear(String why) {
+    return new Refusal(
+        "%s, column '%s': a point may be a thousands mark, since %s; set --decimal to point or comma."
+            .formatted(table.name(), table.columns().get(Collections.min(assumed)).name(), why));
   }
 
   private @Nullable NumberText known(RowBlock block, int column) {

@@ -129,6 +129,7 @@ final class Scan implements AutoCloseable {
               take(table.name(), decoded, sink);
               seen.add(decoded.columnWarnings());
             });
+    marks.requireProven();
     idWarnings.addAll(seen.judgeIds(table.name()));
     columnWarnings.add(seen);
     if (seen.sawInstants() && !options.zone().equals(ZoneOffset.UTC)) {

@@ -10,7 +10,6 @@ import aloof.ingest.table.Listener;
 import aloof.ingest.table.ReadOptions;
 import aloof.model.RecordId;
 import aloof.model.Schema;
-import aloof.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -129,10 +128,15 @@ class CsvLinesTest {
     assertRefused("line 2: a quote", () -> ids(AB, text));
   }
 
-  @Test
-  @KnownBug("readers-quote-swallows-rows-beside-comma-space")
-  void strayQuotesSwallowNoTextIdsThatHaveSpaces() {
-    assertRefused("a quote", () -> ids(TEXT, "id, note\nA1, \"big\nA2, tv 32\"\n"));
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "id, note\nA1, \"big\nA2, tv 32\"\n",
+        "id,note\nA1,\"big\nA2,ok\nA3, tv 32\"\n",
+        "id,note,shop\nA1,\"big,X\nA2, tv 32\",Y\n"
+      })
+  void strayQuotesSwallowNoTextIdsThatHaveSpaces(String text) {
+    assertRefused("a quote", () -> ids(TEXT, text));
   }
 
   @Test

@@ -93,10 +93,18 @@ class DecimalMarksTest {
   void aTextColumnHasOneMark() {
     assertEquals(rows(2500, 1234.5), read(options(), block("2.500", "1.234,50")));
     assertEquals(rows(17, 12.5, 2500), read(options(), block("17"), block("12,5"), block("2.500")));
-    assertEquals(rows(2.5, 17), read(options(), block("2.500"), block("17")));
+    assertEquals(rows(2.5, 0.125), read(options(), block("2.500"), block("0.125")));
     assertEquals(rows(2500), read(options("decimal", "comma"), block("2.500")));
     assertRefused("--decimal", () -> read(options(), block("2.500"), block("12,5")));
     assertRefused("--decimal", () -> read(options(), block("1.5"), block("12,5")));
+  }
+
+  @Test
+  void aPointThatNothingInTheTableProvesIsRefused() {
+    assertRefused("--decimal", () -> read(options(), block("2.500"), block("17")));
+    assertEquals(rows(2.5), read(options("decimal", "point"), block("2.500")));
+    assertEquals(
+        List.of("1:[2.5, 1.5]"), read(options(), new Block(List.of(List.of(1L, "2.500", "1.5")))));
   }
 
   @Test

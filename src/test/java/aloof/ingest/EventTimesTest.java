@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -133,6 +134,10 @@ class EventTimesTest {
           yyyy-MM-dd HH:mm'+05:00'|2024-02-01 09:30+05:00|XXX
           yyyy-MM-dd HH:mm z|2024-07-01 09:30 EST|abbreviation
           yyyy-MM-dd HH:mm z|2024-02-01 09:30 IST|abbreviation
+          yyyy-MM-dd HH:mm z|2024-02-01 09:30 PST|--time-zone
+          yyyy-MM-dd HH:mm z|2024-07-01 09:30 CDT|--time-zone
+          yyyy-MM-dd HH:mm v|2024-02-01 09:30 CT|--time-zone
+          yyyy-MM-dd HH:mm vvvv|2024-07-01 09:30 Central Time|--time-zone
           """)
   void aTimeThatMightBeMisreadIsRefused(String format, String cell, String cause) {
     assertRefused(cause, () -> scan(format, cell));
@@ -144,6 +149,23 @@ class EventTimesTest {
     Scanned scanned = scan(null, cell);
     assertEquals(List.of(Batch.NO_TIME), scanned.times);
     assertTrue(scanned.warnings.getFirst().contains("never expire"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "z, 2024-02-01 00:30 PST, America/Los_Angeles, 2024-02-01T08:30:00Z",
+    "z, 2024-02-01 16:30 PST, Asia/Manila, 2024-02-01T08:30:00Z",
+    "z, 2024-07-01 04:30 CDT, America/Havana, 2024-07-01T08:30:00Z",
+    "z, 2024-07-01 16:30 CST, Asia/Shanghai, 2024-07-01T08:30:00Z",
+    "z, 2024-11-03 01:30 PST, America/Los_Angeles, 2024-11-03T09:30:00Z",
+    "z, 2024-07-01 04:30 EDT, America/Los_Angeles, 2024-07-01T08:30:00Z",
+    "z, 2024-07-01 03:30 America/Chicago, UTC, 2024-07-01T08:30:00Z",
+    "vvvv, 2024-07-01 02:30 Central Time, America/Regina, 2024-07-01T08:30:00Z",
+    "vvvv, 2024-07-01 18:00 Australian Central Time, America/Chicago, 2024-07-01T08:30:00Z"
+  })
+  void theGivenZoneSettlesANameThatItShares(String letters, String cell, ZoneId zone, Instant at) {
+    var times = new EventTimes("yyyy-MM-dd HH:mm " + letters, zone);
+    assertEquals(at.toEpochMilli(), times.millis(cell));
   }
 
   @Test

@@ -245,21 +245,28 @@ class PostgresTest extends ServerCases {
             .addRanges(WatermarkNote.Range.newBuilder().setLast("2").setKeys(keys))
             .build()
             .toByteString();
+    query = "SELECT id::numeric(9, 2), mark, a, b FROM t WHERE mark < 5 UNION VALUES (9, 6, 1, 2)";
+    assertRefused("earlier release", this::night);
+    query = "SELECT * FROM t";
     insert("(4, 2), (5, 5)");
     assertEquals(List.of(4, 5), night());
     database.execute(retype("mark", "numeric(9, 4)"));
     assertEquals(List.of(), night());
   }
 
-  /** A note of 0.3.0 whose only row is open, under the value 5. */
-  private void noteOfTheThirdVersion(String row) {
-    long open = Hashing.sha256().hashString(row, UTF_8).asLong();
+  /** A note of 0.3.0 whose rows are all open, under the value 5. */
+  private void noteOfTheThirdVersion(String... rows) {
+    Hashes.Builder open = Hashes.newBuilder().setCount(rows.length);
+    for (String row : rows) {
+      long hash = Hashing.sha256().hashString(row, UTF_8).asLong();
+      open.addListed(hash).setSum(open.getSum() + hash);
+    }
     note =
         WatermarkNote.newBuilder()
             .setKind("NUMBER")
             .setValue("5")
             .setHighest("5")
-            .setOpen(Hashes.newBuilder().setCount(1).setSum(open).addListed(open))
+            .setOpen(open)
             .build()
             .toByteString();
   }
@@ -273,11 +280,23 @@ class PostgresTest extends ServerCases {
     assertEquals(List.of(), night());
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"5.00 AS mark, 1 AS a", "5 AS mark, 1.00 AS a"})
+  void aTypeThatWasWidenedSinceTheThirdVersionMakesNoRowNew(String widened) {
+    query = "SELECT 3 AS id, " + widened + ", 2 AS b";
+    noteOfTheThirdVersion("[3, 5, 1, 2]");
+    assertRefused("earlier release", this::night);
+    query = "SELECT 3 AS id, 5 AS mark, 1 AS a, 2 AS b";
+    assertEquals(List.of(), night());
+    query = "SELECT 3 AS id, " + widened + ", 2 AS b";
+    assertEquals(List.of(), night());
+  }
+
   @Test
   @KnownBug("readers-first-feed-after-upgrade-revives-records")
-  void aTypeThatWasWidenedSinceTheThirdVersionMakesNoRowNew() {
-    query = "SELECT 3 AS id, 5.00 AS mark, 1 AS a, 2 AS b";
-    noteOfTheThirdVersion("[3, 5, 1, 2]");
+  void aFeatureThatWasWidenedInSomeRowsMakesNoRowNew() {
+    query = "SELECT id, 5 AS mark, a::real::float8, 2 AS b FROM (VALUES (3, 1), (4, 0.1)) v (id, a)";
+    noteOfTheThirdVersion("[3, 5, 1.0, 2]", "[4, 5, 0.1, 2]");
     assertEquals(List.of(), night());
   }
 

@@ -235,6 +235,17 @@ abstract class WatermarkCases {
     assertEquals(List.of(3), night());
   }
 
+  @Test
+  void aRowThatIsPutBackIsTakenAgain() throws SQLException {
+    table("int");
+    insert("(1, 1), (2, 2)");
+    night();
+    database.execute("DELETE FROM t WHERE id = 1");
+    night();
+    insert("(1, 1)");
+    assertEquals(List.of(1), night());
+  }
+
   /** Some nights a row arrives where another has left, so that no count changes. */
   @Test
   void anyMixOfChangesGivesExactlyTheNewAndChangedRows() throws SQLException {

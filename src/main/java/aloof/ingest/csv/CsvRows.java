@@ -128,7 +128,9 @@ final class CsvRows {
       List<String> last = splitter.splitToList(bare.getLast());
       // Where no cell must be a number, only the space after its comma tells prose from a row.
       boolean prose =
-          !columns.hasNumbers() && separator.equals(",") && bare.getLast().contains(", ");
+          !columns.hasNumbers()
+              && bare.getLast().contains(", ")
+              && texts(rows).stream().allMatch(dialect::hasOnlyProseCommas);
       return !prose
           && first.size() == last.size()
           && columns.isWholeRow(first)

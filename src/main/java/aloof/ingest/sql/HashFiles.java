@@ -54,7 +54,7 @@ final class HashFiles implements AutoCloseable {
     if (table == null) {
       return TakenRows.lost(set, folder.resolve(name(set)) + " is missing or damaged");
     }
-    return legacy ? hash -> !table.contains(hash) : TakenRows.counted(table);
+    return legacy ? TakenRows.legacy(table, set) : TakenRows.counted(table);
   }
 
   private @Nullable HashTable read(Hashes set, boolean legacy) {

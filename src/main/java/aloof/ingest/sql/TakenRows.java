@@ -37,6 +37,33 @@ interface TakenRows {
   }
 
   /**
+   * Hashes from before 0.4.0 change with their columns' types, which the note doesn't name. So if
+   * rows are there and none is known, they may all have been taken.
+   */
+  static TakenRows legacy(HashTable table, Hashes set) {
+    return new TakenRows() {
+      private boolean sawKnown;
+      private boolean sawUnknown;
+
+      @Override
+      public boolean isNew(long hash) {
+        boolean known = table.contains(hash);
+        sawKnown |= known;
+        sawUnknown |= !known;
+        return !known;
+      }
+
+      @Override
+      public void finish() {
+        if (set.getCount() > 0 && sawUnknown && !sawKnown) {
+          throw new Refusal(
+              "The loader can't tell which rows are new, since those that an earlier release took look different now. If a column's type or the features have changed, load once with the old ones. If the rows have, give them a new watermark. --from-start takes all rows again, over any later change in the bank.");
+        }
+      }
+    };
+  }
+
+  /**
    * With only their count and sum, the rows are known just if they are all the same as before. To
    * take them again would overrule the deletions and loads that the bank has had since.
    */

@@ -13,8 +13,10 @@ import java.time.temporal.ChronoField;
 import java.time.temporal.Temporal;
 import java.time.temporal.TemporalAccessor;
 import java.time.temporal.TemporalQueries;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -23,8 +25,8 @@ final class TimePattern {
   private static final Pattern QUOTED = Pattern.compile("'[^']*'");
   private static final Pattern UTC = Pattern.compile("(?i).*(\\d\\h?Z|UTC|GMT)");
 
-  /** Each is in use in several zones. */
-  private static final Pattern SHARED_NAMES = Pattern.compile("(?i).*\\b[ABCGIS]ST\\b.*");
+  /** Each is in use in zones with different offsets. */
+  private static final Pattern SHARED_NAMES = Pattern.compile("[ABCGIPS]ST|CDT|[CP]T");
 
   private static final Pattern ABBREVIATION = Pattern.compile("[A-Z]{3,4}");
 
@@ -39,8 +41,13 @@ final class TimePattern {
 
   private final DateTimeFormatter format;
   private final boolean namesZones;
+  private final ZoneId given;
 
-  TimePattern(String pattern) {
+  /**
+   * @param given settles a name that it shares with other zones
+   */
+  TimePattern(String pattern, ZoneId given) {
+    this.given = given;
     String letters = QUOTED.matcher(pattern).replaceAll("");
     if (letters.matches(".*[hK].*") && !letters.matches(".*[aB].*")) {
       throw new Refusal(
@@ -85,13 +92,40 @@ final class TimePattern {
     return namesZones && !(zone instanceof ZoneOffset) ? named(zoned, text) : zoned;
   }
 
-  /** The library takes EST for New York, even in July. */
-  private static ZonedDateTime named(ZonedDateTime time, String text) {
+  /** The library takes EST for New York, even in July, and PST never for Manila. */
+  private ZonedDateTime named(ZonedDateTime time, String text) {
+    String name =
+        Stream.of(time, time.withMonth(1), time.withMonth(7))
+            .flatMap(TimePattern::names)
+            .filter(each -> hasWord(text, each))
+            .max(Comparator.comparingInt(String::length))
+            .orElseThrow(TimePattern::unclearName);
+    ZonedDateTime atHome = time.toLocalDateTime().atZone(given);
+    return reading(atHome, name)
+        .filter(found -> found.toLocalDateTime().equals(time.toLocalDateTime()))
+        .or(() -> reading(time, name).filter(found -> !isShared(name, found)))
+        .orElseThrow(TimePattern::unclearName);
+  }
+
+  private static Optional<ZonedDateTime> reading(ZonedDateTime time, String name) {
     return Stream.of(time, time.withLaterOffsetAtOverlap())
-        .filter(choice -> names(choice).anyMatch(name -> hasWord(text, name)))
-        .filter(_ -> !SHARED_NAMES.matcher(text).matches())
-        .findFirst()
-        .orElseThrow(TimeText::unclearZone);
+        .filter(choice -> names(choice).anyMatch(name::equals))
+        .findFirst();
+  }
+
+  /** Regina has Central Time too, but no summer time. */
+  private static boolean isShared(String name, ZonedDateTime time) {
+    ZoneId zone = time.getZone();
+    return SHARED_NAMES.matcher(name).matches()
+        || (zone.getRules().isDaylightSavings(time.toInstant())
+            && !name.equals(zone.getId())
+            && SEASONAL_NAMES.stream().map(time::format).noneMatch(name::equals));
+  }
+
+  private static BadCell unclearName() {
+    return new BadCell(
+        "has a zone's abbreviation or name whose offset is not certain; export the offset, or give"
+            + " its zone as --time-zone");
   }
 
   /** CET names a zone all year too, but is also its winter time. */
