@@ -373,15 +373,14 @@ final class Analyst {
                 .anyMatch(site -> logged(site) + run.getQuestion().getTop() > cap));
   }
 
-  /** As the limits count them: a record with new values, or for a new member, counts again. */
-  private static long logged(Site site) {
+  private long logged(Site site) {
     return site.gateways.values().stream()
         .mapToLong(
             gateway ->
-                gateway.history().runs(Integer.MAX_VALUE).stream()
-                    .map(run -> gateway.privacy().limits().account(run.getQuestion().getRun()))
-                    .mapToLong(account -> account.getNewRecords())
-                    .sum())
+                referee.newDisclosures(
+                    site,
+                    gateway.history().runs(Integer.MAX_VALUE).reversed(),
+                    gateway.privacy().limits()::ids))
         .max()
         .orElseThrow();
   }

@@ -14,6 +14,10 @@ import aloof.proto.TimeWindow;
 import aloof.storage.piece.Batch;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
+import com.google.common.primitives.Doubles;
+import java.util.function.LongFunction;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -267,6 +271,31 @@ final class Referee {
 
   Schema schemaOf(long snapshot) {
     return schemas.get(snapshot);
+  }
+
+  /**
+   * By the referee's own books: how often these runs, oldest first, sent a record with values that
+   * one of their members had not been sent.
+   */
+  long newDisclosures(World.Site site, List<RunRecord> runs, LongFunction<List<RecordId>> sent) {
+    SetMultimap<List<?>, String> recipients = HashMultimap.create();
+    long count = 0;
+    for (RunRecord run : runs) {
+      List<RecordId> ids = sent.apply(run.getQuestion().getRun());
+      if (ids.isEmpty()) {
+        continue;
+      }
+      long snapshot = run.getQuestion().getSnapshot();
+      Map<String, Long> members = positions.get(snapshot);
+      var rows = books(site).rowsOf(snapshot, members.get(site.name));
+      for (RecordId id : ids) {
+        double[] values =
+            SchemaChanges.select(rows.get(id).values(), world.plan.schema(), schemaOf(snapshot));
+        List<?> version = List.of(id, Doubles.asList(Pool.transform(schemaOf(snapshot), values)));
+        count += recipients.putAll(version, members.keySet()) ? 1 : 0;
+      }
+    }
+    return count;
   }
 
   Pool pool(long snapshot) {
