@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.function.Predicate;
 import org.openqa.selenium.By;
 import org.openqa.selenium.ElementNotInteractableException;
+import org.openqa.selenium.Keys;
 import org.openqa.selenium.OutputType;
 import org.openqa.selenium.StaleElementReferenceException;
 import org.openqa.selenium.WebElement;
@@ -288,7 +289,12 @@ public final class Browser implements AutoCloseable {
   public void type(String css, CharSequence... keys) {
     until(css, found -> !found.isEmpty());
     WebElement input = driver.findElement(By.cssSelector(css));
-    input.clear();
+    // As a person does. React doesn't see clear(), so a refresh would put the old text back.
+    if (input.getDomProperty("type").matches("text|textarea|search|password")) {
+      input.sendKeys(Keys.chord(Keys.CONTROL, "a"), Keys.BACK_SPACE);
+    } else {
+      input.clear();
+    }
     input.sendKeys(keys);
   }
 

@@ -396,12 +396,10 @@ class PageTest {
     browser.type("#left-id", " '" + MARKUP + " ", Keys.ENTER);
     browser.shows("#left-outcome", MARKUP + " left in 1 run", "bank-02");
     browser.block("*/v1/policy/changes*");
-    // A refresh may put the old text back between the clearing and the typing.
-    String all = Keys.chord(Keys.CONTROL, "a");
-    browser.type("#policy-cap", all, "2.000", Keys.ENTER);
+    browser.type("#policy-cap", "2.000", Keys.ENTER);
     browser.shows("#policy-outcome", "Not saved yet");
     browser.lists("#policy-cap:invalid", List.of(""));
-    browser.type("#policy-cap", all, "4000", Keys.ENTER);
+    browser.type("#policy-cap", "4000", Keys.ENTER);
     browser.shows("#policy-outcome", "Saved.");
     browser.shows("#policy-changes", "could not be refreshed");
     browser.block();

@@ -252,6 +252,21 @@ class JudgingPageTest {
 
   @Test
   @Order(2)
+  void tryAgainSendsAFailedSave() {
+    open(browser, 57);
+    // Without its timers, the page resends nothing by itself.
+    browser.driver.executeScript(
+        "for (let timer = setInterval(() => {}); timer > 0; timer--) clearInterval(timer)");
+    browser.block("*replaces=*");
+    browser.press("b");
+    browser.shows("#verdict", "Not confirmed", "Try again");
+    browser.block();
+    assertTrue(verdict(57).isMissingNode());
+    browser.click("#save");
+    becomes(57, "benign", "");
+  }
+
+  @Test
   void aFailedRefreshIsNoFailedSaveAndAFailedSaveStaysInSight() {
     open(browser, 60);
     browser.block("*/review*");
