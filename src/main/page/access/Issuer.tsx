@@ -1,6 +1,7 @@
 import { useState } from 'react';
 import { call } from '../api/client';
 import { useAction } from '../api/queries';
+import { keyedChange } from '../api/requestKey';
 import { me, session } from '../api/session';
 import { store } from '../api/store';
 import type { Role, Schemas } from '../api/types';
@@ -14,6 +15,8 @@ const ROLES: Role[] = ['analyst', 'loader', 'operator', 'auditor'];
 /** A secret can't be shown again, so it stays, in memory only, until the issuer says that she has it. */
 const secrets = store<Schemas['NewToken'][]>([]);
 
+const issuing = keyedChange('token');
+
 export function Issuer() {
   const shown = secrets.use();
   const [holder, setHolder] = useState('');
@@ -25,7 +28,7 @@ export function Issuer() {
       expiresInDays: numberIn(data, 'days'),
     };
     const { token } = session.get();
-    const issued = await call('POST /v1/tokens', { body });
+    const { result: issued } = await issuing.once(body, (key) => call('POST /v1/tokens', { query: { key }, body }));
     if (session.get().token === token) secrets.set([...secrets.get(), issued]);
     // The answer can come between the two halves of a double click.
     setHolder('');

@@ -12,10 +12,10 @@ export const describe = ({ top, neighbors, windowHours, method }: Agreed) =>
   `The top ${count(top)} of ${windowHours ? `a window of ${count(windowHours)} hours` : 'all records'}, ` +
   `with ${count(neighbors)} neighbors, by ${method === 'classic' ? 'the classic method' : 'the ladder'}`;
 
-export function AgreedQuestions({ agreed }: { agreed: Agreed[] }) {
+export function AgreedQuestions({ agreed, revision }: { agreed: Agreed[]; revision: number }) {
   const change = useAction(
     async (body: { agree: Agreed[] } | { withdraw: Agreed[] }) => {
-      const saved = await call('PATCH /v1/policy', { body });
+      const saved = await call('PATCH /v1/policy', { query: { replaces: revision }, body });
       amend('GET /v1/policy', () => saved);
     },
     'GET /v1/policy',

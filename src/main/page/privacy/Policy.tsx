@@ -40,7 +40,7 @@ const ANY_SCHEMA: [string, string][] = [
 ];
 
 /** Sends only what was edited, so that it can't undo a colleague's change to another setting. */
-export function PolicyForm({ policy, defaultCap }: { policy: Policy; defaultCap?: number }) {
+export function PolicyForm({ policy, defaultCap, revision }: Schemas['Status']) {
   const [edits, setEdits] = useState<Partial<Record<Setting, string>>>({});
   const save = useAction(
     async () => {
@@ -51,7 +51,7 @@ export function PolicyForm({ policy, defaultCap }: { policy: Policy; defaultCap?
         anySchema: edits.anySchema === undefined ? undefined : edits.anySchema === 'true',
         reset: LIMITS.filter((name) => edits[name] === ''),
       };
-      const saved = await call('PATCH /v1/policy', { body });
+      const saved = await call('PATCH /v1/policy', { query: { replaces: revision }, body });
       amend('GET /v1/policy', () => saved);
       setEdits({});
     },

@@ -76,7 +76,9 @@ export function PrivacyView() {
         </Card>
       </div>
       <Card title="Agreed questions" id="agreed">
-        <Loaded query={policy}>{(status) => <AgreedQuestions agreed={status.policy.agreed} />}</Loaded>
+        <Loaded query={policy}>
+          {(status) => <AgreedQuestions agreed={status.policy.agreed} revision={status.revision} />}
+        </Loaded>
       </Card>
       <Report lostEntries={log.data?.lostEntries} />
       <Card title="By run" id="by-run">

@@ -121,9 +121,13 @@ async function deliver(draft: Draft, decision: Decision, note: string, signal: A
   try {
     return await write(draft.replaces);
   } catch (error) {
-    if (!hasStatus(error, 409) || !draft.unanswered?.length) throw error;
+    if (!hasStatus(error, 409) || (draft.replaces && !draft.unanswered?.length)) throw error;
     const { verdict, history } = await read();
-    if (!cameFrom(draft, history[0])) throw error;
+    const [last] = history;
+    // After her own erasure, the bank can't tell a new note from a late copy of the old one. This page can.
+    const isNew = !draft.replaces && !draft.restores && !draft.unanswered?.length;
+    if (isNew && last && !last.verdict && isOwn(last)) return write(last.revision);
+    if (!cameFrom(draft, last)) throw error;
     return write(verdict?.revision ?? 0);
   }
 }

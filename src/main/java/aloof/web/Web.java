@@ -13,6 +13,7 @@ import aloof.web.http.Authenticator;
 import aloof.web.http.Dispatcher;
 import aloof.web.http.HttpLimits;
 import aloof.web.http.OpenApi;
+import aloof.web.http.Pauses;
 import aloof.web.http.Route;
 import aloof.web.http.UnreadBodies;
 import aloof.web.http.WebConfig;
@@ -96,7 +97,7 @@ public final class Web {
             .flatMap(List::stream)
             .toList();
     HttpRouting.Builder routing = HttpRouting.builder().addFilter(new UnreadBodies());
-    new Dispatcher(authenticator, gateway::closed).mount(routes, routing);
+    new Dispatcher(authenticator, gateway::closed, Pauses.watch(scheduler)).mount(routes, routing);
     Pages.mount(() -> OpenApi.describe(routes), routing);
     return new Web(config, routing);
   }

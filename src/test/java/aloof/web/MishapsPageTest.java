@@ -4,7 +4,6 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 
 import aloof.testing.Eventually;
-import aloof.testing.KnownBug;
 import aloof.testing.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -209,7 +208,6 @@ class MishapsPageTest {
   }
 
   @Test
-  @KnownBug("pages-issue-after-lost-answer")
   void issuingAgainAfterALostAnswerLeavesOneToken() {
     visit(admin, "admin", "access");
     browser.type("#holder", "Fay");

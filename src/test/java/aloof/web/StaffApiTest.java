@@ -3,6 +3,7 @@ package aloof.web;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -13,6 +14,7 @@ import aloof.testing.Eventually;
 import aloof.testing.KnownBug;
 import aloof.testing.TestCluster;
 import aloof.web.http.ApiClient;
+import aloof.web.http.Pauses;
 import com.google.common.collect.ObjectArrays;
 import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsServer;
@@ -32,6 +34,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
@@ -189,6 +192,56 @@ class StaffApiTest {
     admin.send("DELETE", path + 2, "").ok();
     assertTrue(ann.send("PUT", path + 1, verdict).error(409).contains("replaces=3"));
     ann.send("PUT", path + 3, verdict).ok();
+  }
+
+  @Test
+  void aResentVerdictDoesNotUndoItsAuthorsErasure() {
+    String path = "/v1/verdicts?id=r7&replaces=";
+    var verdict = Map.of("verdict", "fraud", "note", "a name");
+    admin.send("PUT", path + 0, verdict).ok();
+    admin.send("DELETE", path + 1, "").ok();
+    assertTrue(admin.send("PUT", path + 0, verdict).error(409).contains("replaces=2"));
+    admin.send("PUT", path + 2, verdict).ok();
+  }
+
+  @Test
+  void aChangeOfPolicyThatNamesItsRevisionOverrulesNoLaterOne() {
+    String path = "/v1/policy?replaces=" + admin.get("/v1/policy").ok().path("revision").asInt(0);
+    admin.send("PATCH", path, Map.of("scores", 10)).ok();
+    assertTrue(admin.send("PATCH", path, Map.of("scores", 500)).error(400).contains("came first"));
+    assertEquals(10, admin.get("/v1/policy").ok().at("/policy/scores").asInt());
+  }
+
+  @Test
+  void aTokenIsIssuedOnceUnderItsKey() {
+    String path = "/v1/tokens?key=" + UUID.randomUUID();
+    var order = Map.of("name", "Once", "roles", List.of("analyst"));
+    JsonNode first = admin.send("POST", path, order).is(201).json();
+    assertEquals(first, admin.send("POST", path, order).is(201).json());
+    Http colleague = admin.issue("Colleague", "operator");
+    assertNotEquals(
+        first.path("token"), colleague.send("POST", path, order).is(201).json().path("token"));
+    admin.send("DELETE", "/v1/tokens/" + first.at("/account/id").asString(), "").ok();
+    assertTrue(admin.send("POST", path, order).error(400).contains("has ended"));
+    assertTrue(admin.send("POST", "/v1/tokens?key=guess", order).error(400).contains("random"));
+  }
+
+  @Test
+  void aChangeThatWaitedAtAPausedGatewayIsNotMade(@TempDir Path folder) throws Exception {
+    try (TestCluster own = TestCluster.start(folder, 1, 1)) {
+      Http auditor = Http.admin(own, BANK);
+      auditor.send("PUT", "/v1/cap", Map.of("records", 10)).ok();
+      own.pause(BANK + "-node-01");
+      var late =
+          CompletableFuture.supplyAsync(
+              () -> auditor.send("PUT", "/v1/cap", Map.of("records", 50_000)));
+      Thread.sleep(Pauses.NOTICED.plusSeconds(1));
+      own.resume(BANK + "-node-01");
+      assertTrue(late.join().error(503).contains("paused"));
+      assertEquals(10, auditor.get("/v1/cap").ok().path("records").asInt());
+      Eventually.holds(
+          "a repeat", () -> auditor.send("PUT", "/v1/cap", Map.of("records", 20)).status() == 200);
+    }
   }
 
   @Test

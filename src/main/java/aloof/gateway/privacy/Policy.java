@@ -67,7 +67,8 @@ public record Policy(
       @JsonPropertyDescription("The new records taken from the allowance.")
           long allowanceUsedIn24Hours,
       @JsonPropertyDescription("At most five times the allowance.") long allowanceUsedIn30Days,
-      long pointsIn24Hours) {
+      long pointsIn24Hours,
+      @JsonPropertyDescription("Rises with each change.") long revision) {
     public static Status of(PolicyReport report) {
       return new Status(
           Policy.of(report.getPolicy()),
@@ -76,7 +77,8 @@ public record Policy(
           report.hasRecordsInMonth() ? report.getRecordsInMonth() : null,
           report.getNewInDay(),
           report.getNewInMonth(),
-          report.getPointsInDay());
+          report.getPointsInDay(),
+          report.getSeen());
     }
   }
 

@@ -83,6 +83,11 @@ public record PrivacyApi(Gateway gateway, Freshness freshness) {
       Parameter.optional("until", "string", "What left before this date or time.");
   private static final Parameter AFTER =
       Parameter.optional("after", "string", "The cursor of an earlier answer.");
+  private static final Parameter REPLACES =
+      Parameter.optional(
+          "replaces",
+          "integer",
+          "The policy's revision that you saw. The change is refused if a later one named the same setting.");
 
   /** A file is made in memory. */
   private static final int MOST_IN_A_FILE = 250_000;
@@ -112,9 +117,11 @@ public record PrivacyApi(Gateway gateway, Freshness freshness) {
                 OPERATOR)
             .answers(Cap.class, _ -> cap()),
         Route.of("PUT /v1/cap", "Sets this bank's cap.", AUDITOR)
+            .query(REPLACES)
             .body(Cap.class)
             .answers(Cap.class, this::setCap),
         Route.of("DELETE /v1/cap", "Returns to the cap that the bank started with.", AUDITOR)
+            .query(REPLACES)
             .answers(Cap.class, call -> changeCap(call, null)),
         Route.of(
                 "GET /v1/policy",
@@ -126,6 +133,7 @@ public record PrivacyApi(Gateway gateway, Freshness freshness) {
                 "PATCH /v1/policy",
                 "Sets the named settings, and resets those listed in reset.",
                 AUDITOR)
+            .query(REPLACES)
             .body(Policy.Edit.class)
             .answers(Policy.Status.class, call -> change(call, call.json(Policy.Edit.class))),
         Route.of(
@@ -263,11 +271,9 @@ public record PrivacyApi(Gateway gateway, Freshness freshness) {
   /** Names can repeat, so the log also gets the token's id. */
   private Policy.Status change(Call call, Policy.Edit edit) {
     Account by = call.account();
-    gateway
-        .privacy()
-        .edit(
-            edit.toMessage(ThreadLocalRandom.current().nextLong()),
-            by.name() + " (token " + by.id() + ")");
+    var message = edit.toMessage(ThreadLocalRandom.current().nextLong()).toBuilder();
+    call.number(REPLACES, 0, Integer.MAX_VALUE).ifPresent(message::setSeen);
+    gateway.privacy().edit(message.build(), by.name() + " (token " + by.id() + ")");
     return Policy.Status.of(policy());
   }
 }

@@ -54,6 +54,11 @@ public final class Call {
     return requireNonNull(account);
   }
 
+  /** The caller's own secret. */
+  public String token() {
+    return Dispatcher.token(request);
+  }
+
   /** Call it after a wait: the token may have ended meanwhile, or this copy of the bank closed. */
   public void checkStillAdmitted() {
     admission.run();

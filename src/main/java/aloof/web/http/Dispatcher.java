@@ -9,6 +9,7 @@ import aloof.model.Unavailable;
 import aloof.web.state.Account;
 import aloof.web.state.StaffRole;
 import io.helidon.http.HeaderNames;
+import io.helidon.http.Method;
 import io.helidon.http.Status;
 import io.helidon.webserver.http.HttpRouting;
 import io.helidon.webserver.http.ServerRequest;
@@ -32,11 +33,13 @@ public final class Dispatcher {
 
   private final Authenticator authenticator;
   private final Supplier<Optional<String>> closed;
+  private final Pauses pauses;
 
   /**
    * @param closed why this copy of the bank answers nobody, if it doesn't
    */
-  public Dispatcher(Authenticator authenticator, Supplier<Optional<String>> closed) {
+  public Dispatcher(Authenticator authenticator, Supplier<Optional<String>> closed, Pauses pauses) {
+    this.pauses = pauses;
     this.closed = closed;
     this.authenticator = authenticator;
   }
@@ -82,6 +85,9 @@ public final class Dispatcher {
   private Account admit(ServerRequest request) {
     Account account = authenticator.identify(token(request)).orElseThrow(Authenticator::stranger);
     requireOpen();
+    if (!request.prologue().method().equals(Method.GET)) {
+      pauses.requireNoneJustEnded();
+    }
     return account;
   }
 
@@ -92,7 +98,7 @@ public final class Dispatcher {
     }
   }
 
-  private static String token(ServerRequest request) {
+  static String token(ServerRequest request) {
     String header = request.headers().first(HeaderNames.AUTHORIZATION).orElse("");
     return header.regionMatches(true, 0, BEARER, 0, BEARER.length())
         ? header.substring(BEARER.length()).strip()

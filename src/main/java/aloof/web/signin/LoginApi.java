@@ -23,6 +23,7 @@ import aloof.web.state.StaffRole;
 import aloof.web.state.Tokens;
 import aloof.web.state.WebState;
 import com.fasterxml.jackson.annotation.JsonPropertyDescription;
+import com.nimbusds.oauth2.sdk.client.RedirectURIValidator;
 import com.nimbusds.openid.connect.sdk.claims.ClaimsSet;
 import io.helidon.http.Status;
 import java.net.URI;
@@ -99,7 +100,7 @@ public record LoginApi(
     OidcConfig config = provider.config();
     return new LoginChoices(
         config.getName().isEmpty() ? "single sign-on" : config.getName(),
-        call.text(REDIRECT).map(redirect -> provider(call).begin(redirect(redirect))).orElse(null));
+        call.text(REDIRECT).map(LoginApi::redirect).map(to -> provider(call).begin(to)).orElse(null));
   }
 
   private OpenIdProvider provider(Call call) {
@@ -113,9 +114,11 @@ public record LoginApi(
   /** The provider holds it to the addresses that the bank registered. */
   private static URI redirect(String text) {
     try {
-      return new URI(text);
-    } catch (URISyntaxException e) {
-      throw new Refusal("redirectUri is not an address.");
+      URI address = new URI(text);
+      RedirectURIValidator.ensureLegal(address);
+      return address;
+    } catch (URISyntaxException | IllegalArgumentException _) {
+      throw new Refusal("redirectUri is not an address at which a sign-in can end.");
     }
   }
 

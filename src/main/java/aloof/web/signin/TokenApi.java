@@ -25,6 +25,14 @@ import org.jspecify.annotations.Nullable;
  * own role, and they give out no other.
  */
 public record TokenApi(WebState state) {
+  private static final Route.Parameter KEY =
+      Route.Parameter.optional(
+          Route.KEY.name(),
+          "string",
+          "A random UUID, kept secret. The same request under it gets the same token again.");
+
+  /** A thief of the issuer's token must not be able to guess the key as well. */
+  private static final int LEAST_KEY_CHARACTERS = 32;
 
   record TokenRequest(
       @JsonPropertyDescription("Its holder, in up to 100 characters.") String name,
@@ -45,6 +53,7 @@ public record TokenApi(WebState state) {
                 "Issues a token. Its secret is shown only once.",
                 OPERATOR,
                 AUDITOR)
+            .query(KEY)
             .body(TokenRequest.class)
             .status(Status.CREATED_201)
             .answers(NewToken.class, this::create),
@@ -73,9 +82,8 @@ public record TokenApi(WebState state) {
                 : "Only an operator can issue a token with the role " + role + ".");
       }
     }
-    String secret = Tokens.generate();
-    return new NewToken(
-        secret,
+    String secret = secret(call, request);
+    Account account =
         new TokenIssuer(state)
             .issue(
                 secret,
@@ -83,7 +91,25 @@ public record TokenApi(WebState state) {
                 roles,
                 request.expiresInDays(),
                 call.account().name(),
-                call::checkStillAdmitted));
+                call::checkStillAdmitted);
+    if (!account.validAt(state.now())) {
+      throw new Refusal("The token that this key issued has ended. Issue one under a new key.");
+    }
+    return new NewToken(secret, account);
+  }
+
+  /** No secret is stored, so a repeat must arrive at the same one by itself. */
+  private static String secret(Call call, TokenRequest request) {
+    if (call.text(KEY).isEmpty()) {
+      return Tokens.generate();
+    }
+    if (call.key().length() < LEAST_KEY_CHARACTERS) {
+      throw new Refusal("A token's key must be random and have at least 32 characters, as a UUID has.");
+    }
+    return Tokens.derive(
+        call.token(),
+        "%s %s %s %s"
+            .formatted(call.key(), request.roles(), request.expiresInDays(), request.name()));
   }
 
   private Account revoke(Call call) {

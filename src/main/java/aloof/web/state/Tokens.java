@@ -24,6 +24,18 @@ public final class Tokens {
   public static String generate() {
     byte[] secret = new byte[32];
     new SecureRandom().nextBytes(secret);
+    return spelled(secret);
+  }
+
+  /** The same for the same request, and known only to whoever has both it and the issuer's secret. */
+  public static String derive(String issuersToken, String request) {
+    return spelled(
+        Hashing.hmacSha256(issuersToken.getBytes(StandardCharsets.UTF_8))
+            .hashString(request, StandardCharsets.UTF_8)
+            .asBytes());
+  }
+
+  private static String spelled(byte[] secret) {
     return "aloof_" + BaseEncoding.base64Url().omitPadding().encode(secret);
   }
 

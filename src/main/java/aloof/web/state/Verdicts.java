@@ -134,8 +134,11 @@ public final class Verdicts implements StateMachine {
       return seen != revision(removal);
     }
     // "I saw none" is also what a request says that was first sent before the removed verdict.
-    return !sameAuthor(wanted, removal)
-        && before.stream().anyMatch(each -> mayRepeat(wanted, each));
+    // Its author may change her mind again, but an erased note must not come back that way.
+    boolean saysSo = change.hasReplaces() && !wanted.getNote().isEmpty();
+    return before.stream()
+        .filter(each -> !sameAuthor(wanted, removal) || (saysSo && each.getNoteErased()))
+        .anyMatch(each -> mayRepeat(wanted, each));
   }
 
   private static boolean mayRepeat(StoredVerdict wanted, StoredVerdict earlier) {

@@ -1,5 +1,6 @@
 package aloof.web.signin;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -16,6 +17,7 @@ import aloof.web.NodeTools;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.net.URLEncoder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -190,6 +192,9 @@ class SignInPageTest {
             .error(401)
             .contains("invalid_grant"));
     admin.send("POST", "/v1/login", Map.of("grant", Map.of("code", code))).is(400);
+    for (String odd : List.of("data:x", "javascript:x", "https://a/?code=1", "https://a/#b")) {
+      admin.get("/v1/login?redirectUri=" + URLEncoder.encode(odd, UTF_8)).is(400);
+    }
     assertEquals(0, admin.get("/v1/sessions").ok().path("total").asInt());
   }
 
