@@ -1,9 +1,13 @@
-# A late request raises a cap that was lowered
-
-**Open.** No fix has been tried, and it has no test yet.
+# A late request raised a cap that was lowered
 
 **Found by** the access tester, a model.
 
 **Showed as** a cap of 50,000 after its lowering to 10 was confirmed. The raise had timed out at a paused gateway.
 
-**Cause.** The API takes the policy's version when it reads the request. Only the command sends its own.
+**Cause** The API took the policy's version when it read the request. Only the command sent its own.
+
+**Fix** A request can name the policy's `revision` as `replaces`, and the page always does. Callers of 0.3.0 name none, and a late request of theirs is byte for byte a new one. So a gateway also notices when it has stood still for 3 s, and answers every change with 503 for its next 3 s of running (`Pauses`). A request without a revision that something else holds up, such as a proxy, is still taken as new.
+
+**Test** `StaffApiTest.aChangeThatWaitedAtAPausedGatewayIsNotMade` and `aChangeOfPolicyThatNamesItsRevisionOverrulesNoLaterOne`. Both failed before the fix.
+
+**Cost** For 3 s after a pause, changes must be repeated or sent to another gateway.

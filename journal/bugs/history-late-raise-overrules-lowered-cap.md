@@ -6,7 +6,7 @@
 
 **Cause** An edit had a random key and no condition, so a repeat didn't cancel it.
 
-**Fix** An edit says how many changes its sender had read, and the state machine drops it if a later change has named one of its settings. The command reads that number before it sends, the API at the start of the request. Edits from the config and from recovery are guarded alike. The gateway doesn't try a dropped edit again, since its caller may be gone. An HTTP request that a paused gateway reads only after its caller gave up is still taken as new.
+**Fix** An edit says how many changes its sender had read, and the state machine drops it if a later change has named one of its settings. The command reads that number before it sends, the API at the start of the request. Edits from the config and from recovery are guarded alike. The gateway doesn't try a dropped edit again, since its caller may be gone.
 
 **Test** `PolicyTest.anEditThatWasGivenUpOverrulesNoLaterOneEvenIfThatChangedNothing` and `ofTwoEditsAtOnceTheSlowerIsRefusedOnlyIfBothNameOneSetting`. Both failed before the fix.
 

@@ -10,10 +10,12 @@ file counted as new.
 
 **Fix** (2) The load is refused: see loaders-deletion-feed-replays-old-deletions.md. (1) is open, and
 narrower: `--overlap` can now be added or widened at any time, and rows that share the newest timestamp stay
-open however many they are. Hashing whole rows in the database was designed but not built. It needs a second
-set of hashes for each range, to get across a change of columns or types. It also makes a query with a feature
-such as an age, or a sum of floats in no fixed order, take all rows again at each load, which overrules the
-bank's deletions.
+open however many they are. No default is safe. A corrected row and a row whose feature is worked out anew each
+night, such as an age, look the same: the same id and watermark with other values. To take the first is to take
+the second, and so all old rows every night, over the bank's deletions, expiries and corrections. To refuse the
+first is to refuse every such feed of 0.3.0. Limiting it to plain tables doesn't help, since warehouses rebuild
+those nightly. Only the user knows which it is, and says so with `--overlap`, which may span all time.
+`onlyTheOverlapTellsACorrectionFromAFeatureThatMovesByItself` shows both outcomes on one table.
 
 **Test** `WatermarkCases.anotherMachineTakesExactlyTheNewRowsOrRefuses`, which failed before the fix, and
 `aCrowdAtOneValueIsTakenOnce`. `aRowThatChangesUnderAnOldValueIsTaken` is marked as a known bug.

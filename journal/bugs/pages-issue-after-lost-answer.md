@@ -1,13 +1,13 @@
-# Issuing again after a lost answer makes two tokens (open)
+# Issuing again after a lost answer made two tokens
 
 **Found by** a tester of the pages, a model.
 
 **Showed as** Two valid tokens are listed. Nobody has the first one's secret.
 
-**Cause** `POST /v1/tokens` takes no key, and a secret is not stored, so its answer can't be repeated.
+**Cause** `POST /v1/tokens` took no key, and a secret is not stored, so its answer couldn't be repeated.
 
-**Fix** None yet. The request needs a key, whose repeat revokes the token that it issued before. The page could guess that token from its name and time, but might then revoke one that is in use.
+**Fix** Under a key, the secret is an HMAC of the key and the request under the issuer's own secret, so a repeat makes the same token and nothing new is stored. The page sends a random key. Having a repeat revoke the earlier token lost: a late first copy would revoke the one in use.
 
-**Test** `MishapsPageTest.issuingAgainAfterALostAnswerLeavesOneToken`, marked as a known bug.
+**Test** `MishapsPageTest.issuingAgainAfterALostAnswerLeavesOneToken` and `StaffApiTest.aTokenIsIssuedOnceUnderItsKey`. Both failed before the fix.
 
-**Cost** None.
+**Cost** Whoever has both the issuer's secret and the key can work out the token, so a short key is refused.

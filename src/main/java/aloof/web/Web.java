@@ -11,6 +11,7 @@ import aloof.web.audit.AccessRecorder;
 import aloof.web.audit.PrivacyApi;
 import aloof.web.http.Authenticator;
 import aloof.web.http.Dispatcher;
+import aloof.web.http.Hangups;
 import aloof.web.http.HttpLimits;
 import aloof.web.http.OpenApi;
 import aloof.web.http.Pauses;
@@ -41,6 +42,7 @@ import io.helidon.common.tls.Tls;
 import io.helidon.webserver.WebServer;
 import io.helidon.webserver.http.HttpRouting;
 import io.helidon.webserver.http1.Http1Config;
+import io.helidon.webserver.http1.Http1ConnectionSelector;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -112,11 +114,7 @@ public final class Web {
             // With NIO, Helidon asks DNS for each client's name, and waits for the answer.
             .useNio(false)
             .routing(routing.copy())
-            .addProtocol(
-                Http1Config.builder()
-                    .maxPrologueLength(HttpLimits.REQUEST_LINE_BYTES)
-                    .maxHeadersSize(HttpLimits.HEADER_BYTES)
-                    .build())
+            .addConnectionSelector(new Hangups(http()))
             .maxTcpConnections(HttpLimits.CONNECTIONS)
             .idleConnectionTimeout(Duration.ofMinutes(1))
             .idleConnectionPeriod(Duration.ofSeconds(30))
@@ -141,6 +139,16 @@ public final class Web {
   /** Reads the certificate and the key again, for the connections that follow. */
   public void reloadCertificate() {
     Objects.requireNonNull(server).reloadTls(tls(config));
+  }
+
+  private static Http1ConnectionSelector http() {
+    return Http1ConnectionSelector.builder()
+        .config(
+            Http1Config.builder()
+                .maxPrologueLength(HttpLimits.REQUEST_LINE_BYTES)
+                .maxHeadersSize(HttpLimits.HEADER_BYTES)
+                .build())
+        .build();
   }
 
   private static Tls tls(WebConfig config) {

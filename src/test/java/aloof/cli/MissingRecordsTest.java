@@ -88,6 +88,8 @@ class MissingRecordsTest {
     String said = atBank("expire", "--before", "2026-06-01").ok().out();
     Matcher key = Pattern.compile("Expired 100 records .* key (\\S+)\\. ").matcher(said);
     assertTrue(key.find(), said);
+    String again = atBank("expire", "--before", "2026-06-01").ok().out();
+    assertTrue(again.contains("Expired 0 records") && again.contains(key.group(1)), again);
     assertTrue(cluster.run("run", "--top", 5).ok().out().contains("bank-01 has 0 records"));
     assertEquals(
         "[\"bank-01\"]",

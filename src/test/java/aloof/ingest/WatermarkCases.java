@@ -455,6 +455,18 @@ abstract class WatermarkCases {
   }
 
   @Test
+  void onlyTheOverlapTellsACorrectionFromAFeatureThatMovesByItself() throws SQLException {
+    table("int");
+    insert("(1, 1), (2, 2), (3, 3)");
+    night();
+    database.execute("UPDATE t SET a = a + 1");
+    assertEquals(List.of(3), night());
+    night(database.url(), "999999");
+    database.execute("UPDATE t SET a = a + 1");
+    assertEquals(List.of(1, 2, 3), night(database.url(), "999999"));
+  }
+
+  @Test
   void aLoadThatFailedBeforeItsCommitHidesNothing() throws SQLException {
     table("int");
     insert("SELECT g, g FROM " + series(MANY));

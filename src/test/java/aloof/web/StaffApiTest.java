@@ -142,23 +142,46 @@ class StaffApiTest {
   }
 
   /** The gateway asks for the body once it has admitted the request. */
-  private static String revokedBeforeItsBody(String path, String body) throws IOException {
-    Http bob = admin.issue("Bob", "operator", "loader");
+  private static BufferedReader awaitAdmission(Socket socket, Http caller, String path, String body)
+      throws IOException {
+    socket.setSoTimeout(120_000);
+    String head =
+        "POST %s HTTP/1.1\r\nHost: %s\r\nAuthorization: Bearer %s\r\nExpect: 100-continue\r\nContent-Length: %d\r\n\r\n"
+            .formatted(path, URI.create(admin.origin()).getAuthority(), caller.token(), body.length());
+    socket.getOutputStream().write(head.getBytes(UTF_8));
+    var answer = new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8));
+    assertEquals("HTTP/1.1 100 Continue", answer.readLine());
+    assertEquals("", answer.readLine());
+    return answer;
+  }
+
+  private static Socket connect() throws IOException {
     URI origin = URI.create(admin.origin());
     var sockets = admin.client().sslContext().getSocketFactory();
-    try (Socket socket = sockets.createSocket(origin.getHost(), origin.getPort())) {
-      socket.setSoTimeout(120_000);
-      String head =
-          "POST %s HTTP/1.1\r\nHost: %s\r\nAuthorization: Bearer %s\r\nExpect: 100-continue\r\nContent-Length: %d\r\n\r\n"
-              .formatted(path, origin.getAuthority(), bob.token(), body.length());
-      socket.getOutputStream().write(head.getBytes(UTF_8));
-      var answer = new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8));
-      assertEquals("HTTP/1.1 100 Continue", answer.readLine());
-      assertEquals("", answer.readLine());
+    return sockets.createSocket(origin.getHost(), origin.getPort());
+  }
+
+  private static String revokedBeforeItsBody(String path, String body) throws IOException {
+    Http bob = admin.issue("Bob", "operator", "loader");
+    try (Socket socket = connect()) {
+      BufferedReader answer = awaitAdmission(socket, bob, path, body);
       admin.send("DELETE", tokenPath(bob), "").ok();
       socket.getOutputStream().write(body.getBytes(UTF_8));
       return answer.readLine();
     }
+  }
+
+  /** She hangs up only her own half, so that the test can hear when the gateway is done. */
+  @Test
+  void anUploadWhoseCallerHasHungUpIsNotLoaded() throws IOException {
+    String body = "id\nr8\n";
+    try (Socket socket = connect()) {
+      BufferedReader answer = awaitAdmission(socket, admin, "/v1/deletions", body);
+      socket.getOutputStream().write(body.getBytes(UTF_8));
+      socket.shutdownOutput();
+      assertEquals("HTTP/1.1 503 Service Unavailable", answer.readLine());
+    }
+    admin.get("/v1/record?id=r8").ok();
   }
 
   @Test

@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -178,15 +179,28 @@ public final class StoreCommands {
       }
     }
 
+    /** A repeat, as after "not confirmed", must give the key that brings the records back. */
+    private void expire(BankClient client, Instant time) {
+      Optional<LoadReceipt> same =
+          client.loads(1).stream()
+              .filter(last -> last.getExpiry() && last.getSource().equals("before " + time))
+              .findFirst();
+      LoadReceipt receipt = same.orElseGet(() -> client.expire(time));
+      confirm(receipt);
+      System.out.println(
+          Text.format(
+              "%s %,d records from %s at position %d, key %s. For a day, aloof undo brings them back.",
+              same.isPresent() ? "Expired 0 records now, since the last change expired" : "Expired",
+              receipt.getRows(),
+              receipt.getSource(),
+              receipt.getPosition(),
+              receipt.getKey()));
+    }
+
     @Override
     void call(BankClient client) {
       if (before != null) {
-        LoadReceipt receipt = client.expire(TimeWindows.parse(before));
-        confirm(receipt);
-        System.out.println(
-            Text.format(
-                "Expired %,d records from %s at position %d, key %s. For a day, aloof undo brings them back.",
-                receipt.getRows(), receipt.getSource(), receipt.getPosition(), receipt.getKey()));
+        expire(client, TimeWindows.parse(before));
         return;
       }
       if (keep != null || off) {

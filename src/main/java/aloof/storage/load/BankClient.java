@@ -68,6 +68,7 @@ public final class BankClient {
 
   private final long bundleUnderBytes;
   private final LoadReceipt label;
+  private final Runnable wanted;
   private final BankCaller peers;
   private final Scheduler scheduler;
 
@@ -83,12 +84,14 @@ public final class BankClient {
     this(
         BUNDLE_UNDER_BYTES,
         LoadReceipt.getDefaultInstance(),
+        () -> {},
         new BankCaller(members, network, scheduler),
         scheduler);
   }
 
   private BankClient(
-      long bundleUnderBytes, LoadReceipt label, BankCaller peers, Scheduler scheduler) {
+      long bundleUnderBytes, LoadReceipt label, Runnable wanted, BankCaller peers, Scheduler scheduler) {
+    this.wanted = wanted;
     this.label = label;
     this.bundleUnderBytes = bundleUnderBytes;
     this.peers = peers;
@@ -99,7 +102,7 @@ public final class BankClient {
    * A client whose small loads take the path of large ones, so that tests reach it with few rows.
    */
   public BankClient withoutBundles() {
-    return new BankClient(0, label, peers, scheduler);
+    return new BankClient(0, label, wanted, peers, scheduler);
   }
 
   /** A client whose receipts name this file or database. */
@@ -112,8 +115,17 @@ public final class BankClient {
     return labelled(label.toBuilder().setBy(person));
   }
 
+  /**
+   * A client that loads and undoes for a caller who may give up. A commit overrules only what began
+   * before the state that it names, and {@code check} runs after that state is read. So if it throws
+   * once the caller has gone, nothing that she began afterwards is overruled.
+   */
+  public BankClient whileWanted(Runnable check) {
+    return new BankClient(bundleUnderBytes, label, check, peers, scheduler);
+  }
+
   private BankClient labelled(LoadReceipt.Builder changed) {
-    return new BankClient(bundleUnderBytes, changed.build(), peers, scheduler);
+    return new BankClient(bundleUnderBytes, changed.build(), wanted, peers, scheduler);
   }
 
   public Columns columns() {
@@ -132,17 +144,17 @@ public final class BankClient {
 
   /** Begins or resumes a load that adds rows, replacing any stored ones with the same ids. */
   public Load load(String key) {
-    return new Load(claim(key, false), BankSchemas::required, bundleUnderBytes, peers, scheduler);
+    return new Load(claim(key, false), BankSchemas::required, bundleUnderBytes, wanted, peers, scheduler);
   }
 
   /** The same, for rows with these features, which must include the required ones. */
   public Load load(String key, Schema columns) {
-    return new Load(claim(key, false), _ -> columns, bundleUnderBytes, peers, scheduler);
+    return new Load(claim(key, false), _ -> columns, bundleUnderBytes, wanted, peers, scheduler);
   }
 
   /** Begins or resumes a load of ids to remove. Repeated and unknown ids are no error. */
   public Load delete(String key) {
-    return new Load(claim(key, true), BankSchemas::required, bundleUnderBytes, peers, scheduler);
+    return new Load(claim(key, true), BankSchemas::required, bundleUnderBytes, wanted, peers, scheduler);
   }
 
   private LoadReceipt claim(String key, boolean deletion) {
@@ -166,7 +178,7 @@ public final class BankClient {
         .map(undo -> new Undone(undo, true))
         .orElseGet(
             () ->
-                new Undo(load, claim(chains.nextKey(load.getPosition()), false), peers, scheduler)
+                new Undo(load, claim(chains.nextKey(load.getPosition()), false), wanted, peers, scheduler)
                     .run());
   }
 
@@ -223,7 +235,18 @@ public final class BankClient {
     if (age.isNegative()) {
       throw new Refusal("The age to keep records for can't be negative.");
     }
-    set(CatalogCommand.newBuilder().setKeepMillis(age.toMillis()));
+    CatalogHead first = state().getHead();
+    var rule = CatalogCommand.newBuilder().setKeepMillis(age.toMillis());
+    for (CatalogHead head = first;
+        command(rule.setIfSettings(head.getSettingsVersion())).getOvertaken(); ) {
+      head = state().getHead();
+      // An attempt whose answer was lost may have been applied, and corrected since.
+      if (head.getKeepMillis() != age.toMillis()
+          && !head.getKeepReceipt().equals(first.getKeepReceipt())) {
+        throw new Unavailable(
+            "Another change of the keep rule came meanwhile, and stands. Repeat yours if it is still wanted.");
+      }
+    }
   }
 
   /** The receipt of the rule's last change, unless an earlier release made it. */

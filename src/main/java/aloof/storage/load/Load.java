@@ -71,6 +71,7 @@ public final class Load implements AutoCloseable {
 
   private final String key;
   private final boolean deletion;
+  private final Runnable wanted;
   private final BankCaller peers;
   private final Scheduler scheduler;
   private final CatalogResult begun;
@@ -96,19 +97,23 @@ public final class Load implements AutoCloseable {
    * @param claim what is known of its receipt beforehand
    * @param columns chooses the rows' features, given the catalog
    * @param bundleUnderBytes a load whose pieces are smaller, on average, is stored as bundles
+   * @param wanted see {@link BankClient#whileWanted}
    */
   Load(
       LoadReceipt claim,
       Function<CatalogHead, Schema> columns,
       long bundleUnderBytes,
+      Runnable wanted,
       BankCaller peers,
       Scheduler scheduler) {
+    this.wanted = wanted;
     this.claim = claim;
     this.key = claim.getKey();
     this.deletion = claim.getDeletion();
     this.peers = peers;
     this.scheduler = scheduler;
     CatalogReply reply = command(CatalogCommand.newBuilder().setBegin(key));
+    wanted.run();
     var head = reply.getUpdate().getHead();
     this.begun = reply.getResult();
     this.renewedNanos = scheduler.nanos();
@@ -285,6 +290,7 @@ public final class Load implements AutoCloseable {
     CatalogReply reply = command(CatalogCommand.newBuilder().setCommit(commit));
     while (reply.getResult().getOvertaken()) {
       LoadReview.afterRetirements(commit, reply.getUpdate(), peers, scheduler);
+      wanted.run();
       commit.setSeenRevision(reply.getUpdate().getHead().getRevision());
       reply = command(CatalogCommand.newBuilder().setCommit(commit));
     }

@@ -40,10 +40,12 @@ final class Undo {
   private final LoadReceipt load;
   private final LoadReceipt claim;
   private final String key;
+  private final Runnable wanted;
   private final BankCaller peers;
   private final Scheduler scheduler;
 
-  Undo(LoadReceipt load, LoadReceipt claim, BankCaller peers, Scheduler scheduler) {
+  Undo(LoadReceipt load, LoadReceipt claim, Runnable wanted, BankCaller peers, Scheduler scheduler) {
+    this.wanted = wanted;
     this.load = load;
     this.claim = claim;
     this.key = claim.getKey();
@@ -140,6 +142,7 @@ final class Undo {
               .setBegunRevision(begun.getRevision())
               .setLayoutEpoch(epoch)
               .setIfPosition(checkedAt.getPosition());
+      wanted.run();
       CatalogReply reply = command(CatalogCommand.newBuilder().setCommit(commit));
       if (!reply.getResult().getOvertaken()) {
         return reply.getResult().getReceipt();

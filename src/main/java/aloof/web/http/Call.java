@@ -3,8 +3,10 @@ package aloof.web.http;
 import static java.util.Objects.requireNonNull;
 
 import aloof.model.Refusal;
+import aloof.model.Unavailable;
 import aloof.web.state.Account;
 import com.google.common.primitives.Longs;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.helidon.common.buffers.DataReader.InsufficientDataAvailableException;
 import io.helidon.http.Status;
 import io.helidon.webserver.http.ServerRequest;
@@ -12,13 +14,18 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.CountDownLatch;
 import org.jspecify.annotations.Nullable;
 
 /** An admitted request, as its handler reads it. */
 public final class Call {
+  /** For the watch to read an end of the connection that has already arrived. */
+  private static final Duration TIME_TO_NOTICE = Duration.ofMillis(20);
+
   private final ServerRequest request;
   private final @Nullable Account account;
   private final Runnable admission;
@@ -62,6 +69,23 @@ public final class Call {
   /** Call it after a wait: the token may have ended meanwhile, or this copy of the bank closed. */
   public void checkStillAdmitted() {
     admission.run();
+  }
+
+  /**
+   * For a change that takes long, once its body is read. The check that this returns also throws if
+   * the caller has hung up: she may have made a newer change since, which hers must not overrule.
+   */
+  public Runnable whileWanted() {
+    if (UnreadBodies.unread(request)) {
+      return admission;
+    }
+    CountDownLatch hungUp = Hangups.watch();
+    return () -> {
+      admission.run();
+      if (Uninterruptibles.awaitUninterruptibly(hungUp, TIME_TO_NOTICE)) {
+        throw new Unavailable("The caller has hung up, so the request was given up.");
+      }
+    };
   }
 
   public String address() {

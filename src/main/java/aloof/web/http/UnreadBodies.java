@@ -30,7 +30,7 @@ public final class UnreadBodies implements Filter {
   public void filter(FilterChain chain, RoutingRequest request, RoutingResponse response) {
     response.beforeSend(
         () -> {
-          if (unread(request)) {
+          if (unread(request) || Hangups.isWatched()) {
             response.header(HeaderValues.CONNECTION_CLOSE);
           }
         });
@@ -39,8 +39,8 @@ public final class UnreadBodies implements Filter {
       linger(request);
       throw new CloseConnectionException("The body was refused.");
     }
-    if (request.headers().contains(HeaderValues.CONNECTION_CLOSE)) {
-      throw new CloseConnectionException("The client asked for it.");
+    if (request.headers().contains(HeaderValues.CONNECTION_CLOSE) || Hangups.isWatched()) {
+      throw new CloseConnectionException("This request was the connection's last.");
     }
   }
 
@@ -48,7 +48,7 @@ public final class UnreadBodies implements Filter {
     return request.headers().contains(HeaderNames.TRANSFER_ENCODING);
   }
 
-  private static boolean unread(ServerRequest request) {
+  static boolean unread(ServerRequest request) {
     return request.content().hasEntity() && !request.content().consumed();
   }
 

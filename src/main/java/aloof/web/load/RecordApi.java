@@ -53,7 +53,9 @@ public record RecordApi(BankClient bank, LoadConfirmer confirmer) {
 
   private Receipt.Json undo(Call call) {
     String key = call.text(LOAD_KEY).orElseThrow(() -> new Refusal("Give the load's key."));
-    BankClient.Undone undone = bank.by(call.account().name()).undo(key);
+    Runnable wanted = call.whileWanted();
+    wanted.run();
+    BankClient.Undone undone = bank.by(call.account().name()).whileWanted(wanted).undo(key);
     confirmer.confirm(undone.receipt().getKey(), undone.receipt().getPosition());
     return Receipt.of(undone).json();
   }

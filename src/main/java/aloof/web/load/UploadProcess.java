@@ -1,5 +1,7 @@
 package aloof.web.load;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import aloof.gateway.LoadConfirmer;
 import aloof.ingest.InputFiles;
 import aloof.ingest.LoadKeys;
@@ -16,6 +18,8 @@ import aloof.task.ThreadScheduler;
 import aloof.web.http.Json;
 import aloof.web.http.WebConfig;
 import com.google.common.base.CaseFormat;
+import java.io.BufferedReader;
+import java.io.InputStreamReader;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -32,6 +36,12 @@ final class UploadProcess {
   static final String FILE = "upload";
 
   static final String OUTCOME = "outcome.json";
+
+  /** A line on standard output. The member answers with a line, or ends this process. */
+  static final String QUESTION = "Is the upload still wanted?";
+
+  private static final BufferedReader MEMBER =
+      new BufferedReader(new InputStreamReader(System.in, UTF_8));
 
   private static final Pattern OPTION =
       Pattern.compile(
@@ -59,12 +69,21 @@ final class UploadProcess {
         .ifPresent(parent -> parent.onExit().thenRun(() -> Runtime.getRuntime().halt(1)).isDone());
     try {
       Json.MAPPER.writeValue(
-          Path.of(OUTCOME), attempt(Json.MAPPER.readValue(System.in, Job.class)));
+          Path.of(OUTCOME), attempt(Json.MAPPER.readValue(hear(), Job.class)));
     } catch (RuntimeException e) {
       System.getLogger("aloof.web").log(System.Logger.Level.ERROR, "An upload failed.", e);
       System.exit(1);
     }
     System.exit(0);
+  }
+
+  private static String hear() {
+    return MEMBER.lines().findFirst().orElseThrow(() -> new Unavailable("The member has gone."));
+  }
+
+  private static void askIfWanted() {
+    System.out.println(QUESTION);
+    hear();
   }
 
   private static Outcome attempt(Job job) {
@@ -93,7 +112,8 @@ final class UploadProcess {
           new Loader(
                   new BankClient(job.members(), network, scheduler)
                       .from(options.name())
-                      .by(options.by()),
+                      .by(options.by())
+                      .whileWanted(UploadProcess::askIfWanted),
                   LoadKeys.given(options.key()),
                   notes::add,
                   false,

@@ -1,5 +1,7 @@
 package aloof.web.load;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import aloof.ingest.Receipt;
 import aloof.model.Refusal;
 import aloof.model.Unavailable;
@@ -17,7 +19,7 @@ import com.google.common.io.RecursiveDeleteOption;
 import io.helidon.http.Status;
 import java.io.File;
 import java.io.IOException;
-import java.io.OutputStream;
+import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -49,12 +51,13 @@ public final class Uploads {
     call.checkLength(HttpLimits.UPLOAD_BYTES);
     try (var folder = new UploadFolder(config.scratch(), roomBytes)) {
       folder.save(call);
+      Runnable wanted = call.whileWanted();
       if (!turn.tryAcquire(QUEUE_TIME.toSeconds(), TimeUnit.SECONDS)) {
         throw new Problem(Status.TOO_MANY_REQUESTS_429, "A member loads one upload at a time.");
       }
       try {
-        call.checkStillAdmitted();
-        return receipt(run(folder.path(), options));
+        wanted.run();
+        return receipt(run(folder.path(), options, wanted));
       } finally {
         turn.release();
       }
@@ -66,7 +69,7 @@ public final class Uploads {
     }
   }
 
-  private Outcome run(Path folder, Options options) throws IOException, InterruptedException {
+  private Outcome run(Path folder, Options options, Runnable wanted) throws IOException, InterruptedException {
     Process process =
         new ProcessBuilder(
                 // As in the launcher: this member's heartbeats come first.
@@ -84,14 +87,16 @@ public final class Uploads {
                 classPath(),
                 UploadProcess.class.getName())
             .directory(folder.toFile())
-            .redirectOutput(ProcessBuilder.Redirect.DISCARD)
             .redirectError(ProcessBuilder.Redirect.INHERIT)
             .start();
+    var _ =
+        process
+            .onExit()
+            .orTimeout(LOAD_TIME.toSeconds(), TimeUnit.SECONDS)
+            .exceptionally(_ -> process.destroyForcibly());
     try {
-      try (OutputStream in = process.getOutputStream()) {
-        Json.MAPPER.writeValue(in, new Job(config.identity(), config.members().get(), options));
-      }
-      if (!process.waitFor(LOAD_TIME) || process.exitValue() != 0) {
+      converse(process, new Job(config.identity(), config.members().get(), options), wanted);
+      if (process.waitFor() != 0) {
         throw new Unavailable(
             ("The loader stopped, perhaps at its limit of 1 GiB or 30 minutes. Repeat the request"
                     + " with the key %s, or use aloof ingest.")
@@ -100,6 +105,25 @@ public final class Uploads {
       return Json.MAPPER.readValue(folder.resolve(UploadProcess.OUTCOME), Outcome.class);
     } finally {
       process.destroyForcibly().waitFor();
+    }
+  }
+
+  /** Gives the loader its job, and answers its questions until it ends. */
+  private static void converse(Process loader, Job job, Runnable wanted) {
+    var answers = new PrintWriter(loader.outputWriter(UTF_8), true);
+    answers.println(Json.MAPPER.writeValueAsString(job));
+    try {
+      loader
+          .inputReader(UTF_8)
+          .lines()
+          .filter(UploadProcess.QUESTION::equals)
+          .forEach(
+              _ -> {
+                wanted.run();
+                answers.println();
+              });
+    } catch (UncheckedIOException _) {
+      // It was stopped, as its exit code says.
     }
   }
 

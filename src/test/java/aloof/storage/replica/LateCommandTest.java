@@ -19,6 +19,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
@@ -104,6 +105,49 @@ class LateCommandTest {
     bank.load(bank.rows(0, 9, 3));
     assertEquals(2, slow.commit().getPosition());
     bank.assertHolds(bank.rows(0, 9, 2));
+  }
+
+  @Test
+  void aLoadWhoseCallerHasGoneDoesNotCommitOverALaterOne() {
+    SimBank bank = new SimBank(4, 3, SCHEMA);
+    var gone = new AtomicBoolean();
+    Load slow = bank.client.whileWanted(() -> failIf(gone.get())).load("slow");
+    slow.add(bank.batch(bank.rows(0, 9, 2)));
+    gone.set(true);
+    bank.load(bank.rows(0, 9, 3));
+    assertThrows(Unavailable.class, slow::commit);
+    bank.assertHolds(bank.rows(0, 9, 3));
+  }
+
+  @Test
+  void anUndoWhoseCallerHasGoneChangesNothing() {
+    SimBank bank = new SimBank(4, 3, SCHEMA);
+    bank.load(bank.client, "day", bank.rows(0, 9, 2));
+    assertThrows(Unavailable.class, () -> bank.client.whileWanted(() -> failIf(true)).undo("day"));
+    bank.assertHolds(bank.rows(0, 9, 2));
+  }
+
+  private static void failIf(boolean gone) {
+    if (gone) {
+      throw new Unavailable("The caller has gone.");
+    }
+  }
+
+  @Test
+  void aKeepRuleWhoseAnswerWasLostIsNotAppliedAgainOverItsCorrection() {
+    SimBank bank = new SimBank(1, 3, SCHEMA);
+    var first = new AtomicBoolean(true);
+    bank.steps.withhold =
+        command -> {
+          if (command.hasKeepMillis() && first.getAndSet(false)) {
+            bank.client.keepFor(Duration.ofDays(9));
+            bank.client.keepFor(Duration.ofDays(90));
+            return true;
+          }
+          return false;
+        };
+    assertThrows(Unavailable.class, () -> bank.client.keepFor(Duration.ofDays(9)));
+    assertEquals(Duration.ofDays(90), bank.client.keptFor());
   }
 
   @Test
