@@ -267,6 +267,7 @@ class JudgingPageTest {
   }
 
   @Test
+  @Order(2)
   void aFailedRefreshIsNoFailedSaveAndAFailedSaveStaysInSight() {
     open(browser, 60);
     browser.block("*/review*");
