@@ -121,13 +121,15 @@ async function deliver(draft: Draft, decision: Decision, note: string, signal: A
   try {
     return await write(draft.replaces);
   } catch (error) {
-    if (!hasStatus(error, 409) || (draft.replaces && !draft.unanswered?.length)) throw error;
+    if (!hasStatus(error, 409)) throw error;
+    if (!draft.unanswered?.length) {
+      // After her own erasure, the bank can't tell a new note from a late copy of the old one. This page can.
+      const last = draft.replaces || draft.restores ? undefined : (await read().catch(() => undefined))?.history[0];
+      if (!last || last.verdict || !isOwn(last)) throw error;
+      return write(last.revision);
+    }
     const { verdict, history } = await read();
-    const [last] = history;
-    // After her own erasure, the bank can't tell a new note from a late copy of the old one. This page can.
-    const isNew = !draft.replaces && !draft.restores && !draft.unanswered?.length;
-    if (isNew && last && !last.verdict && isOwn(last)) return write(last.revision);
-    if (!cameFrom(draft, last)) throw error;
+    if (!cameFrom(draft, history[0])) throw error;
     return write(verdict?.revision ?? 0);
   }
 }

@@ -82,6 +82,7 @@ class JudgingPageTest {
   @AfterEach
   void thePageIsSound() throws IOException {
     browser.delay(Duration.ZERO);
+    browser.block();
     browser.checkSound();
     browser.forget();
   }
