@@ -295,7 +295,8 @@ class PostgresTest extends ServerCases {
   @Test
   @KnownBug("readers-first-feed-after-upgrade-revives-records")
   void aFeatureThatWasWidenedInSomeRowsMakesNoRowNew() {
-    query = "SELECT id, 5 AS mark, a::real::float8, 2 AS b FROM (VALUES (3, 1), (4, 0.1)) v (id, a)";
+    query =
+        "SELECT id, 5 AS mark, a::real::float8, 2 AS b FROM (VALUES (3, 1), (4, 0.1)) v (id, a)";
     noteOfTheThirdVersion("[3, 5, 1.0, 2]", "[4, 5, 0.1, 2]");
     assertEquals(List.of(), night());
   }

@@ -12,17 +12,17 @@ import aloof.proto.RunRecord;
 import aloof.proto.SnapshotRecord;
 import aloof.proto.TimeWindow;
 import aloof.storage.piece.Batch;
-import com.google.common.collect.Lists;
-import com.google.common.collect.Sets;
 import com.google.common.collect.HashMultimap;
+import com.google.common.collect.Lists;
 import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Sets;
 import com.google.common.primitives.Doubles;
-import java.util.function.LongFunction;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.LongFunction;
 import java.util.stream.Collectors;
 
 /**

@@ -147,7 +147,8 @@ class StaffApiTest {
     socket.setSoTimeout(120_000);
     String head =
         "POST %s HTTP/1.1\r\nHost: %s\r\nAuthorization: Bearer %s\r\nExpect: 100-continue\r\nContent-Length: %d\r\n\r\n"
-            .formatted(path, URI.create(admin.origin()).getAuthority(), caller.token(), body.length());
+            .formatted(
+                path, URI.create(admin.origin()).getAuthority(), caller.token(), body.length());
     socket.getOutputStream().write(head.getBytes(UTF_8));
     var answer = new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8));
     assertEquals("HTTP/1.1 100 Continue", answer.readLine());

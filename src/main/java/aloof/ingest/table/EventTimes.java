@@ -45,7 +45,8 @@ public final class EventTimes {
   public EventTimes(@Nullable String format, ZoneId zone) {
     this.zone = zone;
     unit = format == null ? null : UNITS.get(format);
-    parser = format == null || unit != null ? TimeText::parse : new TimePattern(format, zone)::parse;
+    parser =
+        format == null || unit != null ? TimeText::parse : new TimePattern(format, zone)::parse;
   }
 
   private static long startOf(int year) {

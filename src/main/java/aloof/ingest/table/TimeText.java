@@ -96,9 +96,9 @@ public final class TimeText {
       return ZoneOffset.of(offset.group(1));
     }
     if (text.matches("[A-Z]{3,4}")) {
-      throw new BadCell("has a zone's abbreviation, whose offset is not certain; export the offset");
+      throw new BadCell(
+          "has a zone's abbreviation, whose offset is not certain; export the offset");
     }
     return ZoneId.of(text);
   }
-
 }

@@ -90,7 +90,11 @@ public final class BankClient {
   }
 
   private BankClient(
-      long bundleUnderBytes, LoadReceipt label, Runnable wanted, BankCaller peers, Scheduler scheduler) {
+      long bundleUnderBytes,
+      LoadReceipt label,
+      Runnable wanted,
+      BankCaller peers,
+      Scheduler scheduler) {
     this.wanted = wanted;
     this.label = label;
     this.bundleUnderBytes = bundleUnderBytes;
@@ -117,8 +121,8 @@ public final class BankClient {
 
   /**
    * A client that loads and undoes for a caller who may give up. A commit overrules only what began
-   * before the state that it names, and {@code check} runs after that state is read. So if it throws
-   * once the caller has gone, nothing that she began afterwards is overruled.
+   * before the state that it names, and {@code check} runs after that state is read. So if it
+   * throws once the caller has gone, nothing that she began afterwards is overruled.
    */
   public BankClient whileWanted(Runnable check) {
     return new BankClient(bundleUnderBytes, label, check, peers, scheduler);
@@ -144,7 +148,8 @@ public final class BankClient {
 
   /** Begins or resumes a load that adds rows, replacing any stored ones with the same ids. */
   public Load load(String key) {
-    return new Load(claim(key, false), BankSchemas::required, bundleUnderBytes, wanted, peers, scheduler);
+    return new Load(
+        claim(key, false), BankSchemas::required, bundleUnderBytes, wanted, peers, scheduler);
   }
 
   /** The same, for rows with these features, which must include the required ones. */
@@ -154,7 +159,8 @@ public final class BankClient {
 
   /** Begins or resumes a load of ids to remove. Repeated and unknown ids are no error. */
   public Load delete(String key) {
-    return new Load(claim(key, true), BankSchemas::required, bundleUnderBytes, wanted, peers, scheduler);
+    return new Load(
+        claim(key, true), BankSchemas::required, bundleUnderBytes, wanted, peers, scheduler);
   }
 
   private LoadReceipt claim(String key, boolean deletion) {
@@ -178,7 +184,12 @@ public final class BankClient {
         .map(undo -> new Undone(undo, true))
         .orElseGet(
             () ->
-                new Undo(load, claim(chains.nextKey(load.getPosition()), false), wanted, peers, scheduler)
+                new Undo(
+                        load,
+                        claim(chains.nextKey(load.getPosition()), false),
+                        wanted,
+                        peers,
+                        scheduler)
                     .run());
   }
 

@@ -44,7 +44,8 @@ final class Undo {
   private final BankCaller peers;
   private final Scheduler scheduler;
 
-  Undo(LoadReceipt load, LoadReceipt claim, Runnable wanted, BankCaller peers, Scheduler scheduler) {
+  Undo(
+      LoadReceipt load, LoadReceipt claim, Runnable wanted, BankCaller peers, Scheduler scheduler) {
     this.wanted = wanted;
     this.load = load;
     this.claim = claim;

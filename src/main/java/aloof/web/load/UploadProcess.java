@@ -68,8 +68,7 @@ final class UploadProcess {
         .parent()
         .ifPresent(parent -> parent.onExit().thenRun(() -> Runtime.getRuntime().halt(1)).isDone());
     try {
-      Json.MAPPER.writeValue(
-          Path.of(OUTCOME), attempt(Json.MAPPER.readValue(hear(), Job.class)));
+      Json.MAPPER.writeValue(Path.of(OUTCOME), attempt(Json.MAPPER.readValue(hear(), Job.class)));
     } catch (RuntimeException e) {
       System.getLogger("aloof.web").log(System.Logger.Level.ERROR, "An upload failed.", e);
       System.exit(1);

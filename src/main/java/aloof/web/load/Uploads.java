@@ -69,7 +69,8 @@ public final class Uploads {
     }
   }
 
-  private Outcome run(Path folder, Options options, Runnable wanted) throws IOException, InterruptedException {
+  private Outcome run(Path folder, Options options, Runnable wanted)
+      throws IOException, InterruptedException {
     Process process =
         new ProcessBuilder(
                 // As in the launcher: this member's heartbeats come first.

@@ -100,7 +100,10 @@ public record LoginApi(
     OidcConfig config = provider.config();
     return new LoginChoices(
         config.getName().isEmpty() ? "single sign-on" : config.getName(),
-        call.text(REDIRECT).map(LoginApi::redirect).map(to -> provider(call).begin(to)).orElse(null));
+        call.text(REDIRECT)
+            .map(LoginApi::redirect)
+            .map(to -> provider(call).begin(to))
+            .orElse(null));
   }
 
   private OpenIdProvider provider(Call call) {

@@ -104,7 +104,8 @@ public record TokenApi(WebState state) {
       return Tokens.generate();
     }
     if (call.key().length() < LEAST_KEY_CHARACTERS) {
-      throw new Refusal("A token's key must be random and have at least 32 characters, as a UUID has.");
+      throw new Refusal(
+          "A token's key must be random and have at least 32 characters, as a UUID has.");
     }
     return Tokens.derive(
         call.token(),

@@ -27,7 +27,9 @@ public final class Tokens {
     return spelled(secret);
   }
 
-  /** The same for the same request, and known only to whoever has both it and the issuer's secret. */
+  /**
+   * The same for the same request, and known only to whoever has both it and the issuer's secret.
+   */
   public static String derive(String issuersToken, String request) {
     return spelled(
         Hashing.hmacSha256(issuersToken.getBytes(StandardCharsets.UTF_8))
