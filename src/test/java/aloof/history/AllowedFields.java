@@ -43,7 +43,8 @@ final class AllowedFields {
           "CertifyReply certificate rungs",
           "Certificate bank run snapshot digest records",
           // Candidates: the only values.
-          "DiscloseReply tokens points bounds squares neighbors groups fresh hints logged",
+          "DiscloseReply tokens points bounds squares neighbors groups fresh hints logged"
+              + " orphaned_groups",
           "Points narrow wide",
           // The only ids.
           "IdentifyReply ids");

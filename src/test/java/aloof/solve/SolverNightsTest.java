@@ -327,7 +327,10 @@ class SolverNightsTest {
 
   @Test
   void settlesTiesAroundEqualRecordsAlsoAfterTheirNomineeIsDeleted() {
-    MemoryConsortium consortium = consortium("copies", 40_000, 4, 2);
+    inSeveralOrders(threads -> settleTies(consortium("copies", 40_000, 4, 2, threads)));
+  }
+
+  private static void settleTies(MemoryConsortium consortium) {
     var question = Question.newBuilder().setTop(400).setNeighbors(50);
     var first = consortium.run(question);
     long before = consortium.everDisclosed();

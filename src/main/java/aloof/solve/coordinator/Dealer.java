@@ -1,5 +1,6 @@
 package aloof.solve.coordinator;
 
+import aloof.solve.protocol.Offer;
 import aloof.proto.Disclose;
 import aloof.proto.Guidance;
 import aloof.proto.Question;
@@ -142,7 +143,19 @@ final class Dealer {
   private void observe(Pending pending, double verdict) {
     seen++;
     seenGroups += pending.candidate.group() ? 1 : 0;
-    ordinaryGroups += pending.candidate.group() && verdict < pending.homeBound / 2 ? 1 : 0;
+    ordinaryGroups += pending.candidate.group() && Offer.isOrdinary(pending.homeBound, verdict) ? 1 : 0;
+  }
+
+  /**
+   * Counts the last run's ordinary groups that have lost their nominees. Unless those go first
+   * again, the records around them leave for want of their verdicts. A window's are just past.
+   */
+  void orphaned(int count) {
+    if (!question.hasWindow()) {
+      seen += count;
+      seenGroups += count;
+      ordinaryGroups += count;
+    }
   }
 
   /**

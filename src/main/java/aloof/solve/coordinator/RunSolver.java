@@ -148,6 +148,7 @@ public final class RunSolver {
   private void receive(int bank, DiscloseReply reply) {
     List<double[]> points = Codec.points(reply.getPoints(), reply.getTokensCount());
     List<double[]> neighbors = Codec.lists(reply.getNeighbors(), points.size(), false);
+    dealer.orphaned(reply.getOrphanedGroups());
     Map<ByteString, Hint> hints = Maps.uniqueIndex(reply.getHintsList(), Hint::getName);
     for (int c = 0; c < points.size(); c++) {
       Hint hint = hints.get(reply.getTokens(c));

@@ -196,6 +196,15 @@ final class Discloser {
     }
   }
 
+  private int orphanedGroups() {
+    return (int)
+        hints.entrySet().stream()
+            .filter(hint -> !staged.containsKey(hint.getKey()))
+            .map(Map.Entry::getValue)
+            .filter(hint -> hint.getGroup() && Offer.isOrdinary(hint.getBound(), hint.getVerdict()))
+            .count();
+  }
+
   /** The logged records from the request's cursor on. */
   DiscloseReply read(Disclose request) {
     List<RecordId> logged = tokens.logged();
@@ -219,6 +228,9 @@ final class Discloser {
                     Lists.transform(
                         sent, offer -> Squares.within(offer.neighbors(), offer.square(), view.k())),
                     false));
+    if (request.getSource() == Disclose.Source.HINTS) {
+      reply.setOrphanedGroups(orphanedGroups());
+    }
     for (Offer offer : sent) {
       ByteString token = tokens.of(offer.id());
       fingerprints.put(offer.id(), candidate(offer).fingerprint());

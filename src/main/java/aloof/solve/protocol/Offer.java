@@ -67,6 +67,11 @@ public record Offer(
     return group || (neighbors.length > 0 && neighbors[0] < reach * reach);
   }
 
+  /** Whether a tight group that left with this bound has turned out ordinary once pooled. */
+  public static boolean isOrdinary(double bound, double verdict) {
+    return verdict < bound / 2;
+  }
+
   public RecordId id() {
     return record.id();
   }
