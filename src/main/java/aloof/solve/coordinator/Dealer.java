@@ -1,10 +1,10 @@
 package aloof.solve.coordinator;
 
-import aloof.solve.protocol.Offer;
 import aloof.proto.Disclose;
 import aloof.proto.Guidance;
 import aloof.proto.Question;
 import aloof.solve.protocol.Credit;
+import aloof.solve.protocol.Offer;
 import com.google.common.collect.LinkedHashMultiset;
 import com.google.common.collect.Multiset;
 import java.util.ArrayList;
@@ -143,7 +143,8 @@ final class Dealer {
   private void observe(Pending pending, double verdict) {
     seen++;
     seenGroups += pending.candidate.group() ? 1 : 0;
-    ordinaryGroups += pending.candidate.group() && Offer.isOrdinary(pending.homeBound, verdict) ? 1 : 0;
+    ordinaryGroups +=
+        pending.candidate.group() && Offer.isOrdinary(pending.homeBound, verdict) ? 1 : 0;
   }
 
   /**
