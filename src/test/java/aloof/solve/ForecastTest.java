@@ -1,5 +1,7 @@
 package aloof.solve;
 
+import aloof.task.Scheduler;
+import static aloof.solve.Orders.inOrders;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -27,8 +29,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ForecastTest {
   private static final int BANKS = 6;
 
-  private static MemoryConsortium generated(String workload, int records, boolean uneven) {
-    var consortium = new MemoryConsortium(Generator.SCHEMA, BANKS, 1, new ThreadScheduler(2));
+  private static MemoryConsortium generated(String workload, int records, boolean uneven, Scheduler threads) {
+    var consortium = new MemoryConsortium(Generator.SCHEMA, BANKS, 1, threads);
     consortium.generate(new Generator(Workload.named(workload), 11, records, BANKS, uneven));
     return consortium;
   }
@@ -50,7 +52,10 @@ class ForecastTest {
     "tiny-bank, false"
   })
   void commitsUnderACapThatJustSuffices(String workload, boolean uneven) {
-    MemoryConsortium consortium = generated(workload, 24_000, uneven);
+    inOrders(1, threads -> commitUnderATightCap(generated(workload, 24_000, uneven, threads)));
+  }
+
+  private static void commitUnderATightCap(MemoryConsortium consortium) {
     consortium.cap = Long.MAX_VALUE;
     var unlimited = run(consortium);
     consortium.cap = consortium.mostDisclosed() * 102L / 100;
@@ -60,9 +65,12 @@ class ForecastTest {
   @ParameterizedTest
   @ValueSource(strings = {"uniform", "timestamp"})
   void givesUpBeforeHalfTheCapHasLeft(String workload) {
-    MemoryConsortium consortium = generated(workload, 120_000, false);
+    inOrders(2, threads -> giveUpEarly(generated(workload, 60_000, false, threads)));
+  }
+
+  private static void giveUpEarly(MemoryConsortium consortium) {
     // Under half of what a bank needs: nearer to that, the forecast may go on.
-    consortium.cap = 700;
+    consortium.cap = 500;
     var result = run(consortium);
     assertTrue(reason(result).contains("can't settle them"), reason(result));
     assertTrue(result.disclosed() < BANKS * consortium.cap / 2, "disclosed " + result.disclosed());
@@ -142,7 +150,10 @@ class ForecastTest {
 
   @Test
   void givesUpWhenTheTimeCannotSuffice() {
-    MemoryConsortium consortium = generated("timestamp", 60_000, false);
+    inOrders(2, threads -> runOutOfTime(generated("timestamp", 24_000, false, threads)));
+  }
+
+  private static void runOutOfTime(MemoryConsortium consortium) {
     consortium.cap = 3999;
     consortium.allowed = Duration.ZERO;
     String reason = reason(run(consortium));

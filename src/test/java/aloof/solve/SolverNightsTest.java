@@ -1,5 +1,6 @@
 package aloof.solve;
 
+import static aloof.solve.Orders.inSeveralOrders;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -46,29 +47,6 @@ class SolverNightsTest {
 
   private static MemoryConsortium consortium(String workload, int records, int banks, int nodes) {
     return consortium(workload, records, banks, nodes, new ThreadScheduler(2));
-  }
-
-  /** Counts of rounds and candidates depend on the order of replies, which a seed fixes. */
-  private static void inSeveralOrders(Consumer<Scheduler> test) {
-    for (int seed = 1; seed <= 4; seed++) {
-      Simulation sim = new Simulation(seed);
-      SimProcess process = sim.process("all");
-      var failure = process.fork("test", () -> failure(() -> test.accept(process)));
-      assertTrue(sim.runUntil(failure::isDone, Duration.ofHours(1)));
-      if (failure.join().isPresent()) {
-        throw new AssertionError(
-            "seed " + seed + ": " + failure.join().get(), failure.join().get());
-      }
-    }
-  }
-
-  private static Optional<AssertionError> failure(Runnable test) {
-    try {
-      test.run();
-      return Optional.empty();
-    } catch (AssertionError e) {
-      return Optional.of(e);
-    }
   }
 
   private static MemoryConsortium consortium(
