@@ -1,6 +1,5 @@
 package aloof.solve;
 
-import aloof.task.Scheduler;
 import static aloof.solve.Orders.inOrders;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
@@ -13,6 +12,7 @@ import aloof.solve.coordinator.Outcome;
 import aloof.solve.gateway.Pace;
 import aloof.synthetic.Generator;
 import aloof.synthetic.Workload;
+import aloof.task.Scheduler;
 import aloof.task.ThreadScheduler;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -29,7 +29,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ForecastTest {
   private static final int BANKS = 6;
 
-  private static MemoryConsortium generated(String workload, int records, boolean uneven, Scheduler threads) {
+  private static MemoryConsortium generated(
+      String workload, int records, boolean uneven, Scheduler threads) {
     var consortium = new MemoryConsortium(Generator.SCHEMA, BANKS, 1, threads);
     consortium.generate(new Generator(Workload.named(workload), 11, records, BANKS, uneven));
     return consortium;
