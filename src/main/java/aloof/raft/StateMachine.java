@@ -26,6 +26,9 @@ public interface StateMachine {
   /** Replaces the whole state with a saved one. */
   void restore(ByteString saved);
 
+  /** Tells the group's {@link FeatureLevel}, after each entry or snapshot that has set it. */
+  default void atLevel(int level) {}
+
   /** Throws a {@link aloof.model.Refusal} if this state is more than a backup may replace. */
   default void requireEmpty() {}
 

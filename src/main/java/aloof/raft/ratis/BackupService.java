@@ -112,7 +112,7 @@ public final class BackupService {
     if (!command.hasStage() && command.getFinish().getKey() == 0) {
       throw new Refusal("A restore needs a part or a key.");
     }
-    log.submit(log.machines().restorer(), FeatureLevel.SECOND, command.toByteString(), TIMEOUT);
+    log.submit(log.machines().restorer(), FeatureLevel.FOURTH, command.toByteString(), TIMEOUT);
     return Empty.getDefaultInstance();
   }
 

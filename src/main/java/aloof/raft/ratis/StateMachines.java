@@ -1,5 +1,6 @@
 package aloof.raft.ratis;
 
+import aloof.raft.FeatureLevel;
 import aloof.model.Refusal;
 import aloof.model.Unavailable;
 import aloof.proto.RaftCommand;
@@ -82,7 +83,9 @@ final class StateMachines {
     }
     requireRunning();
     try {
-      result.setValue(machine(command.getMachine()).apply(place.index(), command.getCommand()));
+      StateMachine machine = machine(command.getMachine());
+      result.setValue(machine.apply(place.index(), command.getCommand()));
+      announceLevel(machine);
     } catch (Refusal e) {
       result.setRefusal(String.valueOf(e.getMessage()));
     } catch (RuntimeException | StackOverflowError e) {
@@ -96,6 +99,12 @@ final class StateMachines {
     }
     pass(place);
     return result.build();
+  }
+
+  private void announceLevel(StateMachine changed) {
+    if (changed instanceof FeatureLevel level) {
+      byName.values().forEach(machine -> machine.atLevel(level.current()));
+    }
   }
 
   private StateMachine machine(String name) {
@@ -146,6 +155,7 @@ final class StateMachines {
     files.restore(snapshot.getFiles());
     try {
       snapshot.getMachinesMap().forEach((name, saved) -> machine(name).restore(saved));
+      byName.values().forEach(this::announceLevel);
     } catch (RuntimeException e) {
       throw stop("read the snapshot at entry " + place.index(), e);
     }

@@ -1,5 +1,9 @@
 package aloof.web.state;
 
+import com.google.common.collect.Sets;
+import com.google.common.collect.Lists;
+import java.util.Set;
+import aloof.raft.FeatureLevel;
 import aloof.ledger.Stored;
 import aloof.model.Refusal;
 import aloof.proto.AccountsCommand;
@@ -33,6 +37,9 @@ public final class Accounts implements StateMachine {
 
   private final Map<String, StoredToken> tokens = new LinkedHashMap<>();
   private final Map<String, TokenRevocation> revocations = new LinkedHashMap<>();
+
+  private List<String> carriedOver = List.of();
+  private int level = FeatureLevel.SUPPORTED;
 
   /** Kept, since the gateway asks for them ten times a second. */
   private @Nullable List<Long> revokedIds;
@@ -133,15 +140,41 @@ public final class Accounts implements StateMachine {
         .setVersion(Stored.FORMAT)
         .addAllTokens(tokens.values())
         .addAllRevocations(revocations.values())
+        .addAllCarriedOver(carriedOver)
         .build()
         .toByteString();
   }
 
-  /** Tokens of the emptied bank are dropped: it may have issued them to a revoked key. */
+  /**
+   * Tokens of the emptied bank are dropped: it may have issued them to a revoked key. Release 0.2.0
+   * kept them, and the replay of its restores must too.
+   */
   @Override
   public synchronized ByteString merge(ByteString backup) {
     AccountsState old = Stored.parse(AccountsState.parser(), backup);
-    return old.toBuilder().addAllRevocations(revocations.values()).build().toByteString();
+    AccountsState.Builder merged = old.toBuilder().addAllRevocations(revocations.values());
+    if (level < FeatureLevel.THIRD) {
+      Set<String> saved = Set.copyOf(Lists.transform(old.getTokensList(), StoredToken::getHash));
+      merged
+          .addAllTokens(tokens.values())
+          .addAllCarriedOver(Sets.difference(tokens.keySet(), saved));
+    }
+    return merged.build().toByteString();
+  }
+
+  /**
+   * Only release 0.3.0 raises the level to the third. It had dropped those tokens in its replay,
+   * after which nobody could see or revoke them, so they must not come back.
+   */
+  @Override
+  public synchronized void atLevel(int level) {
+    this.level = level;
+    if (level == FeatureLevel.THIRD) {
+      carriedOver.forEach(tokens::remove);
+    }
+    if (level >= FeatureLevel.THIRD) {
+      carriedOver = List.of();
+    }
   }
 
   @Override
@@ -150,6 +183,7 @@ public final class Accounts implements StateMachine {
     Stored.checkFormat(state.getVersion());
     tokens.clear();
     revocations.clear();
+    carriedOver = state.getCarriedOverList();
     revokedIds = null;
     state.getTokensList().forEach(token -> tokens.put(token.getHash(), token));
     state.getRevocationsList().forEach(revoked -> revocations.put(revoked.getHash(), revoked));

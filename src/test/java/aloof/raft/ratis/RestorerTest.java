@@ -1,5 +1,7 @@
 package aloof.raft.ratis;
 
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import aloof.proto.TokenRevocation;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -14,7 +16,6 @@ import aloof.proto.StoredToken;
 import aloof.raft.Drawer;
 import aloof.raft.FeatureLevel;
 import aloof.raft.ratis.TestRaftGroup.Node;
-import aloof.testing.KnownBug;
 import aloof.web.state.Tokens;
 import aloof.web.state.WebState;
 import com.google.protobuf.ByteString;
@@ -53,14 +54,24 @@ final class RestorerTest {
   }
 
   @Test
-  @KnownBug("operator-upgrade-drops-tokens")
   void aTokenThatTheSecondReleaseKeptThroughARestoreOutlastsTheUpgrade() {
+    assertTrue(keepsEarlyToken(FeatureLevel.SECOND, FeatureLevel.FOURTH));
+  }
+
+  @Test
+  void oneThatTheThirdHasDroppedStaysAway() {
+    assertFalse(keepsEarlyToken(FeatureLevel.SECOND, FeatureLevel.THIRD, FeatureLevel.FOURTH));
+    assertFalse(keepsEarlyToken(FeatureLevel.THIRD, FeatureLevel.FOURTH));
+  }
+
+  /** A token is issued before a restore at one level, and the log is replayed at the later ones. */
+  private boolean keepsEarlyToken(int first, int... later) {
     String hash = Tokens.hash("early");
     AtomicReference<WebState> web = new AtomicReference<>();
-    try (TestRaftGroup group = new TestRaftGroup(root, "a")) {
+    try (TestRaftGroup group = new TestRaftGroup(root.resolve("from" + first), "a")) {
       group.equip =
           log -> web.set(new WebState(log, group.scheduler, HttpsConfig.getDefaultInstance()));
-      group.levels.put("a", FeatureLevel.SECOND);
+      group.levels.put("a", first);
       Node node = group.up().leader();
       RaftSnapshot backup = node.log.machines().save();
       var token = StoredToken.newBuilder().setHash(hash).addRoles("analyst");
@@ -70,10 +81,15 @@ final class RestorerTest {
           TestRaftGroup.PATIENCE);
       finish(node, backup);
 
-      group.stop("a");
-      group.levels.clear();
-      group.up();
-      assertTrue(web.get().accounts.byHash(hash).isPresent());
+      for (int level : later) {
+        group.stop("a");
+        group.levels.put("a", level);
+        // Needing the level raises it, and a revocation of nothing changes no token.
+        var nothing = AccountsCommand.newBuilder().setRevoke(TokenRevocation.getDefaultInstance());
+        RatisLog log = group.up().leader().log;
+        log.submit(web.get().accounts, level, nothing.build().toByteString(), TestRaftGroup.PATIENCE);
+      }
+      return web.get().accounts.byHash(hash).isPresent();
     }
   }
 
