@@ -78,7 +78,7 @@ final class Fence {
       return Verdict.ADMIT;
     }
     // No silence of the live one tells a drill from a disaster.
-    if (hello.getRestored() && known.getLive() != 0) {
+    if (hello.getRestored() && Members.awaitsWordOnRestores(next.progress.welcome())) {
       return Verdict.WAIT;
     }
     if (holder != null && !hello.getRestored()) {

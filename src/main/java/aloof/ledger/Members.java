@@ -38,6 +38,9 @@ import java.util.stream.Stream;
 public final class Members {
   private static final int SETTLED_MARKS_KEPT = 32;
 
+  /** The stamp of a mark that no bank has. It stands for loads that a restored ledger forgot. */
+  private static final long FORGOTTEN = -1;
+
   private volatile ImmutableSortedMap<String, BankRecord> byName = ImmutableSortedMap.of();
 
   /** The present members, in name order. */
@@ -137,6 +140,14 @@ public final class Members {
     known.setLive(incarnation).setLinked(incarnation);
   }
 
+  /**
+   * Whether a restored copy needs the operator's word, as it does before the bank's first link too.
+   * Only release 0.2.0 has left marks without a live copy, and its bank may have been restored.
+   */
+  public static boolean awaitsWordOnRestores(BankProgress progress) {
+    return progress.getIncarnations().getLive() != 0 || !progress.hasMark();
+  }
+
   /** Whether a copy with this last mark may hold a load that the ledger has not heard of. */
   public static boolean isNews(BankProgress progress, PositionMark mark) {
     return mark.getPosition() > 0
@@ -171,17 +182,19 @@ public final class Members {
     for (BankRecord bank : all()) {
       if (!bank.getLeft()) {
         bank.getProgress().getLostList().stream()
-            .map(PositionMark::getPosition)
-            .max(Comparator.naturalOrder())
-            .ifPresent(
-                position ->
-                    behind.put(
-                        bank.getName(),
-                        "%s has lost acknowledged data: it no longer has position %d, which it had reported. Restore its data, or have the operator run aloof accept-loss."
-                            .formatted(bank.getName(), position)));
+            .max(Comparator.comparing(PositionMark::getPosition))
+            .ifPresent(mark -> behind.put(bank.getName(), whyBehind(bank.getName(), mark)));
       }
     }
     return behind;
+  }
+
+  private static String whyBehind(String bank, PositionMark lost) {
+    return lost.getStamp() == FORGOTTEN
+        ? "%s may have lost acknowledged data: the ledger was restored too, and knows no load after its backup. Load again what is missing, then have the operator run aloof accept-loss."
+            .formatted(bank)
+        : "%s has lost acknowledged data: it no longer has position %d, which it had reported. Restore its data, or have the operator run aloof accept-loss."
+            .formatted(bank, lost.getPosition());
   }
 
   /** Takes in a bank of a coordinator's config, which never overrules the ledger. */
@@ -241,12 +254,20 @@ public final class Members {
     put(record);
   }
 
-  /** A new version ends the link of the incarnation before. */
-  void takeOver(TakeOver word) {
+  /**
+   * A new version ends the link of the incarnation before.
+   *
+   * @param unmet whether the ledger was restored, and has not heard from that incarnation since.
+   *     Nobody then knows what it has acknowledged, so the new one is behind
+   */
+  void takeOver(TakeOver word, boolean unmet) {
     BankRecord.Builder record = member(word.getBank()).toBuilder();
     BankProgress.Builder progress = record.getProgressBuilder();
     if (progress.getIncarnations().getFormerList().contains(word.getIncarnation())) {
       throw new Refusal("That copy of " + word.getBank() + " is shut out for good.");
+    }
+    if (unmet) {
+      progress.addLostBuilder().setPosition(progress.getHighest() + 1).setStamp(FORGOTTEN);
     }
     makeLive(progress.setVersion(progress.getVersion() + 1), word.getIncarnation());
     put(record);

@@ -1,5 +1,6 @@
 package aloof.ledger;
 
+import aloof.proto.TakeOver;
 import static aloof.ledger.TestLedger.top;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -49,6 +50,26 @@ class SettingsTest {
     ChangeSettings.Builder late = read().setRemove("b");
     test.restore(test.ledger.save());
     assertThrows(Refusal.class, () -> test.change(late));
+  }
+
+  @Test
+  void aCopyThatTakesOverAtARestoredLedgerIsBehindUntilItsLossIsAccepted() {
+    report(5, 0);
+    test.change(read().setTakeOver(TakeOver.newBuilder().setBank("a").setIncarnation(1)));
+    assertTrue(test.history.behind("a").isEmpty());
+    test.restore(test.ledger.save());
+    test.change(read().setTakeOver(TakeOver.newBuilder().setBank("a").setIncarnation(2)));
+    assertTrue(test.history.behind("a").orElseThrow().contains("may have lost"));
+    test.change(read().setAcceptLoss("a").setIfLosses(test.history.status().getLosses()));
+    assertTrue(test.history.behind("a").isEmpty());
+  }
+
+  @Test
+  void aRestoredCopyOfABankThatHasNeverLinkedNeedsTheOperator() {
+    assertTrue(Members.awaitsWordOnRestores(test.ledger.members().member("a").getProgress()));
+    // As release 0.2.0 reported.
+    report(5, 0);
+    assertFalse(Members.awaitsWordOnRestores(test.ledger.members().member("a").getProgress()));
   }
 
   @Test

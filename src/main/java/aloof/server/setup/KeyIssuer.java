@@ -173,13 +173,18 @@ public final class KeyIssuer {
     Configs.write(folder.cluster(), cluster.toBuilder().setLocal(false).build());
   }
 
-  /** The names of those who have been given a folder. */
+  /** The names of those who have been given a folder, and whose key is not revoked. */
   public List<String> keysGivenOut() {
     return sites(ClusterFolder.readConfig(layout)).stream()
-        .flatMap(site -> issued(site).stream())
+        .flatMap(site -> issued(site).stream().filter(file -> !isRevoked(site, file)))
         .map(MoreFiles::getNameWithoutExtension)
         .sorted()
         .toList();
+  }
+
+  private boolean isRevoked(String site, Path certificate) {
+    return Files.exists(layout.revocations(site))
+        && trust(site).revokes(Pem.readCertificates(certificate).getFirst());
   }
 
   Path certificateOf(String site) {

@@ -115,6 +115,15 @@ class KeyIssuerTest {
   }
 
   @Test
+  void aPersonWhoWasRevokedIsNotListedForRenewal() {
+    X509Certificate key = issue();
+    assertEquals(List.of("ann"), keys().keysGivenOut());
+    revoke(key, Instant.now());
+    keys().rotateAuthorities();
+    assertEquals(List.of(), keys().keysGivenOut());
+  }
+
+  @Test
   void aRevocationByAFastClockSparesTheNextKey() {
     revoke(issue(), Instant.now().plus(Duration.ofHours(2)));
     assertFalse(isRevoked(issue()));

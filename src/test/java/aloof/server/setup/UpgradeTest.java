@@ -77,6 +77,7 @@ class UpgradeTest {
       // From format 3 on the ledger knows which copy of a bank is the live one.
       if (format > 2) {
         cluster.takeOver("bank-01");
+        cluster.run("accept-loss", "--bank", "bank-01").ok();
       }
       cluster.up();
       checkAnswers();

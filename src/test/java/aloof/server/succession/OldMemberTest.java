@@ -46,9 +46,10 @@ class OldMemberTest {
       Path gateway = cluster.backUp(GATEWAYS.getFirst());
 
       COORDINATORS.forEach(cluster::wipe);
-      GATEWAYS.forEach(cluster::wipe);
       COORDINATORS.forEach(cluster.local()::start);
       cluster.run("restore", "--ledger", "--from", dir.resolve("ledger")).ok();
+      cluster.up();
+      GATEWAYS.forEach(cluster::wipe);
       GATEWAYS.forEach(cluster.local()::start);
       cluster.run("restore", "--bank", BANK, "--from", dir.resolve("bank")).ok();
       assertEquals(

@@ -1,0 +1,14 @@
+# A restored ledger forgot that a bank had lost data
+
+**Found by** the tools tester, a model.
+
+**Showed as** a list without an acknowledged record and without `accept-loss`, once both the bank and the ledger had been restored.
+
+**Cause.** Only the ledger holds the marks, and its backup lacked the later ones.
+
+**Fix.** If a copy takes over before a restored ledger has met the live one, the ledger counts a mark that no copy has as lost. The bank is behind until the operator accepts that.
+A bank whose folders are put back from copies while the ledger is lost still passes: it is the live incarnation, and no site knows more.
+
+**Test.** `SettingsTest.aCopyThatTakesOverAtARestoredLedgerIsBehindUntilItsLossIsAccepted`, written with the fix.
+
+**Cost.** An `accept-loss` after restoring both, also if nothing was lost.
