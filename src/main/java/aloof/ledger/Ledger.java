@@ -599,7 +599,8 @@ public final class Ledger implements StateMachine {
       case ADMIT -> members.admit(change.getAdmit());
       case REMOVE -> remove(change.getRemove());
       case ACCEPT_LOSS -> members.acceptLoss(change.getAcceptLoss());
-      case TAKE_OVER -> members.takeOver(change.getTakeOver(), isUnmet(change.getTakeOver().getBank()));
+      case TAKE_OVER ->
+          members.takeOver(change.getTakeOver(), isUnmet(change.getTakeOver().getBank()));
       case SCHEMA -> schemas.announce(change.getSchema(), schema, now, format);
       case CHANGE_NOT_SET -> throw new Refusal("Name a setting to change.");
     }

@@ -1,6 +1,5 @@
 package aloof.ledger;
 
-import aloof.proto.TakeOver;
 import static aloof.ledger.TestLedger.top;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -12,6 +11,7 @@ import aloof.model.Refusal;
 import aloof.proto.ChangeSettings;
 import aloof.proto.LedgerCommand;
 import aloof.proto.PositionMark;
+import aloof.proto.TakeOver;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;

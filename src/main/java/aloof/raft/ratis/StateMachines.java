@@ -1,11 +1,11 @@
 package aloof.raft.ratis;
 
-import aloof.raft.FeatureLevel;
 import aloof.model.Refusal;
 import aloof.model.Unavailable;
 import aloof.proto.RaftCommand;
 import aloof.proto.RaftResult;
 import aloof.proto.RaftSnapshot;
+import aloof.raft.FeatureLevel;
 import aloof.raft.StateMachine;
 import aloof.raft.bulk.BulkStore;
 import com.google.common.base.Preconditions;

@@ -1,9 +1,5 @@
 package aloof.web.state;
 
-import com.google.common.collect.Sets;
-import com.google.common.collect.Lists;
-import java.util.Set;
-import aloof.raft.FeatureLevel;
 import aloof.ledger.Stored;
 import aloof.model.Refusal;
 import aloof.proto.AccountsCommand;
@@ -11,13 +7,17 @@ import aloof.proto.AccountsState;
 import aloof.proto.HttpsConfig;
 import aloof.proto.StoredToken;
 import aloof.proto.TokenRevocation;
+import aloof.raft.FeatureLevel;
 import aloof.raft.StateMachine;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 

@@ -1,8 +1,7 @@
 package aloof.raft.ratis;
 
-import static org.junit.jupiter.api.Assertions.assertFalse;
-import aloof.proto.TokenRevocation;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -13,6 +12,7 @@ import aloof.proto.HttpsConfig;
 import aloof.proto.RaftSnapshot;
 import aloof.proto.RestoreCommand;
 import aloof.proto.StoredToken;
+import aloof.proto.TokenRevocation;
 import aloof.raft.Drawer;
 import aloof.raft.FeatureLevel;
 import aloof.raft.ratis.TestRaftGroup.Node;
@@ -87,7 +87,8 @@ final class RestorerTest {
         // Needing the level raises it, and a revocation of nothing changes no token.
         var nothing = AccountsCommand.newBuilder().setRevoke(TokenRevocation.getDefaultInstance());
         RatisLog log = group.up().leader().log;
-        log.submit(web.get().accounts, level, nothing.build().toByteString(), TestRaftGroup.PATIENCE);
+        log.submit(
+            web.get().accounts, level, nothing.build().toByteString(), TestRaftGroup.PATIENCE);
       }
       return web.get().accounts.byHash(hash).isPresent();
     }
