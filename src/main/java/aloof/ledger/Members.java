@@ -182,7 +182,7 @@ public final class Members {
     for (BankRecord bank : all()) {
       if (!bank.getLeft()) {
         bank.getProgress().getLostList().stream()
-            .max(Comparator.comparing(PositionMark::getPosition))
+            .max(Comparator.comparingLong(PositionMark::getPosition))
             .ifPresent(mark -> behind.put(bank.getName(), whyBehind(bank.getName(), mark)));
       }
     }
