@@ -1,5 +1,7 @@
 package aloof.storage.load;
 
+import static java.util.stream.Collectors.toSet;
+
 import aloof.model.Refusal;
 import aloof.model.Unavailable;
 import aloof.proto.CatalogCommand;
@@ -106,6 +108,26 @@ final class Undo {
             .toList();
   }
 
+  /**
+   * Undoing an undo only gives that undo's ids their rows back. Which rows an expiry leaves depends
+   * on all earlier changes, so none of those may have been taken back or put back since.
+   */
+  private void requireSamePast(CatalogHead head, UndoChains chains) {
+    Set<Long> expiries = head.getExpiriesList().stream().map(RowExpiry::getPosition).collect(toSet());
+    Set<Long> cancelled = chains.cancelledAfter(load.getPosition());
+    boolean ofExpiry = expiries.contains(chains.root(load.getPosition()));
+    for (LoadReceipt later : chains.undos().reversed()) {
+      if (later.getPosition() > load.getPosition()
+          && later.getUndoes() < load.getPosition()
+          && !cancelled.contains(later.getPosition())
+          && (ofExpiry || expiries.contains(chains.root(later.getPosition())))) {
+        throw new Refusal(
+            "'%s' can't be undone while '%s' stands, since one of them concerns an expiry. Undo that first, or make the change anew."
+                .formatted(load.getKey(), later.getKey()));
+      }
+    }
+  }
+
   /** Such changes pass over expired rows without a trace, so those could wrongly come back. */
   private void requireNewestExpiry(CatalogHead head, UndoChains chains, Set<Long> cancelled) {
     Stream.concat(
@@ -193,6 +215,10 @@ final class Undo {
     if (load.getExpiry()) {
       requireNewestExpiry(head, chains, cancelled);
     }
+    List<Long> skipped = skipped(head, chains);
+    if (load.getUndoes() > 0) {
+      requireSamePast(head, chains);
+    }
     var request =
         UndoRequest.newBuilder()
             .setLoad(load.getPosition())
@@ -200,7 +226,7 @@ final class Undo {
             .setHistory(head.getHistory())
             .setTicket(ticket)
             .addAllCancelled(cancelled)
-            .addAllSkipped(skipped(head, chains))
+            .addAllSkipped(skipped)
             .setExpiry(load.getExpiry())
             .build();
     var sum = UndoReply.newBuilder();

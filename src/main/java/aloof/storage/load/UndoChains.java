@@ -65,6 +65,12 @@ record UndoChains(List<LoadReceipt> undos) {
         .sum();
   }
 
+  /** The load or expiry at the start of the chain of undos that ends at this position. */
+  long root(long position) {
+    long undone = undoneBy(position);
+    return undone == 0 ? position : root(undone);
+  }
+
   /** The expiries that came before this position and were undone after it. */
   NavigableSet<Long> expiriesUndoneSince(long position, CatalogHead head) {
     NavigableSet<Long> found = new TreeSet<>();

@@ -139,7 +139,8 @@ class UndoTest {
               boolean allowed =
                   index >= undoableFrom
                       && standing.stream().noneMatch(later -> hinders(later, load, index))
-                      && !repeatsAStaleUndo(load, expiriesUndoneSince(index, loads), loads);
+                      && !repeatsAStaleUndo(load, expiriesUndoneSince(index, loads), loads)
+ && !hasAnotherPast(index, standing, loads);
               outcomes.add(allowed);
               if (allowed) {
                 loads.add(
@@ -172,6 +173,21 @@ class UndoTest {
   private static boolean repeatsAStaleUndo(Done load, List<Integer> expiries, List<Done> loads) {
     int first = load.undoes() < 0 ? -1 : loads.get(load.undoes()).undoes();
     return first >= 0 && expiries.stream().anyMatch(expiry -> expiry > first);
+  }
+
+  /** {@link UndoChainsTest} shows that such an undo would leave the wrong rows. */
+  private static boolean hasAnotherPast(int index, List<Done> standing, List<Done> loads) {
+    Done load = loads.get(index);
+    return load.undoes() >= 0
+        && standing.stream()
+            .filter(later -> later.undoes() >= 0 && later.undoes() < index)
+            .anyMatch(later -> concernsAnExpiry(load, loads) || concernsAnExpiry(later, loads));
+  }
+
+  private static boolean concernsAnExpiry(Done change, List<Done> loads) {
+    return change.undoes() < 0
+        ? change.isExpiry()
+        : concernsAnExpiry(loads.get(change.undoes()), loads);
   }
 
   /** The rows before a change, had the expiries that were undone since never been. */
