@@ -113,7 +113,8 @@ final class Undo {
    * on all earlier changes, so none of those may have been taken back or put back since.
    */
   private void requireSamePast(CatalogHead head, UndoChains chains) {
-    Set<Long> expiries = head.getExpiriesList().stream().map(RowExpiry::getPosition).collect(toSet());
+    Set<Long> expiries =
+        head.getExpiriesList().stream().map(RowExpiry::getPosition).collect(toSet());
     Set<Long> cancelled = chains.cancelledAfter(load.getPosition());
     boolean ofExpiry = expiries.contains(chains.root(load.getPosition()));
     for (LoadReceipt later : chains.undos().reversed()) {

@@ -140,7 +140,7 @@ class UndoTest {
                   index >= undoableFrom
                       && standing.stream().noneMatch(later -> hinders(later, load, index))
                       && !repeatsAStaleUndo(load, expiriesUndoneSince(index, loads), loads)
- && !hasAnotherPast(index, standing, loads);
+                      && !hasAnotherPast(index, standing, loads);
               outcomes.add(allowed);
               if (allowed) {
                 loads.add(
