@@ -42,8 +42,8 @@ final class Workload implements AutoCloseable {
       }
     }
     Runner runner = new Runner(session);
-    // With one neighbor, a bank's tight groups settle their own members.
-    runner.mustCommit(10, 1);
+    // Tight groups have far fewer members than this, so hundreds are settled through a nominee.
+    runner.mustCommit(10, 50);
     runner.mustCommit(0, true, "ladder");
   }
 
