@@ -55,6 +55,13 @@ export function refresh(...routes: Route[]) {
 export const answersOf = <R extends Route>(route: R) =>
   queries.getQueriesData<Answer<R>>({ queryKey: [route] }).map(([, answer]) => answer);
 
+/** Hears each answer of a route that comes from the gateway. */
+export const onAnswer = <R extends Route>(route: R, listener: (answer: Answer<R>) => void) =>
+  queries.getQueryCache().subscribe((event) => {
+    if (event.type !== 'updated' || event.query.queryKey[0] !== route) return;
+    if (event.action.type === 'success' && !event.action.manual) listener(event.action.data);
+  });
+
 /** Shows a change at once. An answer that was on its way is older, so it is dropped and asked for again. */
 export function amend<R extends Route>(route: R, change: (answer: Answer<R>) => Answer<R>) {
   queries.setQueriesData<Answer<R>>({ queryKey: [route] }, (answer) => answer && change(answer));

@@ -81,12 +81,13 @@ function Loads() {
     if (upload.get()?.receipt) upload.set(null);
     return call('POST /v1/undo', { query: { key } });
   }, 'GET /v1/loads');
-  const undoOf = new Map(query.data?.loads.map((load) => [load.undoes, load.position]));
-  const isUndone = (position?: number): boolean => undoOf.has(position) && !isUndone(undoOf.get(position));
+  // A load that was put back can be undone anew, so it may have several undos.
+  const undosOf = (position?: number) => query.data?.loads.filter(({ undoes }) => undoes && undoes === position) ?? [];
+  const isUndone = (position?: number): boolean => undosOf(position).some((each) => !isUndone(each.position));
 
   function state({ key = '', position, undoes }: Schemas['Receipt']) {
     if (undoes) return <small>Took back position {count(undoes)}</small>;
-    if (undoOf.has(position)) return <Chip tone="plain">{isUndone(position) ? 'Undone' : 'Put back'}</Chip>;
+    if (undosOf(position).length) return <Chip tone="plain">{isUndone(position) ? 'Undone' : 'Put back'}</Chip>;
     const ask = () =>
       confirm(`Take back the load at position ${position}, and restore what it replaced?`) && undo.run(key);
     return (

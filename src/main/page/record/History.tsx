@@ -6,7 +6,7 @@ import { Failure } from '../ui/forms';
 import { Typed } from '../ui/parts';
 import { discard } from './drafts';
 import { VerdictChip } from './labels';
-import { done } from './saving';
+import { done, showChange } from './saving';
 
 export const VerdictLine = ({ event }: { event: Schemas['VerdictEvent'] }) => (
   <>
@@ -21,7 +21,9 @@ export function History({ known }: { known: Schemas['VerdictHistory'] }) {
   const { id, verdict, history } = known;
   const erase = useAction(
     async () => {
-      await call('DELETE /v1/verdicts', { query: { id, replaces: verdict?.revision ?? 0 } });
+      const replaces = verdict?.revision ?? 0;
+      await call('DELETE /v1/verdicts', { query: { id, replaces } });
+      showChange(id, { replaced: replaces });
       discard(id);
       done.set(null);
     },

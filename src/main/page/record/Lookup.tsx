@@ -4,15 +4,16 @@ import { useAction } from '../api/queries';
 import { me } from '../api/session';
 import { adjust } from '../shell/place';
 import { Failure, Form } from '../ui/forms';
-import { useHold, useKeys } from '../ui/keys';
+import { untilMoved, useHold, useKeys } from '../ui/keys';
 
 /** The gateway knows which id a pasted text means. A record that is gone may still have a verdict. */
-async function resolve(run: string, id: string) {
+async function resolve(run: string, id: string, signal: AbortSignal) {
   try {
-    return (await call('GET /v1/results/{run}/record', { path: { run }, query: { id } }, { patient: true })).row.id;
+    const input = { path: { run }, query: { id } };
+    return (await call('GET /v1/results/{run}/record', input, { patient: true, signal })).row.id;
   } catch (error) {
     const judged = hasStatus(error, 404)
-      ? await call('GET /v1/verdicts/record', { query: { id, pasted: true } })
+      ? await call('GET /v1/verdicts/record', { query: { id, pasted: true } }, { signal })
       : undefined;
     if (judged?.history.length) return judged.id;
     throw error;
@@ -21,17 +22,25 @@ async function resolve(run: string, id: string) {
 
 export function Lookup({ run }: { run: string }) {
   const field = useRef<HTMLInputElement>(null);
-  const find = useAction(async (text: string) => {
-    const id = await resolve(run, text);
-    // A record that is open already doesn't take the focus.
-    field.current?.blur();
-    adjust({ id });
+  const find = useAction(async ({ text, signal }: { text: string; signal: AbortSignal }) => {
+    try {
+      const id = await resolve(run, text, signal);
+      if (signal.aborted) return;
+      // A record that is open already doesn't take the focus.
+      field.current?.blur();
+      adjust({ id });
+    } catch (error) {
+      if (signal.aborted) return;
+      // Later keys were not meant for the record that is still open.
+      field.current?.focus();
+      throw error;
+    }
   });
   useHold(find.isPending);
   useKeys({ '/': () => field.current?.select() });
   return (
     <search id="find" aria-busy={find.isPending}>
-      <Form onSubmit={(data) => find.run(String(data.get('id')))}>
+      <Form onSubmit={(data) => find.mutate({ text: String(data.get('id')), signal: untilMoved() })}>
         <input
           id="find-id"
           name="id"

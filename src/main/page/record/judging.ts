@@ -1,6 +1,6 @@
 // What an analyst's keys and buttons do to her drafts.
 import type { Verdict } from '../api/types';
-import { inTurn, waiting } from '../ui/keys';
+import { dropped, inTurn, untilMoved, waiting } from '../ui/keys';
 import { blank, clashes, type Decision, type Draft, discard, draftOn, drafts, keep, keepNote } from './drafts';
 import { done, latest, newest, notUndone, removalSeen, requestFor, send } from './saving';
 
@@ -17,7 +17,9 @@ export function warnOfUnsavedWork() {
 
 export function writeNote(id: string, note: string, standing?: Verdict) {
   const start = blank(id, standing);
-  const draft = { ...(draftOn(id) ?? start), note, failure: undefined };
+  const kept = draftOn(id) ?? start;
+  // A new note may mend a refusal. An unconfirmed verdict must still be sent again.
+  const draft = { ...kept, note, failure: kept.failure?.passing ? kept.failure : undefined };
   if (!draft.decision && note === start.note) discard(id);
   else keep(draft);
 }
@@ -51,7 +53,10 @@ export const replace = (draft: Draft, standing: Verdict) =>
 export function undo(show: (id: string) => void) {
   const id = latest.get();
   if (id === null) return;
+  const moved = untilMoved();
   afterSave(id, undefined, () => {
+    // Meanwhile she judged another record by its button, and `done` tells of that.
+    if (latest.get() !== id) return dropped.set([{ key: 'u', text: 'u' }, ...dropped.get()]);
     const last = done.get();
     const draft = draftOn(id);
     if (last) {
@@ -63,7 +68,7 @@ export function undo(show: (id: string) => void) {
     } else if (draft?.decision) {
       keepNote(id, draft.note, draft.before);
     } else return;
-    show(id);
+    if (!moved.aborted) show(id);
   });
 }
 

@@ -1,7 +1,7 @@
 // Sends drafts to the bank, again and again until it answers, and shows what it has acknowledged.
 import { useEffect } from 'react';
 import { ApiError, call, hasStatus, isUnanswered } from '../api/client';
-import { amend, answersOf, refresh } from '../api/queries';
+import { amend, answersOf, onAnswer, refresh } from '../api/queries';
 import { me, session } from '../api/session';
 import { store } from '../api/store';
 import type { Verdict } from '../api/types';
@@ -46,6 +46,17 @@ export function newest(id: string, read?: Verdict) {
   const own = acknowledged.get()[id];
   return own && (read?.revision ?? 0) <= own.revision ? own.verdict : read;
 }
+
+/** A row without a verdict has no revision to show that it is newer. But `amend` drops reads from before her change. */
+function sawNoVerdict(id: string) {
+  const own = acknowledged.get()[id];
+  if (own?.verdict) acknowledged.set({ ...acknowledged.get(), [id]: { revision: own.revision } });
+}
+
+onAnswer('GET /v1/verdicts/record', ({ id, verdict }) => verdict || sawNoVerdict(id));
+onAnswer('GET /v1/results/{run}/review', ({ rows }) => {
+  for (const { bank, id, verdict } of rows) if (bank === me().bank && !verdict) sawNoVerdict(id);
+});
 
 /** What a record without a verdict is changed from: a colleague's removal, if she has seen one since her own changes. */
 export function removalSeen(id: string) {
@@ -152,8 +163,8 @@ function fail(sent: Draft, error: Error) {
   keep({ ...draft, unanswered: passing ? draft.unanswered : sent.unanswered, failure: { text, passing } });
 }
 
-function acknowledge(sent: Draft, { verdict, replaced }: Outcome) {
-  const { id } = sent;
+/** Shows everywhere what her change has left. */
+export function showChange(id: string, { verdict, replaced }: Outcome) {
   const { bank } = me();
   amend('GET /v1/verdicts/record', (known) => (known.id === id ? { ...known, verdict } : known));
   amend('GET /v1/results/{run}/review', (review) => ({
@@ -163,6 +174,12 @@ function acknowledge(sent: Draft, { verdict, replaced }: Outcome) {
   refresh('GET /v1/verdicts');
   const revision = Math.max(verdict?.revision ?? replaced, acknowledged.get()[id]?.revision ?? 0);
   acknowledged.set({ ...acknowledged.get(), [id]: { verdict, revision } });
+}
+
+function acknowledge(sent: Draft, outcome: Outcome) {
+  const { id } = sent;
+  const { verdict } = outcome;
+  showChange(id, outcome);
   // The answer may already hold a colleague's later change, which is not hers to build on.
   if (latest.get() === id) done.set({ draft: sent, after: isOwn(verdict) ? verdict : undefined });
   // A note that no verdict holds, such as one typed during the request, stays a draft.

@@ -55,6 +55,17 @@ export async function playOut() {
 /** Whether a click may lead away from the record that waiting keys are meant for. */
 export const leadsAway = ({ target }: Event) => !(target as Element).closest('[data-keeps-keys]');
 
+let staying = new AbortController();
+
+/** Aborts at her next click or link, after which what she asked for earlier must not open another record. */
+export const untilMoved = () => staying.signal;
+
+function moveOn() {
+  dropKeys();
+  staying.abort();
+  staying = new AbortController();
+}
+
 export function useHold(held: boolean) {
   useEffect(() => (held ? hold() : undefined), [held]);
 }
@@ -118,8 +129,8 @@ export function keepKeysInOrder() {
     true,
   );
   // A click, a link or the browser's Back button may lead away from the keys' record.
-  addEventListener('click', (event) => leadsAway(event) && dropKeys(), true);
-  addEventListener('popstate', dropKeys);
+  addEventListener('click', (event) => leadsAway(event) && moveOn(), true);
+  addEventListener('popstate', moveOn);
 }
 
 /** Single keys, which do nothing in a field or with a modifier. A held key counts once. */

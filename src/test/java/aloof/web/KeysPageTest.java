@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.openqa.selenium.Keys;
 import org.openqa.selenium.interactions.Actions;
 
@@ -215,6 +216,33 @@ class KeysPageTest {
     type(desk, random, keyMillis);
     assertDone(desk);
     browser.shows("#step-message", "No more");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void keysAfterAClickJudgeItsRecordThoughALookupOrAnUndoWaited(boolean lookup) {
+    Desk desk = open(3, "");
+    browser.stall("replaces=|results/.*record.id=" + ids.get(7) + "$");
+    browser.press(lookup ? "/" + ids.get(7) + Keys.ENTER : "fu");
+    browser.click("#rows a", ids.get(5));
+    browser.shows(OPEN, ids.get(5));
+    desk.open = 5;
+    desk.judge(1);
+    desk.note("meant");
+    type(desk, new Random(0), 0);
+    browser.unstall();
+    assertDone(desk);
+  }
+
+  @Test
+  void keysAfterAFailedLookupJudgeNothing() {
+    Desk desk = open(3, "");
+    browser.stall("record.id=mistyped");
+    browser.type("#find-id", "mistyped");
+    browser.click("#find button");
+    browser.press("f");
+    browser.unstall();
+    assertDone(desk);
   }
 
   @Test

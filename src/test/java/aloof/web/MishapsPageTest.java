@@ -17,6 +17,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
 import org.openqa.selenium.interactions.Actions;
@@ -360,6 +362,58 @@ class MishapsPageTest {
     admin.send("POST", "/v1/undo?key=" + key, "").ok();
     visit(admin, "admin", "loads?offset=1");
     browser.shows("#loads tbody tr:first-child", key, "Undone");
+  }
+
+  @Test
+  void aLoadThatWasPutBackAndUndoneAnewIsShownUndone() {
+    load("undone-anew");
+    String key = loads().at("/0/key").asString();
+    String undo = admin.send("POST", "/v1/undo?key=" + key, "").ok().path("key").asString();
+    admin.send("POST", "/v1/undo?key=" + undo.replace(" ", "%20"), "").ok();
+    admin.send("POST", "/v1/undo?key=" + key, "").ok();
+    visit(admin, "admin", "loads?offset=3");
+    browser.shows("#loads tbody tr:first-child", key, "Undone");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"70, true", "72, false"})
+  void anErasedNoteDoesNotReturnWithHerNextVerdict(int record, boolean byHerself) {
+    open(record);
+    browser.press("n", "a secret", Keys.ENTER, "f");
+    browser.shows("#history", "(1)");
+    if (byHerself) {
+      browser.click("#history summary");
+      browser.stall("/review");
+      browser.click("#erase");
+      browser.confirm();
+      browser.shows("#verdict .byline", "No verdict yet");
+      browser.press("j");
+    } else {
+      browser.press("j");
+      admin.send("DELETE", "/v1/verdicts" + Http.id(ids.get(record)), "").ok();
+      Eventually.holds(
+          "the list shows the erasure",
+          () -> !browser.texts("#rows tbody tr").get(record).contains("Fraud"));
+    }
+    browser.shows(OPEN, ids.get(record + 1));
+    browser.stall("/review|verdicts/record");
+    browser.press("k");
+    browser.shows(OPEN, ids.get(record));
+    browser.shows("#verdict .byline", "No verdict yet");
+    browser.holds("#note", "");
+    browser.unstall();
+  }
+
+  @Test
+  void anUnconfirmedVerdictIsSentAgainThoughSheTypedInItsNote() {
+    open(74);
+    browser.block(CHANGES);
+    browser.press("f");
+    browser.shows("#verdict", "Not confirmed");
+    browser.press("n", "why", Keys.ESCAPE, "j");
+    browser.shows(OPEN, ids.get(75));
+    browser.block();
+    becomes(74, "fraud", "why");
   }
 
   @Test
