@@ -139,6 +139,46 @@ class CsvLinesTest {
     assertRefused("a quote", () -> ids(TEXT, text));
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "id,a,b,shop\n1,1,1,\"Joe, Inc\n2,2,2,b\n3,3,3,Pipe 5\"\n",
+        "id,a,b,shop\n1,1,1,\"Joe, Inc\n3,3,3,Pipe 5\"\n",
+        "id,a,b,shop\n1,,,\"Joe\n2,2,2,b\n3,3,3,Pipe 5\"\n",
+        "id,a,b,shop\n1,,,\"Joe\n3,NA,,Pipe 5\"\n",
+        "id,a,b,shop\n1,1,1,\"Joe\n2,2,2,b\n3,3,3,c\n4,Pipe 5\"\n",
+        "id,a,b,\"shop\n1,1,1,Pipe 5\"\n2,2,2,b\n"
+      })
+  void strayQuotesSwallowNoRowsOfUnlikeForms(String text) {
+    assertRefused("a quote opens", () -> withRejects(AB, text));
+    assertRefused("a quote opens", () -> withRejects(TEXT, text));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", " ", "\u0085", "\u2028"})
+  void rowsWithoutLineEndsAreNotTakenForTheHeader(String end) {
+    String cause = "line 1: no row is under the header";
+    String rows = String.join(end, "id,a,b,shop", "1,2,3,x", "2,4,5,y", "");
+    assertRefused(cause, () -> withRejects(AB, rows));
+    assertRefused(cause, () -> withRejects(TEXT, rows + "\n"));
+    assertRefused(cause, () -> ids(AB, String.join(end, "id,reason", "1,closed", "2,closed")));
+  }
+
+  @Test
+  void anEmptyExportAndColumnsNamedByNumbersLoad() throws IOException {
+    assertEquals(List.of(), withRejects(AB, "id,a,b,shop"));
+    assertEquals(List.of(), withRejects(AB, "id,a,b,address2\r\n"));
+    assertEquals(RECORDS, withRejects(AB, "id,a,b,2026\n1,2,3,\n2,4,5,"));
+  }
+
+  @Test
+  void aZeroedSectorHidesNoRows() throws IOException {
+    String start = "id,a,b,shop\n1,2,3,x\n2,4,5,Jo";
+    assertRefused("line 3: a run of NUL", () -> withRejects(AB, start + "\0".repeat(512) + "e\n"));
+    assertRefused("line 3: a run of NUL", () -> withRejects(AB, start + "\0".repeat(20)));
+    assertEquals(RECORDS, withRejects(AB, start + "\0".repeat(20) + "\n"), "padding");
+  }
+
   @Test
   void aSecondHeaderThatMovesATextIdIsRefused() throws IOException {
     assertRefused(

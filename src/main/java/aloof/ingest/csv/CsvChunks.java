@@ -41,6 +41,12 @@ final class CsvChunks {
     return text.substring(0, end);
   }
 
+  /** Whether no more than white space is in sight. */
+  boolean isSpent() throws IOException {
+    rest += read(MIN_READ_CHARS);
+    return rest.isBlank();
+  }
+
   private String read(int chars) throws IOException {
     buffer = buffer.length < chars ? new char[chars] : buffer;
     return new String(buffer, 0, fill(in, buffer, chars));

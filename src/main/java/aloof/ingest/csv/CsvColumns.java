@@ -3,6 +3,7 @@ package aloof.ingest.csv;
 import aloof.ingest.table.ColumnMap;
 import aloof.ingest.table.Expected;
 import aloof.ingest.table.NumberText;
+import aloof.ingest.table.Values;
 import com.google.common.base.CharMatcher;
 import java.util.List;
 import java.util.Set;
@@ -12,6 +13,7 @@ import java.util.stream.IntStream;
 /** A CSV file's columns, and what they show a line to be: a title, a row or another header. */
 final class CsvColumns {
   private static final CharMatcher DIGIT = CharMatcher.inRange('0', '9');
+  private static final CharMatcher OTHER_LINE_END = CharMatcher.anyOf("\u0085\u2028\u2029");
 
   final List<String> header;
 
@@ -124,7 +126,23 @@ final class CsvColumns {
   boolean isWholeRow(List<String> cells) {
     return cells.size() >= named
         && (textIds() || NumberText.isNumber(cell(cells, id)))
-        && (features.length == 0 || numbers(cells) > 0);
+        && (numbers(cells) > 0
+            || IntStream.of(features).allMatch(at -> Values.isEmpty(cell(cells, at))));
+  }
+
+  /**
+   * Whether a header with no row under it has the rows in it, since their line ends are lost or of
+   * an unknown kind.
+   */
+  boolean mayHoldRows(boolean endsItsLine) {
+    List<String> wanted = expected.names().stream().map(ColumnMap::key).toList();
+    return header.stream()
+        .filter(name -> !wanted.contains(ColumnMap.key(name)))
+        .anyMatch(
+            name ->
+                NumberText.isNumber(name)
+                    || OTHER_LINE_END.matchesAnyOf(name)
+                    || (!endsItsLine && DIGIT.matchesAnyOf(name)));
   }
 
   private long numbers(List<String> cells) {

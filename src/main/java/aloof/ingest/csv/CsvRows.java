@@ -20,6 +20,12 @@ final class CsvRows {
   static final String SECOND_HEADER =
       "a second header has other columns than the first; load each part by itself";
 
+  static final String STRAY_QUOTE =
+      "a quote opens a field that runs over whole rows; export the file with quoted fields";
+
+  /** A disk's sector in UTF-16. Exports pad fields with shorter runs, and bcp marks empty text so. */
+  private static final String ZEROED_SECTOR = "\0".repeat(256);
+
   /** The rule under the header and the count at the end, as psql and sqlcmd print them. */
   private static final Pattern DECORATION = Pattern.compile("--[-+]*|\\(\\d+ rows?( affected)?\\)");
 
@@ -44,6 +50,13 @@ final class CsvRows {
     chars = new char[chunk.length()];
     fieldStarts = new int[chunk.length() / 6 + 2];
     lineCount = chunk.lines().count();
+    // Only a file's last chunk can lack its line end, and its last sector may be short.
+    int zeroed = chunk.endsWith("\0\0") ? chunk.length() - 1 : chunk.indexOf(ZEROED_SECTOR);
+    if (zeroed >= 0) {
+      giveUp(
+          chunk.substring(0, zeroed + 1).lines().count(),
+          "a run of NUL bytes may stand where rows were; copy or export the file again");
+    }
     var handler = new Handler(dialect, columns);
     try {
       dialect.reader().build(handler, chunk).forEach(_ -> {});
@@ -106,9 +119,7 @@ final class CsvRows {
       lines[rows] = (int) line();
       rowStarts[rows + 1] = fields;
       if (spansLines && columns != null && !emptyFrom(rows, 0) && swallowsRows(columns)) {
-        giveUp(
-            line(),
-            "a quote opens a field that runs over whole rows; export the file with quoted fields");
+        giveUp(line(), STRAY_QUOTE);
       }
       spansLines = false;
       if (emptyFrom(rows, 0) || (columns != null && isNoRow(columns))) {
@@ -121,20 +132,18 @@ final class CsvRows {
 
     /** In an export that never quotes, two stray quotes make one record of the rows between. */
     private boolean swallowsRows(CsvColumns columns) {
-      String separator = String.valueOf(dialect.separator());
-      List<String> bare = LINES.splitToList(String.join(separator, texts(rows)));
-      Splitter splitter = Splitter.on(separator).trimResults();
-      List<String> first = splitter.splitToList(bare.getFirst());
-      List<String> last = splitter.splitToList(bare.getLast());
+      List<List<String>> bare = bareLines(rows, dialect);
+      long whole = bare.stream().filter(columns::isWholeRow).count();
+      boolean wide = Math.min(bare.getFirst().size(), bare.getLast().size()) >= columns.named;
+      if (columns.hasNumbers()) {
+        // The record itself makes one whole row, and a line amid a note may be one by chance.
+        return whole > (wide ? 1 : 2);
+      }
       // Where no cell must be a number, only the space after its comma tells prose from a row.
       boolean prose =
-          !columns.hasNumbers()
-              && bare.getLast().contains(", ")
+          LINES.splitToList(String.join(",", texts(rows))).getLast().contains(", ")
               && texts(rows).stream().allMatch(dialect::hasOnlyProseCommas);
-      return !prose
-          && first.size() == last.size()
-          && columns.isWholeRow(first)
-          && columns.isWholeRow(last);
+      return wide && !prose;
     }
 
     /** In a lone column, what looks like the header or a rule might be a text id. */
@@ -213,6 +222,15 @@ final class CsvRows {
 
   List<String> texts(int row) {
     return IntStream.range(0, width(row)).mapToObj(column -> text(row, column)).toList();
+  }
+
+  /** The cells of each of a row's lines, if its quotes were plain text. */
+  List<List<String>> bareLines(int row, CsvDialect dialect) {
+    String separator = String.valueOf(dialect.separator());
+    return LINES
+        .splitToStream(String.join(separator, texts(row)))
+        .map(Splitter.on(separator).trimResults()::splitToList)
+        .toList();
   }
 
   double quickNumber(int row, int column, NumberText spelling) {

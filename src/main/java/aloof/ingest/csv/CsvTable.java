@@ -32,6 +32,9 @@ public final class CsvTable implements Table {
   /** Room for a spreadsheet's million empty rows, but not for hours of unpacking nothing. */
   private static final int MAX_BLANK_CHUNKS = 64;
 
+  private static final String NO_LINE_ENDS =
+      "no row is under the header, which seems to hold the rows itself; end each line with LF or CR, and give curl --data-binary, not -d";
+
   private final Path file;
   private final @Nullable NumberText givenSpelling;
   private final CountingInputStream bytes;
@@ -60,11 +63,19 @@ public final class CsvTable implements Table {
     CsvHeader found = skipToHeader(text, expected.names());
     dialect = found.dialect();
     chunks = new CsvChunks(text, dialect);
-    var names = new CsvRows(chunks.next(0), dialect, null);
+    String header = chunks.next(0);
+    var names = new CsvRows(header, dialect, null);
     linesRead = found.linesAbove().size();
     refuse(names.broken(), linesRead);
     columns = new CsvColumns(CsvHeader.uncommented(names.texts(0), expected.names()), expected);
     refuse(found.flawAbove(columns), 0);
+    if (columns.hasNumbers()
+        && names.bareLines(0, dialect).stream().skip(1).anyMatch(columns::isWholeRow)) {
+      refuse(new CsvRows.Break(1, CsvRows.STRAY_QUOTE), linesRead);
+    }
+    if (chunks.isSpent() && columns.mayHoldRows(header.endsWith("\n") || header.endsWith("\r"))) {
+      refuse(new CsvRows.Break(1, NO_LINE_ENDS), linesRead);
+    }
     linesRead += names.lineCount();
   }
 
