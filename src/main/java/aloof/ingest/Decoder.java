@@ -333,7 +333,11 @@ final class Decoder {
 
   private Reject reject(int row, String columnName, String reason) {
     List<String> texts = new ArrayList<>();
-    texts.add(idText(id(row)));
+    Object id = id(row);
+    String storedId = storedId(id);
+    // As text, a rounded or binary id would load. So it is kept beside an empty cell.
+    String refusedId = storedId != null || id instanceof String ? "" : text(id);
+    texts.add(storedId != null ? storedId : id instanceof String spelled ? spelled : "");
     for (int f = 0; f < featureCells.length; f++) {
       texts.add(featureText(featureCells[f].get(row), spelling(plan.layout().features().get(f))));
     }
@@ -350,21 +354,24 @@ final class Decoder {
       }
     }
     if (timeCells != null) {
-      texts.add(text(timeCells.get(row)));
+      // An empty time loads too, so a rounded one is marked instead.
+      Object time = timeCells.get(row);
+      texts.add(time instanceof Float ? "rounded " + time : text(time));
     }
     return fits
-        ? new Reject(block.place(row), columnName, reason, "", texts)
-        : new Reject(block.place(row), columnName, reason, String.join(",", texts), List.of());
+        ? new Reject(block.place(row), columnName, reason, refusedId, texts)
+        : new Reject(
+            block.place(row), columnName, reason, refusedId + String.join(",", texts), List.of());
   }
 
-  /** An id is spelled as it would be stored, which 1.000, 101.00 or 1.0E7 is not. */
-  private String idText(@Nullable Object id) {
+  /** An id is spelled as it would be stored, which 1.000, 101.00 or 1.0E7 is not. Null if refused. */
+  private @Nullable String storedId(@Nullable Object id) {
     try {
       return plan.textIds()
           ? Ids.text(id, plan.verbatimIds())
           : Long.toString(Ids.integer(id, idSpelling));
     } catch (BadCell _) {
-      return text(id);
+      return null;
     }
   }
 
@@ -383,9 +390,10 @@ final class Decoder {
     }
   }
 
+  /** Without its prefix, hex could load as a decimal number. */
   private static String text(@Nullable Object cell) {
     return cell instanceof byte[] bytes
-        ? HexFormat.of().formatHex(bytes)
+        ? "0x" + HexFormat.of().formatHex(bytes)
         : Objects.toString(cell, "");
   }
 }

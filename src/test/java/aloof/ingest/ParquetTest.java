@@ -230,6 +230,32 @@ class ParquetTest {
     assertEquals(List.of(time.toEpochMilli()), Scanned.of(AB, fixture("kinds"), options).times);
   }
 
+  @ParameterizedTest
+  @CsvSource({"card.local, 2026-12-01T17:30:00Z", "card.zoned, 2026-12-01T09:30:00Z"})
+  void anInt96InAStructIsReadAsOneOutside(String column, Instant time) throws IOException {
+    var options = Scanned.options("timeColumn", column, "timeZone", "America/Los_Angeles");
+    assertEquals(
+        List.of(time.toEpochMilli()), Scanned.of(AB, fixture("int96-in-struct"), options).times);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "float, , 2.0000004E7",
+    "binary, , 0102",
+    "id, at, 1.76723E9",
+    "id, binary, 0102"
+  })
+  void anUnmendedIdOrTimeIsRejectedAgain(String id, String time, String shown) throws IOException {
+    String format = time == null ? null : "epoch-seconds";
+    var options = Scanned.options("idColumn", id, "timeColumn", time, "timeFormat", format);
+    Path rejects = dir.resolve("rejects.csv");
+    for (var schema : List.of(AB, TEXT)) {
+      assertEquals(List.of(), Scanned.of(schema, fixture("unmendable"), options, rejects).rows);
+      assertTrue(Files.readString(rejects).contains(shown));
+      assertEquals(List.of(), Scanned.of(schema, rejects, options, dir.resolve("again.csv")).rows);
+    }
+  }
+
   @Test
   void aTextIdIsTheSameInAnyTypeAndBinaryIsNamed() throws IOException {
     Path file = fixture("kinds");

@@ -12,6 +12,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.arrow.flatbuf.Message;
 import org.apache.arrow.flatbuf.Schema;
 import org.apache.arrow.flatbuf.Timestamp;
@@ -120,13 +122,24 @@ final class Fields {
     // The message follows its length and, since 2019, a marker.
     var schema = new Schema();
     Message.getRootAsMessage(bytes.position(bytes.getInt(0) == -1 ? 8 : 4)).header(schema);
-    for (int at = 0; at < schema.fieldsLength(); at++) {
-      if (leaf.name().equals(schema.fields(at).name())) {
-        var type = new Timestamp();
-        schema.fields(at).type(type);
-        return !Strings.isNullOrEmpty(type.timezone());
-      }
+    return IntStream.range(0, schema.fieldsLength())
+        .boxed()
+        .flatMap(at -> named(schema.fields(at), leaf.name()))
+        .findFirst()
+        .map(field -> (Timestamp) field.type(new Timestamp()))
+        .map(type -> !Strings.isNullOrEmpty(type.timezone()))
+        .orElse(true);
+  }
+
+  /** This field, or those inside it, that have the dotted path. */
+  private static Stream<org.apache.arrow.flatbuf.Field> named(
+      org.apache.arrow.flatbuf.Field field, String path) {
+    if (path.equals(field.name())) {
+      return Stream.of(field);
     }
-    return true;
+    String prefix = field.name() + ".";
+    return IntStream.range(0, path.startsWith(prefix) ? field.childrenLength() : 0)
+        .boxed()
+        .flatMap(at -> named(field.children(at), path.substring(prefix.length())));
   }
 }
