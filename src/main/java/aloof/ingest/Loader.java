@@ -372,6 +372,7 @@ public final class Loader {
         listener.note("Note: resuming load " + key.value() + "; what it stored is not sent again.");
       }
       try {
+        load.committed().ifPresent(this::requireStanding);
         Receipt receipt = work.apply(load);
         key.forget();
         return receipt;
@@ -380,6 +381,16 @@ public final class Loader {
         load.abort();
         throw refusal;
       }
+    }
+  }
+
+  /** The first receipt would tell of rows that are gone, and loading them would overrule the undo. */
+  private void requireStanding(LoadReceipt first) {
+    Optional<LoadReceipt> undo = bank.standingUndo(first);
+    if (undo.isPresent()) {
+      throw new Refusal(
+          "The load with the key '%s' was undone at position %s. Load under a new key, or undo '%s'."
+              .formatted(first.getKey(), undo.get().getPosition(), undo.get().getKey()));
     }
   }
 

@@ -108,6 +108,16 @@ class LoadingTest {
   }
 
   @Test
+  void aRepeatOfALoadThatWasUndoneIsRefusedUntilItIsPutBack() throws IOException {
+    Path file = csv("a.csv", 770_000, 10, 1, "");
+    ingest(file, "--key", "taken back").ok();
+    String undo = client.undo("taken back").receipt().getKey();
+    assertRefused("was undone at position", ingest(file, "--key", "taken back"));
+    client.undo(undo);
+    ingest(file, "--key", "taken back").ok();
+  }
+
+  @Test
   void acceptedPlusRejectedEqualsRead() throws IOException {
     Path file = csv("a.csv", 2000, 50, 1, "2050,,1\n2051,1\n");
     Path rejects = dir.resolve("rejects.csv");

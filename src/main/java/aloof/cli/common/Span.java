@@ -28,6 +28,18 @@ public final class Span implements ITypeConverter<Duration> {
         });
   }
 
+  /** How long records are kept. One who meant months would lose them for good. */
+  public static final class Age implements ITypeConverter<Duration> {
+    @Override
+    public Duration convert(String text) {
+      if (text.matches("[0-9]+m")) {
+        throw new TypeConversionException(
+            "'" + text + "' may mean minutes or months; give days, hours or seconds, such as 90d");
+      }
+      return new Span().convert(text);
+    }
+  }
+
   /** In the largest unit that divides it. */
   public static String format(long millis) {
     long[] sizes = {86_400_000, 3_600_000, 60_000, 1000};

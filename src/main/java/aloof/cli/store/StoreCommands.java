@@ -162,7 +162,7 @@ public final class StoreCommands {
     @Option(
         names = "--keep",
         paramLabel = "AGE",
-        converter = Span.class,
+        converter = Span.Age.class,
         description = "As a standing rule: each snapshot first expires what is older, such as 90d.")
     @Nullable Duration keep;
 

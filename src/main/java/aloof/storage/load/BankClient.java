@@ -193,6 +193,11 @@ public final class BankClient {
                     .run());
   }
 
+  /** The undo by which this load is taken back now, if any. */
+  public Optional<LoadReceipt> standingUndo(LoadReceipt load) {
+    return UndoChains.read(peers).standingUndo(load.getPosition());
+  }
+
   private Optional<LoadReceipt> receipt(String key) {
     var query = LoadsQuery.newBuilder().setKey(key).build();
     return peers.askCatalog(BankCalls.LOADS, query).getReceiptsList().stream().findFirst();

@@ -83,6 +83,7 @@ class StoreCommandsTest {
       assertTrue(run("machines", "--retire", "bank-01-node-01").exits(2).err().contains("three"));
 
       run("expire", "--before", "yesterday").exits(2);
+      assertTrue(run("expire", "--keep", "3m").exits(2).err().contains("minutes or months"));
       assertTrue(run("expire", "--keep", "90d").ok().out().contains("older than 90d"));
       run("expire", "--before", "2020-06-02").ok();
       assertTrue(run("compact").ok().err().contains("can still be undone"));
