@@ -390,7 +390,7 @@ class MishapsPageTest {
       browser.press("j");
     } else {
       browser.press("j");
-      admin.send("DELETE", "/v1/verdicts" + Http.id(ids.get(record)), "").ok();
+      admin.send("DELETE", "/v1/verdicts" + Http.id(ids.get(record)) + "&replaces=1", "").ok();
       Eventually.holds(
           "the list shows the erasure",
           () -> !browser.texts("#rows tbody tr").get(record).contains("Fraud"));
