@@ -364,7 +364,9 @@ final class Decoder {
             block.place(row), columnName, reason, refusedId + String.join(",", texts), List.of());
   }
 
-  /** An id is spelled as it would be stored, which 1.000, 101.00 or 1.0E7 is not. Null if refused. */
+  /**
+   * An id is spelled as it would be stored, which 1.000, 101.00 or 1.0E7 is not. Null if refused.
+   */
   private @Nullable String storedId(@Nullable Object id) {
     try {
       return plan.textIds()

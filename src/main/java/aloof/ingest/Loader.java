@@ -384,7 +384,9 @@ public final class Loader {
     }
   }
 
-  /** The first receipt would tell of rows that are gone, and loading them would overrule the undo. */
+  /**
+   * The first receipt would tell of rows that are gone, and loading them would overrule the undo.
+   */
   private void requireStanding(LoadReceipt first) {
     Optional<LoadReceipt> undo = bank.standingUndo(first);
     if (undo.isPresent()) {

@@ -239,12 +239,7 @@ class ParquetTest {
   }
 
   @ParameterizedTest
-  @CsvSource({
-    "float, , 2.0000004E7",
-    "binary, , 0102",
-    "id, at, 1.76723E9",
-    "id, binary, 0102"
-  })
+  @CsvSource({"float, , 2.0000004E7", "binary, , 0102", "id, at, 1.76723E9", "id, binary, 0102"})
   void anUnmendedIdOrTimeIsRejectedAgain(String id, String time, String shown) throws IOException {
     String format = time == null ? null : "epoch-seconds";
     var options = Scanned.options("idColumn", id, "timeColumn", time, "timeFormat", format);

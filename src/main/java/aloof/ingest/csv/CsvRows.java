@@ -23,7 +23,9 @@ final class CsvRows {
   static final String STRAY_QUOTE =
       "a quote opens a field that runs over whole rows; export the file with quoted fields";
 
-  /** A disk's sector in UTF-16. Exports pad fields with shorter runs, and bcp marks empty text so. */
+  /**
+   * A disk's sector in UTF-16. Exports pad fields with shorter runs, and bcp marks empty text so.
+   */
   private static final String ZEROED_SECTOR = "\0".repeat(256);
 
   /** The rule under the header and the count at the end, as psql and sqlcmd print them. */
