@@ -360,7 +360,8 @@ final class Analyst {
   private boolean late(RunRecord run) {
     // A clock may have been set back between passing the deadline and ending the run.
     long doubt = sim.marks().containsKey("fault WRONG_CLOCK") ? 2L * Nemesis.MAX_SKEW_MILLIS : 0;
-    return run.getEndedAt() + doubt >= run.getDeadline();
+    long now = Math.min(run.getEndedAt(), process.now().toEpochMilli());
+    return now + doubt >= run.getDeadline();
   }
 
   private boolean capped(RunRecord run) {

@@ -73,11 +73,23 @@ final class Books {
   /** What each snapshot was pinned on. It stays when the bank loses that history. */
   private final Map<Long, List<Step>> pinnedSteps = new HashMap<>();
 
-  /** The changes that the bank had before its losses, until the operator accepts those. */
+  /** The confirmed changes that the bank had before its losses, until the operator accepts those. */
   private final Set<Step> reported = new HashSet<>();
+
+  /**
+   * Those that it had stored but not confirmed. Old machines may still tell the ledger of them after
+   * a loss is accepted.
+   */
+  private final Set<Step> stored = new HashSet<>();
 
   /** Whether the bank has ever been put back as a whole. */
   boolean rolledBack;
+
+  /** How often it was, so that a client can tell that what it knew is gone. */
+  int losses;
+
+  final Senders loaders;
+  final Senders keepers;
 
   /** The books of the backup that is being restored. */
   Image restoring;
@@ -96,11 +108,14 @@ final class Books {
   private long undoableFrom;
   private long keepMillis;
   private long acknowledged;
+  private long confirmed;
 
   Books(World world, Site site) {
     this.sim = world.sim;
     this.world = world;
     this.site = site;
+    loaders = new Senders(sim);
+    keepers = new Senders(sim);
     site.group.observe(this::applied);
     world.ledger.observe(
         (_, command, _) -> {
@@ -128,12 +143,16 @@ final class Books {
         Maps.transformValues(bundles, partitions -> (BitSet) partitions.clone()));
   }
 
-  /** Follows a bank that is put back after it had reported all that it has. */
+  /** Follows a bank that is put back. */
   void restore(Image image) {
     rolledBack = true;
+    losses++;
+    loaders.forget();
+    keepers.forget();
+    positionAtIntent.replaceAll((_, _) -> -1L);
     steps.stream()
         .filter(step -> step.change != null && !(step.change instanceof RuleExpiry))
-        .forEach(reported::add);
+        .forEach(step -> (step.position <= confirmed ? reported : stored).add(step));
     Stream.of(steps, listedFiles, pins, receipts.keySet()).forEach(Collection::clear);
     steps.addAll(image.steps);
     receipts.putAll(image.receipts);
@@ -146,6 +165,7 @@ final class Books {
     unspread.putAll(copy(image.unspread));
     undoableFrom = image.undoableFrom;
     acknowledged = position();
+    confirmed = 0;
   }
 
   /** Another copy of the bank has acknowledged a load, and the coordinators have heard of it. */
@@ -157,6 +177,15 @@ final class Books {
   /** Whether it lacks something that it had reported, and the operator hasn't accepted that. */
   boolean isBehind() {
     return !steps.containsAll(reported);
+  }
+
+  boolean mayBeBehind() {
+    return isBehind() || !steps.containsAll(stored);
+  }
+
+  /** Call it once the loss is accepted and no other copy runs. */
+  void forgetUnconfirmed() {
+    stored.clear();
   }
 
   /** Only an intended change may ever commit. */
@@ -179,6 +208,11 @@ final class Books {
     sim.check(
         position <= position(), "%s acknowledged the future position %d", site.name, position);
     acknowledged = Math.max(acknowledged, position);
+  }
+
+  /** The ledger must know of this position, so that no list can lack it unnoticed. */
+  void confirm(long position) {
+    confirmed = Math.max(confirmed, position);
   }
 
   boolean committed(Change change) {
@@ -269,6 +303,7 @@ final class Books {
           result.getPosition(), before, rows -> rows.values().removeIf(row -> row.time() < before));
     } else if (command.hasKeepMillis()) {
       long millis = command.getKeepMillis();
+      keepers.applied(keepRule(millis));
       if (millis != keepMillis) {
         append(result.getPosition() + 1, _ -> {});
       }
@@ -279,11 +314,17 @@ final class Books {
     } else if (command.hasPinSnapshot() && pins.add(command.getPinSnapshot())) {
       sim.check(!isBehind(), "%s pinned a snapshot while it was behind", site.name);
       if (keepMillis > 0) {
+        long early = command.getTimeMillis() - SimProcess.EPOCH.plusNanos(sim.nanos()).toEpochMilli();
+        sim.check(early <= Nemesis.MAX_SKEW_MILLIS, "%s expired rows %d ms early", site.name, early);
         long before = command.getTimeMillis() - keepMillis;
         expire(result.getPosition(), before, new RuleExpiry(before));
       }
       pinnedSteps.put(command.getPinSnapshot(), List.copyOf(steps));
     }
+  }
+
+  static String keepRule(long millis) {
+    return "The rule to keep " + millis + " ms";
   }
 
   private void swap(CatalogCommand.Swap swap) {
@@ -378,6 +419,7 @@ final class Books {
     }
     Change change = intended.get(key);
     sim.check(change != null, "%s committed, though it was bad or aborted", key);
+    loaders.applied(key);
     touched.put(
         receipt.getPosition(), change.rows().stream().map(Row::id).collect(Collectors.toSet()));
     for (PieceRef piece : commit.getWritten().getPiecesList()) {

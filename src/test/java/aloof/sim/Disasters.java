@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * What befalls one bank as a whole between storms: it is emptied, put back from older folders or
+ * What befalls one bank as a whole, in a calm or in a storm: it is emptied, put back from older folders or
  * restored, and other copies of it come to run beside it. None of those may ever get its link.
  */
 final class Disasters {
@@ -36,7 +36,55 @@ final class Disasters {
   /** First the bank gets a minute's calm, so that it has reported all that it has. */
   SiteImage takeImage() {
     sim.runFor(Duration.ofMinutes(1));
+    books.confirm(books.position());
     return SiteImage.of(site, books);
+  }
+
+  /** Keeps an image of the bank just as it is. */
+  void keepImage() {
+    images.add(SiteImage.of(site, books));
+  }
+
+  /**
+   * Strikes a bank in a storm that is frozen: its clients are at work, and it may be unable to
+   * report what it has just stored or sent.
+   */
+  void strikeInStorm() {
+    if (sim.chance(0.5)) {
+      cutOff(site);
+      sim.runFor(sim.millis(0, 20_000));
+    }
+    int earlier = sim.random().nextInt(images.size());
+    SiteImage now = SiteImage.of(site, books);
+    if (sim.chance(0.25)) {
+      sim.mark("drill in a storm");
+      Site drill = copyOf(SiteImage.EMPTY, "drill");
+      // Until they are restored, they would pass for the emptied machines of a bank that is lost.
+      Runnable mend = cutOff(drill);
+      started(drill);
+      sim.runFor(sim.millis(5000, 20_000));
+      restoreOn(drill, now);
+      mend.run();
+      sim.runFor(sim.millis(0, 30_000));
+    } else if (sim.chance(0.3) || (earlier > 0 && earlier < firstLive)) {
+      sim.mark("bank lost in a storm, and restored");
+      Runnable release = trial.loaders.get(site.number).hold();
+      putBack(SiteImage.EMPTY, false);
+      trial.world.network.heal();
+      trial.nemesis.mend();
+      restoreEmptied(earlier > 0 ? images.get(earlier) : now);
+      release.run();
+      started(copyOf(now, "old machines returned"));
+      firstLive = images.size();
+    } else {
+      sim.mark("bank lost in a storm");
+      goBack(earlier);
+    }
+  }
+
+  /** Returns what lets the copy reach the coordinators again. */
+  Runnable cutOff(Site copy) {
+    return trial.world.network.cut(copy.hosts, trial.world.coordinators);
   }
 
   /** Keeps an image of the bank, and perhaps does something to it. A storm follows. */
@@ -52,11 +100,15 @@ final class Disasters {
       sim.after(sim.millis(0, 20_000), () -> started(old));
       firstLive = images.size();
     } else if (sim.chance(images.size() == 2 ? 0.4 : 0.9)) {
-      sim.mark(earlier == 0 ? "bank emptied" : "bank rolled back");
-      // Without their catalog, the machines that run on hold pieces and views of a lost history.
-      putBack(images.get(earlier), earlier == 0 && sim.chance(0.5));
-      firstLive = earlier == 0 ? images.size() : firstLive;
+      goBack(earlier);
     }
+  }
+
+  private void goBack(int earlier) {
+    sim.mark(earlier == 0 ? "bank emptied" : "bank rolled back");
+    // Without their catalog, the machines that run on hold pieces and views of a lost history.
+    putBack(images.get(earlier), earlier == 0 && sim.chance(0.5));
+    firstLive = earlier == 0 ? images.size() : firstLive;
   }
 
   private void putBack(SiteImage image, boolean onlyMembers) {
@@ -73,8 +125,12 @@ final class Disasters {
 
   /** Empties the bank and restores it, and returns once it is the live incarnation. */
   void restore(SiteImage image) {
-    sim.mark("bank restored");
     putBack(SiteImage.EMPTY, false);
+    restoreEmptied(image);
+  }
+
+  private void restoreEmptied(SiteImage image) {
+    sim.mark("bank restored");
     // The emptied machines may have stood in for the bank by then.
     sim.runFor(sim.millis(5000, 20_000));
     books.restoring = image.books();

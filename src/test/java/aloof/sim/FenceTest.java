@@ -16,12 +16,6 @@ class FenceTest {
   private final Line line = new Line(1, Question.Method.LADDER);
   private final Disasters disasters = new Disasters(line.trial, line.bank());
 
-  private void cutOff(Site copy) {
-    for (Host host : copy.hosts) {
-      line.world.coordinators.forEach(other -> line.world.network.cut(host.name, other.name));
-    }
-  }
-
   private void assertUnconfirmed(Site copy, LoadReceipt stored, boolean beforeJoining) {
     String said = disasters.confirm(copy, stored, beforeJoining);
     assertTrue(said.startsWith("Stored at position") && said.contains("not confirmed"), said);
@@ -33,7 +27,7 @@ class FenceTest {
   }
 
   private void loadUnseenAndLink(Site copy) {
-    cutOff(copy);
+    disasters.cutOff(copy);
     assertUnconfirmed(copy, disasters.storeALoad(Disasters.started(copy)).orElseThrow(), false);
     line.world.network.heal();
     disasters.awaitTurnedAway(copy);
@@ -79,7 +73,7 @@ class FenceTest {
   @Test
   void aLoadIsConfirmedOnlyOnceTheLedgerHasItsMark() {
     SiteImage before = disasters.takeImage();
-    cutOff(line.bank());
+    disasters.cutOff(line.bank());
     LoadReceipt stored = storeOutlier();
     assertUnconfirmed(line.bank(), stored, false);
     assertUnconfirmed(line.bank(), stored, true);
@@ -97,7 +91,7 @@ class FenceTest {
     SiteImage image = disasters.takeImage();
     Site drill = Disasters.started(disasters.copyOf(SiteImage.EMPTY, "drill"));
     disasters.awaitTurnedAway(drill);
-    cutOff(line.bank());
+    disasters.cutOff(line.bank());
     line.sim.runFor(Duration.ofMinutes(1));
     disasters.restoreOn(drill, image);
     disasters.awaitTurnedAway(drill);
@@ -110,7 +104,7 @@ class FenceTest {
     Site copy = disasters.copyOf(disasters.takeImage(), "bank cloned");
     Host slow = line.world.host(line.bank().group.leader().orElseThrow());
     // The copy gets the higher Raft term.
-    cutOff(copy);
+    disasters.cutOff(copy);
     Disasters.started(copy);
     line.sim.runFor(Duration.ofSeconds(10));
     for (int starts = 0; starts < 3; starts++) {

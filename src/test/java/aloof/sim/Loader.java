@@ -18,6 +18,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /**
@@ -42,6 +45,14 @@ final class Loader {
 
   /** Runs just after each acknowledgement. */
   Runnable onAcknowledgement = () -> {};
+
+  /** If set, a change counts only once a gateway has confirmed it, and this says who is a member. */
+  BooleanSupplier isMember;
+
+  /** The results of the programs that are running. */
+  private final List<CompletableFuture<?>> running = new ArrayList<>();
+
+  private boolean held;
 
   Loader(World world, Site site, Books books, SimProcess driver) {
     this.sim = world.sim;
@@ -175,11 +186,40 @@ final class Loader {
   }
 
   private boolean tryToStore(Change change, Duration life) {
-    Optional<LoadReceipt> receipt = attempt(life, client -> send(client, change));
-    if (receipt.isPresent()) {
-      books.acknowledge(change, receipt.get());
-      sim.mark("load acknowledged");
-      onAcknowledgement.run();
+    Runnable ended = books.loaders.begin(change.key());
+    try {
+      return change(
+          life,
+          client -> send(client, change),
+          receipt -> {
+            books.acknowledge(change, receipt);
+            sim.mark("load acknowledged");
+            onAcknowledgement.run();
+          });
+    } finally {
+      ended.run();
+    }
+  }
+
+  /** Runs a program that changes the records, and says whether that was acknowledged. */
+  private boolean change(
+      Duration life, Function<BankClient, LoadReceipt> program, Consumer<LoadReceipt> acknowledged) {
+    int losses = books.losses;
+    boolean member = isMember != null && isMember.getAsBoolean();
+    Optional<LoadReceipt> receipt =
+        run(
+            life,
+            process -> {
+              LoadReceipt stored = program.apply(site.client(process));
+              if (isMember != null) {
+                site.confirmer(process, !member).confirm(stored.getKey(), stored.getPosition());
+              }
+              return stored;
+            });
+    // The receipt may be of either history.
+    if (receipt.isPresent() && books.losses == losses) {
+      books.confirm(member ? receipt.get().getPosition() : 0);
+      acknowledged.accept(receipt.get());
     }
     return receipt.isPresent();
   }
@@ -227,18 +267,19 @@ final class Loader {
   /** Says whether the undo was acknowledged. */
   boolean tryToUndo(String key, Duration life) {
     long asked = books.position();
+    int losses = books.losses;
     try {
-      Optional<BankClient.Undone> undone = attempt(life, client -> client.undo(key));
-      undone.ifPresent(
-          done -> {
-            books.acknowledge(done.receipt().getPosition());
+      return change(
+          life,
+          client -> client.undo(key).receipt(),
+          receipt -> {
+            books.acknowledge(receipt.getPosition());
             onAcknowledgement.run();
           });
-      return undone.isPresent();
     } catch (Refusal e) {
       // The load in its way may have been undone since, and an earlier abort may arrive late.
       sim.check(
-          !books.couldUndoSince(key, asked)
+          books.losses > losses || !books.couldUndoSince(key, asked)
               || e.getMessage().contains("aborted")
               || e.getMessage().contains("now needs"),
           "The undo of %s was refused: %s",
@@ -261,17 +302,21 @@ final class Loader {
   }
 
   void expire(long before) {
-    attempt(PATIENCE, client -> client.expire(Instant.ofEpochMilli(before)).getPosition())
-        .ifPresent(books::acknowledge);
+    change(
+        PATIENCE,
+        client -> client.expire(Instant.ofEpochMilli(before)),
+        receipt -> books.acknowledge(receipt.getPosition()));
   }
 
   private void keepFor(Duration age) {
+    Runnable ended = books.keepers.begin(Books.keepRule(age.toMillis()));
     attempt(
         PATIENCE,
         client -> {
           client.keepFor(age);
           return age;
         });
+    ended.run();
   }
 
   private void retireOrReadmit(String machine) {
@@ -315,8 +360,23 @@ final class Loader {
 
   /** Runs a program that is killed if it lives too long. Empty if it gave no answer. */
   <T> Optional<T> attempt(Duration life, Function<BankClient, T> program) {
+    return run(life, process -> program.apply(site.client(process)));
+  }
+
+  /** Kills the programs that run, and starts no other until the result is run. */
+  Runnable hold() {
+    held = true;
+    List.copyOf(running).forEach(result -> result.completeExceptionally(new Unavailable("Killed.")));
+    return () -> held = false;
+  }
+
+  private <T> Optional<T> run(Duration life, Function<SimProcess, T> program) {
+    while (held) {
+      driver.sleep(Duration.ofSeconds(1));
+    }
     SimProcess process = sim.process(site.clientName());
-    var result = process.fork("client", () -> program.apply(site.client(process)));
+    var result = process.fork("client", () -> program.apply(process));
+    running.add(result);
     try {
       return driver.await(result, life) ? Optional.of(driver.join(result)) : Optional.empty();
     } catch (Unavailable e) {
@@ -324,6 +384,7 @@ final class Loader {
       return Optional.empty();
     } finally {
       process.crash();
+      running.remove(result);
     }
   }
 }

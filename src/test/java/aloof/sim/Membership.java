@@ -28,6 +28,8 @@ final class Membership {
   /** Odd while a change is under way. */
   private int steps;
 
+  private boolean held;
+
   Membership(World world, Referee referee, Analyst analyst) {
     this.sim = world.sim;
     this.world = world;
@@ -40,11 +42,20 @@ final class Membership {
     return members.contains(site.name);
   }
 
+  /** Does something to a member while no bank joins or leaves, or nothing if one is about to. */
+  void whileMember(Site site, Runnable event) {
+    if (steps % 2 == 0 && isMember(site)) {
+      held = true;
+      event.run();
+      held = false;
+    }
+  }
+
   /** Admits a bank that is out, or removes one that is in. */
   void change() {
     String bank = sim.pick(world.sites).name;
     boolean leaves = members.contains(bank);
-    if (steps % 2 == 1 || (leaves && members.size() == 1)) {
+    if (held || steps % 2 == 1 || (leaves && members.size() == 1)) {
       return;
     }
     steps++;

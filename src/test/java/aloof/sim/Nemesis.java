@@ -28,6 +28,8 @@ final class Nemesis implements World.Tap {
     BAD_WEATHER,
     SLOW_MACHINE,
     WRONG_CLOCK,
+    FAR_CLOCK,
+    ABANDONED_REQUESTS,
     FULL_DISK,
     WIPED_DISK,
     OLD_DISK,
@@ -38,7 +40,10 @@ final class Nemesis implements World.Tap {
     TAKEOVER
   }
 
+  /** Of any number of clocks. One a storm may be off by a day. */
   static final int MAX_SKEW_MILLIS = 20_000;
+
+  private static final double DAY_MILLIS = 86_400_000;
 
   private final Simulation sim;
   private final World world;
@@ -46,6 +51,7 @@ final class Nemesis implements World.Tap {
   private final Map<String, List<FromBank>> replies = new HashMap<>();
   private final List<Host> unlucky = new ArrayList<>();
   private List<Fault> faults = List.of();
+  private Host farClock;
   private int storm;
   private double meanGapMillis;
   private double replayChance;
@@ -63,6 +69,7 @@ final class Nemesis implements World.Tap {
     faults = List.of(Fault.values()).stream().filter(_ -> sim.chance(share)).toList();
     meanGapMillis = sim.pick(List.of(1000.0, 3000.0, 8000.0));
     vindictive = sim.chance(0.6);
+    farClock = null;
     unlucky.clear();
     unlucky.add(sim.pick(world.coordinators));
     for (Site site : world.sites) {
@@ -75,14 +82,20 @@ final class Nemesis implements World.Tap {
     next(++storm);
   }
 
-  /** Ends every fault, except that each group may be left with one machine dead or paused. */
-  void end() {
-    sim.note("the storm ends");
+  /** Causes no more faults, but leaves machines stopped and routes cut as they are. */
+  void freeze() {
     storm++;
     faults = List.of();
     replayChance = 0;
-    world.network.heal();
+    world.network.abandonChance = 0;
     world.network.weather(Weather.CALM);
+  }
+
+  /** Ends every fault, except that each group may be left with one machine dead or paused. */
+  void end() {
+    sim.note("the storm ends");
+    freeze();
+    world.network.heal();
     mend();
     if (sim.chance(0.5)) {
       sim.mark("calm with a machine missing");
@@ -211,6 +224,18 @@ final class Nemesis implements World.Tap {
         Duration skew = sim.millis(-MAX_SKEW_MILLIS, MAX_SKEW_MILLIS);
         sim.note("move the clock of " + leader.name + " by " + skew);
         leader.process().skew(skew);
+      }
+      case FAR_CLOCK -> {
+        farClock = farClock == null ? leader : farClock;
+        Duration skew = sim.millis(-DAY_MILLIS, DAY_MILLIS);
+        sim.note("move the clock of " + farClock.name + " by " + skew);
+        farClock.process().skew(skew);
+      }
+      case ABANDONED_REQUESTS -> {
+        world.network.abandonChance = sim.pick(List.of(0.1, 0.4));
+        if (sim.chance(0.5)) {
+          undo(() -> world.network.abandonChance = 0);
+        }
       }
       case FULL_DISK -> {
         sim.note("fill the disk of " + any.name);

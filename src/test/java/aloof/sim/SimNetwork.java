@@ -1,20 +1,25 @@
 package aloof.sim;
 
+import aloof.gateway.ConsortiumClient;
 import aloof.model.Refusal;
 import aloof.model.Unavailable;
 import aloof.rpc.Caller;
 import aloof.rpc.Endpoint;
 import aloof.rpc.Method;
 import aloof.rpc.Network;
+import aloof.storage.catalog.BankCalls;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.Message;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.Supplier;
 
 /** Calls between simulated processes, with delay, loss, duplication, reordering and partitions. */
 public final class SimNetwork {
@@ -22,6 +27,12 @@ public final class SimNetwork {
 
   /** How long a connection may be silent before it is closed. */
   static final Duration SILENCE = Duration.ofSeconds(5);
+
+  private static final Set<String> COMMANDS =
+      Set.of(BankCalls.COMMAND.name(), ConsortiumClient.LEADER.name());
+
+  /** The chance that a command's call fails, and its request arrives up to 90 s later. */
+  double abandonChance;
 
   private final Simulation sim;
   private final Map<String, Port> ports = new HashMap<>();
@@ -51,6 +62,15 @@ public final class SimNetwork {
   /** Drops what one process sends to another. The way back stays open. */
   public void cut(String from, String to) {
     cuts.add(new Route(from, to));
+  }
+
+  /** Cuts the routes from some machines to others, and returns what mends just those. */
+  Runnable cut(List<Host> senders, List<Host> receivers) {
+    List<Route> added = new ArrayList<>();
+    senders.forEach(from -> receivers.forEach(to -> added.add(new Route(from.name, to.name))));
+    added.removeAll(cuts);
+    cuts.addAll(added);
+    return () -> added.forEach(cuts::remove);
   }
 
   public void isolate(String process) {
@@ -161,16 +181,25 @@ public final class SimNetwork {
       server = to.process;
       title = method.name();
       deadline = sim.nanos() + timeout.toNanos();
-      lost =
-          !send(
-              client,
-              server,
-              () -> {
-                var _ =
-                    server
-                        .fork(title, () -> to.handle(from.identity, method, request))
-                        .whenComplete(this::reply);
-              });
+      Supplier<CompletableFuture<R>> arrival =
+          () -> server.fork(title, () -> to.handle(from.identity, method, request));
+      if (abandonChance > 0 && COMMANDS.contains(title) && sim.chance(abandonChance)) {
+        lost = true;
+        server.after(
+            sim.millis(0, 90_000),
+            () -> {
+              sim.mark("abandoned request delivered");
+              var _ = arrival.get();
+            });
+      } else {
+        lost =
+            !send(
+                client,
+                server,
+                () -> {
+                  var _ = arrival.get().whenComplete(this::reply);
+                });
+      }
       // A dead process usually refuses the connection; a dead machine says nothing.
       watchAfter(server.crashed() && sim.chance(0.8) ? latency() : SILENCE);
     }

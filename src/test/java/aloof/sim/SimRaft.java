@@ -13,6 +13,7 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -71,13 +72,15 @@ public final class SimRaft {
   /** What a member keeps across restarts. */
   private static final class Member {
     final String name;
+    final int seat;
     int held;
     Saved saved;
     boolean votes = true;
     long abstainsUntil;
     Log log;
 
-    Member(String name) {
+    Member(String name, int seat) {
+      this.seat = seat;
       this.name = name;
     }
 
@@ -101,7 +104,7 @@ public final class SimRaft {
   public SimRaft(Simulation sim, SimNetwork network, List<String> names) {
     this.sim = sim;
     this.network = network;
-    names.forEach(name -> members.put(name, new Member(name)));
+    names.forEach(name -> members.put(name, new Member(name, members.size())));
     tick();
   }
 
@@ -158,8 +161,7 @@ public final class SimRaft {
         < 2) {
       return false;
     }
-    members.remove(lost);
-    members.put(successor, new Member(successor));
+    members.put(successor, new Member(successor, members.remove(lost).seat));
     wipe(successor);
     return true;
   }
@@ -534,6 +536,17 @@ public final class SimRaft {
     @Override
     public long leaderTerm() {
       return applied >= readyAt ? leadingTerm : 0;
+    }
+
+    @Override
+    public Map<Integer, Instant> peerClocks(Duration timeout) {
+      Map<Integer, Instant> clocks = new TreeMap<>();
+      for (Member peer : members.values()) {
+        if (peer != member && linked(member, peer)) {
+          clocks.put(peer.seat, peer.log.process.now());
+        }
+      }
+      return clocks;
     }
 
     @Override

@@ -66,6 +66,7 @@ final class Trial {
     List<CompletableFuture<?>> work = new ArrayList<>();
     for (Site site : world.sites) {
       Loader loader = loaders.get(site.number);
+      loader.isMember = () -> analyst.membership.isMember(site);
       work.add(fork(() -> loader.store(loader.load(world.plan.records().get(site.number)))));
     }
     // Some storms hit a consortium that is still being founded.
@@ -73,7 +74,10 @@ final class Trial {
       finish("the first loads", work);
     }
     for (int storms = sim.random().nextInt(1, 3) + (losesABank ? 1 : 0); storms > 0; storms--) {
-      if (losesABank && analyst.membership.isMember(unlucky)) {
+      boolean inStorm = losesABank && sim.chance(0.5);
+      if (inStorm) {
+        disasters.keepImage();
+      } else if (losesABank && analyst.membership.isMember(unlucky)) {
         disasters.strike();
       }
       working = true;
@@ -93,18 +97,25 @@ final class Trial {
         work.add(fork(new ScheduledNight(world, referee, analyst)::run));
       }
       sim.runFor(sim.millis(5_000, 90_000));
+      if (inStorm) {
+        nemesis.freeze();
+        analyst.membership.whileMember(unlucky, disasters::strikeInStorm);
+      }
       working = false;
       nemesis.end();
       finish("the work begun in the storm", work);
       disasters.checkAndStopCopies();
       RunRecord last = checkRunEnds();
-      if (world.sites.stream()
-          .anyMatch(site -> analyst.membership.isMember(site) && referee.books(site).isBehind())) {
-        sim.check(
-            analyst.membership.explains(last),
-            "A run went on with a bank that is behind: %s",
-            last);
+      sim.check(
+          analyst.membership.explains(last)
+              || world.sites.stream()
+                  .noneMatch(site -> analyst.membership.isMember(site) && referee.books(site).isBehind()),
+          "A run went on with a bank that is behind: %s",
+          last);
+      // The ledger may also have heard of a change that no client saw confirmed.
+      if (analyst.membership.isMember(unlucky) && referee.books(unlucky).mayBeBehind()) {
         finish("the loss to be accepted", List.of(fork(analyst.membership::acceptLosses)));
+        referee.books(unlucky).forgetUnconfirmed();
         last = checkRunEnds();
       }
       sim.check(!analyst.membership.explains(last), "A run still waits for a bank: %s", last);
