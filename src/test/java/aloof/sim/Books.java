@@ -109,6 +109,7 @@ final class Books {
   private long keepMillis;
   private long acknowledged;
   private long confirmed;
+  private long beforeJoining;
 
   Books(World world, Site site) {
     this.sim = world.sim;
@@ -166,6 +167,7 @@ final class Books {
     undoableFrom = image.undoableFrom;
     acknowledged = position();
     confirmed = 0;
+    beforeJoining = 0;
   }
 
   /** Another copy of the bank has acknowledged a load, and the coordinators have heard of it. */
@@ -213,6 +215,15 @@ final class Books {
   /** The ledger must know of this position, so that no list can lack it unnoticed. */
   void confirm(long position) {
     confirmed = Math.max(confirmed, position);
+  }
+
+  void acknowledgeBeforeJoining(long position) {
+    beforeJoining = Math.max(beforeJoining, position);
+  }
+
+  /** If it is lost while this holds, nobody can know what it had acknowledged. */
+  boolean awaitsTheLedger() {
+    return beforeJoining > confirmed;
   }
 
   boolean committed(Change change) {

@@ -56,7 +56,7 @@ final class Disasters {
     }
     int earlier = sim.random().nextInt(images.size());
     SiteImage now = SiteImage.of(site, books);
-    if (sim.chance(0.25)) {
+    if (books.awaitsTheLedger() || sim.chance(0.25)) {
       sim.mark("drill in a storm");
       Site drill = copyOf(SiteImage.EMPTY, "drill");
       // Until they are restored, they would pass for the emptied machines of a bank that is lost.

@@ -218,7 +218,11 @@ final class Loader {
             });
     // The receipt may be of either history.
     if (receipt.isPresent() && books.losses == losses) {
-      books.confirm(member ? receipt.get().getPosition() : 0);
+      if (member) {
+        books.confirm(receipt.get().getPosition());
+      } else {
+        books.acknowledgeBeforeJoining(receipt.get().getPosition());
+      }
       acknowledged.accept(receipt.get());
     }
     return receipt.isPresent();

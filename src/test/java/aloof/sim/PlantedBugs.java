@@ -3,9 +3,11 @@ package aloof.sim;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import aloof.sim.Variant.Edit;
+import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Iterables;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -46,6 +48,37 @@ public final class PlantedBugs {
                   }
                   noteWaiting(id);
                   """)));
+
+  /** Each with a part of the failure that it must cause. */
+  static final Map<Variant, String> MISSING_GUARDS =
+      ImmutableMap.of(
+          new Variant(
+              "a missing guard: a load is acknowledged before the ledger has its mark",
+              new Edit("gateway/Uplink.java", "(load.getBeforeJoining() && outside)", "true")),
+          "while it was behind",
+          new Variant(
+              "a missing guard: a load that was given up commits over a later one",
+              new Edit("storage/catalog/Catalog.java", "commit.hasSeenRevision() &&", "false &&")),
+          "was given up, and overruled",
+          new Variant(
+              "a missing guard: a keep rule that was given up replaces a later one",
+              new Edit(
+                  "storage/catalog/BankSettings.java",
+                  "command.getIfSettings() != head.getSettingsVersion()",
+                  "false")),
+          "was given up, and overruled",
+          new Variant(
+              "a missing guard: the keep rule goes by a gateway's clock",
+              new Edit(
+                  "storage/catalog/Bank.java",
+                  "Math.min(requestedAt, scheduler.now().toEpochMilli())",
+                  "scheduler.now().toEpochMilli()")),
+          "ms early",
+          new Variant(
+              "a missing guard: a coordinator goes by its own clock",
+              new Edit("raft/GroupClock.java", "Math.abs(own - median) < CLOSE.toMillis()", "true")),
+          "ended without cause");
+
   static final Variant DEAD_WITNESS =
       new Variant(
           "a lease that outlives its witness",
@@ -318,7 +351,7 @@ List<Piece> pieces = open(view, refs);
 
   public static void main(String[] args) throws IOException {
     boolean allCaught = true;
-    for (Variant bug : Iterables.concat(BUGS, MISSING_FENCES)) {
+    for (Variant bug : Iterables.concat(BUGS, MISSING_FENCES, MISSING_GUARDS.keySet())) {
       if (args.length < 3 || bug.name().contains(args[2])) {
         Optional<String> failure = firstFailure(bug, args[0], args[1]);
         System.out.println(bug.name() + "\n    " + failure.orElse("NOT CAUGHT"));

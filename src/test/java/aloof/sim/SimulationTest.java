@@ -29,7 +29,13 @@ class SimulationTest {
         40,
         600,
         List.of(
+            "abandoned request delivered",
             "bad load refused",
+            "bank lost in a storm",
+            "bank lost in a storm, and restored",
+            "command applied after its sender had ended",
+            "drill in a storm",
+            "fault FAR_CLOCK",
             "bundle loaded",
             "bundle spread",
             "bank admitted",
