@@ -134,12 +134,14 @@ final class Disasters {
     // The emptied machines may have stood in for the bank by then.
     sim.runFor(sim.millis(5000, 20_000));
     books.restoring = image.books();
+    site.closed = true;
     restoreOn(site, image);
     awaitTurnedAway(site);
     trial.finish(
         "the takeover", List.of(trial.fork(() -> trial.analyst.membership.takeOver(site))));
     trial.expect("the restored bank to answer", () -> closed(site) == 0);
     sim.runFor(Duration.ofSeconds(5));
+    site.closed = false;
   }
 
   void restoreOn(Site emptied, SiteImage image) {

@@ -128,6 +128,9 @@ final class Membership {
       if (referee.books(site).rolledBack) {
         causes.addAll(List.of(" has lost acknowledged data", " no longer has snapshot"));
       }
+      if (site.closed) {
+        causes.addAll(List.of(" is the live one", " was restored"));
+      }
       // Such a bank may have missed a change of schema.
       if (!causes.isEmpty() || site.number >= world.founders) {
         causes.add(" has records that don't fit");

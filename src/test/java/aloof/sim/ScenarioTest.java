@@ -10,6 +10,7 @@ import aloof.model.RecordId;
 import aloof.proto.FromBank;
 import aloof.proto.Question;
 import aloof.proto.RunRecord;
+import aloof.storage.piece.Batch;
 import aloof.sim.World.Site;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -95,6 +96,25 @@ class ScenarioTest {
     line.killCoordinator();
     line.perform(line::deleteFirst);
     assertTrue(line.list().startsWith("1:1275 100:1275 2:1226 99:1226"));
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"LADDER", "CLASSIC"})
+  void aNewGatewayKnowsRecordsThatDifferOnlyInTheSignsOfZeros(Question.Method method) {
+    Line line = new Line(1, method);
+    List<Change.Row> twins = new ArrayList<>();
+    for (int twin = 0; twin < 8; twin++) {
+      double[] values = new double[40];
+      values[0] = 1000;
+      values[1 + twin] = -0.0;
+      twins.add(new Change.Row(RecordId.of(101 + twin), values, Batch.NO_TIME));
+    }
+    line.perform(() -> line.loader().store(line.loader().change(false, twins)));
+    Runnable restartGateway =
+        () -> line.restart(line.world.host(line.bank().group.leader().orElseThrow()));
+    Ambush restart = new Ambush(line, m -> m.getSolved().hasCertify(), restartGateway);
+    assertTrue(line.list().startsWith("101:"));
+    assertTrue(restart.sprung);
   }
 
   @Test

@@ -40,6 +40,7 @@ record SiteImage(
     current.restore(books);
     // Only what tightens a policy comes back from the ledger.
     site.joinsAny = false;
+    site.optInsOverruled++;
   }
 
   /** The same for a copy of the bank, of which no books are kept. */

@@ -73,8 +73,11 @@ final class World {
 
     boolean joinsAny;
 
-    /** How often a lost policy came back, over what the bank had set before it linked again. */
+    /** How often it lost its policy, or a lost one came back over what it had set since. */
     int optInsOverruled;
+
+    /** Whether it is being restored, or waits for the operator after that. */
+    boolean closed;
 
     /** Empty, or what sets a copy's processes and addresses apart. */
     private final String prefix;

@@ -12,7 +12,10 @@ import aloof.solve.protocol.Codec;
 import aloof.solve.protocol.Offer;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -184,16 +187,23 @@ final class Discloser {
       return;
     }
     fetch(ids.values().stream().filter(id -> !fingerprints.containsKey(id)).toList())
-        .forEach((id, offer) -> fingerprints.put(id, candidate(offer).fingerprint()));
+        .forEach((id, offer) -> fingerprints.put(id, fingerprint(offer.record().point())));
     List<double[]> points = Codec.points(news.getPoints(), news.getSaltsCount());
     for (int own = 0; own < news.getOwnCount(); own++) {
       RecordId id = Objects.requireNonNull(ids.get(news.getNames(own)));
       double[] point = points.get(news.getOwn(own) - news.getFirstCandidate());
       if (!Objects.equals(
-          fingerprints.get(id), DisclosureLog.Candidate.of(id, point).fingerprint())) {
+          fingerprints.get(id), fingerprint(point))) {
         throw new RunTokens.Lost();
       }
     }
+  }
+
+  /** Without the signs of zeros, which an index doesn't keep apart among equal records. */
+  private static long fingerprint(double[] point) {
+    Hasher hasher = Hashing.farmHashFingerprint64().newHasher();
+    Arrays.stream(point).forEach(value -> hasher.putDouble(value + 0.0));
+    return hasher.hash().asLong();
   }
 
   private int orphanedGroups() {
@@ -233,7 +243,7 @@ final class Discloser {
     }
     for (Offer offer : sent) {
       ByteString token = tokens.of(offer.id());
-      fingerprints.put(offer.id(), candidate(offer).fingerprint());
+      fingerprints.put(offer.id(), fingerprint(offer.record().point()));
       Hint hint = offer.bound() == Double.POSITIVE_INFINITY ? hints.get(offer.id()) : null;
       reply
           .addTokens(token)
