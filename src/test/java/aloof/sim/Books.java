@@ -73,12 +73,14 @@ final class Books {
   /** What each snapshot was pinned on. It stays when the bank loses that history. */
   private final Map<Long, List<Step>> pinnedSteps = new HashMap<>();
 
-  /** The confirmed changes that the bank had before its losses, until the operator accepts those. */
+  /**
+   * The confirmed changes that the bank had before its losses, until the operator accepts those.
+   */
   private final Set<Step> reported = new HashSet<>();
 
   /**
-   * Those that it had stored but not confirmed. Old machines may still tell the ledger of them after
-   * a loss is accepted.
+   * Those that it had stored but not confirmed. Old machines may still tell the ledger of them
+   * after a loss is accepted.
    */
   private final Set<Step> stored = new HashSet<>();
 
@@ -325,8 +327,10 @@ final class Books {
     } else if (command.hasPinSnapshot() && pins.add(command.getPinSnapshot())) {
       sim.check(!isBehind(), "%s pinned a snapshot while it was behind", site.name);
       if (keepMillis > 0) {
-        long early = command.getTimeMillis() - SimProcess.EPOCH.plusNanos(sim.nanos()).toEpochMilli();
-        sim.check(early <= Nemesis.MAX_SKEW_MILLIS, "%s expired rows %d ms early", site.name, early);
+        long early =
+            command.getTimeMillis() - SimProcess.EPOCH.plusNanos(sim.nanos()).toEpochMilli();
+        sim.check(
+            early <= Nemesis.MAX_SKEW_MILLIS, "%s expired rows %d ms early", site.name, early);
         long before = command.getTimeMillis() - keepMillis;
         expire(result.getPosition(), before, new RuleExpiry(before));
       }

@@ -12,8 +12,9 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * What befalls one bank as a whole, in a calm or in a storm: it is emptied, put back from older folders or
- * restored, and other copies of it come to run beside it. None of those may ever get its link.
+ * What befalls one bank as a whole, in a calm or in a storm: it is emptied, put back from older
+ * folders or restored, and other copies of it come to run beside it. None of those may ever get its
+ * link.
  */
 final class Disasters {
   private final Trial trial;

@@ -46,7 +46,9 @@ final class Loader {
   /** Runs just after each acknowledgement. */
   Runnable onAcknowledgement = () -> {};
 
-  /** If set, a change counts only once a gateway has confirmed it, and this says who is a member. */
+  /**
+   * If set, a change counts only once a gateway has confirmed it, and this says who is a member.
+   */
   BooleanSupplier isMember;
 
   /** The results of the programs that are running. */
@@ -203,7 +205,9 @@ final class Loader {
 
   /** Runs a program that changes the records, and says whether that was acknowledged. */
   private boolean change(
-      Duration life, Function<BankClient, LoadReceipt> program, Consumer<LoadReceipt> acknowledged) {
+      Duration life,
+      Function<BankClient, LoadReceipt> program,
+      Consumer<LoadReceipt> acknowledged) {
     int losses = books.losses;
     boolean member = isMember != null && isMember.getAsBoolean();
     Optional<LoadReceipt> receipt =
@@ -283,7 +287,8 @@ final class Loader {
     } catch (Refusal e) {
       // The load in its way may have been undone since, and an earlier abort may arrive late.
       sim.check(
-          books.losses > losses || !books.couldUndoSince(key, asked)
+          books.losses > losses
+              || !books.couldUndoSince(key, asked)
               || e.getMessage().contains("aborted")
               || e.getMessage().contains("now needs"),
           "The undo of %s was refused: %s",
@@ -370,7 +375,8 @@ final class Loader {
   /** Kills the programs that run, and starts no other until the result is run. */
   Runnable hold() {
     held = true;
-    List.copyOf(running).forEach(result -> result.completeExceptionally(new Unavailable("Killed.")));
+    List.copyOf(running)
+        .forEach(result -> result.completeExceptionally(new Unavailable("Killed.")));
     return () -> held = false;
   }
 

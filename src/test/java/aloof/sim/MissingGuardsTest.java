@@ -6,7 +6,9 @@ import java.io.IOException;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
-/** The seeds reach lost banks, abandoned requests and wrong clocks often enough to need each guard. */
+/**
+ * The seeds reach lost banks, abandoned requests and wrong clocks often enough to need each guard.
+ */
 @Tag("long")
 class MissingGuardsTest {
   @Test

@@ -76,7 +76,8 @@ public final class PlantedBugs {
           "ms early",
           new Variant(
               "a missing guard: a coordinator goes by its own clock",
-              new Edit("raft/GroupClock.java", "Math.abs(own - median) < CLOSE.toMillis()", "true")),
+              new Edit(
+                  "raft/GroupClock.java", "Math.abs(own - median) < CLOSE.toMillis()", "true")),
           "ended without cause");
 
   static final Variant DEAD_WITNESS =

@@ -109,7 +109,8 @@ final class Trial {
       sim.check(
           analyst.membership.explains(last)
               || world.sites.stream()
-                  .noneMatch(site -> analyst.membership.isMember(site) && referee.books(site).isBehind()),
+                  .noneMatch(
+                      site -> analyst.membership.isMember(site) && referee.books(site).isBehind()),
           "A run went on with a bank that is behind: %s",
           last);
       // The ledger may also have heard of a change that no client saw confirmed.

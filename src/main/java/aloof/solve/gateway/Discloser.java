@@ -192,8 +192,7 @@ final class Discloser {
     for (int own = 0; own < news.getOwnCount(); own++) {
       RecordId id = Objects.requireNonNull(ids.get(news.getNames(own)));
       double[] point = points.get(news.getOwn(own) - news.getFirstCandidate());
-      if (!Objects.equals(
-          fingerprints.get(id), fingerprint(point))) {
+      if (!Objects.equals(fingerprints.get(id), fingerprint(point))) {
         throw new RunTokens.Lost();
       }
     }
