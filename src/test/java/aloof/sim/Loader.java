@@ -18,7 +18,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -51,8 +50,8 @@ final class Loader {
    */
   BooleanSupplier isMember;
 
-  /** The results of the programs that are running. */
-  private final List<CompletableFuture<?>> running = new ArrayList<>();
+  /** What ends each program that has run since the last hold. */
+  private final List<Runnable> kills = new ArrayList<>();
 
   private boolean held;
 
@@ -375,8 +374,8 @@ final class Loader {
   /** Kills the programs that run, and starts no other until the result is run. */
   Runnable hold() {
     held = true;
-    List.copyOf(running)
-        .forEach(result -> result.completeExceptionally(new Unavailable("Killed.")));
+    kills.forEach(Runnable::run);
+    kills.clear();
     return () -> held = false;
   }
 
@@ -386,7 +385,7 @@ final class Loader {
     }
     SimProcess process = sim.process(site.clientName());
     var result = process.fork("client", () -> program.apply(process));
-    running.add(result);
+    kills.add(() -> result.completeExceptionally(new Unavailable("Killed.")));
     try {
       return driver.await(result, life) ? Optional.of(driver.join(result)) : Optional.empty();
     } catch (Unavailable e) {
@@ -394,7 +393,6 @@ final class Loader {
       return Optional.empty();
     } finally {
       process.crash();
-      running.remove(result);
     }
   }
 }
