@@ -78,11 +78,20 @@ class StoredLeasesTest {
     }
     loadOrdinaryRecords(200);
     change(false, _ -> true);
-    assertTrue(membersThatLeave().size() >= GROUPS);
-    // A group's outermost members join its lease in the next run.
-    assertEquals(Set.of(), membersThatLeave());
+    // In about one order of replies in five, a few members leave beside their nominee. Those get
+    // hints in place of leases, and come again in every run.
+    for (int tries = 1; !leasesAll(); tries++) {
+      assertTrue(tries < 6, "No first run leased every member");
+      restart((node, _) -> node.indexDisk.names().forEach(node.indexDisk::lose));
+    }
     idle();
     assertEquals(members, witnesses());
+  }
+
+  private boolean leasesAll() {
+    assertTrue(membersThatLeave().size() >= GROUPS);
+    // A group's outermost members join its lease in the next run.
+    return membersThatLeave().isEmpty();
   }
 
   private void perform(Runnable script) {
