@@ -112,7 +112,11 @@ class ScenarioTest {
     line.perform(() -> line.loader().store(line.loader().change(false, twins)));
     Runnable restartGateway =
         () -> line.restart(line.world.host(line.bank().group.leader().orElseThrow()));
-    Ambush restart = new Ambush(line, m -> m.getSolved().hasCertify() && m.getSolved().getBank().equals(line.bank().name), restartGateway);
+    Ambush restart =
+        new Ambush(
+            line,
+            m -> m.getSolved().hasCertify() && m.getSolved().getBank().equals(line.bank().name),
+            restartGateway);
     assertTrue(line.list().startsWith("101:"));
     assertTrue(restart.sprung);
   }
