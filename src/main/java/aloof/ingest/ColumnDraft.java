@@ -9,6 +9,7 @@ import com.google.common.math.Stats;
 import com.google.common.primitives.ImmutableDoubleArray;
 import java.math.BigDecimal;
 import java.math.MathContext;
+import java.math.RoundingMode;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -19,7 +20,12 @@ import org.jspecify.annotations.Nullable;
 /** A sample of one column, or of one item of a list column, and the feature that it suggests. */
 final class ColumnDraft {
   private static final MathContext SCALE_DIGITS = new MathContext(2);
-  private static final MathContext VALUE_DIGITS = new MathContext(7);
+
+  /** A schema goes to all banks, so a value in it must stand for at least this many records. */
+  private static final int CROWD = 11;
+
+  /** In a large sample, a crowd is this share of it. */
+  private static final double CROWD_SHARE = 0.005;
 
   /** Scaled by its deviation, a flag this rare would be over four deviations wide. */
   private static final double RARE_SHARE = 0.05;
@@ -108,12 +114,13 @@ final class ColumnDraft {
     Double missing = null;
     if (empties > 0) {
       // One value or none is a flag that is only filled in when it is set.
-      missing = least == most ? 0 : round(quantile(sorted, 0.5), VALUE_DIGITS);
+      boolean zero = least == most || count < CROWD;
+      missing = zero ? 0 : roundNear(sorted, 0.5);
       findings.accept(
           "is empty in %s of the rows, so %s stands in. Choose another 'missing' value if a gap should stand out."
               .formatted(
                   percent(empties / (double) (count + empties + others)),
-                  least == most ? "0" : "its median"));
+                  zero ? "0" : "its median"));
     }
     Transform plain = Transform.NONE.withMissing(missing);
     if (least == most && (empties == 0 || least == 0)) {
@@ -122,7 +129,7 @@ final class ColumnDraft {
       return new Schema.Feature(name, 1, plain);
     }
     if (least == most) {
-      return new Schema.Feature(name, scale(Math.abs(least)), plain);
+      return new Schema.Feature(name, step(Math.abs(least), count), plain);
     }
     long lows = Arrays.stream(sorted).filter(value -> value == least).count();
     long highs = Arrays.stream(sorted).filter(value -> value == most).count();
@@ -131,7 +138,7 @@ final class ColumnDraft {
       findings.accept(
           "is a rare flag (%s), so its scale is its step. Scaled by its deviation, it could fill the list alone."
               .formatted(percent(rarer)));
-      return new Schema.Feature(name, scale(most - least), plain);
+      return new Schema.Feature(name, step(most - least, Math.min(lows, highs)), plain);
     }
     Transform transform = hasHeavyTail(sorted) ? tame(sorted, missing, findings) : plain;
     double deviation =
@@ -142,8 +149,8 @@ final class ColumnDraft {
   /** The logarithm keeps the order of large values, but does little for those under 1. */
   private static Transform tame(
       double[] sorted, @Nullable Double missing, Consumer<String> findings) {
-    double low = round(quantile(sorted, 0.01), VALUE_DIGITS);
-    double high = round(quantile(sorted, 0.99), VALUE_DIGITS);
+    double low = roundNear(sorted, 0.01);
+    double high = roundNear(sorted, 0.99);
     if (low < high && hasHeavyTail(Arrays.stream(sorted).map(Transform::signedLog).toArray())) {
       findings.accept(
           "has a heavy tail that a logarithm doesn't mend, so the outer 1% at each end are clipped. Widen the 'clip' if they are what you look for.");
@@ -171,12 +178,35 @@ final class ColumnDraft {
     return sorted[(int) (sorted.length * share)];
   }
 
-  private static double scale(double size) {
-    return size > 0 && Double.isFinite(size) ? round(size, SCALE_DIGITS) : 1;
+  /**
+   * The roundest number within the crowd around a quantile. Its digits end where the crowd's values
+   * begin to differ, so they single none of them out.
+   */
+  private static double roundNear(double[] sorted, double share) {
+    int crowd = Math.max(CROWD, (int) (sorted.length * CROWD_SHARE));
+    int first = Math.clamp((int) (sorted.length * share) - crowd / 2, 0, sorted.length - crowd);
+    return roundest(sorted[first], sorted[first + crowd - 1]);
   }
 
-  private static double round(double value, MathContext digits) {
-    return new BigDecimal(value, digits).doubleValue();
+  private static double roundest(double low, double high) {
+    if (low <= 0) {
+      return high < 0 ? -roundest(-high, -low) : 0;
+    }
+    for (int places = (int) -Math.ceil(Math.log10(high)); ; places++) {
+      double round = BigDecimal.valueOf(low).setScale(places, RoundingMode.CEILING).doubleValue();
+      if (round <= high) {
+        return round;
+      }
+    }
+  }
+
+  /** A flag's step is its records' value, so of a few it tells only the power of ten. */
+  private static double step(double size, long records) {
+    return scale(records < CROWD ? Math.pow(10, Math.rint(Math.log10(size))) : size);
+  }
+
+  private static double scale(double size) {
+    return size > 0 && Double.isFinite(size) ? new BigDecimal(size, SCALE_DIGITS).doubleValue() : 1;
   }
 
   private static String percent(double share) {

@@ -35,7 +35,7 @@ class SchemaDraftTest {
     assertEquals(
         new Schema(
             List.of(
-                new Schema.Feature("a\"x", 120, new Transform(122.5, null, false)),
+                new Schema.Feature("a\"x", 120, new Transform(0.0, null, false)),
                 new Schema.Feature("flat", 1)),
             true),
         draft);
@@ -83,6 +83,33 @@ class SchemaDraftTest {
     assertTrue(file.contains("{\"name\": \"flag\", \"scale\": 1.0}"), file);
     assertEquals(draft, SchemaFile.read(Files.writeString(dir.resolve("s.json"), file), false));
     assertEquals(List.of(), Scanned.of(draft, dir.resolve("s.csv")).warnings);
+  }
+
+  @Test
+  void aDraftHoldsNoSingleRecordsValue() throws IOException {
+    var csv = new StringBuilder("id,gappy,debt,tail,lone\n");
+    for (int id = 0; id < 1000; id++) {
+      csv.append(
+          Joiner.on(',')
+              .join(
+                  id,
+                  id == 0 ? "" : 1_000_000.5 + id,
+                  id == 0 ? "" : -0.25 - id,
+                  (float) (1e-3 / (id + 0.7)),
+                  id == 7 ? "4700\n" : "\n"));
+    }
+    List<Schema.Feature> drafted =
+        SchemaDraft.of(Files.writeString(dir.resolve("s.csv"), csv), ReadOptions.DEFAULT, _ -> {})
+            .features();
+
+    assertEquals(
+        List.of(
+            new Transform(1_000_500.0, null, false),
+            new Transform(-500.0, null, false),
+            new Transform(null, List.of(1.01e-6, 1e-4), false),
+            new Transform(0.0, null, false)),
+        drafted.stream().map(Schema.Feature::transform).toList());
+    assertEquals(10_000, drafted.getLast().scale());
   }
 
   @Test
