@@ -6,8 +6,9 @@
 
 **Cause** A sender that was overtaken read the settings again and repeated, whatever had overtaken it.
 
-**Fix** If the rule has changed to another age since the command began, it ends with exit 1 and leaves that. Retirements still repeat, since they erase nothing.
+**Fix** If the rule has changed to another age since the command began, it ends with exit 1 and leaves that. `machines --retire` and `--readmit` had the same mistake and share the code; any change of the layout counts for them. We first let them repeat, since they erase nothing, but a machine that was said to be safe to switch off could be active again.
+A load that is overtaken also sent its commit without a bound, and now ends with exit 1 after 100.
 
-**Test** `LateCommandTest.aKeepRuleWhoseAnswerWasLostIsNotAppliedAgainOverItsCorrection`.
+**Test** `LateCommandTest.aKeepRuleWhoseAnswerWasLostIsNotAppliedAgainOverItsCorrection`, its twins for a retirement and a readmission, and `aLoadThatIsAlwaysOvertakenEndsAndCanBeResumed`.
 
-**Cost** Of two different rules that are set at once, one must be repeated.
+**Cost** Of two different rules that are set at once, or two machines that are retired at once, one may have to be repeated.

@@ -33,6 +33,8 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
@@ -251,18 +253,11 @@ public final class BankClient {
     if (age.isNegative()) {
       throw new Refusal("The age to keep records for can't be negative.");
     }
-    CatalogHead first = state().getHead();
-    var rule = CatalogCommand.newBuilder().setKeepMillis(age.toMillis());
-    for (CatalogHead head = first;
-        command(rule.setIfSettings(head.getSettingsVersion())).getOvertaken(); ) {
-      head = state().getHead();
-      // An attempt whose answer was lost may have been applied, and corrected since.
-      if (head.getKeepMillis() != age.toMillis()
-          && !head.getKeepReceipt().equals(first.getKeepReceipt())) {
-        throw new Unavailable(
-            "Another change of the keep rule came meanwhile, and stands. Repeat yours if it is still wanted.");
-      }
-    }
+    set(
+        CatalogCommand.newBuilder().setKeepMillis(age.toMillis()),
+        "the keep rule",
+        head -> head.getKeepMillis() == age.toMillis(),
+        CatalogHead::getKeepReceipt);
   }
 
   /** The receipt of the rule's last change, unless an earlier release made it. */
@@ -289,12 +284,12 @@ public final class BankClient {
 
   /** Moves a machine's partitions to the others. {@link #health} shows when they have them. */
   public void retireMachine(String name) {
-    set(CatalogCommand.newBuilder().setRetireMachine(name));
+    setRetired(CatalogCommand.newBuilder().setRetireMachine(name), name, true);
   }
 
   /** Gives a retired machine a share of the partitions again. */
   public void readmitMachine(String name) {
-    set(CatalogCommand.newBuilder().setReadmitMachine(name));
+    setRetired(CatalogCommand.newBuilder().setReadmitMachine(name), name, false);
   }
 
   public BankHealth health() {
@@ -360,11 +355,40 @@ public final class BankClient {
     return peers.askCatalog(BankCalls.QUERY, CatalogQuery.newBuilder().setLatest(true).build());
   }
 
-  /** Each attempt names the settings that it changes, so a copy that comes late is ignored. */
-  private void set(CatalogCommand.Builder setting) {
-    do {
-      setting.setIfSettings(state().getHead().getSettingsVersion());
-    } while (command(setting).getOvertaken());
+  private void setRetired(CatalogCommand.Builder setting, String name, boolean retired) {
+    set(
+        setting,
+        "the machines",
+        head ->
+            head.getLayout().getMachinesList().stream()
+                    .filter(machine -> machine.getName().equals(name))
+                    .anyMatch(machine -> machine.getState() == BankMachine.State.RETIRED)
+                == retired,
+        head -> head.getLayout().getEpoch());
+  }
+
+  /**
+   * Each attempt names the settings that it changes, so a copy that comes late is ignored.
+   *
+   * @param holds whether things are as the setting would leave them
+   * @param version differs after every change of the subject
+   */
+  private void set(
+      CatalogCommand.Builder setting,
+      String subject,
+      Predicate<CatalogHead> holds,
+      Function<CatalogHead, Object> version) {
+    CatalogHead first = state().getHead();
+    for (CatalogHead head = first;
+        command(setting.setIfSettings(head.getSettingsVersion())).getOvertaken(); ) {
+      head = state().getHead();
+      // An attempt whose answer was lost may have been applied, and corrected since.
+      if (!holds.test(head) && !version.apply(head).equals(version.apply(first))) {
+        throw new Unavailable(
+            "Another change of %s came meanwhile, and stands. Repeat yours if it is still wanted."
+                .formatted(subject));
+      }
+    }
   }
 
   private CatalogResult command(CatalogCommand.Builder command) {

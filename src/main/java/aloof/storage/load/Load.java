@@ -50,6 +50,9 @@ public final class Load implements AutoCloseable {
 
   private static final Duration RENEW_AFTER = Duration.ofHours(1);
 
+  /** A repeat is overtaken only by a load that begins and commits within its round trip. */
+  private static final int MOST_COMMITS = 100;
+
   /** A load of fewer pieces than this gains little from a bundle. */
   private static final int LEAST_BUNDLED = 4;
 
@@ -288,7 +291,11 @@ public final class Load implements AutoCloseable {
   /** Sending the commit again shows the catalog that this loader has not given it up. */
   private LoadReceipt submit(CatalogCommand.Commit.Builder commit) {
     CatalogReply reply = command(CatalogCommand.newBuilder().setCommit(commit));
-    while (reply.getResult().getOvertaken()) {
+    for (int sent = 1; reply.getResult().getOvertaken(); sent++) {
+      if (sent == MOST_COMMITS) {
+        throw new Unavailable(
+            "Other loads kept overtaking this one, which changed nothing. Repeat it.");
+      }
       LoadReview.afterRetirements(commit, reply.getUpdate(), peers, scheduler);
       wanted.run();
       commit.setSeenRevision(reply.getUpdate().getHead().getRevision());

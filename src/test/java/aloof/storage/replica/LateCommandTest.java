@@ -133,20 +133,71 @@ class LateCommandTest {
     }
   }
 
-  @Test
-  void aKeepRuleWhoseAnswerWasLostIsNotAppliedAgainOverItsCorrection() {
-    SimBank bank = new SimBank(1, 3, SCHEMA);
+  private static void correctAfterALostAnswer(
+      SimBank bank, Predicate<CatalogCommand> kind, Runnable command, Runnable correction) {
     var first = new AtomicBoolean(true);
     bank.steps.withhold =
-        command -> {
-          if (command.hasKeepMillis() && first.getAndSet(false)) {
-            bank.client.keepFor(Duration.ofDays(9));
-            bank.client.keepFor(Duration.ofDays(90));
+        sent -> {
+          if (kind.test(sent) && first.getAndSet(false)) {
+            command.run();
+            correction.run();
             return true;
           }
           return false;
         };
-    assertThrows(Unavailable.class, () -> bank.client.keepFor(Duration.ofDays(9)));
+    assertThrows(Unavailable.class, command::run);
+  }
+
+  @Test
+  void aRetirementWhoseAnswerWasLostIsNotAppliedAgainOverAReadmission() {
+    SimBank bank = new SimBank(2, 5, SCHEMA);
+    correctAfterALostAnswer(
+        bank,
+        CatalogCommand::hasRetireMachine,
+        () -> bank.client.retireMachine(bank.name(4)),
+        () -> bank.client.readmitMachine(bank.name(4)));
+    assertFalse(bank.client.health().getMachines(4).getRetired());
+  }
+
+  @Test
+  void aReadmissionWhoseAnswerWasLostIsNotAppliedAgainOverARetirement() {
+    SimBank bank = new SimBank(2, 5, SCHEMA);
+    bank.client.retireMachine(bank.name(4));
+    correctAfterALostAnswer(
+        bank,
+        CatalogCommand::hasReadmitMachine,
+        () -> bank.client.readmitMachine(bank.name(4)),
+        () -> bank.client.retireMachine(bank.name(4)));
+    assertTrue(bank.client.health().getMachines(4).getRetired());
+  }
+
+  @Test
+  void aLoadThatIsAlwaysOvertakenEndsAndCanBeResumed() {
+    SimBank bank = new SimBank(3, 3, SCHEMA);
+    var others = new AtomicInteger();
+    bank.steps.withhold =
+        command -> {
+          if (command.getCommit().getReceipt().getKey().equals("slow")
+              && others.incrementAndGet() < 150) {
+            bank.load(bank.rows(0, 1, 3));
+          }
+          return false;
+        };
+    assertThrows(Unavailable.class, () -> bank.load(bank.client, "slow", bank.rows(0, 1, 2)));
+    bank.assertHolds(bank.rows(0, 1, 3));
+    bank.steps.withhold = _ -> false;
+    bank.load(bank.client, "slow", bank.rows(0, 1, 2));
+    bank.assertHolds(bank.rows(0, 1, 2));
+  }
+
+  @Test
+  void aKeepRuleWhoseAnswerWasLostIsNotAppliedAgainOverItsCorrection() {
+    SimBank bank = new SimBank(1, 3, SCHEMA);
+    correctAfterALostAnswer(
+        bank,
+        CatalogCommand::hasKeepMillis,
+        () -> bank.client.keepFor(Duration.ofDays(9)),
+        () -> bank.client.keepFor(Duration.ofDays(90)));
     assertEquals(Duration.ofDays(90), bank.client.keptFor());
   }
 
