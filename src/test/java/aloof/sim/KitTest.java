@@ -15,6 +15,7 @@ import aloof.rpc.Method;
 import aloof.rpc.Role;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.StringValue;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -34,6 +35,7 @@ class KitTest {
   private final Simulation sim = new Simulation(1);
   private final SimNetwork network = new SimNetwork(sim);
   private final List<String> seen = new ArrayList<>();
+  private final Map<String, Member> members = new HashMap<>();
 
   private static final class Tape implements StateMachine {
     ByteString all = ByteString.EMPTY;
@@ -133,13 +135,41 @@ class KitTest {
     assertEquals(List.of("a", "a"), seen);
   }
 
-  @Test
-  void aCutOffLeaderCommitsNothingAndLaterCatchesUp() {
+  private SimRaft startGroup() {
     List<String> names = List.of("a", "b", "c");
     SimRaft group = new SimRaft(sim, network, names);
-    Map<String, Member> members = new HashMap<>();
     names.forEach(name -> members.put(name, Member.start(sim, group, name)));
     members.get("a").write("1");
+    return group;
+  }
+
+  /** A gateway's confirmation of its lead rests on this. */
+  @Test
+  void aLateMessageTeachesADeposedLeaderNothingOfALaterTerm() {
+    SimRaft group = startGroup();
+    Member first = members.get(group.leader().orElseThrow());
+    first.process.start("write", () -> first.write("1"));
+    sim.runFor(Duration.ofMillis(1));
+    // All that it sends about that command is late.
+    network.weather(new Weather(0, 0, 1, ofSeconds(60)));
+    sim.runFor(ofSeconds(2));
+    network.weather(Weather.CALM);
+    first.log.resign("for the test");
+    sim.runFor(ofSeconds(4));
+    Member deposed = members.get(group.leader().orElseThrow());
+    deposed.process.pause();
+    sim.runFor(ofSeconds(60));
+    for (int i = 0; i < 100; i++) {
+      first.write("2");
+    }
+    deposed.process.resume();
+    sim.runFor(Duration.ofMillis(1));
+    assertFalse(deposed.log.leaderTerm() != 0 && deposed.tape.all.toStringUtf8().contains("2"));
+  }
+
+  @Test
+  void aCutOffLeaderCommitsNothingAndLaterCatchesUp() {
+    SimRaft group = startGroup();
     String first = group.leader().orElseThrow();
     network.isolate(first);
     assertThrows(Unavailable.class, () -> members.get(first).write("x"));

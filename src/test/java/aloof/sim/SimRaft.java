@@ -375,7 +375,8 @@ public final class SimRaft {
 
     private void learn(Member sender, int index) {
       believedLeader = sender.name;
-      if (sender != member && sender.saved != null && sender.saved.index > applied + 1) {
+      // A late message's sender may have saved a later term's state, whose news would depose us.
+      if (leadingTerm == 0 && sender.saved != null && sender.saved.index > applied + 1) {
         restore(sender.saved);
       }
       while (applied < index) {

@@ -1,6 +1,7 @@
 package aloof.raft.ratis;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -64,12 +65,14 @@ final class RatisLogTest {
       Node follower = group.node(group.followers().getFirst());
       old.add("first");
       old.read();
+      long term = old.log.leaderTerm();
       group.isolate(old.name);
       assertThrows(Unavailable.class, () -> old.log.catchUp(Duration.ofMillis(200)));
       assertThrows(Unavailable.class, () -> old.add("never", Duration.ofMillis(200)));
       follower.add("second");
       group.heal();
       assertEquals(List.of("first", "second"), old.read());
+      assertNotEquals(term, old.log.leaderTerm());
     }
   }
 
