@@ -246,6 +246,9 @@ public final class SimRaft {
     for (Member member : members.values()) {
       if (member.running() && !hasQuorum(member.log) && sim.chance(0.1)) {
         member.log.leadingTerm = 0;
+        if (leader == null || !linked(leader.member, member)) {
+          member.log.believedLeader = null;
+        }
       }
     }
     sim.after(sim.millis(150, 350), this::tick);

@@ -11,6 +11,7 @@ import aloof.proto.Question;
 import aloof.proto.RunRecord;
 import aloof.sim.Change.Row;
 import aloof.storage.piece.Batch;
+import aloof.testing.KnownBug;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
@@ -21,6 +22,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
@@ -67,31 +69,28 @@ class StoredLeasesTest {
 
   @BeforeEach
   void leaseTheGroups() {
-    for (int group = 0; group < GROUPS; group++) {
-      double[] center = sim.random().doubles(FEATURES, -3000, 3000).toArray();
-      for (int m = 0; m < BANKS * MEMBERS_A_BANK; m++) {
-        double[] values =
-            Arrays.stream(center).map(x -> x + 1e-3 * sim.random().nextGaussian()).toArray();
-        RecordId id = RecordId.of(FIRST_MEMBER + members.size());
-        members.add(new Member(m % BANKS, group, new Row(id, values, Batch.NO_TIME)));
-      }
-    }
+    addGroups(1);
     loadOrdinaryRecords(200);
     change(false, _ -> true);
-    // In about one order of replies in five, a few members leave beside their nominee. Those get
-    // hints in place of leases, and come again in every run.
-    for (int tries = 1; !leasesAll(); tries++) {
-      assertTrue(tries < 6, "No first run leased every member");
-      restart((node, _) -> node.indexDisk.names().forEach(node.indexDisk::lose));
-    }
+    assertTrue(membersThatLeave().size() >= GROUPS);
+    // A group's outermost members join its lease in the next run.
+    assertEquals(Set.of(), membersThatLeave());
     idle();
     assertEquals(members, witnesses());
   }
 
-  private boolean leasesAll() {
-    assertTrue(membersThatLeave().size() >= GROUPS);
-    // A group's outermost members join its lease in the next run.
-    return membersThatLeave().isEmpty();
+  private void addGroups(long seed) {
+    // Not the simulation's dice, which any change of the protocol deals anew.
+    Random random = new Random(seed);
+    for (int group = 0; group < GROUPS; group++) {
+      double[] center = random.doubles(FEATURES, -3000, 3000).toArray();
+      for (int m = 0; m < BANKS * MEMBERS_A_BANK; m++) {
+        double[] values =
+            Arrays.stream(center).map(x -> x + 1e-3 * random.nextGaussian()).toArray();
+        RecordId id = RecordId.of(FIRST_MEMBER + members.size());
+        members.add(new Member(m % BANKS, group, new Row(id, values, Batch.NO_TIME)));
+      }
+    }
   }
 
   private void perform(Runnable script) {
@@ -205,6 +204,16 @@ class StoredLeasesTest {
               return files.stream().anyMatch(file -> Bytes.indexOf(file, print) >= 0);
             })
         .toList();
+  }
+
+  @Test
+  @KnownBug("leases-miss-some-members")
+  void everyMemberOfATightGroupIsLeased() {
+    List<Member> leased = List.copyOf(members);
+    addGroups(6);
+    change(false, member -> !leased.contains(member));
+    var _ = membersThatLeave();
+    assertEquals(Set.of(), membersThatLeave());
   }
 
   @Test

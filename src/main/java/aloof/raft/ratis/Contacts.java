@@ -4,6 +4,7 @@ import aloof.proto.RaftStanding;
 import aloof.raft.membership.MemberCalls;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,10 +41,8 @@ final class Contacts {
       return failed - answered >= FAILURES;
     }
 
-    synchronized boolean missesOnly(int member, long ping) {
-      return answered >= ping
-          && standing.getVoting()
-          && standing.getCannotCallList().equals(List.of(member));
+    synchronized boolean votesAnd(Predicate<RaftStanding> state, long ping) {
+      return answered >= ping && standing.getVoting() && state.test(standing);
     }
   }
 
@@ -69,8 +68,8 @@ final class Contacts {
     return others.stream().filter(Contact::isLost).map(other -> other.seat).toList();
   }
 
-  /** Whether the last ping found that the others could go on without this seat, but not call it. */
-  synchronized boolean areCutOffFrom(int self) {
-    return others.size() > 1 && others.stream().allMatch(other -> other.missesOnly(self, pings));
+  /** Whether the last ping found that the others vote, are a majority, and are all in this state. */
+  synchronized boolean allVoteAnd(Predicate<RaftStanding> state) {
+    return others.size() > 1 && others.stream().allMatch(other -> other.votesAnd(state, pings));
   }
 }

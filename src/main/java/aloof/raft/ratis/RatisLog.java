@@ -37,6 +37,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
@@ -70,6 +71,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
       ByteString.copyFrom(ClientId.randomId().toByteString().toByteArray());
   private final AtomicLong calls = new AtomicLong();
   private volatile @Nullable MemberSupervisor keeper;
+  private volatile BooleanSupplier slowDisk = () -> false;
 
   /**
    * Serves the group's calls on the endpoint. They fail until {@link #start}.
@@ -106,6 +108,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
                 .setSupportedLevel(level.supported())
                 .setNow(scheduler.now().toEpochMilli())
                 .addAllCannotCall(contacts.cannotCall())
+                .setSlowDisk(slowDisk.getAsBoolean())
                 .build());
     peers.serve(endpoint, MemberCalls.READ, _ -> readPoint());
     peers.serve(
@@ -153,14 +156,30 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
 
   private void keepInTouch() {
     // A member that has just come back is still missed until the others' next ping.
-    int missed = 0;
+    int unfit = 0;
     while (!scheduler.await(closed, PING_PAUSE)) {
-      missed = contacts.areCutOffFrom(config.seat()) ? missed + 1 : 0;
-      if (missed > 2) {
-        resign("no other member can call it");
+      Optional<String> why = whyOthersWouldLeadBetter();
+      unfit = why.isPresent() ? unfit + 1 : 0;
+      if (unfit > 2) {
+        why.ifPresent(this::resign);
       }
       contacts.ping();
     }
+  }
+
+  private Optional<String> whyOthersWouldLeadBetter() {
+    if (contacts.allVoteAnd(other -> other.getCannotCallList().equals(List.of(config.seat())))) {
+      return Optional.of("no other member can call it");
+    }
+    return slowDisk.getAsBoolean()
+            && contacts.allVoteAnd(other -> !other.getSlowDisk() && other.getCannotCallCount() == 0)
+        ? Optional.of("its disk is slow, and the other members' are not")
+        : Optional.empty();
+  }
+
+  /** Tells this member how to know that its disk is too slow for a leader. */
+  public void watchDisk(BooleanSupplier isSlow) {
+    slowDisk = isSlow;
   }
 
   @Override

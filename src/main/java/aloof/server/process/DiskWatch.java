@@ -28,12 +28,18 @@ public final class DiskWatch {
   /** Counted in ticks of this process, so that a pause of its own is not blamed on the disk. */
   private static final int PATIENCE = 10;
 
+  /** A commit needs its leader's own sync, and is given up after three to five seconds. */
+  private static final int SLOW_TICKS = 2;
+
+  private static final int SLOW_PROBES = 3;
+
   private final String name;
   private final Runnable probe;
   private final List<Suspendable> sockets;
   private final Scheduler scheduler;
   private volatile @Nullable String trouble;
   private volatile boolean failing;
+  private volatile int slowProbes;
 
   /**
    * Watches nothing until it is run.
@@ -59,18 +65,25 @@ public final class DiskWatch {
     return failing;
   }
 
+  /** Whether the last few probes were all too slow for a leader. */
+  public boolean isSlow() {
+    return slowProbes >= SLOW_PROBES;
+  }
+
   public void runForever() {
     while (true) {
       scheduler.sleep(TICK);
       CompletableFuture<?> answered = scheduler.fork("probe the disk", Executors.callable(probe));
-      for (int ticks = 1; !scheduler.await(answered, TICK); ticks++) {
-        if (ticks == PATIENCE) {
+      int ticks = 0;
+      while (!scheduler.await(answered, TICK)) {
+        if (++ticks == PATIENCE) {
           String why = "The disk of %s has not answered for %d s.".formatted(name, PATIENCE);
           trouble = why;
           sockets.forEach(socket -> socket.suspend(why));
           LOG.log(Level.ERROR, why + " It acts as down until the disk answers.");
         }
       }
+      slowProbes = ticks < SLOW_TICKS ? 0 : Math.min(SLOW_PROBES, slowProbes + 1);
       failing = answered.isCompletedExceptionally();
       if (trouble != null) {
         trouble = null;

@@ -57,6 +57,7 @@ public final class HeldSeat implements Endpoint, AutoCloseable {
             scheduler,
             context::bytesBetweenCoordinators,
             ProcessContext::stop);
+    log.watchDisk(context.disk::isSlow);
     atEnd(log::close);
     atEnd(context.trust::leaveLog);
   }

@@ -175,6 +175,7 @@ public final class CatalogService {
     }
     roster.hear(caller.name(), beat);
     return NodeHeartbeatReply.newBuilder()
+        .setCurrent(log.voting() && log.leader().isPresent())
         .setHistory(head.getHistory())
         .setRevision(head.getRevision())
         .addAllDown(roster.down(head.getLayout().getMachinesList()))

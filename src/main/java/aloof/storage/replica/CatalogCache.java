@@ -131,6 +131,9 @@ public final class CatalogCache {
 
   public synchronized void hear(NodeHeartbeatReply reply) {
     if (reply.getRevision() > 0 && reply.getHistory() != heardHistory) {
+      if (!reply.getCurrent()) {
+        return;
+      }
       heardHistory = reply.getHistory();
       heardRevision = 0;
       if (view.head().getHistory() != heardHistory) {
@@ -196,8 +199,9 @@ public final class CatalogCache {
   }
 
   private CatalogView refresh(CatalogQuery.Builder query, Collection<Integer> partitions) {
+    // Histories have no order, so only a member that has caught up can say which is the newer.
     return refresh(view, query.clone(), partitions)
-        .or(() -> refresh(CatalogView.empty(), query, partitions))
+        .or(() -> refresh(CatalogView.empty(), query.setLatest(true), partitions))
         .orElseThrow();
   }
 

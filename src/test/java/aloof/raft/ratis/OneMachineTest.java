@@ -29,6 +29,20 @@ final class OneMachineTest {
   }
 
   @Test
+  void aLeaderWithASlowDiskGivesWayOnlyToFasterOnes() {
+    try (TestRaftGroup group = new TestRaftGroup(root, "x", "y", "z").up()) {
+      var leader = group.leader();
+      long term = leader.log.leaderTerm();
+      group.followers().forEach(name -> group.node(name).log.watchDisk(() -> true));
+      leader.log.watchDisk(() -> true);
+      group.scheduler.sleep(Duration.ofSeconds(6));
+      assertEquals(term, leader.log.leaderTerm());
+      group.followers().forEach(name -> group.node(name).log.watchDisk(() -> false));
+      group.eventually("another leader", () -> !group.leader().equals(leader));
+    }
+  }
+
+  @Test
   void aFollowerThatTakesNoCallsIsNamedAndCostsNoElection() {
     try (TestRaftGroup group = new TestRaftGroup(root, "x", "y", "z").up()) {
       var leader = group.leader();

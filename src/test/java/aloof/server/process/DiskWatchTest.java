@@ -3,6 +3,8 @@ package aloof.server.process;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import aloof.rpc.Suspendable;
 import aloof.sim.SimProcess;
@@ -15,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -65,6 +68,19 @@ class DiskWatchTest implements Suspendable {
     process.resume();
     sim.runFor(ofMinutes(1));
     assertEquals(List.of(), seen);
+  }
+
+  @Test
+  void aDiskIsSlowAfterSeveralSlowAnswersUntilItsNextQuickOne() {
+    var delay = new AtomicReference<>(ofSeconds(5));
+    DiskWatch watch = watch(() -> process.sleep(delay.get()));
+    sim.runFor(ofSeconds(8));
+    assertFalse(watch.isSlow());
+    sim.runFor(ofSeconds(12));
+    assertTrue(watch.isSlow());
+    delay.set(Duration.ofMillis(1500));
+    sim.runFor(ofSeconds(10));
+    assertFalse(watch.isSlow());
   }
 
   @Test

@@ -118,6 +118,23 @@ class StorageFaultTest {
   }
 
   @Test
+  void aMemberThatHasMissedANewHistoryTakesNoNodeBackToTheOld() {
+    SimBank bank = bank(1, 5, SCHEMA);
+    bank.load(bank.rows(0, 50, 1));
+    String leader = bank.leader();
+    String stale = bank.name(leader.equals(bank.name(0)) ? 1 : 0);
+    for (int member = 0; member < 3; member++) {
+      bank.network.cut(bank.name(member), stale);
+    }
+    bank.bank().skipTo(1000);
+    bank.sim.runFor(Duration.ofSeconds(30));
+    for (int look = 0; look < 500; look++) {
+      bank.sim.runFor(Duration.ofMillis(20));
+      assertTrue(bank.node(bank.name(4)).ready());
+    }
+  }
+
+  @Test
   void aNodeWithAViewOfAnotherHistoryDoesNotCallASnapshotRetired() {
     SimBank bank = bank(1, 5, SCHEMA);
     String late = bank.name(4);

@@ -218,7 +218,8 @@ class WebStateTest {
     assertTrue(accepts(verdicts, heeding("Ana", "fraud", "anew", 3)));
     assertTrue(accepts(verdicts, heeding("Ana", "", "", 4)));
     assertFalse(accepts(verdicts, heeding("Bo", "", "", 2).setEraseNotes(true)), "a late retry");
-    assertTrue(accepts(verdicts, heeding("Ana", "fraud", "anew", 0)), "after her own removal");
+    assertFalse(accepts(verdicts, heeding("Ana", "fraud", "a name", 0)), "her erased note");
+    assertTrue(accepts(verdicts, heeding("Ana", "fraud", "", 0)), "after her own removal");
   }
 
   @Test
