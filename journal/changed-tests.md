@@ -7,7 +7,7 @@ An old test may change only if it was wrong, and only for one that is as strict.
 
 | Test | Change | Why | What restores it |
 |---|---|---|---|
-| `StoredLeasesTest` | The set-up required that no member of a tight group leaves in the second run. It now wipes the indexes and tries up to six times | The old assertion was right: the changelog of 0.3.0 says of such a group that "none of it leaves again". By [its own entry](bugs/tests-stored-leases-depend-on-timing.md), members leave in every run for 4 of 30 seeds. No test or known issue shows that | Have members that leave beside their nominee join its lease, and take the loop out. Until then, add the old assertion as a `@KnownBug` test, and a known issue |
+| `StoredLeasesTest` | The set-up required that no member of a tight group leaves in the second run. It was made to wipe the indexes and try up to six times | The old assertion was right: the changelog of 0.3.0 says of such a group that "none of it leaves again". By [its own entry](bugs/leases-miss-some-members.md), members leave in every run for 4 of 30 seeds. No test or known issue shows that | Have members that leave beside their nominee join its lease, and take the loop out. Until then, add the old assertion as a `@KnownBug` test, and a known issue. The loop has since gone, and both are there |
 
 ## The other changes
 
