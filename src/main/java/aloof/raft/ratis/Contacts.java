@@ -68,7 +68,9 @@ final class Contacts {
     return others.stream().filter(Contact::isLost).map(other -> other.seat).toList();
   }
 
-  /** Whether the last ping found that the others vote, are a majority, and are all in this state. */
+  /**
+   * Whether the last ping found that the others vote, are a majority, and are all in this state.
+   */
   synchronized boolean allVoteAnd(Predicate<RaftStanding> state) {
     return others.size() > 1 && others.stream().allMatch(other -> other.votesAnd(state, pings));
   }

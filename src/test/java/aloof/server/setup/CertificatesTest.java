@@ -134,7 +134,8 @@ class CertificatesTest {
       FolderPaths layout = cluster.local().layout();
       Path late = Files.copy(layout.process(NODE).key(), temp.resolve("late.key"));
       cluster.pause(NODE);
-      assertHas(Aloof.run("setup", "renew", cluster.dir(), "--authority").ok().err(), "key': feed.");
+      assertHas(
+          Aloof.run("setup", "renew", cluster.dir(), "--authority").ok().err(), "key': feed.");
       Path fresh = Files.move(layout.process(NODE).key(), temp.resolve("fresh.key"));
       Files.move(late, layout.process(NODE).key());
       cluster.resume(NODE);
