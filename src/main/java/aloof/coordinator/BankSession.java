@@ -45,7 +45,7 @@ final class BankSession {
 
   private final String bank;
   private final LeaderTerm lead;
-  private final LinkMeter meter = new LinkMeter();
+  final LinkMeter meter = LinkMeter.atCoordinator();
   final Fence fence;
 
   // Guarded by this.
@@ -59,13 +59,15 @@ final class BankSession {
     final OpenCalls<FromBank> calls;
     final LinkHello hello;
     final ProgressKeeper progress;
+    private final LinkMeter meter;
 
     /** What the bank's copy of the history is known to hold. */
     volatile long revision;
 
     volatile @Nullable BrokenInvariant broken;
 
-    Session(Link<ToBank> link, LinkHello hello, LeaderTerm lead) {
+    Session(Link<ToBank> link, LinkHello hello, LinkMeter meter, LeaderTerm lead) {
+      this.meter = meter;
       this.calls = new OpenCalls<>(lead.scheduler);
       this.progress = new ProgressKeeper(link.peer().bank(), link, hello, lead);
       this.link = link;
@@ -78,9 +80,12 @@ final class BankSession {
     }
 
     CompletableFuture<FromBank> call(ToBank.Builder request) {
-
       return calls.make(
-          call -> link.send(BrokenInvariant.checkSize(request.setCall(call).build())));
+          call -> {
+            ToBank message = BrokenInvariant.checkSize(request.setCall(call).build());
+            meter.note(message);
+            link.send(message);
+          });
     }
   }
 
@@ -375,14 +380,15 @@ final class BankSession {
    * @param earlier what former leaders had saved
    */
   synchronized BankTally tally(long run, BankTally earlier) {
+    meter.follow(lead.history);
     LinkMeter.Bytes here = meter.during(run);
     RunAccount counted =
         RunAccount.newBuilder()
             .setDisclosedRecords(earlier.getDisclosedRecords())
             .setNewRecords(earlier.getNewRecords())
             .setRecordsInDay(earlier.getRecordsInDay())
-            .setBytesSent(earlier.getBytesSent() + here.received())
-            .setBytesReceived(earlier.getBytesReceived() + here.sent())
+            .setBytesSent(earlier.getBytesSent() + here.sent())
+            .setBytesReceived(earlier.getBytesReceived() + here.received())
             .build();
     RunAccount best = larger(counted, accounts.getOrDefault(run, counted));
     BankTally.Builder tally = BankTally.newBuilder();

@@ -64,6 +64,7 @@ final class InboundLink implements Consumer<FromBank> {
     } else if (message.hasReport()) {
       to.session().progress.hear(message.getReport());
     } else {
+      to.line().meter.note(message);
       to.line().noteAccounts(message.getAccountsList());
       to.session().calls.answer(message.getCall(), message);
     }
@@ -105,7 +106,7 @@ final class InboundLink implements Consumer<FromBank> {
     if (!line.fence.isLive(hello)) {
       leader.lead.catchUp();
     }
-    BankSession.Session session = new BankSession.Session(link, hello, leader.lead);
+    BankSession.Session session = new BankSession.Session(link, hello, line.meter, leader.lead);
     judged = session;
     BankSession.Session holder = line.open();
     Fence.Verdict verdict = line.fence.judge(session, holder);

@@ -1,5 +1,6 @@
 package aloof.coordinator;
 
+import aloof.gateway.ByteShares;
 import aloof.ledger.History;
 import aloof.ledger.Ledger;
 import aloof.model.Refusal;
@@ -36,6 +37,7 @@ public final class LeaderTerm {
   final Signal changed;
 
   private final ReplicatedLog log;
+  private final ByteShares replication;
   private final GroupClock clock;
   private final long term;
   private final long lastRestore;
@@ -51,6 +53,7 @@ public final class LeaderTerm {
       Scheduler scheduler) {
     this.term = term;
     this.log = log;
+    this.replication = new ByteShares(log::replicationBytes);
     this.lastRestore = log.lastRestore();
     this.ledger = ledger;
     this.history = ledger.history();
@@ -90,8 +93,17 @@ public final class LeaderTerm {
     return Duration.ofMillis(Math.clamp(time - now(), 0, IDLE.toMillis()));
   }
 
-  long replicationBytes() {
-    return log.replicationBytes();
+  /** The run's share of the bytes between the coordinators, since the first call for it. */
+  long replicationBytes(long run) {
+    replication.follow(history);
+    return replication.of(run);
+  }
+
+  /** Keeps a run's last write out of other runs' shares, and returns the bytes of its copies. */
+  long replicateLast(long commandBytes) {
+    long bytes = commandBytes * Math.max(0, seating().getHoldersCount() - 1);
+    replication.note(ByteShares.ENDED, bytes);
+    return bytes;
   }
 
   public static LedgerCommand.Builder command() {

@@ -33,7 +33,6 @@ final class RunDriver implements RunKeeper {
   private final LeaderTerm lead;
   private final RunBanks banks;
   private final RunTally earlier;
-  private final long replicationAtStart;
 
   private volatile Progress progress;
 
@@ -48,7 +47,8 @@ final class RunDriver implements RunKeeper {
     RunTally saved = lead.ledger.saved(id).tally();
     earlier = saved.getBanksCount() > 0 ? saved : run.getTally();
     progress = earlier.getProgress();
-    replicationAtStart = lead.replicationBytes();
+    // Starts the count.
+    var _ = lead.replicationBytes(id);
   }
 
   /** Returns when the run has ended or the lead is lost. */
@@ -118,7 +118,7 @@ final class RunDriver implements RunKeeper {
                           .setRun(id)
                           .setStatus(Status.SCORED)
                           .setScore(score)
-                          .setTally(tally())));
+                          .setTally(lastTally(0, 0))));
       case Outcome.OutOfReach(String reason) ->
           end(
               Status.INCOMPLETE,
@@ -133,14 +133,15 @@ final class RunDriver implements RunKeeper {
   }
 
   private void commit(Outcome.Proposal proposal) {
+    var commit =
+        LedgerCommand.Commit.newBuilder()
+            .setRun(id)
+            .setList(Stored.pack(proposal.list()))
+            .addAllCertificates(proposal.certificates());
+    RunTally tally = lastTally(commit.build().getSerializedSize(), commit.getList().getSerializedSize());
     publish(
         LeaderTerm.command()
-            .setCommit(
-                LedgerCommand.Commit.newBuilder()
-                    .setRun(id)
-                    .setList(Stored.pack(proposal.list()))
-                    .addAllCertificates(proposal.certificates())
-                    .setTally(RunResult.compared(run, tally(), lead.history))));
+            .setCommit(commit.setTally(RunResult.compared(run, tally, lead.history))));
   }
 
   private void publish(LedgerCommand.Builder result) {
@@ -206,7 +207,7 @@ final class RunDriver implements RunKeeper {
                     .setStatus(status)
                     .setReason(reason)
                     .addAllWaitingFor(waitingFor)
-                    .setTally(tally())));
+                    .setTally(lastTally(reason.length(), reason.length()))));
   }
 
   /** The run as it stands now. */
@@ -229,11 +230,27 @@ final class RunDriver implements RunKeeper {
         RunTally.newBuilder()
             .setProgress(progress)
             .setReplicationBytes(
-                earlier.getReplicationBytes() + lead.replicationBytes() - replicationAtStart);
+                earlier.getReplicationBytes() + lead.replicationBytes(id));
     earlier
         .getBanksList()
         .forEach(bank -> tally.addBanks(banks.line(bank.getBank()).tally(id, bank)));
     return tally.build();
+  }
+
+  /**
+   * The tally for the run's last write. That write and each bank's copy of it have yet to move, so
+   * they count by their contents: the tally itself, and so many bytes beside it.
+   */
+  private RunTally lastTally(long toCoordinator, long toBank) {
+    RunTally counted = tally();
+    long own = counted.getSerializedSize();
+    RunTally.Builder tally = counted.toBuilder();
+    for (BankTally.Builder bank : tally.getBanksBuilderList()) {
+      bank.setBytesReceived(bank.getBytesReceived() + own + toBank);
+    }
+    return tally
+        .setReplicationBytes(counted.getReplicationBytes() + lead.replicateLast(own + toCoordinator))
+        .build();
   }
 
   private boolean isOurs() {

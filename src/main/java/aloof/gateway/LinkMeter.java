@@ -1,50 +1,92 @@
 package aloof.gateway;
 
 import aloof.ledger.History;
+import aloof.proto.FromBank;
+import aloof.proto.ToBank;
 import aloof.rpc.Link;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 
-/** Socket bytes over a series of links, and each run's share: all that moved since it began. */
+/** Socket bytes over a series of one bank's links, at either end, and each run's share of them. */
 public final class LinkMeter {
-  /** As this end of the links sees them. */
-  public record Bytes(long sent, long received) {
-    Bytes plus(Link<?> link) {
-      return new Bytes(sent + link.bytesSent(), received + link.bytesReceived());
-    }
+  /** As the bank sees them. */
+  public record Bytes(long sent, long received) {}
+
+  private final boolean atBank;
+  private final List<Link<?>> open = new ArrayList<>();
+  private Bytes closed = new Bytes(0, 0);
+  private final ByteShares sent = new ByteShares(() -> total().sent);
+  private final ByteShares received = new ByteShares(() -> total().received);
+
+  /** The run of each unanswered call, since an answer doesn't name it. */
+  private final Map<Long, Long> calls = new HashMap<>();
+
+  private LinkMeter(boolean atBank) {
+    this.atBank = atBank;
   }
 
-  private final List<Link<?>> open = new ArrayList<>();
-  private final Map<Long, Bytes> began = new TreeMap<>();
-  private Bytes closed = new Bytes(0, 0);
+  static LinkMeter atBank() {
+    return new LinkMeter(true);
+  }
+
+  public static LinkMeter atCoordinator() {
+    return new LinkMeter(false);
+  }
 
   public synchronized void count(Link<?> link) {
     for (var links = open.iterator(); links.hasNext(); ) {
       Link<?> earlier = links.next();
       if (earlier.closed().isDone()) {
-        closed = closed.plus(earlier);
+        closed = plus(closed, earlier);
         links.remove();
       }
     }
     open.add(link);
   }
 
-  /** The bytes since the first call for this run. */
-  public synchronized Bytes during(long run) {
-    Bytes total = closed;
-    for (Link<?> link : open) {
-      total = total.plus(link);
+  public synchronized void note(ToBank message) {
+    if (message.hasSolve()) {
+      long run = message.getSolve().getQuestion().getRun();
+      calls.put(message.getCall(), run);
+      received.note(run, message.getSerializedSize());
     }
-    began.putIfAbsent(run, total);
-    Bytes start = began.get(run);
-    return new Bytes(total.sent - start.sent, total.received - start.received);
+    for (var list : message.getSync().getPage().getListsList()) {
+      received.note(ByteShares.ENDED, list.getPacked().size());
+    }
+  }
+
+  public synchronized void note(FromBank message) {
+    Long run = message.hasSolved() ? calls.remove(message.getCall()) : null;
+    if (run != null) {
+      sent.note(run, message.getSerializedSize());
+    }
+  }
+
+  /** The run's share since the first call for it. */
+  public synchronized Bytes during(long run) {
+    return new Bytes(sent.of(run), received.of(run));
   }
 
   /** Starts counting for the running runs, and drops those that have ended. */
   public synchronized void follow(History history) {
-    began.keySet().removeIf(run -> history.run(run).isPresent() && !history.isRunning(run));
-    history.running().forEach(run -> during(run.getQuestion().getRun()));
+    calls.values().removeIf(run -> ByteShares.hasEnded(run, history));
+    sent.follow(history);
+    received.follow(history);
+  }
+
+  private Bytes total() {
+    Bytes total = closed;
+    for (Link<?> link : open) {
+      total = plus(total, link);
+    }
+    return total;
+  }
+
+  private Bytes plus(Bytes bytes, Link<?> link) {
+    return new Bytes(
+        bytes.sent + (atBank ? link.bytesSent() : link.bytesReceived()),
+        bytes.received + (atBank ? link.bytesReceived() : link.bytesSent()));
   }
 }

@@ -2,8 +2,10 @@ package aloof.gateway;
 
 import aloof.gateway.privacy.Privacy;
 import aloof.ledger.History;
+import aloof.proto.FromBank;
 import aloof.proto.RunAccount;
 import aloof.proto.RunRecord;
+import aloof.proto.ToBank;
 import aloof.rpc.Link;
 import java.util.List;
 
@@ -14,7 +16,7 @@ import java.util.List;
 final class RunAccounts {
   private final History history;
   private final Privacy privacy;
-  private final LinkMeter meter = new LinkMeter();
+  private final LinkMeter meter = LinkMeter.atBank();
 
   RunAccounts(History history, Privacy privacy) {
     this.history = history;
@@ -26,9 +28,18 @@ final class RunAccounts {
     meter.count(link);
   }
 
-  /** Starts counting for runs that the bank has just heard of. */
-  void begin(List<RunRecord> runs) {
-    runs.forEach(run -> meter.during(run.getQuestion().getRun()));
+  /** Also starts counting for the runs that the message announces. */
+  void note(ToBank message) {
+    meter.note(message);
+    for (RunRecord run : message.getSync().getPage().getRunsList()) {
+      if (run.getStatus() == RunRecord.Status.RUNNING) {
+        var _ = meter.during(run.getQuestion().getRun());
+      }
+    }
+  }
+
+  void note(FromBank message) {
+    meter.note(message);
   }
 
   List<RunAccount> list() {

@@ -264,7 +264,7 @@ final class Uplink {
       // A coordinator says nothing before the hello, so nothing arrives during construction.
       link = dialer.dial(address, this::receive);
       egress =
-          new Egress(link, accounts::list, sent -> tap.accept(crossing().setSent(sent).build()));
+          new Egress(link, accounts::list, this::noteSent);
       accounts.count(link);
       var _ = link.closed().thenRun(changed::fire);
     }
@@ -382,6 +382,11 @@ final class Uplink {
       }
     }
 
+    private void noteSent(FromBank message) {
+      tap.accept(crossing().setSent(message).build());
+      accounts.note(message);
+    }
+
     private void receive(ToBank message) {
       try {
         tap.accept(crossing().setReceived(message).build());
@@ -409,7 +414,7 @@ final class Uplink {
         recorded = message.getRecorded();
         changed.fire();
       } else if (message.hasSync() || message.hasSolve()) {
-        accounts.begin(message.getSync().getPage().getRunsList());
+        accounts.note(message);
         scheduler.start("answer the coordinator", () -> host.answer(message, egress, this::report));
 
       } else if (message.hasTrust()) {

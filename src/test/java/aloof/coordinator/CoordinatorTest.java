@@ -28,7 +28,12 @@ import aloof.proto.RunAccount;
 import aloof.proto.RunRecord;
 import aloof.proto.SnapshotRecord;
 import aloof.proto.SnapshotRecord.State;
+import aloof.proto.RunTally;
+import aloof.proto.SeatHolder;
+import aloof.proto.Seating;
 import aloof.proto.StartRun;
+import aloof.testing.KnownBug;
+import java.util.Collections;
 import aloof.proto.SyncReply;
 import aloof.proto.SyncRequest;
 import aloof.proto.TakeOver;
@@ -241,8 +246,12 @@ class CoordinatorTest {
   }
 
   private RunRecord startRun() {
+    return startRun("k");
+  }
+
+  private RunRecord startRun(String key) {
     return operator.start(
-        "k", Question.newBuilder().setTop(1).setNeighbors(1).build(), Duration.ofMinutes(1));
+        key, Question.newBuilder().setTop(1).setNeighbors(1).build(), Duration.ofMinutes(1));
   }
 
   @Test
@@ -273,6 +282,45 @@ class CoordinatorTest {
     assertEquals(List.of("a", "b"), run.getWaitingForList());
     assertEquals(1L << 33, run.getTally().getBanks(1).getBytesSent());
     assertEquals(5, RunResult.disclosedRecords(run));
+  }
+
+  private RunTally tallyAtEnd(RunRecord started) {
+    return operator.await(started, _ -> {}).run().getTally();
+  }
+
+  @Test
+  void overlappingRunsCountNoByteTwice() {
+    List<RunRecord> runs = List.of(startRun("one"), startRun("two"));
+    Played a = new Played("a");
+    a.sync(1);
+    a.link.send(ToBank.newBuilder().setUnavailable("x".repeat(100_000)).build());
+    log.replicationBytes += 1000;
+    List<RunTally> tallies = runs.stream().map(this::tallyAtEnd).toList();
+    long received = tallies.stream().mapToLong(tally -> tally.getBanks(0).getBytesReceived()).sum();
+    assertEquals(100, received / 1000, 1);
+    assertEquals(1000, tallies.stream().mapToLong(RunTally::getReplicationBytes).sum());
+  }
+
+  @Test
+  void aRunCountsItsLastWrite() {
+    log.seating =
+        Seating.newBuilder()
+            .addAllHolders(Collections.nCopies(3, SeatHolder.getDefaultInstance()))
+            .build();
+    RunRecord run = operator.await(startRun(), _ -> {}).run();
+    assertTrue(run.getTally().getReplicationBytes() >= 2L * run.getReason().length());
+  }
+
+  @Test
+  @KnownBug("bytes-K25-run-bytes-are-inexact")
+  void aFailoverLosesNoReplicatedBytes() {
+    RunRecord started = startRun();
+    sim.runFor(Duration.ofSeconds(1));
+    log.replicationBytes += 1000;
+    log.leads = false;
+    sim.runFor(Duration.ofSeconds(15));
+    log.leads = true;
+    assertEquals(1000, tallyAtEnd(started).getReplicationBytes());
   }
 
   /** The run must end long before its deadline, although bank b is away. */

@@ -8,12 +8,11 @@ import java.util.Map;
 final class ByteRules {
   /**
    * The relays count from before the request until the client has its answer, and so also see the
-   * run's announcement, its commit and its list on the way to the banks, which the report can't
-   * hold.
+   * run's announcement and the envelopes of its commit and its list, which the report can't hold.
    */
   private static final long EDGE_BYTES = 2048;
 
-  private static final long EDGE_BYTES_PER_ENTRY = 40;
+  private static final long EDGE_BYTES_PER_ENTRY = 1;
 
   private ByteRules() {}
 

@@ -1,5 +1,6 @@
 package aloof.raft;
 
+import aloof.proto.Seating;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.time.Instant;
@@ -26,6 +27,19 @@ public final class MemoryLog implements ReplicatedLog {
   @Override
   public Map<Integer, Instant> peerClocks(Duration timeout) {
     return timeout.compareTo(roundTrip) < 0 ? Map.of() : peerClocks.get();
+  }
+
+  public long replicationBytes;
+  public Seating seating = Seating.getDefaultInstance();
+
+  @Override
+  public long replicationBytes() {
+    return replicationBytes;
+  }
+
+  @Override
+  public Seating seating() {
+    return seating;
   }
 
   @Override
