@@ -30,6 +30,11 @@ public final class Findings {
     return () -> new Findings(kept.renumbered(), new RowNumbering());
   }
 
+  /** The newest position at which the records were seen to change. It is stored with the leases. */
+  public long position() {
+    return leases.position();
+  }
+
   Leases leases() {
     return leases;
   }

@@ -54,6 +54,10 @@ final class Leases {
     return copy;
   }
 
+  synchronized long position() {
+    return position;
+  }
+
   private void put(long handle, Lease lease) {
     Lease old = lease.size() == 0 ? byHandle.remove(handle) : byHandle.put(handle, lease);
     witnesses += lease.size() - (old == null ? 0 : old.size());

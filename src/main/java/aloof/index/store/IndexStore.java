@@ -100,7 +100,7 @@ public final class IndexStore {
             slot.load(folder);
           }
           return reuse(slot, shard, cold ? run : 0)
-              .orElseGet(() -> builds.take(() -> unswept(() -> build(slot, shard, cold))));
+              .orElseGet(() -> builds.take(() -> unswept(() -> build(slot, shard, run, cold))));
         });
   }
 
@@ -144,10 +144,10 @@ public final class IndexStore {
     }
   }
 
-  private Index build(Slot slot, Shard shard, boolean cold) {
+  private Index build(Slot slot, Shard shard, long run, boolean cold) {
     Findings earlier = cold ? null : slot.findings(shard.schema());
     long builtIn = earlier == null ? lastRun() : 0;
-    boolean replaces = makeRoom(slot, shard, cold);
+    boolean replaces = makeRoom(slot, shard, run, cold);
     Index index = build(shard, earlier);
     if (!replaces) {
       return passing(index);
@@ -172,14 +172,15 @@ public final class IndexStore {
 
   /**
    * Lets go of the kept base, so that memory holds both only while a run uses it. But a run on an
-   * old snapshot leaves a sound one for the night's run.
+   * old snapshot leaves a sound one for the night's run, and so does an explanation under another schema.
    */
-  private boolean makeRoom(Slot slot, Shard shard, boolean cold) {
+  private boolean makeRoom(Slot slot, Shard shard, long run, boolean cold) {
     Slot.Kept kept = slot.kept();
     if (kept == null) {
       return true;
     }
-    if (!cold && shard.position() < kept.position() && kept.base().segment().blocks().isSound()) {
+    boolean old = shard.position() < kept.position() || (run == 0 && !kept.serves(shard.schema()));
+    if (!cold && old && kept.base().segment().blocks().isSound()) {
       return false;
     }
     slot.keep(null);

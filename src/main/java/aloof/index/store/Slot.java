@@ -86,7 +86,7 @@ final class Slot {
         loaded = true;
         stored = found.orElse(null);
         if (kept == null && stored != null) {
-          kept = new Kept(stored, 0, 0);
+          kept = new Kept(stored, stored.base().findings().position(), 0);
         }
       }
     }

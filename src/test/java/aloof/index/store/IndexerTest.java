@@ -39,6 +39,11 @@ class IndexerTest {
   private static final int RECORDS = 5000;
   private static final long ROOMY = 1 << 30;
   private static final long TIGHT = 64 << 10;
+  private static final Schema RESCALED = new Schema(
+            IntStream.range(0, Generator.FEATURES)
+                .mapToObj(f -> new Schema.Feature("f" + f, f + 1))
+                .toList(),
+            false);
   private static final Set<String> DISK_CHANGES =
       Set.of("write", "sync", "rename", "delete", "syncFolder");
 
@@ -235,12 +240,7 @@ class IndexerTest {
   @Test
   void anIndexServesOnlyItsOwnSchemaAndTheBackgroundFollowsTheOneInForce() {
     idle(3);
-    node.schema =
-        new Schema(
-            IntStream.range(0, Generator.FEATURES)
-                .mapToObj(f -> new Schema.Feature("f" + f, f + 1))
-                .toList(),
-            false);
+    node.schema = RESCALED;
     assertEquals(RECORDS, run());
     idle(3);
     restart();
@@ -272,6 +272,27 @@ class IndexerTest {
           TestNode.check(indexer.store().open(old, 1, false), old, process);
           return true;
         });
+    assertEquals(0, run());
+  }
+
+  @Test
+  void soDoesOneRightAfterARestart() {
+    Shard old = node.shard();
+    IntStream.range(0, 50).forEach(_ -> node.nextNight());
+    idle(3);
+    run();
+    idle(70);
+    restart();
+    perform(() -> indexer.store().open(old, 1, false));
+    assertEquals(0, run());
+  }
+
+  @Test
+  void soDoesExplainingAListOfTheLastSchemaThoughNothingWasLoadedSince() {
+    Shard old = node.shard();
+    node.schema = RESCALED;
+    run();
+    perform(() -> indexer.store().open(old, 0, false));
     assertEquals(0, run());
   }
 
