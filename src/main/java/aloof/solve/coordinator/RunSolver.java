@@ -361,6 +361,7 @@ public final class RunSolver {
         .filter(pending -> Math.max(pending.homeBound, pending.bound) >= floor)
         .filter(pending -> !isLeased(pending, floor))
         .sorted(Comparator.comparingDouble(pending -> -pending.bound))
+        .limit(Codec.MAX_HINTS)
         .map(Pending::toHint)
         .toList();
   }

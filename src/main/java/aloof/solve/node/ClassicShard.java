@@ -15,7 +15,7 @@ import aloof.proto.ShardPeek;
 import aloof.proto.ShardReply;
 import aloof.solve.protocol.Bounded;
 import aloof.solve.protocol.Cutoff;
-import aloof.task.Scheduler;
+import aloof.solve.protocol.RunScheduler;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -33,6 +33,7 @@ final class ClassicShard {
   private final Index index;
   private final Selection listable;
   private final Cutoff cutoff;
+  private final RunScheduler scheduler;
   private final CandidateBounds bounds;
   private final BitSet absorbed = new BitSet();
   private final Set<ByteString> absorbedOwn = new HashSet<>();
@@ -47,7 +48,8 @@ final class ClassicShard {
       Index index,
       Selection listable,
       Cutoff cutoff,
-      Scheduler scheduler) {
+      RunScheduler scheduler) {
+    this.scheduler = scheduler;
     this.attempt = attempt;
     this.k = question.getNeighbors();
     this.index = index;
@@ -81,6 +83,7 @@ final class ClassicShard {
         open.size() < peek.getWanted() && waiting.size() > 0;
         most *= 2) {
       for (long item : waiting.take(0, most)) {
+        scheduler.check();
         int slot = Ranked.number(item);
         if (!done.get(slot)) {
           List<Bounded> records = records(slot, judged);

@@ -1,5 +1,6 @@
 package aloof.solve.protocol;
 
+import aloof.rpc.Network;
 import aloof.index.search.Covers;
 import aloof.index.search.Search;
 import aloof.model.Squares;
@@ -19,6 +20,9 @@ import java.util.stream.IntStream;
 
 /** Turns points and neighbor lists into messages and back. */
 public final class Codec {
+  /** A bank's hints travel in one message, and each takes under 128 bytes with the longest id. */
+  public static final int MAX_HINTS = Network.MAX_MESSAGE_BYTES / 128;
+
   /** A batch's points and answers stay under this many bytes, well within one message. */
   private static final int BATCH_BYTES = 16 << 20;
 

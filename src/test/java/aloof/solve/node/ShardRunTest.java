@@ -11,6 +11,7 @@ import aloof.model.Schema;
 import aloof.model.Unavailable;
 import aloof.proto.Question;
 import aloof.proto.ShardClimb;
+import aloof.proto.ShardPeek;
 import aloof.proto.ShardPull;
 import aloof.proto.ShardRequest;
 import aloof.solve.MemoryRows;
@@ -31,6 +32,8 @@ class ShardRunTest {
       ShardRequest.newBuilder().setClimb(ShardClimb.newBuilder().setSections(1).setBeam(4)).build();
 
   private final AtomicBoolean damaged = new AtomicBoolean();
+  private final RunScheduler scheduler = new RunScheduler(new ThreadScheduler(2));
+  private Runnable atEachId = () -> {};
 
   private ShardRun shard() {
     // The most isolated records are more equal ones than the list holds, so a climb reads their
@@ -50,11 +53,13 @@ class ShardRunTest {
                   if (method.getName().equals("id") && damaged.getAndSet(false)) {
                     throw new Unavailable("A piece is damaged.");
                   }
+                  if (method.getName().equals("id")) {
+                    atEachId.run();
+                  }
                   return method.invoke(rows, args);
                 });
     Schema schema = Schema.numbered(1, false);
     List<LiveRows> pieces = List.of(new LiveRows(flaky, new BitSet()));
-    var scheduler = new RunScheduler(new ThreadScheduler(2));
     Index index = Index.build(schema.scales(), pieces, scheduler);
     return new ShardRun(
         Question.newBuilder().setTop(3).setNeighbors(50).build(),
@@ -74,6 +79,14 @@ class ShardRunTest {
     damaged.set(true);
     assertThrows(Unavailable.class, () -> shard.handle(CLIMB));
     assertThrows(Unavailable.class, () -> shard.handle(CLIMB));
+  }
+
+  @Test
+  void aClassicPeekStopsWithItsRun() {
+    ShardRun shard = shard();
+    atEachId = scheduler::end;
+    var peek = ShardRequest.newBuilder().setPeek(ShardPeek.newBuilder().setWanted(400)).build();
+    assertThrows(Unavailable.class, () -> shard.handle(peek));
   }
 
   /** Otherwise it would keep the damaged piece, and each new pull would fail again. */
