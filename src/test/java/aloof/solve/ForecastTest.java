@@ -14,6 +14,7 @@ import aloof.synthetic.Generator;
 import aloof.synthetic.Workload;
 import aloof.task.Scheduler;
 import aloof.task.ThreadScheduler;
+import aloof.testing.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -75,6 +76,21 @@ class ForecastTest {
     var result = run(consortium);
     assertTrue(reason(result).contains("can't settle them"), reason(result));
     assertTrue(result.disclosed() < BANKS * consortium.cap / 2, "disclosed " + result.disclosed());
+  }
+
+  @Test
+  @KnownBug("bytes-K21-ladder-heap-and-spent-cap")
+  void spendsNoCapThatFallsALittleShort() {
+    inOrders(
+        1,
+        threads -> {
+          var consortium = generated("uniform", 24_000, false, threads);
+          consortium.cap = Long.MAX_VALUE;
+          var _ = run(consortium);
+          consortium.cap = consortium.mostDisclosed() * 8L / 10;
+          String reason = reason(run(consortium));
+          assertTrue(consortium.mostDisclosed() < consortium.cap, reason);
+        });
   }
 
   /**

@@ -68,6 +68,22 @@ class PolicyTest {
   }
 
   @Test
+  @KnownBug("bytes-successor-declines-a-running-run")
+  void aSuccessorStaysInAMembersRunAfterTheStandingQuestionHasChanged() {
+    RunRecord run = bank.alongside("b", nightly());
+    assertEquals(Rule.ADMITTED, bank.privacy.admission().judge(run));
+    List<Entry> list = List.of(new Entry("b", RecordId.of(4), 2.5));
+    bank.history.commit(
+        bank.alongside("operator", nightly().setTop(5)).toBuilder()
+            .setStatus(RunRecord.Status.COMMITTED)
+            .setDigest(Entry.digest(list)),
+        Stored.pack(list));
+    assertEquals(Rule.ADMITTED, bank.privacy.admission().judge(run));
+    bank.restart();
+    assertEquals(Rule.ADMITTED, bank.privacy.admission().judge(run));
+  }
+
+  @Test
   void aBankCanOptInOrOutAlsoInMidRun() {
     joins("any");
     RunRecord run = bank.alongside("b", nightly().setTop(5));

@@ -10,7 +10,9 @@ import aloof.model.Refusal;
 import aloof.model.Schema;
 import aloof.model.Unavailable;
 import aloof.proto.Question;
+import aloof.proto.ShardClimb;
 import aloof.proto.ShardPeek;
+import aloof.testing.KnownBug;
 import aloof.proto.ShardRequest;
 import aloof.solve.MemoryRows;
 import aloof.solve.plan.MeasuredPlanner;
@@ -74,6 +76,22 @@ class NodeSolverTest {
     peek(1, 0, 2);
     String reason = assertThrows(Refusal.class, () -> peek(1, 1, 2)).getMessage();
     assertTrue(reason.contains("memory"), reason);
+  }
+
+  /** Each run holds a ladder and open records for the whole shard. */
+  @Test
+  @KnownBug("bytes-K21-ladder-heap-and-spent-cap")
+  void ladderRunsCountTogether() {
+    var climb = ShardClimb.newBuilder().setSections(1).setBeam(RECORDS);
+    assertThrows(
+        Refusal.class,
+        () -> {
+          for (long run = 1; run <= 64; run++) {
+            ShardRequest.Builder request = request(run).addPartitions(0).setClimb(climb);
+            request.getQuestionBuilder().setMethod(Question.Method.LADDER);
+            var _ = node.handle(request.build());
+          }
+        });
   }
 
   @Test
