@@ -138,7 +138,8 @@ final class RunDriver implements RunKeeper {
             .setRun(id)
             .setList(Stored.pack(proposal.list()))
             .addAllCertificates(proposal.certificates());
-    RunTally tally = lastTally(commit.build().getSerializedSize(), commit.getList().getSerializedSize());
+    RunTally tally =
+        lastTally(commit.build().getSerializedSize(), commit.getList().getSerializedSize());
     publish(
         LeaderTerm.command()
             .setCommit(commit.setTally(RunResult.compared(run, tally, lead.history))));
@@ -229,8 +230,7 @@ final class RunDriver implements RunKeeper {
     RunTally.Builder tally =
         RunTally.newBuilder()
             .setProgress(progress)
-            .setReplicationBytes(
-                earlier.getReplicationBytes() + lead.replicationBytes(id));
+            .setReplicationBytes(earlier.getReplicationBytes() + lead.replicationBytes(id));
     earlier
         .getBanksList()
         .forEach(bank -> tally.addBanks(banks.line(bank.getBank()).tally(id, bank)));
@@ -249,7 +249,8 @@ final class RunDriver implements RunKeeper {
       bank.setBytesReceived(bank.getBytesReceived() + own + toBank);
     }
     return tally
-        .setReplicationBytes(counted.getReplicationBytes() + lead.replicateLast(own + toCoordinator))
+        .setReplicationBytes(
+            counted.getReplicationBytes() + lead.replicateLast(own + toCoordinator))
         .build();
   }
 

@@ -263,8 +263,7 @@ final class Uplink {
       this.address = address;
       // A coordinator says nothing before the hello, so nothing arrives during construction.
       link = dialer.dial(address, this::receive);
-      egress =
-          new Egress(link, accounts::list, this::noteSent);
+      egress = new Egress(link, accounts::list, this::noteSent);
       accounts.count(link);
       var _ = link.closed().thenRun(changed::fire);
     }

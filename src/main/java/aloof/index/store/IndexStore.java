@@ -172,7 +172,8 @@ public final class IndexStore {
 
   /**
    * Lets go of the kept base, so that memory holds both only while a run uses it. But a run on an
-   * old snapshot leaves a sound one for the night's run, and so does an explanation under another schema.
+   * old snapshot leaves a sound one for the night's run, and so does an explanation under another
+   * schema.
    */
   private boolean makeRoom(Slot slot, Shard shard, long run, boolean cold) {
     Slot.Kept kept = slot.kept();

@@ -1,6 +1,5 @@
 package aloof.solve.protocol;
 
-import aloof.rpc.Network;
 import aloof.index.search.Covers;
 import aloof.index.search.Search;
 import aloof.model.Squares;
@@ -12,6 +11,7 @@ import aloof.proto.Points;
 import aloof.proto.SearchKind;
 import aloof.proto.ShardReply;
 import aloof.proto.ShardSearch;
+import aloof.rpc.Network;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -39,11 +39,12 @@ class IndexerTest {
   private static final int RECORDS = 5000;
   private static final long ROOMY = 1 << 30;
   private static final long TIGHT = 64 << 10;
-  private static final Schema RESCALED = new Schema(
-            IntStream.range(0, Generator.FEATURES)
-                .mapToObj(f -> new Schema.Feature("f" + f, f + 1))
-                .toList(),
-            false);
+  private static final Schema RESCALED =
+      new Schema(
+          IntStream.range(0, Generator.FEATURES)
+              .mapToObj(f -> new Schema.Feature("f" + f, f + 1))
+              .toList(),
+          false);
   private static final Set<String> DISK_CHANGES =
       Set.of("write", "sync", "rename", "delete", "syncFolder");
 

@@ -23,7 +23,10 @@ class HintSizeTest {
             .setSearch(1)
             .setGroup(true)
             .build();
-    return Hints.newBuilder().addAllHints(Collections.nCopies(hints, largest)).build().getSerializedSize();
+    return Hints.newBuilder()
+        .addAllHints(Collections.nCopies(hints, largest))
+        .build()
+        .getSerializedSize();
   }
 
   @Test
