@@ -297,7 +297,7 @@ class CoordinatorTest {
     log.replicationBytes += 1000;
     List<RunTally> tallies = runs.stream().map(this::tallyAtEnd).toList();
     long received = tallies.stream().mapToLong(tally -> tally.getBanks(0).getBytesReceived()).sum();
-    assertEquals(100, received / 1000, 1);
+    assertTrue(received >= 99_000 && received < 102_000, received + " bytes");
     assertEquals(1000, tallies.stream().mapToLong(RunTally::getReplicationBytes).sum());
   }
 
