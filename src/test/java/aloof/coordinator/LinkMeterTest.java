@@ -1,7 +1,9 @@
-package aloof.gateway;
+package aloof.coordinator;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import aloof.gateway.HeldLink;
+import aloof.gateway.LinkMeter;
 import aloof.proto.BankRequest;
 import aloof.proto.Question;
 import aloof.proto.ToBank;
