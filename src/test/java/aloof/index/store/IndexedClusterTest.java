@@ -60,6 +60,8 @@ class IndexedClusterTest {
       load(cluster, 5_000_000);
       String cold = digest(cluster.run("run", "--top=100", "--cold", "--json", "--deadline=10m"));
       Eventually.holds("a stored index", () -> !files(cluster, ".neighbors").isEmpty());
+      // It is written last, and a kill before it leaves no stored index.
+      Eventually.holds("its manifest", () -> !files(cluster, ".index").isEmpty());
       assertEquals(pid, cluster.pid(NODE));
       Set<String> stored = Set.copyOf(files(cluster, ".blocks"));
       cluster.kill(NODE);
