@@ -155,6 +155,8 @@ class EventTimesTest {
   @CsvSource({
     "z, 2024-02-01 00:30 PST, America/Los_Angeles, 2024-02-01T08:30:00Z",
     "z, 2024-02-01 16:30 PST, Asia/Manila, 2024-02-01T08:30:00Z",
+    "z, 2024-07-01 09:30 BST, Europe/London, 2024-07-01T08:30:00Z",
+    "z, 2024-07-01 14:00 IST, Asia/Kolkata, 2024-07-01T08:30:00Z",
     "z, 2024-07-01 04:30 CDT, America/Havana, 2024-07-01T08:30:00Z",
     "z, 2024-07-01 16:30 CST, Asia/Shanghai, 2024-07-01T08:30:00Z",
     "z, 2024-11-03 01:30 PST, America/Los_Angeles, 2024-11-03T09:30:00Z",

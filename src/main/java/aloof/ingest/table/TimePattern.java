@@ -94,13 +94,13 @@ final class TimePattern {
 
   /** The library takes EST for New York, even in July, and PST never for Manila. */
   private ZonedDateTime named(ZonedDateTime time, String text) {
+    ZonedDateTime atHome = time.toLocalDateTime().atZone(given);
     String name =
-        Stream.of(time, time.withMonth(1), time.withMonth(7))
+        Stream.of(atHome, time, time.withMonth(1), time.withMonth(7))
             .flatMap(TimePattern::names)
             .filter(each -> hasWord(text, each))
             .max(Comparator.comparingInt(String::length))
             .orElseThrow(TimePattern::unclearName);
-    ZonedDateTime atHome = time.toLocalDateTime().atZone(given);
     return reading(atHome, name)
         .filter(found -> found.toLocalDateTime().equals(time.toLocalDateTime()))
         .or(() -> reading(time, name).filter(found -> !isShared(name, found)))
