@@ -1,5 +1,9 @@
 package aloof.ingest;
 
+import aloof.testing.KnownBug;
+import aloof.model.Refusal;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static aloof.ingest.Scanned.AB;
 import static aloof.ingest.Scanned.TEXT;
 import static aloof.ingest.Scanned.assertRefused;
@@ -208,5 +212,19 @@ class CsvLinesTest {
     assertEquals(ids(TEXT, "id\nk\n"), ids(TEXT, "Export,\nid,reason\nk,closed\n"));
     assertEquals(ids(AB, "id\n7\n8\n"), ids(AB, "id\n7\nid\n8\n"));
     assertEquals(3, ids(TEXT, "id\n7\n--\nid\n").size());
+  }
+
+  @Test
+  @KnownBug("restored-csv-quote-rule-errs-both-ways")
+  void aQuotedNoteWhoseLineLooksLikeARowIsRead() {
+    String text = "id,a,b,place\nA1,1,2,\"Joe\nFlat B, 12, High St, Leeds\"\nA2,3,4,a\n";
+    assertDoesNotThrow(() -> withRejects(Scanned.schema(true, "a", "b"), text));
+  }
+
+  @Test
+  @KnownBug("restored-csv-quote-rule-errs-both-ways")
+  void strayQuotesHideNoBadRow() {
+    String text = "id,a,b,shop\nA1,1,2,\"Joe\nA2,n/k,n/k,Pipe 5\"\n";
+    assertThrows(Refusal.class, () -> withRejects(Scanned.schema(true, "a", "b"), text));
   }
 }

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import aloof.model.Refusal;
 import aloof.proto.Seating;
+import aloof.testing.KnownBug;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -55,6 +56,15 @@ class FoundingTest {
     Seats emptied = configured();
     emptied.learn(handedOver(11));
     assertEquals(LATER, emptied.addresses());
+  }
+
+  @Test
+  @KnownBug("restored-site-inherits-old-founding")
+  void anEmptiedGroupFoundsAnewThoughAnOldNodeStillRuns() {
+    Seats emptied = configured();
+    emptied.hear("4", founded(11));
+    new Handovers(emptied).apply(1, founded(22).toByteString());
+    assertEquals(22, emptied.current().getFounding());
   }
 
   @Test
