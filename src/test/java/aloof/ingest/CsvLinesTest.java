@@ -1,19 +1,19 @@
 package aloof.ingest;
 
-import aloof.testing.KnownBug;
-import aloof.model.Refusal;
-import static org.junit.jupiter.api.Assertions.assertThrows;
-import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static aloof.ingest.Scanned.AB;
 import static aloof.ingest.Scanned.TEXT;
 import static aloof.ingest.Scanned.assertRefused;
 import static aloof.ingest.Scanned.options;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import aloof.ingest.table.Listener;
 import aloof.ingest.table.ReadOptions;
 import aloof.model.RecordId;
+import aloof.model.Refusal;
 import aloof.model.Schema;
+import aloof.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
