@@ -6,6 +6,8 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import aloof.proto.AdmitBank;
+import aloof.testing.KnownBug;
 import aloof.coordinator.LeaderTerm;
 import aloof.model.Refusal;
 import aloof.proto.ChangeSettings;
@@ -62,6 +64,15 @@ class SettingsTest {
     assertTrue(test.history.behind("a").orElseThrow().contains("may have lost"));
     test.change(read().setAcceptLoss("a").setIfLosses(test.history.status().getLosses()));
     assertTrue(test.history.behind("a").isEmpty());
+  }
+
+  @Test
+  @KnownBug("restored-unmet-bank-passes-for-whole")
+  void aBankThatJoinedAfterTheLedgersBackupIsBehindIfACopyTakesOver() {
+    test.restore(test.ledger.save());
+    test.change(read().setAdmit(AdmitBank.newBuilder().setName("north").setAuthority("pem")));
+    test.change(read().setTakeOver(TakeOver.newBuilder().setBank("north").setIncarnation(2)));
+    assertTrue(test.history.behind("north").isPresent());
   }
 
   @Test

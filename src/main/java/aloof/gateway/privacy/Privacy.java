@@ -91,16 +91,24 @@ public final class Privacy {
     return search.distinctWithin(Duration.ofSeconds(2));
   }
 
+  public void edit(PolicyEdit edit, String by) {
+    edit(edit, by, () -> {});
+  }
+
   /**
    * Changes the policy in the name of an auditor, whom the caller has authorized. An edit that
    * doesn't say what its sender had seen follows all that was confirmed before this call.
+   *
+   * @param wanted throws if the sender has given up. The wait for the log may have outlasted her,
+   *     and have brought her next change, which this one must not follow
    */
-  public void edit(PolicyEdit edit, String by) {
+  public void edit(PolicyEdit edit, String by, Runnable wanted) {
     Policy.check(edit);
     PolicyEdit.Builder guarded = edit.toBuilder();
     if (!edit.hasSeen()) {
       log.catchUp(READ_TIMEOUT);
       guarded.setSeen(disclosures.changes().size());
+      wanted.run();
     }
     if (!submit(guarded, by)) {
       throw new Refusal(

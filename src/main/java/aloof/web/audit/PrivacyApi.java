@@ -273,7 +273,9 @@ public record PrivacyApi(Gateway gateway, Freshness freshness) {
     Account by = call.account();
     var message = edit.toMessage(ThreadLocalRandom.current().nextLong()).toBuilder();
     call.number(REPLACES, 0, Integer.MAX_VALUE).ifPresent(message::setSeen);
-    gateway.privacy().edit(message.build(), by.name() + " (token " + by.id() + ")");
+    // A revision guards the change by itself, and a watch costs the connection.
+    Runnable wanted = message.hasSeen() ? () -> {} : call.whileWanted();
+    gateway.privacy().edit(message.build(), by.name() + " (token " + by.id() + ")", wanted);
     return Policy.Status.of(policy());
   }
 }

@@ -72,12 +72,13 @@ public final class Call {
   }
 
   /**
-   * For a change that takes long, once its body is read. The check that this returns also throws if
-   * the caller has hung up: she may have made a newer change since, which hers must not overrule.
+   * For a change that takes long. The check that this returns also throws if the caller has hung
+   * up: she may have made a newer change since, which hers must not overrule. A body that is still
+   * unread is dropped, since the connection's end lies behind it.
    */
   public Runnable whileWanted() {
     if (UnreadBodies.unread(request)) {
-      return admission;
+      smallBody();
     }
     CountDownLatch hungUp = Hangups.watch();
     return () -> {
@@ -177,13 +178,18 @@ public final class Call {
 
   /** No body at all reads as an empty object. */
   public <T> T json(Class<T> type) {
+    byte[] body = smallBody();
+    return Json.read(body.length == 0 ? new byte[] {'{', '}'} : body, type);
+  }
+
+  private byte[] smallBody() {
     var bytes = new ByteArrayOutputStream();
     try {
       copyBody(bytes, HttpLimits.JSON_BYTES);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    return Json.read(bytes.size() == 0 ? new byte[] {'{', '}'} : bytes.toByteArray(), type);
+    return bytes.toByteArray();
   }
 
   /** A body must state its length, so that one past the limit is refused before a byte is read. */

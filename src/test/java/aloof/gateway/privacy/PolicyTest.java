@@ -253,6 +253,21 @@ class PolicyTest {
   }
 
   @Test
+  void anEditWithoutARevisionFollowsOnlyWhatCameWhileItsSenderWaited() {
+    var raise = Policy.Edit.ofCap(50_000L);
+    bank.set("{'cap': 10}");
+    Runnable gone =
+        () -> {
+          throw new Unavailable("The caller has gone.");
+        };
+    assertThrows(Unavailable.class, () -> bank.privacy.edit(raise.toMessage(1), "ann", gone));
+    assertEquals(10, shown().cap());
+    Runnable goesNext = () -> bank.set("{'cap': 5}");
+    assertThrows(Refusal.class, () -> bank.privacy.edit(raise.toMessage(2), "ann", goesNext));
+    assertEquals(5, shown().cap());
+  }
+
+  @Test
   void ofTwoEditsAtOnceTheSlowerIsRefusedOnlyIfBothNameOneSetting() {
     bank.meanwhile = () -> bank.set("{'budget': 7}");
     bank.set("{'cap': 10}");

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import aloof.testing.KnownBug;
 import aloof.model.Schema;
 import aloof.model.Unavailable;
 import aloof.proto.CatalogCommand;
@@ -114,6 +115,18 @@ class LateCommandTest {
     Load slow = bank.client.whileWanted(() -> failIf(gone.get())).load("slow");
     slow.add(bank.batch(bank.rows(0, 9, 2)));
     gone.set(true);
+    bank.load(bank.rows(0, 9, 3));
+    assertThrows(Unavailable.class, slow::commit);
+    bank.assertHolds(bank.rows(0, 9, 3));
+  }
+
+  /** A cut has dropped the end of her connection, so the gateway's check goes on passing. */
+  @Test
+  @KnownBug("requests-cut-hides-hang-up")
+  void aLoadWhoseCallerHasGoneUnheardDoesNotCommitOverALaterOne() {
+    SimBank bank = new SimBank(4, 3, SCHEMA);
+    Load slow = bank.client.whileWanted(() -> {}).load("slow");
+    slow.add(bank.batch(bank.rows(0, 9, 2)));
     bank.load(bank.rows(0, 9, 3));
     assertThrows(Unavailable.class, slow::commit);
     bank.assertHolds(bank.rows(0, 9, 3));

@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import aloof.testing.KnownBug;
 import aloof.model.RecordId;
 import aloof.proto.AccountsCommand;
 import aloof.proto.HttpsConfig;
@@ -303,5 +304,18 @@ class WebStateTest {
     assertEquals("fraud", restored.of(ID).orElseThrow().getVerdict());
     restored.apply(4, mark(13, ""));
     assertTrue(restored.of(ID).isEmpty());
+  }
+
+  @Test
+  @KnownBug("requests-late-verdict-passes-its-revision")
+  void aLateVerdictDoesNotOverruleARemovalThatAlteredNothing() {
+    Verdicts verdicts = new Verdicts();
+    long key = 0;
+    for (String verdict : List.of("", "fraud")) {
+      var change = change("Ann", verdict, "").setHeedsRemovals(true).setReplaces(0);
+      var command = VerdictCommand.newBuilder().setKey(++key).setChange(change);
+      verdicts.apply(key, command.build().toByteString());
+    }
+    assertTrue(verdicts.of(ID).isEmpty());
   }
 }
