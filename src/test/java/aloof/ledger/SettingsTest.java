@@ -6,14 +6,14 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import aloof.proto.AdmitBank;
-import aloof.testing.KnownBug;
 import aloof.coordinator.LeaderTerm;
 import aloof.model.Refusal;
+import aloof.proto.AdmitBank;
 import aloof.proto.ChangeSettings;
 import aloof.proto.LedgerCommand;
 import aloof.proto.PositionMark;
 import aloof.proto.TakeOver;
+import aloof.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -5,7 +5,6 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import aloof.testing.KnownBug;
 import aloof.model.Schema;
 import aloof.model.Unavailable;
 import aloof.proto.CatalogCommand;
@@ -14,6 +13,7 @@ import aloof.sim.SimProcess;
 import aloof.storage.load.BankClient;
 import aloof.storage.load.Load;
 import aloof.storage.replica.SimBank.Row;
+import aloof.testing.KnownBug;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.time.Instant;

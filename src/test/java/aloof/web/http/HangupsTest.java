@@ -31,7 +31,8 @@ class HangupsTest {
   @ParameterizedTest
   @ValueSource(strings = {"", "{}"})
   void aCallerIsWatchedWhetherOrNotSheSendsABodyThatNobodyNeeds(String body) throws Exception {
-    Route route = Route.of("POST /undo", "Reads no body.").answers(Nothing.class, _ -> new Nothing());
+    Route route =
+        Route.of("POST /undo", "Reads no body.").answers(Nothing.class, _ -> new Nothing());
     var watch = new CompletableFuture<Runnable>();
     var done = new CompletableFuture<Boolean>();
     Handler waits =

@@ -4,7 +4,6 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import aloof.testing.KnownBug;
 import aloof.model.RecordId;
 import aloof.proto.AccountsCommand;
 import aloof.proto.HttpsConfig;
@@ -16,6 +15,7 @@ import aloof.proto.VerdictChange;
 import aloof.proto.VerdictCommand;
 import aloof.proto.VerdictsState;
 import aloof.raft.LogRetention;
+import aloof.testing.KnownBug;
 import com.google.protobuf.ByteString;
 import java.time.Instant;
 import java.util.List;
