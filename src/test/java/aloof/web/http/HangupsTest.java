@@ -8,6 +8,7 @@ import io.helidon.webserver.WebServer;
 import io.helidon.webserver.http.Handler;
 import io.helidon.webserver.http1.Http1Config;
 import io.helidon.webserver.http1.Http1ConnectionSelector;
+import java.net.InetAddress;
 import java.net.Socket;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -15,7 +16,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class HangupsTest {
-  private static final String HOST = "127.0.0.1";
+  private static final InetAddress HOST = InetAddress.getLoopbackAddress();
 
   private record Nothing() {}
 
@@ -44,7 +45,7 @@ class HangupsTest {
     var http = Http1ConnectionSelector.builder().config(Http1Config.create()).build();
     WebServer server =
         WebServer.builder()
-            .host(HOST)
+            .host(HOST.getHostAddress())
             .useNio(false)
             .shutdownHook(false)
             .routing(routing -> routing.addFilter(new UnreadBodies()).post("/undo", waits))
