@@ -595,7 +595,8 @@ public final class Ledger implements StateMachine {
                   format > 3
                       ? change.getSchedule()
                       : replacing(settings.getSchedule(), change.getSchedule()));
-      case NO_SCHEDULE -> next.clearHeld().clearSchedule();
+      case NO_SCHEDULE -> next.clearSchedule();
+      case RESUME -> next.clearHeld();
       case ADMIT -> members.admit(change.getAdmit());
       case REMOVE -> remove(change.getRemove());
       case ACCEPT_LOSS -> members.acceptLoss(change.getAcceptLoss());

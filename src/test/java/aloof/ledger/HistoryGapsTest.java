@@ -31,7 +31,7 @@ class HistoryGapsTest {
   @Test
   void moreSnapshotsThanSecondsUseNoNumberTwice() {
     test.restore(backup);
-    test.change(ChangeSettings.newBuilder().setNoSchedule(true));
+    test.change(ChangeSettings.newBuilder().setResume(true));
     test.crowd();
     long used = snapshotOfARun();
     test.now += 10_000;

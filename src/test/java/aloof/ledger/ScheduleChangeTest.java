@@ -135,6 +135,8 @@ class ScheduleChangeTest {
     test.restore(test.ledger.save());
     assertThrows(Refusal.class, () -> test.start("b", top(2)));
     test.change(ChangeSettings.newBuilder().setNoSchedule(true));
+    assertThrows(Refusal.class, () -> test.start("b", top(2)), "--off is no --resume");
+    test.change(ChangeSettings.newBuilder().setResume(true));
     assertEquals(Status.RUNNING, test.ledger.run(test.start("b", top(2))).getStatus());
   }
 

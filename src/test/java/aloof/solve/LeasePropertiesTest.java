@@ -10,9 +10,11 @@ import aloof.model.RecordId;
 import aloof.model.Schema;
 import aloof.proto.Question;
 import aloof.proto.RungCount;
+import aloof.proto.TimeWindow;
 import aloof.solve.coordinator.Outcome;
 import aloof.synthetic.Generator;
 import aloof.task.ThreadScheduler;
+import aloof.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -24,6 +26,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** Changes aimed at the witnesses of leases. Every list is the pooled one. */
@@ -228,6 +231,29 @@ class LeasePropertiesTest {
     var cold = Question.newBuilder().setTop(TOP).setNeighbors(K).setCold(true).setAside(true);
     assertInstanceOf(Outcome.OutOfReach.class, banks.solver.run(cold).outcome());
     banks.solver.cap = Long.MAX_VALUE;
+    assertTheNightHasItsLeases(banks);
+  }
+
+  @Test
+  @KnownBug("nights-members-runs-drop-leases")
+  void nineRunsOfAWindowLeaveTheLeases() {
+    Consortium banks = new Consortium(1, 1);
+    // The window holds only these, so every group's lease is too wide for its cut-off.
+    long[] ids = LongStream.range(-2 * K, 0).toArray();
+    double[] tight = banks.random.doubles(ids.length * FEATURES, 0, 1e-5).toArray();
+    var dated = MemoryRows.of("dated", FEATURES, ids, tight).at(new long[ids.length]);
+    banks.solver.data.getFirst().getFirst().add(new LiveRows(dated, new BitSet()));
+    var window = TimeWindow.newBuilder().setSince(0).setUntil(1);
+    banks.night();
+    for (int run = 0; run < 9; run++) {
+      banks.past.add(banks.state());
+      banks.solver.positions = _ -> banks.past.size();
+      banks.solver.run(Question.newBuilder().setTop(1).setNeighbors(K).setWindow(window));
+    }
+    assertTheNightHasItsLeases(banks);
+  }
+
+  private static void assertTheNightHasItsLeases(Consortium banks) {
     LongAdder witnesses = new LongAdder();
     banks.solver.listener = (_, reply) -> witnesses.add(reply.getVouchers().getWitnessesCount());
     banks.night();

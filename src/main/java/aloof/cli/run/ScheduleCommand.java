@@ -94,7 +94,7 @@ final class ScheduleCommand extends OperatorCommand {
       var same =
           found.hasSchedule()
               ? change.setSchedule(found.getSchedule())
-              : change.setNoSchedule(true);
+              : change.setResume(true);
       overview = client.change(same.build(), overview);
     }
     System.out.println(

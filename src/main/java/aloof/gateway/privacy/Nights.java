@@ -114,7 +114,8 @@ record Nights(Disclosures disclosures, History history, Clocks.Now now) {
 
   /**
    * The runs that use up a run's 24 hours: all but, for one of a night, those of earlier ones.
-   * Reruns count against each other, or each night that is kept would give one more cap.
+   * Reruns count against each other, or each night that is kept would give one more cap. And
+   * only the first night after a rerun ignores it, or a late one would put three caps in 13 hours.
    */
   LongPredicate countedAgainst(RunRecord run) {
     Optional<RunRecord> own = of(run);
@@ -122,6 +123,12 @@ record Nights(Disclosures disclosures, History history, Clocks.Now now) {
       return _ -> true;
     }
     long latest = began(own.get()) - APART.toMillis();
+    long lastBefore =
+        now.scheduled().stream()
+            .filter(night -> began(night) <= latest)
+            .mapToLong(night -> night.getQuestion().getRun())
+            .max()
+            .orElse(0);
     // Kept, so that all batches of a run get the same answer.
     Map<Long, Boolean> counts = new ConcurrentHashMap<>();
     return other ->
@@ -130,7 +137,7 @@ record Nights(Disclosures disclosures, History history, Clocks.Now now) {
             _ ->
                 history
                     .run(other)
-                    .filter(earlier -> isScheduled(run) || isScheduled(earlier))
+                    .filter(earlier -> isScheduled(earlier) || (isScheduled(run) && other > lastBefore))
                     .flatMap(this::of)
                     .filter(night -> began(night) <= latest && isOver(night, other))
                     .isEmpty());

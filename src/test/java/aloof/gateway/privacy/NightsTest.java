@@ -77,6 +77,16 @@ class NightsTest {
 
   @Test
   void alsoIfTheCoordinatorsWereAwayUntilTheEvening() {
+    expectTheNightAfterAnOutageUntilTheEvening(Duration.ofHours(6));
+  }
+
+  @Test
+  @KnownBug("nights-late-start-costs-next-night")
+  void alsoUnderALongDeadline() {
+    expectTheNightAfterAnOutageUntilTheEvening(Duration.ofHours(14));
+  }
+
+  private void expectTheNightAfterAnOutageUntilTheEvening(Duration deadline) {
     bank.schedule();
     assertEquals(CAP, after(0, "schedule", day(0), CAP));
     bank.pass(Duration.ofHours(24 + 15));
@@ -84,7 +94,7 @@ class NightsTest {
     bank.history.change(
         missed.toBuilder()
             .setStatus(RunRecord.Status.INCOMPLETE)
-            .setDeadline(missed.getRequestedAt() - Duration.ofHours(9).toMillis())
+            .setDeadline(missed.getRequestedAt() + deadline.minusHours(15).toMillis())
             .setEndedAt(missed.getRequestedAt()));
     assertEquals(CAP, after(0, "operator", day(1), CAP));
     assertEquals(CAP, after(9, "schedule", day(2), CAP));
@@ -96,6 +106,16 @@ class NightsTest {
     assertEquals(10, after(0, "schedule", full().setTop(10).setSnapshot(50), 10));
     assertEquals(90, after(7, "operator", full().setSnapshot(50), CAP));
     assertEquals(CAP, after(17, "schedule", full().setTop(10), CAP));
+  }
+
+  @Test
+  void aRerunCountsAgainstTheSecondNightAfterIt() {
+    bank.schedule();
+    assertEquals(10, after(0, "schedule", full().setSnapshot(50), 10));
+    assertEquals(80, after(23, "operator", full().setSnapshot(50), 80));
+    assertEquals(CAP, after(1, "schedule", full(), CAP));
+    assertEquals(20, after(12, "schedule", full(), CAP), "two caps in 24 hours");
+    assertEquals(CAP, after(24, "schedule", full(), CAP));
   }
 
   @Test
@@ -119,6 +139,14 @@ class NightsTest {
     assertEquals(0, after(4, "operator", window(0, 2 * DAY), 1), "it is no night's");
     assertEquals(CAP, after(0, "schedule", window(DAY, 3 * DAY), CAP + 1));
     assertEquals(CAP, after(24, "schedule", day(3), CAP));
+  }
+
+  @Test
+  @KnownBug("nights-stretched-window-has-no-turn")
+  void aWindowThatAChangeOfZoneHasStretchedHasATurnAfter23Hours() {
+    bank.schedule();
+    after(0, "schedule", day(0), CAP);
+    assertEquals(CAP, after(23, "schedule", window(DAY, 2 * DAY + DAY / 8), CAP));
   }
 
   @Test

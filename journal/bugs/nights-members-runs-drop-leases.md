@@ -1,0 +1,21 @@
+# Nine runs of a window drop the full list's leases
+
+**Open.** It was found too late for a safe fix, and none was tried.
+
+**Found by** the nights tester, a model.
+
+**Showed as** a night that ended at the default cap of 5,000, after a member's runs that disclosed nothing new.
+
+1. Start two banks with default policies and 8 features. Load 1,100 ordinary records at the second, and 300 very close ones of one day at the first.
+2. Schedule `--question full:top=50 --question yesterday:days=1,top=20`.
+3. Before each of two nights, load 2,800 far, tight groups, each with 8 members at the first bank and 52 at the second. Both nights commit and lease them.
+4. By day, load 3 records at the first bank, and have the second ask `POST /v1/runs` for the top 20 of the last night's window, which holds the 300. Do that nine times.
+5. The next full list needs 5,600 nominees and ends at the cap. After eight runs it commits.
+
+The operator's runs do the same. By reading, later nights fail too until the cap is raised, since only a commit keeps leases.
+
+**Cause** `BankRun.certify` passes every committed ladder run's last score to `Covers.keep`, which calls a lease weak if it is too wide for that cut-off. A window's can be far under the full list's. `Leases.age` drops a lease at the ninth such run in a row, if the bank's records changed before each.
+
+**Ideas** Beside a schedule, let only its own runs age leases: `Admission.question` already marks the cold runs that are set aside. Or judge the width by the cut-off for which the lease was founded. A lease that is kept longer reveals more counts, so docs/privacy.md must follow.
+
+**Test** `LeasePropertiesTest.nineRunsOfAWindowLeaveTheLeases`, which is expected to fail. With eight runs it passes.
