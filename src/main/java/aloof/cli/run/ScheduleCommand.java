@@ -92,9 +92,7 @@ final class ScheduleCommand extends OperatorCommand {
     LedgerSettings found = overview.getSettings();
     if (resume && found.getHeld()) {
       var same =
-          found.hasSchedule()
-              ? change.setSchedule(found.getSchedule())
-              : change.setResume(true);
+          found.hasSchedule() ? change.setSchedule(found.getSchedule()) : change.setResume(true);
       overview = client.change(same.build(), overview);
     }
     System.out.println(

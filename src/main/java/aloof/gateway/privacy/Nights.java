@@ -114,8 +114,8 @@ record Nights(Disclosures disclosures, History history, Clocks.Now now) {
 
   /**
    * The runs that use up a run's 24 hours: all but, for one of a night, those of earlier ones.
-   * Reruns count against each other, or each night that is kept would give one more cap. And
-   * only the first night after a rerun ignores it, or a late one would put three caps in 13 hours.
+   * Reruns count against each other, or each night that is kept would give one more cap. And only
+   * the first night after a rerun ignores it, or a late one would put three caps in 13 hours.
    */
   LongPredicate countedAgainst(RunRecord run) {
     Optional<RunRecord> own = of(run);
@@ -137,7 +137,8 @@ record Nights(Disclosures disclosures, History history, Clocks.Now now) {
             _ ->
                 history
                     .run(other)
-                    .filter(earlier -> isScheduled(earlier) || (isScheduled(run) && other > lastBefore))
+                    .filter(
+                        earlier -> isScheduled(earlier) || (isScheduled(run) && other > lastBefore))
                     .flatMap(this::of)
                     .filter(night -> began(night) <= latest && isOver(night, other))
                     .isEmpty());
