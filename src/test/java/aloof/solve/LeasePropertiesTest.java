@@ -239,8 +239,8 @@ class LeasePropertiesTest {
   void nineRunsOfAWindowLeaveTheLeases() {
     Consortium banks = new Consortium(1, 1);
     // The window holds only these, so every group's lease is too wide for its cut-off.
-    long[] ids = LongStream.range(-2 * K, 0).toArray();
-    double[] tight = banks.random.doubles(ids.length * FEATURES, 0, 1e-5).toArray();
+    long[] ids = LongStream.range(-2L * K, 0).toArray();
+    double[] tight = banks.random.doubles((long) ids.length * FEATURES, 0, 1e-5).toArray();
     var dated = MemoryRows.of("dated", FEATURES, ids, tight).at(new long[ids.length]);
     banks.solver.data.getFirst().getFirst().add(new LiveRows(dated, new BitSet()));
     var window = TimeWindow.newBuilder().setSince(0).setUntil(1);
