@@ -8,11 +8,14 @@ import aloof.coordinator.LeaderTerm;
 import aloof.proto.ChangeSettings;
 import aloof.proto.LedgerCommand;
 import aloof.proto.RunRecord.Status;
+import aloof.raft.MemoryFiles;
+import aloof.testing.KnownBug;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** One backup, restored twice. */
+/** A ledger that is restored twice. */
 class HistoryGapsTest {
   private final TestLedger test = new TestLedger();
   private final ByteString backup = test.ledger.save();
@@ -52,6 +55,20 @@ class HistoryGapsTest {
     assertEquals(0, test.ledger.authorOf(revision));
     assertEquals(Status.INCOMPLETE, test.ledger.run(early).getStatus());
     assertTrue(snapshotOfARun() > used);
+  }
+
+  @Test
+  @KnownBug("restores-newer-backup-after-older-skips-lists")
+  void aLaggingBankGetsTheListsOfANewerBackupAfterAnOlderOne() {
+    long run = test.start(Ledger.OPERATOR, top(2));
+    test.commit(run);
+    History copy = new History(new MemoryFiles());
+    for (ByteString restored : List.of(backup, test.ledger.save())) {
+      test.now += 10_000;
+      test.restore(restored);
+      copy.merge(test.history.page("a", copy.revision(), Long.MAX_VALUE));
+    }
+    assertEquals(test.history.run(run), copy.run(run));
   }
 
   @Test

@@ -6,9 +6,11 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import aloof.model.Refusal;
 import aloof.model.Schema;
+import aloof.proto.CatalogCommand;
 import aloof.proto.LoadReceipt;
 import aloof.proto.PositionMark;
 import aloof.storage.replica.SimBank.Row;
+import aloof.testing.KnownBug;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -47,6 +49,19 @@ class KeepRuleTest {
     long expiry = bank.client.expire(Instant.EPOCH).getPosition();
     bank.pin();
     assertEquals(expiry, bank.bank().lastMark().getPosition());
+  }
+
+  @Test
+  @KnownBug("restores-earlier-releases-keep-rule-has-no-mark")
+  void aChangeThatAnEarlierReleaseMadeIsAMark() {
+    SimBank bank = new SimBank(3, 1, SCHEMA);
+    bank.load(bank.rows(0, 9, 1));
+    PositionMark backedUp = bank.bank().lastMark();
+    bank.steps.withheld.add(
+        CatalogCommand.newBuilder().setKeepMillis(Duration.ofDays(90).toMillis()).build());
+    bank.deliverLate();
+    bank.pin();
+    assertNotEquals(backedUp, bank.bank().lastMark());
   }
 
   /** So a bank that is restored from before it is behind, and pins nothing by the old rule. */
