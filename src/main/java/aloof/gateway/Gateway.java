@@ -26,7 +26,6 @@ import aloof.storage.load.StoredRecords;
 import aloof.task.Scheduler;
 import aloof.task.Signal;
 import com.google.protobuf.BoolValue;
-import com.google.protobuf.StringValue;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.ZoneOffset;
@@ -162,10 +161,10 @@ public final class Gateway {
     bank.onMove(uplink::moved);
     live = new LiveRuns(history, consortium, scheduler);
     endpoint.serve(RELAY, (_, request) -> uplink.ask(request));
-    endpoint.serve(LoadConfirmer.CONFIRM, (_, load) -> StringValue.of(uplink.confirm(load)));
-    var order = new ListOrder(log, history, uplink, consortium);
-    endpoint.serve(LoadConfirmer.ORDER, (_, asked) -> StringValue.of(order.obstacle(asked)));
     confirmer = new LoadConfirmer(network, config.members(), scheduler, false);
+    confirmer.serve(endpoint, LoadConfirmer.CONFIRM, uplink::confirm);
+    confirmer.serve(
+        endpoint, LoadConfirmer.ORDER, new ListOrder(log, history, uplink, consortium)::obstacle);
     linkWatch = new LinkWatch(config.members(), network, scheduler);
     endpoint.serve(LinkWatch.LINKED, (_, _) -> BoolValue.of(uplink.linked()));
     routes =

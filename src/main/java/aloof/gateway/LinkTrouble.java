@@ -11,7 +11,7 @@ final class LinkTrouble {
   private static final System.Logger LOG = System.getLogger("aloof.gateway");
 
   static final String NO_LEADER =
-      "The coordinators have no leader: most of them must be up and reach each other.";
+      "The coordinators that answer don't lead. Either their leader is out of reach, or they have none: most of them must be up and reach each other.";
   static final String LEFT = "It was removed from the consortium.";
   private static final String DISTRUSTED =
       "They don't trust its certificate. If it is not a member yet, the operator admits it with aloof banks --add.";

@@ -1,5 +1,9 @@
 package aloof.gateway;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import aloof.rpc.Endpoint;
 import aloof.model.Refusal;
 import aloof.model.Unavailable;
 import aloof.proto.ConfirmLoad;
@@ -42,11 +46,37 @@ public record LoadConfirmer(
           StringValue.getDefaultInstance(),
           CONFIRM.callers());
 
+  private static final String NO_LEADER = "No gateway that leads the bank can be reached.";
+
   /** Outlasts a failover of the gateways followed by one of the coordinators. */
   private static final Duration PATIENCE = Duration.ofSeconds(30);
 
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration RETRY = Duration.ofMillis(200);
+
+  /** After this long, the leader may be out of the loader's reach, and not of its followers'. */
+  private static final Duration RELAY_AFTER = Duration.ofSeconds(2);
+
+  /** Longer than the leader takes to answer, and shorter than the loader's call. */
+  private static final Duration RELAY_PATIENCE = Duration.ofSeconds(6);
+
+  /** Answers a question on the leader, and passes it on to the leader from any member. */
+  <Q extends Message> void serve(
+      Endpoint endpoint, Method<Q, StringValue> method, Function<Q, String> obstacle) {
+    endpoint.serve(method, (_, request) -> StringValue.of(obstacle.apply(request)));
+    endpoint.serve(
+        relayed(method),
+        (_, request) ->
+            askAll(
+                member -> network.call(member, method, request, CALL_TIMEOUT),
+                RELAY_PATIENCE,
+                () -> NO_LEADER));
+  }
+
+  private static <Q extends Message> Method<Q, StringValue> relayed(Method<Q, StringValue> method) {
+    return new Method<>(
+        method.name() + "Relayed", method.request(), method.reply(), method.callers());
+  }
 
   /** Takes the key and the position of a receipt. Never refuses, since the load is stored. */
   public void confirm(String key, long position) {
@@ -72,24 +102,38 @@ public record LoadConfirmer(
   }
 
   private <Q extends Message> void ask(Method<Q, StringValue> method, Q request, String failure) {
-    var why = new AtomicReference<>("No gateway leads the bank.");
-    long start = scheduler.nanos();
+    var why = new AtomicReference<>(NO_LEADER);
+    long relayFrom = scheduler.nanos() + RELAY_AFTER.toNanos();
     try {
-      // All are asked at once, since only the one that leads has the link.
-      new Failover<>(scheduler, members, Duration.ZERO, RETRY)
-          .ask(
-              member ->
-                  network
-                      .call(member, method, request, CALL_TIMEOUT)
-                      .thenAccept(reply -> hear(reply.getValue(), why)),
-              _ -> {
-                if (scheduler.nanos() - start > PATIENCE.toNanos()) {
-                  throw new Unavailable(failure + " " + why.get());
-                }
-              });
+      askAll(
+          member ->
+              network
+                  .call(
+                      member,
+                      scheduler.nanos() - relayFrom < 0 ? method : relayed(method),
+                      request,
+                      CALL_TIMEOUT)
+                  .thenAccept(reply -> hear(reply.getValue(), why)),
+          PATIENCE,
+          () -> failure + " " + why.get());
     } catch (Refusal e) {
       throw new Unavailable(failure + " " + e.getMessage());
     }
+  }
+
+  /** All are asked at once, since only the one that leads has the link. */
+  @CanIgnoreReturnValue
+  private <T> T askAll(
+      Function<String, CompletableFuture<T>> call, Duration patience, Supplier<String> failure) {
+    long start = scheduler.nanos();
+    return new Failover<>(scheduler, members, Duration.ZERO, RETRY)
+        .ask(
+            call,
+            _ -> {
+              if (scheduler.nanos() - start > patience.toNanos()) {
+                throw new Unavailable(failure.get());
+              }
+            });
   }
 
   private static void hear(String obstacle, AtomicReference<String> last) {

@@ -87,6 +87,17 @@ class FenceTest {
   }
 
   @Test
+  void alsoForALoaderThatCannotReachTheLeadingGateway() {
+    LoadReceipt stored = storeOutlier();
+    line.world.network.cut(line.bank().clientName(), line.bank().group.leader().orElseThrow());
+    assertEquals("", disasters.confirm(line.bank(), stored, false));
+    disasters.cutOff(line.bank());
+    line.sim.runFor(Duration.ofSeconds(30));
+    String said = disasters.confirm(line.bank(), stored, false);
+    assertTrue(said.contains("can reach no coordinator"), said);
+  }
+
+  @Test
   void aDrillThatIsRestoredWhileTheLiveBankIsAwayWaits() {
     SiteImage image = disasters.takeImage();
     Site drill = Disasters.started(disasters.copyOf(SiteImage.EMPTY, "drill"));

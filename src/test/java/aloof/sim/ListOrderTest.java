@@ -45,4 +45,11 @@ class ListOrderTest {
     line.world.coordinators.forEach(Host::kill);
     assertTrue(obstacle(IN_FORCE, true).startsWith("Nothing is stored"));
   }
+
+  @Test
+  void followersPassTheQuestionOnToALeaderOutOfReach() {
+    line.world.network.cut("loader", line.bank().group.leader().orElseThrow());
+    assertEquals("", obstacle(IN_FORCE, false));
+    assertTrue(obstacle(IN_FORCE.reversed(), false).contains("had not yet heard"));
+  }
 }

@@ -54,6 +54,12 @@ final class StatusCommand implements Runnable {
               .filter(_ -> status.ledger().isEmpty())
               .flatMap(bank -> bank.linkTrouble().stream())
               .findFirst()
+              .or(
+                  () ->
+                      status
+                          .ledger()
+                          .flatMap(RaftGroupStatus::unseenLeader)
+                          .map("Runs go on, but only %s can show or start them."::formatted))
               .orElse(
                   "Runs are waiting for the coordinators: no leader among them can be reached."));
     } else if (runs.isEmpty()) {
@@ -211,6 +217,7 @@ final class StatusCommand implements Runnable {
 
   private static SortedSet<String> down(RaftGroupStatus group) {
     SortedSet<String> down = new TreeSet<>(named(group, RaftGroupStatus.State.DOWN));
+    group.unseenLeader().ifPresent(down::remove);
     group.bank().stream()
         .flatMap(health -> serving(health).stream())
         .filter(machine -> !machine.getUp())

@@ -102,29 +102,21 @@ public record ClusterStatus(
       return answer(scheduler, scheduler.fork("overview", client::overview));
     }
     // A bank's leader holds its link to the coordinators.
+    List<String> contacts = banks.values().stream().flatMap(bank -> bank.contact().stream()).toList();
     return members.stream()
-        .filter(entry -> leads(entry, banks))
+        .filter(entry -> contacts.contains(entry.getName()))
         .findFirst()
         .flatMap(
-            leader ->
+            contact ->
                 answer(
                     scheduler,
                     cluster
-                        .network(leader.getBank())
+                        .network(contact.getBank())
                         .call(
-                            leader.getAddress(),
+                            contact.getAddress(),
                             StatusService.OVERVIEW,
                             StatusService.NOTHING,
                             ClusterFolder.CALL_TIMEOUT)));
-  }
-
-  private static boolean leads(ProcessEntry entry, Map<String, RaftGroupStatus> banks) {
-    return banks.values().stream()
-        .flatMap(bank -> bank.members().stream())
-        .anyMatch(
-            seat ->
-                seat.name().equals(entry.getName())
-                    && seat.state() == RaftGroupStatus.State.LEADER);
   }
 
   private static <T> Optional<T> answer(Scheduler scheduler, CompletableFuture<T> asked) {

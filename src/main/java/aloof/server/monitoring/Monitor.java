@@ -45,6 +45,7 @@ public final class Monitor {
             context
                 .disk
                 .trouble()
+                .or(() -> Optional.of(Readiness.CANNOT_WRITE).filter(_ -> context.disk.isFailing()))
                 .or(context.credentials::defect)
                 .or(
                     () ->

@@ -45,11 +45,32 @@ public record RaftGroupStatus(List<Seat> members) {
         .findFirst();
   }
 
+  /** The member that leads, if it has answered its followers and not the one who asks. */
+  public Optional<String> unseenLeader() {
+    return count(State.LEADER) > 0
+        ? Optional.empty()
+        : anySays(MemberReport::getFollows)
+            .filter(name -> members.contains(new Seat(name, Optional.empty())));
+  }
+
+  /** The leader, or else a member that reaches it. */
+  Optional<String> contact() {
+    Optional<String> unseen = unseenLeader();
+    return members.stream()
+        .filter(
+            seat ->
+                seat.state() == State.LEADER
+                    || (unseen.isPresent()
+                        && unseen.equals(seat.report().map(MemberReport::getFollows))))
+        .map(Seat::name)
+        .findFirst();
+  }
+
   /** Whether it can work now. */
   public boolean ready() {
     return closed().isEmpty()
         && spare() >= 0
-        && count(State.LEADER) > 0
+        && contact().isPresent()
         && bank().map(BankHealth::getReady).orElse(true);
   }
 
@@ -78,7 +99,9 @@ public record RaftGroupStatus(List<Seat> members) {
               : ", so nothing can be committed.");
     }
     if (count(State.LEADER) == 0) {
-      return "It is electing a leader.";
+      return unseenLeader()
+          .map("It is led by %s, which can't be reached from here."::formatted)
+          .orElse("It is electing a leader.");
     }
     if (bank().filter(health -> !health.getSurvivable()).isPresent()) {
       return bank().orElseThrow().getSummary();

@@ -1,5 +1,7 @@
 package aloof.server.monitoring;
 
+import aloof.storage.piece.PieceStore;
+import aloof.server.process.ProcessContext;
 import aloof.model.Refusal;
 import aloof.model.Unavailable;
 import aloof.proto.MachineHealth;
@@ -28,6 +30,8 @@ import java.util.function.Supplier;
 
 /** Asks processes whether they can do their work yet. */
 public final class Readiness {
+  static final String CANNOT_WRITE = "Its disk is full or failing.";
+
   private static final Empty NOTHING = Empty.getDefaultInstance();
   private static final Method<Empty, Empty> READY =
       new Method<>("server.ready", NOTHING, NOTHING, Set.of(Role.CLIENT, Role.OPERATOR));
@@ -50,10 +54,17 @@ public final class Readiness {
         });
   }
 
+  static boolean cannotWrite(ProcessContext context) {
+    return context.disk.isFailing() || !PieceStore.hasRoom(context.data.toFile().getUsableSpace());
+  }
+
   /** What a member of a Raft group lacks before the group could lose another member. */
-  public static Optional<String> lackingOf(RatisLog log) {
+  public static Optional<String> lackingOf(ProcessContext context, RatisLog log) {
     if (!log.health().voting()) {
-      return Optional.of("It must hear from the other members of its Raft group before it votes.");
+      return Optional.of(
+          cannotWrite(context)
+              ? CANNOT_WRITE
+              : "It must hear from the other members of its Raft group before it votes.");
     }
     Optional<String> outOfReach = log.leader().filter(log.health().cannotCall()::contains);
     if (outOfReach.isPresent()) {

@@ -1,5 +1,7 @@
 package aloof.server.monitoring;
 
+import aloof.model.Refusal;
+import aloof.model.Unavailable;
 import aloof.gateway.Gateway;
 import aloof.ledger.Ledger;
 import aloof.proto.ConsortiumOverview;
@@ -11,7 +13,6 @@ import aloof.rpc.Method;
 import aloof.rpc.Role;
 import aloof.server.process.ProcessContext;
 import aloof.storage.catalog.Bank;
-import aloof.storage.piece.PieceStore;
 import com.google.protobuf.Empty;
 import java.time.Duration;
 import java.util.Set;
@@ -33,6 +34,8 @@ public final class StatusService {
 
   /** How long to look for a leading coordinator: enough for an election. */
   public static final Duration PATIENCE = Duration.ofSeconds(4);
+
+  private static final Duration LEAD_CHECK = Duration.ofMillis(500);
 
   private StatusService() {}
 
@@ -62,8 +65,17 @@ public final class StatusService {
         .setVoting(health.voting())
         .setLeader(health.leader())
         .addAllCannotCall(health.cannotCall())
-        .setCannotWrite(
-            context.disk.isFailing()
-                || !PieceStore.hasRoom(context.data.toFile().getUsableSpace()));
+        .setFollows(health.voting() && !health.leader() ? confirmedLeader(log) : "")
+        .setCannotWrite(Readiness.cannotWrite(context));
+  }
+
+  /** A follower goes on naming a dead leader until its election timeout. */
+  private static String confirmedLeader(RatisLog log) {
+    try {
+      log.catchUp(LEAD_CHECK);
+      return log.leader().orElse("");
+    } catch (Unavailable | Refusal _) {
+      return "";
+    }
   }
 }

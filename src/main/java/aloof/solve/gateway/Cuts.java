@@ -15,7 +15,7 @@ import java.util.stream.Stream;
 
 /**
  * The calls between a bank's nodes that keep failing in a run, although both ends answer the
- * gateway. For one thread at a time.
+ * gateway.
  */
 final class Cuts {
   /** A stand-in must build an index, which a shorter fault isn't worth. */
@@ -25,15 +25,20 @@ final class Cuts {
   private final Set<FailedCall> lasting = new LinkedHashSet<>();
 
   /** Notes a failure, and says whether the call has been failing for long. */
-  boolean lasts(FailedCall call, long nanos) {
+  synchronized boolean lasts(FailedCall call, long nanos) {
     if (nanos - firstFailed.computeIfAbsent(call, _ -> nanos) >= LASTING.toNanos()) {
       lasting.add(call);
     }
     return lasting.contains(call);
   }
 
+  /** Notes that a step got through, so that the failures before it were brief. */
+  synchronized void passed() {
+    firstFailed.clear();
+  }
+
   /** One end of each. A node that fails with many others goes first, so that they can stay. */
-  Set<String> ends() {
+  synchronized Set<String> ends() {
     Set<String> chosen = new HashSet<>();
     List<FailedCall> left = new ArrayList<>(lasting);
     while (!left.isEmpty()) {

@@ -235,7 +235,9 @@ final class NodeTree {
       }
     }
     try {
-      return Optional.of(FanOut.merge(request.getRelay(), view.scheduler().join(replies)).build());
+      List<ShardReply> all = view.scheduler().join(replies);
+      cuts.passed();
+      return Optional.of(FanOut.merge(request.getRelay(), all).build());
     } catch (Unavailable e) {
       repair(used);
       if (roster.equals(used)) {

@@ -39,4 +39,20 @@ class RaftGroupStatusTest {
   void followersThatCannotReachEachOtherCouldElectNobody() {
     assertAtRisk(withFollower(MemberReport.newBuilder().addCannotCall("c")), "b can't reach c");
   }
+
+  private static RaftGroupStatus withSilentLeader(String followed) {
+    var follower = MemberReport.newBuilder().setVoting(true).setFollows(followed).build();
+    return new RaftGroupStatus(
+        List.of(
+            new Seat("a", Optional.empty()),
+            new Seat("b", Optional.of(follower)),
+            new Seat("c", Optional.of(follower))));
+  }
+
+  @Test
+  void aLeaderThatOnlyItsFollowersReachIsNoElection() {
+    assertAtRisk(withSilentLeader("a"), "led by a, which can't be reached from here");
+    assertFalse(withSilentLeader("").ready());
+    assertTrue(withSilentLeader("").summary().contains("electing"));
+  }
 }

@@ -117,7 +117,7 @@ class RosterTest {
     assertTrue(oneFull.getReady() && !oneFull.getSurvivable());
     BankHealth twoFull = healthWith(0, 60 << 20, room);
     assertFalse(twoFull.getReady());
-    assertTrue(twoFull.getSummary().endsWith("loads fail. Full disks: node-0, node-1."));
+    assertTrue(twoFull.getSummary().endsWith("loads fail. Full or failing disks: node-0, node-1."));
   }
 
   /** Just after a restore, the machines still say that they lack nothing of an empty bank. */
