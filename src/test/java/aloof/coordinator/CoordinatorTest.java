@@ -1,5 +1,6 @@
 package aloof.coordinator;
 
+import aloof.testing.KnownBug;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -458,6 +459,16 @@ class CoordinatorTest {
   @Test
   void aLeaderWhoseClockIsAheadOfTheOthersNeitherBeginsTheNightNorEndsARun() {
     log.peerClocks = () -> Map.of(1, client.now(), 2, client.now());
+    expectAClockThatIsAheadToChangeNothing();
+  }
+
+  @Test
+  @KnownBug("nights-failover-to-fast-clock-skips-night")
+  void norDoesOneThatIsAlone() {
+    expectAClockThatIsAheadToChangeNothing();
+  }
+
+  private void expectAClockThatIsAheadToChangeNothing() {
     var time = client.now().plus(Duration.ofHours(2)).truncatedTo(ChronoUnit.MINUTES);
     var change = ChangeSettings.newBuilder();
     change

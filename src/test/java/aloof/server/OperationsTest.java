@@ -47,6 +47,18 @@ final class OperationsTest {
       assertEquals("[\"bank-01\"]", status(cluster).at("/runs/0/waitingFor").toString());
       assertTrue(bank(cluster).get("summary").asString().contains("start the one that is down"));
 
+      // No write to its probe succeeds, as on a dead disk.
+      cluster.kill("coordinator-1");
+      Path probe = cluster.dataDir("coordinator-1").resolve("probe");
+      Files.deleteIfExists(probe);
+      Files.createDirectory(probe);
+      cluster.local().start("coordinator-1");
+      Eventually.holds(
+          "a member with a failing disk",
+          () -> status(cluster).at("/coordinators/summary").asString().contains("the disk of"));
+      assertTrue(get(cluster, "coordinator-1", "/readyz").body().startsWith("Its disk is full"));
+      Files.delete(probe);
+
       // A bank's own staff have no operator's key, and learn of the runs through their gateway.
       cluster.up();
       Files.delete(cluster.local().layout().client("").key());

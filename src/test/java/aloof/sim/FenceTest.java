@@ -1,5 +1,7 @@
 package aloof.sim;
 
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+import aloof.testing.KnownBug;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -150,5 +152,31 @@ class FenceTest {
     line.sim.runFor(Duration.ofMinutes(5));
     Disasters.started(line.bank());
     assertEquals(Line.LEADERS, line.list());
+  }
+
+  @Test
+  @KnownBug("restores-ledger-and-bank-both-put-back")
+  void aLoadIsMissedIfBothItsBankAndTheLedgerGoBack() {
+    SiteImage image = disasters.takeImage();
+    SimRaft.Saved backup = line.world.ledger.backUp();
+    assertEquals("", disasters.confirm(line.bank(), storeOutlier(), false));
+    image.putBack(line.bank(), line.bank().hosts, line.trial.referee.books(line.bank()));
+    line.world.ledger.restore(backup);
+    line.sim.runFor(Duration.ofSeconds(10));
+    Disasters.started(line.bank());
+    line.sim.runFor(Duration.ofMinutes(1));
+    assertTrue(line.obtain(line.trial.analyst.client()::overview).getStatus().containsBehind("bank-1"), "The loss is unnoticed");
+  }
+
+  @Test
+  @KnownBug("copies-empty-drill-links-first")
+  void anEmptyDrillDoesNotSpeakForABankThatHasYetToLink() {
+    Trial joining = new Trial(new Simulation(1), line.world.plan);
+    Site bank = joining.world.sites.getFirst();
+    Disasters early = new Disasters(joining, bank);
+    early.cutOff(bank);
+    Disasters.started(early.copyOf(SiteImage.EMPTY, "drill"));
+    // One of the simulation's rules is that no second copy reports.
+    assertDoesNotThrow(() -> joining.sim.runFor(Duration.ofMinutes(1)));
   }
 }

@@ -237,6 +237,16 @@ class StaffApiTest {
   }
 
   @Test
+  @KnownBug("access-late-api-raise-overrules-lowered-cap")
+  void norDoesOneThatNamesNoneAndIsDeliveredLate() {
+    Runnable raise = () -> admin.send("PATCH", "/v1/policy", Map.of("scores", 500));
+    raise.run();
+    admin.send("PATCH", "/v1/policy", Map.of("scores", 10)).ok();
+    raise.run();
+    assertEquals(10, admin.get("/v1/policy").ok().at("/policy/scores").asInt());
+  }
+
+  @Test
   void aTokenIsIssuedOnceUnderItsKey() {
     String path = "/v1/tokens?key=" + UUID.randomUUID();
     var order = Map.of("name", "Once", "roles", List.of("analyst"));

@@ -249,4 +249,12 @@ class NightsTest {
   void norALoneGatewaysThatWasNeverRight() {
     expectTheNightAfterAClockIsPutRight();
   }
+
+  @Test
+  @KnownBug("nights-schedule-moved-close-has-no-turn")
+  void aNightThatIsMovedCloseToTheLastHasItsCap() {
+    bank.schedule();
+    assertEquals(CAP, after(0, "schedule", day(0), CAP));
+    assertEquals(CAP, after(3, "schedule", day(1), CAP));
+  }
 }
