@@ -8,6 +8,6 @@
 
 **Fix** A request can name the policy's `revision` as `replaces`, and the page always does. Callers of 0.3.0 name none, and a late request of theirs is byte for byte a new one. So a gateway also notices when it has stood still for 3 s, and answers every change with 503 for its next 3 s of running (`Pauses`). A request without a revision that something else holds up, such as a proxy, is still taken as new.
 
-**Test** `StaffApiTest.aChangeThatWaitedAtAPausedGatewayIsNotMade` and `aChangeOfPolicyThatNamesItsRevisionOverrulesNoLaterOne`. Both failed before the fix.
+**Test** `StaffApiTest.aChangeThatWaitedAtAPausedGatewayIsNotMade` and `aChangeOfPolicyThatNamesItsRevisionOverrulesNoLaterOne`. Both failed before the fix. `norDoesOneThatNamesNoneAndIsDeliveredLate` is expected to fail.
 
 **Cost** For 3 s after a pause, changes must be repeated or sent to another gateway.

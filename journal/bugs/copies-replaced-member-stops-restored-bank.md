@@ -10,8 +10,8 @@
 It deletes nothing, since the majority may be the wrong copy. A process that has lost its seating's file starts from the folder's founding, so that no single old node can make it set a good log aside.
 
 A log that never knew a founding can't be told from that of a member that missed the entry. That is a folder that this release has never opened, or one of a site without records.
-It stays open, with no test. Setting all such logs aside would empty a bank whose members were put back from before the upgrade, beside one node that knows a founding.
+It stays open. Setting all such logs aside would empty a bank whose members were put back from before the upgrade, beside one node that knows a founding.
 
-**Test.** `OldMemberTest`, on real processes.
+**Test.** `OldMemberTest`, on real processes. `RaftFolderTest.alsoOneThatThisReleaseHasNeverOpened` is expected to fail. It shows the cause of what is open, and not the stopped site.
 
 **Cost.** The file `raft/founding`, and a folder to delete by hand.

@@ -6,7 +6,7 @@
 
 **Cause** Nodes call each other in every step. After a failed step the gateway asked each node itself. All answered, so the same step was repeated.
 
-**Fix** A failed call between nodes travels up the tree with both names. If the same call fails again 5 s later while both ends answer the gateway, stand-ins replace one end for the rest of the run. Of several such calls, the node that is in most of them goes first, so one node that can call nobody doesn't displace all others.
+**Fix** A failed call between nodes travels up the tree with both names. If the same call still fails 5 s later while both ends answer the gateway, stand-ins replace one end for the rest of the run. Of several such calls, the node that is in most of them goes first, so one node that can call nobody doesn't displace all others.
 
 **Test** `LastingCutsTest.aRunGoesAroundTwoNodesThatCannotReachEachOther`.
 

@@ -1,0 +1,15 @@
+# A night that is moved close to the last has no turn
+
+**Open.**
+
+**Found by** reading the rule of turns.
+
+**Showed as** a night with only the allowance, if it begins within 12 hours of the last.
+
+**Cause** A bank gives the schedule's cap at most once in 12 hours.
+
+**Fix** None. The operator sets the schedule, so a turn for each move would let it draw a cap as often as it likes. The night can be made up once the 12 hours have passed.
+
+**Test** `NightsTest.aNightThatIsMovedCloseToTheLastHasItsCap`, expected to fail.
+
+**Cost** None.
