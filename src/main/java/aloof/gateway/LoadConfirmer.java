@@ -1,24 +1,24 @@
 package aloof.gateway;
 
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
-import aloof.rpc.Endpoint;
 import aloof.model.Refusal;
 import aloof.model.Unavailable;
 import aloof.proto.ConfirmLoad;
 import aloof.proto.ConfirmOrder;
+import aloof.rpc.Endpoint;
 import aloof.rpc.Method;
 import aloof.rpc.Network;
 import aloof.rpc.Role;
 import aloof.task.Failover;
 import aloof.task.Scheduler;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.Message;
 import com.google.protobuf.StringValue;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**

@@ -1,7 +1,6 @@
 package aloof.sim;
 
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
-import aloof.testing.KnownBug;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -9,6 +8,7 @@ import aloof.proto.LoadReceipt;
 import aloof.proto.Question;
 import aloof.proto.RunRecord;
 import aloof.sim.World.Site;
+import aloof.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -165,7 +165,9 @@ class FenceTest {
     line.sim.runFor(Duration.ofSeconds(10));
     Disasters.started(line.bank());
     line.sim.runFor(Duration.ofMinutes(1));
-    assertTrue(line.obtain(line.trial.analyst.client()::overview).getStatus().containsBehind("bank-1"), "The loss is unnoticed");
+    assertTrue(
+        line.obtain(line.trial.analyst.client()::overview).getStatus().containsBehind("bank-1"),
+        "The loss is unnoticed");
   }
 
   @Test

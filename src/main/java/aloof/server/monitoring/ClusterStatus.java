@@ -102,7 +102,8 @@ public record ClusterStatus(
       return answer(scheduler, scheduler.fork("overview", client::overview));
     }
     // A bank's leader holds its link to the coordinators.
-    List<String> contacts = banks.values().stream().flatMap(bank -> bank.contact().stream()).toList();
+    List<String> contacts =
+        banks.values().stream().flatMap(bank -> bank.contact().stream()).toList();
     return members.stream()
         .filter(entry -> contacts.contains(entry.getName()))
         .findFirst()

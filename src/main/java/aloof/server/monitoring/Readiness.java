@@ -1,7 +1,5 @@
 package aloof.server.monitoring;
 
-import aloof.storage.piece.PieceStore;
-import aloof.server.process.ProcessContext;
 import aloof.model.Refusal;
 import aloof.model.Unavailable;
 import aloof.proto.MachineHealth;
@@ -11,7 +9,9 @@ import aloof.raft.ratis.RatisLog;
 import aloof.rpc.Endpoint;
 import aloof.rpc.Method;
 import aloof.rpc.Role;
+import aloof.server.process.ProcessContext;
 import aloof.server.setup.ClusterFolder;
+import aloof.storage.piece.PieceStore;
 import aloof.task.Scheduler;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Maps;

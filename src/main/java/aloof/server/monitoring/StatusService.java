@@ -1,9 +1,9 @@
 package aloof.server.monitoring;
 
-import aloof.model.Refusal;
-import aloof.model.Unavailable;
 import aloof.gateway.Gateway;
 import aloof.ledger.Ledger;
+import aloof.model.Refusal;
+import aloof.model.Unavailable;
 import aloof.proto.ConsortiumOverview;
 import aloof.proto.MemberReport;
 import aloof.raft.MemberHealth;

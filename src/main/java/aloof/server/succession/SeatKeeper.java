@@ -59,7 +59,8 @@ public final class SeatKeeper {
   }
 
   public Optional<String> lacking() {
-    return seated().flatMap(now -> Readiness.lackingOf(context, now.seat().log).or(now.duties().lacking()));
+    return seated()
+        .flatMap(now -> Readiness.lackingOf(context, now.seat().log).or(now.duties().lacking()));
   }
 
   public void addTo(Metrics metrics) {

@@ -212,7 +212,8 @@ public final class Roster {
     }
     judge(health, placement.copies(), serving.size() - full.size(), spareMembers, cut(up));
     if (!full.isEmpty()) {
-      health.setSummary(health.getSummary() + " Full or failing disks: " + String.join(", ", full) + ".");
+      health.setSummary(
+          health.getSummary() + " Full or failing disks: " + String.join(", ", full) + ".");
     }
     return health.build();
   }
