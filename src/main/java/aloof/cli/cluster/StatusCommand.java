@@ -217,7 +217,7 @@ final class StatusCommand implements Runnable {
 
   private static SortedSet<String> down(RaftGroupStatus group) {
     SortedSet<String> down = new TreeSet<>(named(group, RaftGroupStatus.State.DOWN));
-    group.unseenLeader().ifPresent(down::remove);
+    group.unseenLeader().ifPresent(leader -> down.remove(leader));
     group.bank().stream()
         .flatMap(health -> serving(health).stream())
         .filter(machine -> !machine.getUp())
