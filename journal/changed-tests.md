@@ -56,3 +56,18 @@ An old test may change only if it was wrong, and only for one that is as strict.
 | `RegionSearchTest`'s missed nominees | Expected to fail |
 | The night after a burst of far records | Back with its sizes and limit, in four fixed orders. It lacks the older gateway that ignored the floor, since all sites now upgrade together |
 | `HintStoreTest` | Replaced by `FirstFloorTest`, with the same four assertions |
+
+## Not yet checked
+
+These changed after the checker's reading.
+
+| Test | Change |
+|---|---|
+| `StoredLeasesTest` | The old set-up and assertions, with groups from dice of their own |
+| `CertificatesTest` | A revoked key is no longer among those to renew |
+| `WebStateTest` | A verdict with an erased note needs the removal's revision |
+| `IndexedClusterTest` | It also waits for the manifest |
+| `SchemaDraftTest` | The stand-in of a small sample is 0, not one record's value |
+| `ScheduleChangeTest`, `HistoryGapsTest` | They resume with the new field |
+| `RosterTest` | The wording for full or failing disks |
+| The simulation | `SimRaft` installs no later term's state from a late message. An opt-in on emptied machines doesn't outlast their restore |

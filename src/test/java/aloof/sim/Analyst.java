@@ -64,13 +64,15 @@ final class Analyst {
   private void followRecoveries(Site site) {
     site.group.observe(
         (machine, command, _) -> {
-          if (machine.equals("disclosures")) {
+          if (machine.equals(SimRaft.RESTORE)) {
+            // The backup's policy replaces what was set on the emptied machines.
+            site.loseOptIn();
+          } else if (machine.equals("disclosures")) {
             PolicyEdit edit = DisclosureCommand.parseFrom(command).getEdit();
             if (edit.getSet().hasMemberRuns() && !edit.getBy().equals(AUDITOR)) {
               sim.check(referee.books(site).rolledBack, "%s lost no policy: %s", site.name, edit);
               sim.mark("opt-in overruled after a loss");
-              site.optInsOverruled++;
-              site.joinsAny = false;
+              site.loseOptIn();
             }
           }
         });

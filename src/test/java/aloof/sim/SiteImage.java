@@ -39,8 +39,7 @@ record SiteImage(
     fill(site, hosts);
     current.restore(books);
     // Only what tightens a policy comes back from the ledger.
-    site.joinsAny = false;
-    site.optInsOverruled++;
+    site.loseOptIn();
   }
 
   /** The same for a copy of the bank, of which no books are kept. */

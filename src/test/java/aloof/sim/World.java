@@ -122,6 +122,11 @@ final class World {
           members);
     }
 
+    void loseOptIn() {
+      joinsAny = false;
+      optInsOverruled++;
+    }
+
     /** The name that a machine has in its bank. */
     String nodeName(Host host) {
       return host.name.substring(prefix.length());
