@@ -6,8 +6,8 @@
 
 **Cause** `Turns` took that run for a retry, and `Nights` for no part of the night. So it drew on the cap, and counted against the next night.
 
-**Fix** Neither looks at the top now.
+**Fix** Beside a schedule, such a run has the allowance, like any other question by day (`Nights.outgrows`). Our first fix made it part of its night, which [let out too much](nights-three-caps-in-13-hours.md).
 
-**Test** `NightsTest.aLongerRerunLeavesTheNextNightItsCap`.
+**Test** `NightsTest.aLongerRerunLeavesTheNextNightItsCap`, which failed before each fix.
 
-**Cost** None. The rerun shares its night's cap.
+**Cost** A longer rerun that needs more new records than the allowance ends as incomplete.

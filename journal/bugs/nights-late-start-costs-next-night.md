@@ -1,6 +1,4 @@
-# A night that began over 12 hours late costs the next
-
-**Open.** It was found too late for a safe fix, and none was tried.
+# A night that began over 12 hours late cost the next
 
 **Found by** the nights tester, a model.
 
@@ -11,8 +9,10 @@
 3. Keep all processes down from before 02:00 until 17:00, and then run `aloof run --question yesterday`, which commits.
 4. The next night spends the allowance and ends. With `--deadline 6h` it commits.
 
-**Cause** `Clocks.began` dates a night by the earlier of its request and its deadline, not by when it was due. The missed night so began at 16:00. Its make-up holds the turn (`Turns.nextNightAt`) and counts against the next night (`Nights.countedAgainst`). By reading, the same follows if the wait for feeds and the deadline add up to over 12 hours, or a night starts over 12 hours late.
+**Cause** `Clocks.began` dated a night by the earlier of its request and its deadline, not by when it was due. The missed night so began at 16:00. Its make-up holds the turn (`Turns.nextNightAt`) and counts against the next night (`Nights.countedAgainst`). By reading, the same follows if the wait for feeds and the deadline add up to over 12 hours, or a night starts over 12 hours late.
 
-**Ideas** Put the time at which a night was due in its `RunRecord`, and date it by that. `Turns.asOf` already believes the coordinators for a day at most, but the bound on caps in 24 hours needs a new proof, since a late night and the next would each have one.
+**Fix** A night's turn is dated by when it was due, which every release has put in the run's key (`Nightly.due`). The cap still goes by when each run began, so the late night and the next [share one](nights-late-make-up-shares-the-cap.md), and no more leaves.
 
-**Test** `NightsTest.alsoUnderALongDeadline`, which is expected to fail.
+**Test** `NightsTest.alsoUnderALongDeadline` and `alsoAfterANightThatBeganInTheEvening`. Both failed before the fix.
+
+**Cost** None.

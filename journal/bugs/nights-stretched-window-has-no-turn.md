@@ -1,6 +1,4 @@
-# A stretched window has no turn within 24 hours of the last night
-
-**Open.** It was found too late for a safe fix, and none was tried.
+# A stretched window had no turn within 24 hours of the last night
 
 **Found by** the nights tester, a model.
 
@@ -11,8 +9,10 @@
 3. Set it to `--at 02:00 --zone America/Sao_Paulo`, which is 05:00 UTC.
 4. The next night's window has 27 hours. It spends the allowance and ends. With `--at 05:00 --zone UTC` it commits.
 
-**Cause** `Agreed.turnsFor` charges two turns for a window of over 25 hours, so `Turns.nextNightAt` wants 24 hours since the last night began. That assumes that a window stretches only when its night is put off. By reading, dropping `--wait-until` from a `last=24h` schedule does the same, and so does any stretch after a night that waited for feeds.
+**Cause** `Agreed.turnsFor` charged two turns for a window of over 25 hours, so `Turns.nextNightAt` wanted 24 hours since the last night began. That assumes that a window stretches only when its night is put off. By reading, dropping `--wait-until` from a `last=24h` schedule does the same, and so does any stretch after a night that waited for feeds.
 
-**Ideas** Let `Nightly.planned` put the first night off until its turns are due, or let such a night borrow its second turn from the time after it. The second loosens a bank's limit, so the bound in `Turns` needs a new proof.
+**Fix** The wait grows in proportion, so 27 hours need 13. A bank still gives 25 hours of window in 12 hours, and the cap is the same. Borrowing the second turn from the time after it was dropped, since it would give 50 hours at once.
 
-**Test** `NightsTest.aWindowThatAChangeOfZoneHasStretchedHasATurnAfter23Hours`, which is expected to fail.
+**Test** `NightsTest.aWindowThatAChangeOfZoneHasStretchedHasATurnAfter23Hours`, which failed before the fix.
+
+**Cost** None. The log needs one field less.

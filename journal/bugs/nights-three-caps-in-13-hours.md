@@ -4,12 +4,12 @@
 
 **Showed as** 510 new records in 12 hours and 15 minutes, under a cap of 200 and no allowance. The operator reran a night with a longer top ten minutes before the next one, and then moved the schedule to 12 hours after that.
 
-**Cause** [A rerun belongs to its night](access-longer-rerun-costs-next-night.md), however late it discloses. So `Nights.countedAgainst` let every later night ignore it, and the rerun and two nights each had a cap.
+**Cause** [A rerun belonged to its night](access-longer-rerun-costs-next-night.md), however late it disclosed. So `Nights.countedAgainst` let every later night ignore it, and the rerun and two nights each had a cap.
 
-**Fix** Only the first night after a rerun ignores it. A night that begins 12 hours or more after that one counts it, as in 0.3.0. This only adds to what is counted.
+**Fix** A run is dated by its own start, as 0.3.0 dates the schedule's runs. So runs that began less than 12 hours apart share one cap of new records, whoever asked. A late rerun's other records don't count against the night, which is what makes a repeat free. Runs on the allowance could send those in 0.3.0 too.
 
-A late rerun and the next night can still let out two caps within minutes, where 0.3.0 had them share one. That is the price of a rerun that doesn't cost the night.
+The first fix let only the first night after a rerun ignore it. That still let out two caps within minutes, and we wrongly called that the price of a free rerun. The price is only [that of a late make-up](nights-late-make-up-shares-the-cap.md).
 
-**Test** `NightsTest.aRerunCountsAgainstTheSecondNightAfterIt`, which failed before the fix.
+**Test** `NightsTest.runsThatBeganLessThan12HoursApartShareOneCap`, `aLateRerunAndTwoNightsHaveTwoCaps` and `aLateRerunsRepeatsTakeNothingFromTheNextNight`. All failed before the fix.
 
-**Cost** If a rerun and two nights fall within 24 hours, the second night shares its cap and points with the rerun. That takes a move of the schedule, a night that began late, or a day of 23 hours.
+**Cost** A late rerun's points count against the next night under `--points`, as in 0.3.0.

@@ -94,7 +94,7 @@ final class Advice {
   static String allowance(String bank, RunAccount account, RunRecord run) {
     String more = "--allowance N";
     if (account.getKeptForSchedule()) {
-      return "The disclosure cap is kept for the schedule's runs of this question, and for their reruns. Repeat the last night, with its --snapshot if it has drawn on the cap, or ask %s."
+      return "The disclosure cap is kept for the schedule's runs of this question, and for their reruns. Repeat the last night with no longer a top, and with its --snapshot if it has drawn on the cap, or ask %s."
           .formatted(auditors(bank, more));
     }
     if (account.hasNextTurnAt()) {

@@ -676,13 +676,13 @@ public final class Ledger implements StateMachine {
     for (StandingQuestion standing : StandingQuestions.of(settings, history)) {
       RunRecord.Builder run =
           RunRecord.newBuilder()
-              .setKey("schedule/" + fire.getDueAt())
+              .setKey(Nightly.key(fire.getDueAt(), standing.getName()))
               .setRequestedBy(SCHEDULE)
               .setRequestedAt(now)
               .setDeadline(deadline)
               .setOwnSnapshot(true);
       if (!standing.getName().isEmpty()) {
-        run.setStanding(standing).setKey(run.getKey() + "/" + standing.getName());
+        run.setStanding(standing);
       }
       runs.add(newRun(run, StandingQuestions.ask(standing, schedule.getQuestion()), snapshot));
     }

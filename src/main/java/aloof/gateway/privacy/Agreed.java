@@ -86,11 +86,14 @@ public record Agreed(
   }
 
   /**
-   * How many windows of this question cover the other's. Each record of the other's list is in the
-   * list of one of them.
+   * How long a turn for the window takes to come. One that is longer than agreed takes longer in
+   * proportion, so that no more hours of records come up in a given time.
    */
-  long turnsFor(Agreed other) {
-    return windowHours == null ? 1 : Math.max(1, Math.ceilDiv(other.hours(), windowHours));
+  Duration waitFor(TimeWindow window) {
+    long asked = Math.ceilDiv(window.getUntil() - window.getSince(), HOUR_MILLIS);
+    return windowHours == null || asked <= windowHours
+        ? Nights.APART
+        : Nights.APART.multipliedBy(asked).dividedBy(windowHours);
   }
 
   /** Whether it is one of those that a bank agrees to without a word of its auditors. */

@@ -1,5 +1,7 @@
 package aloof.gateway.privacy;
 
+import static aloof.ledger.Nightly.due;
+
 import aloof.ledger.History;
 import aloof.proto.RunRecord;
 import aloof.raft.GroupClock;
@@ -40,23 +42,23 @@ final class Clocks {
           || (record != null && end(record) > ledger - span.toMillis());
     }
 
-    /** When a span will have passed since a run began and since {@code at}, or 0 if it has. */
+    /** When a span will have passed since a run was due and since {@code at}, or 0 if it has. */
     long over(Duration span, long run, long at) {
       RunRecord record = dated(run);
       long byOwn = at + span.toMillis();
       return Math.max(
           isPlausible(at) && byOwn > own ? byOwn : 0,
-          record != null && began(record) + span.toMillis() > ledger
-              ? began(record) + span.toMillis()
+          record != null && due(record) + span.toMillis() > ledger
+              ? due(record) + span.toMillis()
               : 0);
     }
 
     /**
-     * The gateway's time at a night's start, from that of its last work in one of the night's runs.
-     * The bank may have been away at first, so the time between is the coordinators' word.
+     * The gateway's time at an earlier time of the coordinators, from that of its last work in a
+     * run. The bank may have been away at first, so the time between is the coordinators' word.
      */
-    long start(RunRecord night, RunRecord run, long lastAt) {
-      return lastAt - Math.max(0, Math.min(end(run), ledger) - began(night));
+    long ownTimeAt(long earlier, RunRecord run, long lastAt) {
+      return lastAt - Math.max(0, Math.min(end(run), ledger) - earlier);
     }
 
     /** For what has only the coordinators' stamps. It is late only if both clocks are. */
@@ -80,12 +82,6 @@ final class Clocks {
           run.getRequestedAt(),
           running ? run.getDeadline() : Math.min(run.getEndedAt(), run.getDeadline()));
     }
-  }
-
-  /** By the coordinators' clock. A missed night is only asked for afterwards, to be recorded. */
-  static long began(RunRecord run) {
-    long deadline = run.getDeadline();
-    return deadline > 0 ? Math.min(deadline, run.getRequestedAt()) : run.getRequestedAt();
   }
 
   private final History history;

@@ -1,6 +1,6 @@
 package aloof.gateway.privacy;
 
-import static aloof.gateway.privacy.Clocks.began;
+import static aloof.ledger.Nightly.due;
 
 import aloof.ledger.History;
 import aloof.ledger.Ledger;
@@ -13,14 +13,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.LongPredicate;
+import java.util.function.LongFunction;
 import java.util.stream.Stream;
 
 /**
  * What "the same night" means, for turns and for all limits. A night is a scheduled run, the runs
  * of its window on its snapshot and, if it has failed, those on later ones until the schedule asks
- * for that window again or is removed. They belong to the time at which it began, however late they
- * disclose.
+ * for that window again or is removed. They share one turn, which is dated by when it was due.
  */
 record Nights(Disclosures disclosures, History history, Clocks.Now now) {
   /** Turns this far apart are of different nights. */
@@ -71,27 +70,29 @@ record Nights(Disclosures disclosures, History history, Clocks.Now now) {
   }
 
   /**
-   * When a night began by the gateway's clock. If the bank did nothing in the scheduled run, that
+   * When a night was due by the gateway's clock. If the bank did nothing in the scheduled run, that
    * is worked out from another {@code run} of the night.
    *
-   * <p>It is no later than when the night was due, counted from the one before. If the two differ,
-   * either the gateway's clock was ahead, or the coordinators' was behind and the night came late.
+   * <p>It is no later than that time counted from the night before. If the two differ, either the
+   * gateway's clock was ahead, or the coordinators' was behind and the night came late.
    */
   long start(RunRecord night, long run) {
     long stamped =
         Stream.concat(Stream.of(night), find(run).stream())
-            .flatMap(each -> lastAt(each).map(at -> now.start(night, each, at)).stream())
+            .flatMap(each -> ownTimeAt(due(night), each).stream())
             .findFirst()
-            .orElse(began(night));
+            .orElse(due(night));
     return now.scheduled().stream()
-        .filter(before -> began(before) <= began(night) - APART.toMillis())
-        .flatMap(before -> lastAt(before).map(at -> due(night, before, at)).stream())
+        .filter(before -> due(before) <= due(night) - APART.toMillis())
+        .flatMap(
+            before ->
+                ownTimeAt(due(before), before).map(at -> at + due(night) - due(before)).stream())
         .limit(1)
         .reduce(stamped, Math::min);
   }
 
-  private long due(RunRecord night, RunRecord before, long lastAt) {
-    return now.start(before, before, lastAt) + began(night) - began(before);
+  private Optional<Long> ownTimeAt(long coordinatorsTime, RunRecord run) {
+    return lastAt(run).map(at -> now.ownTimeAt(coordinatorsTime, run, at));
   }
 
   private Optional<Long> lastAt(RunRecord record) {
@@ -108,39 +109,53 @@ record Nights(Disclosures disclosures, History history, Clocks.Now now) {
                     .findFirst());
   }
 
-  private boolean isOver(RunRecord night, long run) {
-    return now.over(APART, night.getQuestion().getRun(), start(night, run)) == 0;
+  /** Whether the run is a rerun with a longer list than its night asked for. */
+  boolean outgrows(RunRecord run) {
+    Question asked = run.getQuestion();
+    return !isScheduled(run)
+        && of(run)
+            .filter(
+                night ->
+                    now.scheduled().stream()
+                        .map(RunRecord::getQuestion)
+                        .filter(each -> each.getSnapshot() == night.getQuestion().getSnapshot())
+                        .noneMatch(each -> isLike(asked, each) && each.getTop() >= asked.getTop()))
+            .isPresent();
   }
 
   /**
-   * The runs that use up a run's 24 hours: all but, for one of a night, those of earlier ones.
-   * Reruns count against each other, or each night that is kept would give one more cap. And only
-   * the first night after a rerun ignores it, or a late one would put three caps in 13 hours.
+   * What each other run takes from a run's 24 hours. One of a night ignores those of earlier nights
+   * that began 12 hours before it. So runs that began closer together share one cap of new records,
+   * whoever asked. A rerun's other records tell nothing new, and take nothing from the schedule's,
+   * as on the allowance.
    */
-  LongPredicate countedAgainst(RunRecord run) {
+  LongFunction<Window.Share> countedAgainst(RunRecord run) {
     Optional<RunRecord> own = of(run);
     if (own.isEmpty()) {
-      return _ -> true;
+      return _ -> Window.Share.ALL;
     }
-    long latest = began(own.get()) - APART.toMillis();
-    long lastBefore =
-        now.scheduled().stream()
-            .filter(night -> began(night) <= latest)
-            .mapToLong(night -> night.getQuestion().getRun())
-            .max()
-            .orElse(0);
     // Kept, so that all batches of a run get the same answer.
-    Map<Long, Boolean> counts = new ConcurrentHashMap<>();
-    return other ->
-        counts.computeIfAbsent(
-            other,
+    Map<Long, Window.Share> shares = new ConcurrentHashMap<>();
+    return number ->
+        shares.computeIfAbsent(
+            number,
             _ ->
-                history
-                    .run(other)
-                    .filter(
-                        earlier -> isScheduled(earlier) || (isScheduled(run) && other > lastBefore))
-                    .flatMap(this::of)
-                    .filter(night -> began(night) <= latest && isOver(night, other))
-                    .isEmpty());
+                find(number)
+                    .filter(other -> of(other).filter(its -> due(its) < due(own.get())).isPresent())
+                    .map(other -> shareOfEarlier(other, run))
+                    .orElse(Window.Share.ALL));
+  }
+
+  private Window.Share shareOfEarlier(RunRecord other, RunRecord run) {
+    long number = other.getQuestion().getRun();
+    long asked = other.getRequestedAt();
+    long began =
+        isScheduled(other)
+            ? start(other, number) + asked - due(other)
+            : ownTimeAt(asked, other).orElse(asked);
+    if (asked <= run.getRequestedAt() - APART.toMillis() && now.over(APART, number, began) == 0) {
+      return Window.Share.NONE;
+    }
+    return isScheduled(run) && !isScheduled(other) ? Window.Share.NEW : Window.Share.ALL;
   }
 }

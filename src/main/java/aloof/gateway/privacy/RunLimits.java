@@ -2,6 +2,7 @@ package aloof.gateway.privacy;
 
 import static com.google.common.math.LongMath.saturatedAdd;
 
+import aloof.gateway.privacy.Window.Share;
 import aloof.ledger.History;
 import aloof.model.Limits;
 import aloof.model.RecordId;
@@ -32,6 +33,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongFunction;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -490,15 +492,15 @@ public final class RunLimits implements DisclosureLog {
     long run = record.getQuestion().getRun();
     clocks.compareIfNew();
     Nights nights = nights(clocks.now());
-    LongPredicate runs = nights.countedAgainst(record);
+    LongFunction<Share> shares = nights.countedAgainst(record);
     boolean nightly = nights.of(record).isPresent();
     return new Counts(
         record,
         members(record),
-        runs,
-        new Window(EVER, other -> other == run, _ -> true),
-        nightly ? new Window(DAY, runs, _ -> true) : day(),
-        nightly ? new Window(DAY, runs, RunLimits::isOnCap) : dayOnCap());
+        other -> shares.apply(other) != Share.NONE,
+        new Window(EVER, other -> other == run ? Share.ALL : Share.NONE, _ -> true),
+        nightly ? new Window(DAY, shares, _ -> true) : day(),
+        nightly ? new Window(DAY, shares, RunLimits::isOnCap) : dayOnCap());
   }
 
   private Nights nights(Clocks.Now now) {
@@ -506,7 +508,7 @@ public final class RunLimits implements DisclosureLog {
   }
 
   private static Window ofAll(Duration span) {
-    return new Window(span, _ -> true, _ -> true);
+    return new Window(span, _ -> Share.ALL, _ -> true);
   }
 
   private static boolean isOnCap(DisclosureBatch batch) {
@@ -527,7 +529,7 @@ public final class RunLimits implements DisclosureLog {
 
   private Window dayOnCap() {
     if (dayOnCap == null) {
-      dayOnCap = new Window(DAY, _ -> true, RunLimits::isOnCap);
+      dayOnCap = new Window(DAY, _ -> Share.ALL, RunLimits::isOnCap);
     }
     return dayOnCap;
   }

@@ -23,13 +23,13 @@ import java.util.function.Predicate;
  * Which runs may draw on the cap. Each agreed question has a turn for one snapshot and window, and
  * the next one 12 hours after that turn's first record left. Not thread-safe.
  *
- * <p>Only the schedule may come sooner, since it dates a night's turn by when the night began, up
+ * <p>Only the schedule may come sooner, since it dates a night's turn by when the night was due, up
  * to a day before it was used. Those dates are 12 hours apart too, so over any span a question has
  * at most two turns more than one in 12 hours, and each of the two was left unused before.
  */
 final class Turns {
-  /** {@code run} opened it, and its first record left {@code at}. It stands for {@code size}. */
-  private record Turn(long snapshot, TimeWindow window, long run, long at, long size) {
+  /** {@code run} opened it, and its first record left {@code at}. */
+  private record Turn(long snapshot, TimeWindow window, long run, long at) {
     boolean isFor(long otherSnapshot, TimeWindow otherWindow) {
       return snapshot == otherSnapshot && window.equals(otherWindow);
     }
@@ -38,12 +38,12 @@ final class Turns {
   /**
    * The agreed question as which a run draws on the cap.
    *
-   * @param size how many of its turns that takes
+   * @param apart how long after the last turn this one may come
    * @param displaced the runs of a turn that goes to the allowance instead
    */
-  record Grant(Agreed agreed, long size, List<Long> displaced) {
+  record Grant(Agreed agreed, Duration apart, List<Long> displaced) {
     void mark(DisclosureBatch.Builder batch) {
-      batch.setAgreed(agreed.toMessage()).setMoreTurns(size - 1).addAllDisplaced(displaced);
+      batch.setAgreed(agreed.toMessage()).addAllDisplaced(displaced);
     }
   }
 
@@ -66,10 +66,9 @@ final class Turns {
         batch.getDisplacedList().forEach(byRun::remove);
         turns.get(agreed).removeIf(turn -> batch.getDisplacedList().contains(turn.run()));
       }
-      long size = batch.getMoreTurns() + 1;
       add(
           agreed,
-          new Turn(batch.getSnapshot(), batch.getWindow(), batch.getRun(), batch.getAt(), size));
+          new Turn(batch.getSnapshot(), batch.getWindow(), batch.getRun(), batch.getAt()));
     }
   }
 
@@ -101,8 +100,7 @@ final class Turns {
                         asked.getSnapshot(),
                         asked.getWindow(),
                         asked.getRun(),
-                        run.getEndedAt(),
-                        fit.size())));
+                        run.getEndedAt())));
   }
 
   private boolean isTakenOn(Agreed agreed, Question asked) {
@@ -124,12 +122,16 @@ final class Turns {
       Predicate<List<Long>> fitAllowance) {
     Question question = run.getQuestion();
     List<Grant> fitting = fitting(run, all, nights);
+    // It is another question than the night's, and what it took from the cap could cost the next.
+    Predicate<Grant> outgrown =
+        fit -> hasSchedule && fit.agreed().needsNoAuditor() && nights.outgrows(run);
     Optional<Grant> held =
         fitting.stream()
             .filter(
                 fit ->
                     fit.agreed().equals(byRun.get(question.getRun()))
-                        || isRetry(fit.agreed(), question.getSnapshot(), question.getWindow()))
+                        || (isRetry(fit.agreed(), question.getSnapshot(), question.getWindow())
+                            && !outgrown.test(fit)))
             .findFirst();
     if (held.isPresent()) {
       return new Answer(held, OptionalLong.empty(), false);
@@ -145,6 +147,7 @@ final class Turns {
                         || !hasSchedule
                         || !fit.agreed().needsNoAuditor()
                         || isItsNights(run, fit.agreed(), nights))
+            .filter(outgrown.negate())
             .toList();
     Optional<Grant> found =
         open.stream().filter(fit -> nextAt(fit, scheduled, nights) == 0).findFirst();
@@ -171,7 +174,7 @@ final class Turns {
     return all.stream()
         .filter(agreed -> usual.filter(agreed::covers).isPresent())
         .sorted(Agreed.NARROWEST_FIRST)
-        .map(agreed -> new Grant(agreed, agreed.turnsFor(asked.orElseThrow()), List.of()))
+        .map(agreed -> new Grant(agreed, agreed.waitFor(question.getWindow()), List.of()))
         .toList();
   }
 
@@ -190,7 +193,7 @@ final class Turns {
   private Optional<Grant> displacing(Grant fit, Nights nights) {
     return latest(fit.agreed())
         .filter(turn -> nights.of(turn.run()).isEmpty())
-        .map(turn -> new Grant(fit.agreed(), fit.size(), List.copyOf(runs.get(turn))))
+        .map(turn -> new Grant(fit.agreed(), fit.apart(), List.copyOf(runs.get(turn))))
         .filter(instead -> nextNightAt(instead, nights) == 0);
   }
 
@@ -213,7 +216,7 @@ final class Turns {
     return scheduled
         ? nextNightAt(fit, nights)
         : latest(fit.agreed())
-            .map(turn -> nights.now().over(apart(fit.size()), turn.run(), turn.at()))
+            .map(turn -> nights.now().over(fit.apart(), turn.run(), turn.at()))
             .orElse(0L);
   }
 
@@ -234,12 +237,12 @@ final class Turns {
     long date = now.own() - RunLimits.MONTH.toMillis();
     long next = 0;
     for (Turn turn : dated) {
-      next = Math.max(next, now.over(apart(fit.size()), turn.run(), turn.at()));
+      next = Math.max(next, now.over(fit.apart(), turn.run(), turn.at()));
       if (now.isPlausible(turn.at()) && turn.at() > now.own() - RunLimits.MONTH.toMillis()) {
-        date = Math.max(turn.at(), date + apart(turn.size()).toMillis());
+        date = Math.max(turn.at(), date + fit.agreed().waitFor(turn.window()).toMillis());
       }
     }
-    long due = date + apart(fit.size()).toMillis();
+    long due = date + fit.apart().toMillis();
     return Math.max(next, due > now.own() ? due : 0);
   }
 
@@ -247,10 +250,6 @@ final class Turns {
   private static Turn asOf(RunRecord night, Turn turn, Nights nights) {
     long start = Math.max(nights.start(night, turn.run()), turn.at() - RunLimits.DAY.toMillis());
     return new Turn(
-        turn.snapshot(), turn.window(), night.getQuestion().getRun(), start, turn.size());
-  }
-
-  private static Duration apart(long turns) {
-    return Nights.APART.multipliedBy(turns);
+        turn.snapshot(), turn.window(), night.getQuestion().getRun(), start);
   }
 }

@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.LongPredicate;
+import java.util.function.LongFunction;
 import java.util.function.Predicate;
 
 /**
@@ -18,6 +18,13 @@ import java.util.function.Predicate;
  * about 90 bytes of heap for each. One task at a time may advance it, and any may read.
  */
 final class Window {
+  /** Which of a run's records count. */
+  enum Share {
+    ALL,
+    NEW,
+    NONE
+  }
+
   /** A batch. */
   private static final class Stamp {
     final long run;
@@ -35,7 +42,7 @@ final class Window {
   }
 
   private final Duration span;
-  private final LongPredicate runs;
+  private final LongFunction<Share> shares;
   private final Predicate<DisclosureBatch> counted;
   private final Map<ByteString, Stamp> lastLeft = new ConcurrentHashMap<>();
   private final List<Stamp> stamps = new ArrayList<>();
@@ -44,9 +51,9 @@ final class Window {
   /** Negative before the first advance. */
   private long nextBatch = -1;
 
-  Window(Duration span, LongPredicate runs, Predicate<DisclosureBatch> counted) {
+  Window(Duration span, LongFunction<Share> shares, Predicate<DisclosureBatch> counted) {
     this.span = span;
-    this.runs = runs;
+    this.shares = shares;
     this.counted = counted;
   }
 
@@ -57,7 +64,7 @@ final class Window {
       nextBatch =
           archive.runs().stream()
               .filter(run -> now.within(span, run.getRun(), run.getLastAt()))
-              .filter(run -> runs.test(run.getRun()))
+              .filter(run -> shares.apply(run.getRun()) != Share.NONE)
               .mapToLong(DisclosureState.Run::getFirstBatch)
               .reduce(size, Math::min);
     }
@@ -67,7 +74,7 @@ final class Window {
         batch -> {
           nextBatch++; // One by one, so that none counts twice if a volume can't be read.
           if (now.within(span, batch.getRun(), batch.getAt())
-              && runs.test(batch.getRun())
+              && shares.apply(batch.getRun()) != Share.NONE
               && counted.test(batch)) {
             add(batch);
           }
@@ -84,7 +91,12 @@ final class Window {
     Stamp stamp = new Stamp(batch);
     stamps.add(stamp);
     Set<Integer> newPlaces = Set.copyOf(batch.getNewPlacesList());
+    // A batch of 0.2.0 names no recipients, and doesn't say which records were new.
+    boolean onlyNew = shares.apply(batch.getRun()) == Share.NEW && batch.getRecipientsCount() > 0;
     for (int place = 0; place < batch.getIdsCount(); place++) {
+      if (onlyNew && !newPlaces.contains(place)) {
+        continue;
+      }
       Stamp earlier = lastLeft.put(batch.getIds(place), stamp);
       if (earlier != null && newPlaces.contains(place)) {
         earlier.renewed++;
