@@ -66,9 +66,7 @@ final class Turns {
         batch.getDisplacedList().forEach(byRun::remove);
         turns.get(agreed).removeIf(turn -> batch.getDisplacedList().contains(turn.run()));
       }
-      add(
-          agreed,
-          new Turn(batch.getSnapshot(), batch.getWindow(), batch.getRun(), batch.getAt()));
+      add(agreed, new Turn(batch.getSnapshot(), batch.getWindow(), batch.getRun(), batch.getAt()));
     }
   }
 
@@ -97,10 +95,7 @@ final class Turns {
                 add(
                     fit.agreed(),
                     new Turn(
-                        asked.getSnapshot(),
-                        asked.getWindow(),
-                        asked.getRun(),
-                        run.getEndedAt())));
+                        asked.getSnapshot(), asked.getWindow(), asked.getRun(), run.getEndedAt())));
   }
 
   private boolean isTakenOn(Agreed agreed, Question asked) {
@@ -249,7 +244,6 @@ final class Turns {
   /** The coordinators say how late a night's turn was used, and are believed up to a day. */
   private static Turn asOf(RunRecord night, Turn turn, Nights nights) {
     long start = Math.max(nights.start(night, turn.run()), turn.at() - RunLimits.DAY.toMillis());
-    return new Turn(
-        turn.snapshot(), turn.window(), night.getQuestion().getRun(), start);
+    return new Turn(turn.snapshot(), turn.window(), night.getQuestion().getRun(), start);
   }
 }
