@@ -60,6 +60,16 @@ class ParquetTest {
   }
 
   @Test
+  void aFloat16IdThatMayBeRoundedIsBad() throws IOException {
+    Path file = fixture("float16-ids");
+    for (var schema : List.of(AB, Scanned.TEXT)) {
+      Scanned scanned = Scanned.of(schema, file, ReadOptions.DEFAULT, dir.resolve("rejects.csv"));
+      assertEquals(List.of("2047:[1.0, 4.0]"), scanned.rows);
+      Scanned.assertRefused("saved as a float", () -> Scanned.of(schema, file));
+    }
+  }
+
+  @Test
   void everyNumericTypeKeepsItsValue() throws IOException {
     var schema =
         Scanned.schema(

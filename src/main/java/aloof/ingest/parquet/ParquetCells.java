@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import aloof.ingest.parquet.LeafType.Meaning;
 import aloof.ingest.table.ColumnCells;
+import aloof.ingest.table.Float16;
 import aloof.ingest.table.Values;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -123,7 +124,7 @@ record ParquetCells(LeafValues values, LeafType type) implements ColumnCells {
       return new BigDecimal(new BigInteger(bytes), type.scale());
     }
     if (type.meaning() == Meaning.FLOAT16 && bytes.length == 2) {
-      return Float.float16ToFloat(buffer.order(ByteOrder.LITTLE_ENDIAN).getShort());
+      return new Float16(buffer.order(ByteOrder.LITTLE_ENDIAN).getShort());
     }
     if (type.meaning() == Meaning.UUID && bytes.length == 16) {
       return new UUID(buffer.getLong(), buffer.getLong());

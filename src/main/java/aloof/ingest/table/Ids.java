@@ -31,16 +31,23 @@ public final class Ids {
         case Long _, Integer _, Short _, Byte _ -> ((Number) cell).longValue();
         case BigInteger big -> big.longValueExact();
         case BigDecimal big -> big.longValueExact();
-        case Double real when Math.abs(real) < 0x1p53 -> new BigDecimal(real).longValueExact();
-        case Float real when Math.abs(real) < 0x1p24 -> new BigDecimal(real).longValueExact();
-        case Double _, Float _ when Double.isFinite(((Number) cell).doubleValue()) ->
-            throw rounded();
+        case Double real -> whole(real, 0x1p53);
+        case Float real -> whole(real, 0x1p24);
+        case Float16 real -> whole(real.doubleValue(), 0x1p11);
         case String text -> integerText(text.strip(), spelling);
         default -> throw notInteger();
       };
     } catch (ArithmeticException | NumberFormatException _) {
       throw notInteger();
     }
+  }
+
+  /** From {@code exactBelow} on, several integers round to the same float of the cell's type. */
+  private static long whole(double real, double exactBelow) {
+    if (Double.isFinite(real) && Math.abs(real) >= exactBelow) {
+      throw rounded();
+    }
+    return new BigDecimal(real).longValueExact();
   }
 
   private static long integerText(String text, NumberText spelling) {
@@ -85,7 +92,7 @@ public final class Ids {
           case BigDecimal big when verbatim || big.stripTrailingZeros().scale() > 0 ->
               big.toPlainString();
           case BigDecimal big -> big.toBigInteger().toString();
-          case Double _, Float _ -> Long.toString(integer(cell, NumberText.POINT));
+          case Double _, Float _, Float16 _ -> Long.toString(integer(cell, NumberText.POINT));
           case byte[] _ ->
               throw new BadCell(
                   "is binary, not text; export the ids as text, such as UUIDs or hex");
