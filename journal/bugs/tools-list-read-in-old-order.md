@@ -12,6 +12,9 @@ pieces store their names.
 acknowledgement would be too late: the rows are stored by then, and a repeat would confirm them. A restored ledger confirms no order
 until its operator has resumed it.
 
-**Test.** `ListOrderTest`. It tests the new call, so only the tester's script was seen to fail without the fix.
+The first fix compared only the features in force. A bank that had missed an announcement's replacement could still swap the new ones,
+so these are now compared too.
+
+**Test.** `ListOrderTest`. It fails without the comparison, and `newFeaturesAreConfirmedOnlyInTheAnnouncedOrder` fails with the first fix.
 
 **Cost.** A load with a list column needs the link to begin, and makes one request to the ledger. A bank that has left can't load lists until it is back.

@@ -3,13 +3,16 @@ package aloof.gateway;
 import aloof.ledger.History;
 import aloof.ledger.Schemas;
 import aloof.model.Refusal;
+import aloof.model.Schema;
 import aloof.model.Unavailable;
 import aloof.proto.ConfirmOrder;
 import aloof.proto.ConsortiumOverview;
 import aloof.proto.SchemaVersion;
+import aloof.proto.SchemaVersion.State;
 import aloof.raft.ReplicatedLog;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * A list column has no names, so a bank that has missed a change of schema would read it in an old
@@ -33,17 +36,20 @@ record ListOrder(ReplicatedLog log, History history, Uplink uplink, ConsortiumCl
     if (ledger.getSettings().getHeld()) {
       return "The ledger was restored, and may lack a change of schema until aloof schedule --resume.";
     }
-    List<String> inForce =
-        Schemas.find(
-                Schemas.orFirst(ledger.getStatus().getSchemasList(), ledger.getFoundingSchema()),
-                SchemaVersion.State.IN_FORCE)
-            .orElseThrow()
-            .getSchema()
-            .getNamesList();
-    // Announced features follow those in force.
-    if (!order.getNamesList().stream().limit(inForce.size()).toList().equals(inForce)) {
-      throw new Refusal("The bank had not yet heard of the schema in force.");
+    List<SchemaVersion> versions =
+        Schemas.orFirst(ledger.getStatus().getSchemasList(), ledger.getFoundingSchema());
+    Schema inForce = schema(versions, State.IN_FORCE).orElseThrow();
+    List<String> all = schema(versions, State.ANNOUNCED).map(inForce::with).orElse(inForce).names();
+    // Only the last features may differ in number, as a list of another length is a bad row.
+    int shared = Math.min(all.size(), order.getNamesCount());
+    if (shared < inForce.size()
+        || !order.getNamesList().subList(0, shared).equals(all.subList(0, shared))) {
+      throw new Refusal("The bank had not yet heard of the schema in force or announced.");
     }
     return "";
+  }
+
+  private static Optional<Schema> schema(List<SchemaVersion> versions, State state) {
+    return Schemas.find(versions, state).map(version -> Schema.from(version.getSchema()));
   }
 }

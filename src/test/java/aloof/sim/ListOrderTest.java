@@ -5,8 +5,11 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import aloof.model.Schema;
 import aloof.model.Unavailable;
+import aloof.proto.ChangeSettings;
 import aloof.proto.Question;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -37,6 +40,23 @@ class ListOrderTest {
   void anotherOrderIsNotConfirmed() {
     assertEquals("", obstacle(IN_FORCE, false));
     assertTrue(obstacle(IN_FORCE.reversed(), false).contains("had not yet heard"));
+  }
+
+  @Test
+  void newFeaturesAreConfirmedOnlyInTheAnnouncedOrder() {
+    Schema announced = Schema.numbered(42, false);
+    Analyst analyst = line.trial.analyst;
+    var change =
+        ChangeSettings.newBuilder()
+            .setKey(analyst.client().newKey())
+            .setSchema(announced.toMessage())
+            .build();
+    line.perform(() -> analyst.persist(() -> analyst.client().change(change)));
+    assertEquals("", obstacle(IN_FORCE, false));
+    assertEquals("", obstacle(announced.names(), false));
+    List<String> withdrawn = new ArrayList<>(announced.names());
+    Collections.swap(withdrawn, 40, 41);
+    assertTrue(obstacle(withdrawn, false).contains("had not yet heard"));
   }
 
   @Test
