@@ -292,12 +292,34 @@ class PostgresTest extends ServerCases {
     assertEquals(List.of(), night());
   }
 
+  @ParameterizedTest
+  @CsvSource({"real, float8, 1, 1.0, 0.1", "int, float8, NULL, null, 7"})
+  void aFeatureThatWasWidenedInSomeRowsMakesNoRowNew(
+      String narrow, String wide, String same, String spelled, String respelled) {
+    String rows = "SELECT id, 5 AS mark, a::%s AS a, 2 AS b FROM (VALUES (3, %s), (4, %s)) v (id, a)";
+    noteOfTheThirdVersion("[3, 5, " + spelled + ", 2]", "[4, 5, " + respelled + ", 2]");
+    String widened = rows.formatted(narrow + "::" + wide, same, respelled);
+    query = widened;
+    assertRefused("earlier release", this::night);
+    query = rows.formatted(narrow, same, respelled);
+    assertEquals(List.of(), night());
+    query = widened;
+    assertEquals(List.of(), night());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'(3, 1), (4, 0.2)', 4", "'(3, 1), (4, 0.1), (5, 0.10000000149011612)', 5"})
+  void aRowThatCannotBeARespelledOneIsNewAfterTheThirdVersion(String rows, int id) {
+    query = "SELECT id, 5 AS mark, a::float8, 2 AS b FROM (VALUES " + rows + ") v (id, a)";
+    noteOfTheThirdVersion("[3, 5, 1.0, 2]", "[4, 5, 0.1, 2]");
+    assertEquals(List.of(id), night());
+  }
+
   @Test
   @KnownBug("readers-first-feed-after-upgrade-revives-records")
-  void aFeatureThatWasWidenedInSomeRowsMakesNoRowNew() {
-    query =
-        "SELECT id, 5 AS mark, a::real::float8, 2 AS b FROM (VALUES (3, 1), (4, 0.1)) v (id, a)";
-    noteOfTheThirdVersion("[3, 5, 1.0, 2]", "[4, 5, 0.1, 2]");
+  void aDecimalThatHasBecomeAFloatMakesNoRowNew() {
+    query = "SELECT id, 5 AS mark, a::float8, 2 AS b FROM (VALUES (3, 1.25), (4, 1.50)) v (id, a)";
+    noteOfTheThirdVersion("[3, 5, 1.25, 2]", "[4, 5, 1.50, 2]");
     assertEquals(List.of(), night());
   }
 

@@ -6,6 +6,9 @@ import java.util.BitSet;
 
 /** Tells the rows that were taken from new ones, in one pass over a stretch of the source. */
 interface TakenRows {
+  String LOOK_DIFFERENT =
+      "The loader can't tell which rows are new, since those that an earlier release took look different now. If a column's type or the features have changed, load once with the old ones. If the rows have, give them a new watermark. --from-start takes all rows again, over any later change in the bank.";
+
   boolean isNew(long hash);
 
   /** Ends the pass, and refuses if an answer may have been wrong. */
@@ -56,8 +59,7 @@ interface TakenRows {
       @Override
       public void finish() {
         if (set.getCount() > 0 && sawUnknown && !sawKnown) {
-          throw new Refusal(
-              "The loader can't tell which rows are new, since those that an earlier release took look different now. If a column's type or the features have changed, load once with the old ones. If the rows have, give them a new watermark. --from-start takes all rows again, over any later change in the bank.");
+          throw new Refusal(LOOK_DIFFERENT);
         }
       }
     };

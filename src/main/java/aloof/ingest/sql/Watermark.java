@@ -92,6 +92,7 @@ public final class Watermark implements AutoCloseable {
     private final BigDecimal wasOpenFrom;
     private final BigDecimal openFrom;
     private final TakenRows wasOpen;
+    private final OldSpellings spellings = new OldSpellings();
     private final HashFiles.Builder open = files.builder();
     private final ClosedRanges closed;
     private final List<Range> ranges;
@@ -183,20 +184,25 @@ public final class Watermark implements AutoCloseable {
       return wasClosed
           ? late
           : value.compareTo(wasHighest) > 0
-              || wasOpen.isNew(wasHash.of(wasHash.legacy() ? legacyCells(row) : cells));
+              || (wasHash.legacy() ? isNewByOldSpelling(row) : wasOpen.isNew(wasHash.of(cells)));
     }
 
-    private IntFunction<@Nullable Object> legacyCells(ResultSet row) throws SQLException {
+    private boolean isNewByOldSpelling(ResultSet row) throws SQLException {
       Map<Integer, @Nullable Object> cells = new HashMap<>();
       for (int column : selected()) {
         cells.put(column, columns.get(column).readLegacy(row, cells.size() + 1));
       }
-      return cells::get;
+      boolean isNew = wasOpen.isNew(wasHash.of(cells::get));
+      spellings.add(cells, !isNew);
+      return isNew;
     }
 
     private WatermarkNote finish() {
       closed.requireAllFetched();
       wasOpen.finish();
+      if (spellings.inDoubt(last.getOpen().getCount())) {
+        throw new Refusal(TakenRows.LOOK_DIFFERENT);
+      }
       if (lateRows > 0) {
         listener.note(
             "Note: %s of the rows had appeared behind the watermark.".formatted(lateRows));
