@@ -4,14 +4,11 @@ import static aloof.ingest.Scanned.AB;
 import static aloof.ingest.Scanned.TEXT;
 import static aloof.ingest.Scanned.assertRefused;
 import static aloof.ingest.Scanned.options;
-import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import aloof.ingest.table.Listener;
 import aloof.ingest.table.ReadOptions;
 import aloof.model.RecordId;
-import aloof.model.Refusal;
 import aloof.model.Schema;
 import aloof.testing.KnownBug;
 import java.io.IOException;
@@ -214,17 +211,75 @@ class CsvLinesTest {
     assertEquals(3, ids(TEXT, "id\n7\n--\nid\n").size());
   }
 
-  @Test
-  @KnownBug("restored-csv-quote-rule-errs-both-ways")
-  void aQuotedNoteWhoseLineLooksLikeARowIsRead() {
-    String text = "id,a,b,place\nA1,1,2,\"Joe\nFlat B, 12, High St, Leeds\"\nA2,3,4,a\n";
-    assertDoesNotThrow(() -> withRejects(Scanned.schema(true, "a", "b"), text));
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "id,a,b,place\n1,2,3,\"Joe\nFlat B, 12, High St, Leeds\"\n2,4,5,a\n",
+        "id,a,b,place\r\n1,2,3,\"Joe,\r\n\r\n12, High St, Leeds, UK,\r\n\"\r\n2,4,5,\"a\rb\"",
+        "id;a;b;note\n1;2;3;\"Called\nno; busy; no; gone\"\n2;4;5;a\n",
+        "id,note,a,b\n1,\"Dear Sir, or Madam, hello\nThanks, Ann\",2,3\n2,x,4,5\n",
+        "id,a,b,note\n1,2,3,\"Hi\nI paid 1,200 today, then, at last, the rest\"\n2,4,5,a\n",
+        "id,a,b,\"Shop,\nor site\"\n1,2,3,\"[\n  1,\n  2,\n  3,\n  4\n]\"\n2,4,5,a\n"
+      })
+  void addressesAndNotesOfSeveralLinesLoad(String text) throws IOException {
+    for (Schema schema : List.of(AB, TEXT)) {
+      assertEquals(RECORDS, Scanned.of(schema, file(text)).rows);
+      assertEquals(ids(schema, "id\n1\n2\n"), ids(schema, text));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "note,id\n\"Hello, world\nbye\",1\nb,2\n",
+        "note,id\n\"Hello,\nworld\",1\nb,2\n",
+        "id,place\n1,\"Joe\n12, High St\"\n2,b\n"
+      })
+  void soDoThoseOfADeletionWithTwoColumns(String text) throws IOException {
+    for (Schema schema : List.of(AB, TEXT)) {
+      assertEquals(ids(schema, "id\n1\n2\n"), ids(schema, text));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "id,a,b,shop\n1,1,2,\"Joe\n2,n/k,n/k,Pipe 5\"\n",
+        "id,a,b,shop\n1,t,f,\"Joe\n2,f,f,b\n3,t,t,Pipe 5\"\n",
+        "id,a,b,shop\n1,1,2,\"Joe\n2,2,2,b\n3,Pipe 5\"\n",
+        "id,a,b,shop\n1,1,2,\"\n2,3,4,\"\n",
+        "id,a,b,shop\n1,1,2,\"Joe\n2, 3, 4, Pipe 5\"\n",
+        "id,a,b,shop\n1, t, f, \"Joe\n2, t, f, Pipe 5\"\n",
+        "id,shop,a,b\n1,\"Joe, Inc, Ltd,1,2\n2,Pipe 5\",3,4\n",
+        "id,a,b,\"shop\n1,t,f,x\n2,t,f,Pipe 5\"\n"
+      })
+  void strayQuotesHideNoRowWhateverItHolds(String text) {
+    for (Schema schema : List.of(AB, TEXT)) {
+      assertRefused("a quote opens", () -> withRejects(schema, text));
+      assertRefused("a quote opens", () -> ids(schema, text));
+    }
   }
 
   @Test
+  void aHeaderHidesNoIdsOfADeletion() {
+    assertRefused("line 1: a quote opens", () -> ids(TEXT, "id,\"shop\nA1,x\nA2,Pipe 5\"\n"));
+    assertRefused("line 1: no row", () -> ids(TEXT, "id,kind,\"shop\nA1,5\",x\n"));
+    assertRefused("line 1: no row", () -> ids(TEXT, "id,shop\u0085A1,x\n(1 row)\n"));
+    assertRefused("line 1: a run of NUL", () -> ids(AB, "\0".repeat(4096) + "\nid\n1\n"));
+  }
+
+  /** No reader can pass both this and {@link #proseOfSeveralLinesIsNoRow}. */
+  @Test
   @KnownBug("restored-csv-quote-rule-errs-both-ways")
-  void strayQuotesHideNoBadRow() {
-    String text = "id,a,b,shop\nA1,1,2,\"Joe\nA2,n/k,n/k,Pipe 5\"\n";
-    assertThrows(Refusal.class, () -> withRejects(Scanned.schema(true, "a", "b"), text));
+  void strayQuotesHideNoRowThatReadsAsProse() {
+    assertRefused("a quote opens", () -> ids(TEXT, "id,shop\nA1,\"Joe\nA2, Pipe 5\"\n"));
+  }
+
+  @Test
+  void aNoteThatHoldsARowLoadsAsItsRefusalSays() throws IOException {
+    String text = "id,a,b,note\n%s,2,3,\"It was\n1,7,8,x\"\n2,4,5,\n";
+    assertRefused("put its row's id in quotes", () -> withRejects(AB, text.formatted("1")));
+    assertEquals(RECORDS, withRejects(AB, text.formatted("\"1\"")));
+    assertEquals(RECORDS, withRejects(AB, text.formatted(" \"1\" ")));
   }
 }

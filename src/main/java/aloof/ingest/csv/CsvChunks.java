@@ -41,10 +41,10 @@ final class CsvChunks {
     return text.substring(0, end);
   }
 
-  /** Whether no more than white space is in sight. */
-  boolean isSpent() throws IOException {
+  /** The start of the text that is still to come, cut anywhere. */
+  String peek() throws IOException {
     rest += read(MIN_READ_CHARS);
-    return rest.isBlank();
+    return rest;
   }
 
   private String read(int chars) throws IOException {

@@ -3,7 +3,6 @@ package aloof.ingest.csv;
 import aloof.ingest.table.ColumnMap;
 import aloof.ingest.table.Expected;
 import aloof.ingest.table.NumberText;
-import aloof.ingest.table.Values;
 import com.google.common.base.CharMatcher;
 import java.util.List;
 import java.util.Set;
@@ -13,7 +12,7 @@ import java.util.stream.IntStream;
 /** A CSV file's columns, and what they show a line to be: a title, a row or another header. */
 final class CsvColumns {
   private static final CharMatcher DIGIT = CharMatcher.inRange('0', '9');
-  private static final CharMatcher OTHER_LINE_END = CharMatcher.anyOf("\u0085\u2028\u2029");
+  private static final CharMatcher LINE_END = CharMatcher.anyOf("\r\n\u0085\u2028\u2029");
 
   final List<String> header;
 
@@ -63,10 +62,6 @@ final class CsvColumns {
 
   boolean textIds() {
     return expected.textIds();
-  }
-
-  boolean hasNumbers() {
-    return !textIds() || features.length > 0;
   }
 
   /** Those of the wanted columns that hold the features. */
@@ -122,17 +117,9 @@ final class CsvColumns {
         : !cells.subList(0, named).contains("") || (word && DIGIT.matchesAnyOf(own));
   }
 
-  /** Whether a line inside a quoted field would be a whole row if the quotes were plain text. */
-  boolean isWholeRow(List<String> cells) {
-    return cells.size() >= named
-        && (textIds() || NumberText.isNumber(cell(cells, id)))
-        && (numbers(cells) > 0
-            || IntStream.of(features).allMatch(at -> Values.isEmpty(cell(cells, at))));
-  }
-
   /**
-   * Whether a header with no row under it has the rows in it, since their line ends are lost or of
-   * an unknown kind.
+   * Whether a header with no row under it has the rows in it, since their line ends are lost,
+   * quoted or of an unknown kind.
    */
   boolean mayHoldRows(boolean endsItsLine) {
     List<String> wanted = expected.names().stream().map(ColumnMap::key).toList();
@@ -141,7 +128,7 @@ final class CsvColumns {
         .anyMatch(
             name ->
                 NumberText.isNumber(name)
-                    || OTHER_LINE_END.matchesAnyOf(name)
+                    || LINE_END.matchesAnyOf(name)
                     || (!endsItsLine && DIGIT.matchesAnyOf(name)));
   }
 
@@ -149,7 +136,7 @@ final class CsvColumns {
     return IntStream.of(features).filter(at -> NumberText.isNumber(cell(cells, at))).count();
   }
 
-  private static String cell(List<String> cells, int column) {
+  static String cell(List<String> cells, int column) {
     return column >= 0 && column < cells.size() ? cells.get(column) : "";
   }
 }

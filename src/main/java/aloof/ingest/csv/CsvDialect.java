@@ -5,34 +5,25 @@ import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.CsvReader.CsvReaderBuilder;
 import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
 import java.util.List;
-import java.util.regex.Pattern;
 
 /**
  * How a file's text is split into fields.
  *
  * @param ruled a rule stands under the header, as psql and sqlcmd print it
- * @param spaced the header has a space after a comma
  */
-record CsvDialect(char separator, char quote, boolean ruled, boolean spaced) {
+record CsvDialect(char separator, char quote, boolean ruled) {
   /** Unicode keeps this code from ever being a character. */
   private static final char NO_QUOTE = '\uffff';
 
-  private static final Pattern BARE_COMMA = Pattern.compile(",\\S");
-
   CsvDialect(char separator) {
-    this(separator, '"', false, false);
+    this(separator, '"', false);
   }
 
   /** By the line under the header. psql crosses its rule with plus signs, and never quotes. */
-  static CsvDialect of(char separator, String header, String nextLine) {
+  static CsvDialect of(char separator, String nextLine) {
     return nextLine.matches("--+(\\+-+)+")
-        ? new CsvDialect(separator, NO_QUOTE, true, false)
-        : new CsvDialect(separator, '"', nextLine.matches("--+\\h*"), header.contains(", "));
-  }
-
-  /** Whether the commas in a field are those of prose: unlike the separators, before a space. */
-  boolean hasOnlyProseCommas(String field) {
-    return separator == ',' && !spaced && !BARE_COMMA.matcher(field).find();
+        ? new CsvDialect(separator, NO_QUOTE, true)
+        : new CsvDialect(separator, '"', nextLine.matches("--+\\h*"));
   }
 
   CsvReaderBuilder reader() {

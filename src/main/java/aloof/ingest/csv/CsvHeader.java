@@ -32,7 +32,7 @@ record CsvHeader(List<String> linesAbove, CsvDialect dialect) {
           String next = line + 1 < lines.size() ? lines.get(line + 1) : "";
           best =
               new CsvHeader(
-                  lines.subList(0, line), CsvDialect.of(separator, lines.get(line), next));
+                  lines.subList(0, line), CsvDialect.of(separator, next));
           bestMatches = matches;
         }
       }
@@ -55,6 +55,9 @@ record CsvHeader(List<String> linesAbove, CsvDialect dialect) {
   CsvRows.@Nullable Break flawAbove(CsvColumns columns) {
     int own = linesAbove.size() + 1;
     for (int line = 1; line < own; line++) {
+      if (linesAbove.get(line - 1).contains(CsvRows.ZEROED_SECTOR)) {
+        return new CsvRows.Break(line, CsvRows.ZEROED);
+      }
       List<String> cells = dialect.fields(linesAbove.get(line - 1));
       if (columns.couldBeRow(cells)) {
         return new CsvRows.Break(line, "a row stands above the header, which is in line " + own);

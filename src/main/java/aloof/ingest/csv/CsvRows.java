@@ -1,12 +1,12 @@
 package aloof.ingest.csv;
 
 import aloof.ingest.table.NumberText;
-import com.google.common.base.CharMatcher;
-import com.google.common.base.Splitter;
+import com.google.common.base.Suppliers;
 import de.siegmar.fastcsv.reader.AbstractBaseCsvCallbackHandler;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -15,18 +15,16 @@ import org.jspecify.annotations.Nullable;
 final class CsvRows {
   private static final int MAX_FIELDS = 100_000;
 
-  private static final Splitter LINES = Splitter.on(CharMatcher.anyOf("\r\n"));
-
   static final String SECOND_HEADER =
       "a second header has other columns than the first; load each part by itself";
-
-  static final String STRAY_QUOTE =
-      "a quote opens a field that runs over whole rows; export the file with quoted fields";
 
   /**
    * A disk's sector in UTF-16. Exports pad fields with shorter runs, and bcp marks empty text so.
    */
-  private static final String ZEROED_SECTOR = "\0".repeat(256);
+  static final String ZEROED_SECTOR = "\0".repeat(256);
+
+  static final String ZEROED =
+      "a run of NUL bytes may stand where rows were; copy or export the file again";
 
   /** The rule under the header and the count at the end, as psql and sqlcmd print them. */
   private static final Pattern DECORATION = Pattern.compile("--[-+]*|\\(\\d+ rows?( affected)?\\)");
@@ -55,11 +53,9 @@ final class CsvRows {
     // Only a file's last chunk can lack its line end, and its last sector may be short.
     int zeroed = chunk.endsWith("\0\0") ? chunk.length() - 1 : chunk.indexOf(ZEROED_SECTOR);
     if (zeroed >= 0) {
-      giveUp(
-          chunk.substring(0, zeroed + 1).lines().count(),
-          "a run of NUL bytes may stand where rows were; copy or export the file again");
+      giveUp(chunk.substring(0, zeroed + 1).lines().count(), ZEROED);
     }
-    var handler = new Handler(dialect, columns);
+    var handler = new Handler(chunk, dialect, columns);
     try {
       dialect.reader().build(handler, chunk).forEach(_ -> {});
     } catch (CsvParseException _) {
@@ -76,9 +72,11 @@ final class CsvRows {
   private final class Handler extends AbstractBaseCsvCallbackHandler<Boolean> {
     private final CsvDialect dialect;
     private final @Nullable CsvColumns columns;
-    private boolean spansLines;
+    private final Supplier<List<String>> chunkLines;
+    private int lineBreaks;
 
-    Handler(CsvDialect dialect, @Nullable CsvColumns columns) {
+    Handler(String chunk, CsvDialect dialect, @Nullable CsvColumns columns) {
+      chunkLines = Suppliers.memoize(() -> chunk.lines().toList());
       this.dialect = dialect;
       this.columns = columns;
     }
@@ -98,7 +96,10 @@ final class CsvRows {
         to--;
       }
       for (int at = from; quoted && at < to; at++) {
-        spansLines |= source[at] == '\n' || source[at] == '\r';
+        char c = source[at];
+        if (c == '\r' || (c == '\n' && (at == from || source[at - 1] != '\r'))) {
+          lineBreaks++;
+        }
       }
       int start = fieldStarts[fields++];
       if (fields == fieldStarts.length) {
@@ -120,10 +121,10 @@ final class CsvRows {
       }
       lines[rows] = (int) line();
       rowStarts[rows + 1] = fields;
-      if (spansLines && columns != null && !emptyFrom(rows, 0) && swallowsRows(columns)) {
-        giveUp(line(), STRAY_QUOTE);
+      if (lineBreaks > 0 && columns != null && longRecord().mayBeRows(columns)) {
+        giveUp(line(), LongRecord.MAY_BE_ROWS);
       }
-      spansLines = false;
+      lineBreaks = 0;
       if (emptyFrom(rows, 0) || (columns != null && isNoRow(columns))) {
         fields = rowStarts[rows];
       } else {
@@ -132,20 +133,9 @@ final class CsvRows {
       return true;
     }
 
-    /** In an export that never quotes, two stray quotes make one record of the rows between. */
-    private boolean swallowsRows(CsvColumns columns) {
-      List<List<String>> bare = bareLines(rows, dialect);
-      long whole = bare.stream().filter(columns::isWholeRow).count();
-      boolean wide = Math.min(bare.getFirst().size(), bare.getLast().size()) >= columns.named;
-      if (columns.hasNumbers()) {
-        // The record itself makes one whole row, and a line amid a note may be one by chance.
-        return whole > (wide ? 1 : 2);
-      }
-      // Where no cell must be a number, only the space after its comma tells prose from a row.
-      boolean prose =
-          LINES.splitToList(String.join(",", texts(rows))).getLast().contains(", ")
-              && texts(rows).stream().allMatch(dialect::hasOnlyProseCommas);
-      return wide && !prose;
+    private LongRecord longRecord() {
+      List<String> own = chunkLines.get().subList((int) line() - 1, (int) line() + lineBreaks);
+      return new LongRecord(own, texts(rows), dialect.separator());
     }
 
     /** In a lone column, what looks like the header or a rule might be a text id. */
@@ -224,15 +214,6 @@ final class CsvRows {
 
   List<String> texts(int row) {
     return IntStream.range(0, width(row)).mapToObj(column -> text(row, column)).toList();
-  }
-
-  /** The cells of each of a row's lines, if its quotes were plain text. */
-  List<List<String>> bareLines(int row, CsvDialect dialect) {
-    String separator = String.valueOf(dialect.separator());
-    return LINES
-        .splitToStream(String.join(separator, texts(row)))
-        .map(Splitter.on(separator).trimResults()::splitToList)
-        .toList();
   }
 
   double quickNumber(int row, int column, NumberText spelling) {

@@ -69,14 +69,19 @@ public final class CsvTable implements Table {
     refuse(names.broken(), linesRead);
     columns = new CsvColumns(CsvHeader.uncommented(names.texts(0), expected.names()), expected);
     refuse(found.flawAbove(columns), 0);
-    if (columns.hasNumbers()
-        && names.bareLines(0, dialect).stream().skip(1).anyMatch(columns::isWholeRow)) {
-      refuse(new CsvRows.Break(1, CsvRows.STRAY_QUOTE), linesRead);
+    if (new LongRecord(header.lines().toList(), names.texts(0), dialect.separator())
+        .mayBeRows(columns)) {
+      refuse(new CsvRows.Break(1, LongRecord.MAY_BE_ROWS), linesRead);
     }
-    if (chunks.isSpent() && columns.mayHoldRows(header.endsWith("\n") || header.endsWith("\r"))) {
+    if (columns.mayHoldRows(header.endsWith("\n") || header.endsWith("\r")) && noRowInSight()) {
       refuse(new CsvRows.Break(1, NO_LINE_ENDS), linesRead);
     }
     linesRead += names.lineCount();
+  }
+
+  private boolean noRowInSight() throws IOException {
+    var next = new CsvRows(chunks.peek(), dialect, columns);
+    return next.rows() == 0 && next.broken() == null;
   }
 
   /** A byte-order mark overrules the given encoding. */

@@ -1,0 +1,61 @@
+package aloof.ingest.csv;
+
+import aloof.ingest.table.NumberText;
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
+import java.util.List;
+
+/**
+ * A record of several lines. In an export that never quotes, two stray quotes make one of the rows
+ * between them. That is valid CSV too, and those rows may hold anything, so only the shape counts.
+ *
+ * @param lines as they are in the file
+ * @param fields as they were parsed
+ */
+record LongRecord(List<String> lines, List<String> fields, char separator) {
+  static final String MAY_BE_ROWS =
+      "a quote opens a field that may run over whole rows. If it is a stray one, export the file with quoted fields. If the field is right, put its row's id in quotes too, or leave its column out";
+
+  boolean mayBeRows(CsvColumns columns) {
+    return lines.stream().filter(line -> cells(line).size() >= columns.named).count() > 1
+        && !meansItsQuotes(columns)
+        && !isProse(columns);
+  }
+
+  /** No export without quoting puts an id in quotes, or has a row that is only a quote. */
+  private boolean meansItsQuotes(CsvColumns columns) {
+    String quotedId = '"' + CsvColumns.cell(fields, columns.id) + '"';
+    return lines.stream().flatMap(line -> cells(line).stream()).map(String::strip).anyMatch(quotedId::equals)
+        || CharMatcher.is('"').matchesAllOf(lines.getLast().strip());
+  }
+
+  /**
+   * Swallowed rows put at least one row's separators inside the quotes, spelled as those outside
+   * are. Half will do, since some of their cells may begin with a space or be empty.
+   */
+  private boolean isProse(CsvColumns columns) {
+    List<String> quoted = fields.stream().flatMap(String::lines).toList();
+    long cells = quoted.stream().mapToLong(this::cellsAfterSeparators).sum();
+    return 2 * cells < columns.named - 1 && spacedSeparators(quoted) == spacedSeparators(lines);
+  }
+
+  /** In prose, a space and words follow a comma, or the line ends with it. */
+  private long cellsAfterSeparators(String line) {
+    boolean ends = line.endsWith(String.valueOf(separator));
+    return cells(ends ? line.substring(0, line.length() - 1) : line).stream()
+        .skip(1)
+        .filter(cell -> !cell.startsWith(" ") || NumberText.isNumber(cell))
+        .count();
+  }
+
+  private long spacedSeparators(List<String> texts) {
+    return texts.stream()
+        .flatMap(text -> cells(text).stream().skip(1))
+        .filter(cell -> cell.startsWith(" "))
+        .count();
+  }
+
+  private List<String> cells(String line) {
+    return Splitter.on(separator).splitToList(line);
+  }
+}
