@@ -296,7 +296,8 @@ class PostgresTest extends ServerCases {
   @CsvSource({"real, float8, 1, 1.0, 0.1", "int, float8, NULL, null, 7"})
   void aFeatureThatWasWidenedInSomeRowsMakesNoRowNew(
       String narrow, String wide, String same, String spelled, String respelled) {
-    String rows = "SELECT id, 5 AS mark, a::%s AS a, 2 AS b FROM (VALUES (3, %s), (4, %s)) v (id, a)";
+    String rows =
+        "SELECT id, 5 AS mark, a::%s AS a, 2 AS b FROM (VALUES (3, %s), (4, %s)) v (id, a)";
     noteOfTheThirdVersion("[3, 5, " + spelled + ", 2]", "[4, 5, " + respelled + ", 2]");
     String widened = rows.formatted(narrow + "::" + wide, same, respelled);
     query = widened;

@@ -30,9 +30,7 @@ record CsvHeader(List<String> linesAbove, CsvDialect dialect) {
                 .count();
         if (matches > bestMatches) {
           String next = line + 1 < lines.size() ? lines.get(line + 1) : "";
-          best =
-              new CsvHeader(
-                  lines.subList(0, line), CsvDialect.of(separator, next));
+          best = new CsvHeader(lines.subList(0, line), CsvDialect.of(separator, next));
           bestMatches = matches;
         }
       }

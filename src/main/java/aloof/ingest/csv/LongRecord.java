@@ -25,7 +25,10 @@ record LongRecord(List<String> lines, List<String> fields, char separator) {
   /** No export without quoting puts an id in quotes, or has a row that is only a quote. */
   private boolean meansItsQuotes(CsvColumns columns) {
     String quotedId = '"' + CsvColumns.cell(fields, columns.id) + '"';
-    return lines.stream().flatMap(line -> cells(line).stream()).map(String::strip).anyMatch(quotedId::equals)
+    return lines.stream()
+            .flatMap(line -> cells(line).stream())
+            .map(String::strip)
+            .anyMatch(quotedId::equals)
         || CharMatcher.is('"').matchesAllOf(lines.getLast().strip());
   }
 
