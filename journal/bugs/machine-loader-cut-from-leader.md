@@ -7,7 +7,7 @@
 **Cause** Followers passed a commit on, but not its confirmation or the question of a list's order. Status took a silent leader for none.
 
 **Fix** After 2 s without a confirmation, the loader asks each member to pass its question on. A follower names its leader to status only once that has confirmed its lead, since it would also name a dead one.
-Coordinators pass no request on, so commands that can't reach the leading one still fail. Status now names it.
+Status also names a leading coordinator that it can't reach (machine-operator-cut-from-leader.md).
 
 **Test** `FenceTest.alsoForALoaderThatCannotReachTheLeadingGateway` failed before the fix. `ListOrderTest` and `RaftGroupStatusTest` each got a case with it. The tester's script passes.
 

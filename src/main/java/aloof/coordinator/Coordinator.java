@@ -79,6 +79,7 @@ public final class Coordinator {
     log.register(ledger);
     dials = new DialWatch(config.members(), log, network, endpoint, scheduler);
     endpoint.serve(ConsortiumClient.LEADER, (_, request) -> answer(request));
+    new OperatorRelay(config.members(), log, network, scheduler).serve(endpoint, this::answer);
   }
 
   public void start() {

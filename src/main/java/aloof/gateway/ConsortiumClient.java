@@ -46,6 +46,10 @@ public final class ConsortiumClient {
           LeaderReply.getDefaultInstance(),
           Set.of(Role.OPERATOR));
 
+  /** The same, but a coordinator that doesn't lead passes the request on. */
+  public static final Method<LeaderRequest, LeaderReply> ANY =
+      new Method<>("consortium.DeskRelayed", LEADER.request(), LEADER.reply(), LEADER.callers());
+
   /** In place of a run's number, asks for the list that was committed last. */
   public static final long COMMITTED_LAST = -1;
 
@@ -65,7 +69,7 @@ public final class ConsortiumClient {
   /** Follows the coordinators as they move. */
   public ConsortiumClient(
       Network network, Supplier<List<String>> coordinators, Scheduler scheduler) {
-    this(new LeaderFinder(network, LEADER, coordinators, scheduler));
+    this(new LeaderFinder(network, LEADER, ANY, coordinators, scheduler));
   }
 
   ConsortiumClient(LeaderFinder asker) {

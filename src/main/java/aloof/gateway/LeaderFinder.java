@@ -22,19 +22,35 @@ final class LeaderFinder {
   /** How long the peer that answered last is asked alone. */
   private static final Duration HEAD_START = Duration.ofSeconds(2);
 
+  /** After this long, the leader may be out of this machine's reach, and not of its followers'. */
+  private static final Duration RELAY_AFTER = Duration.ofSeconds(2);
+
   private final Network network;
   private final Method<LeaderRequest, LeaderReply> method;
+  private final Method<LeaderRequest, LeaderReply> relayed;
   private final Supplier<List<String>> addresses;
   private final Scheduler scheduler;
-  private volatile String answeredLast = "";
+  private volatile Route answeredLast;
 
+  /** For peers that pass nothing on. */
   LeaderFinder(
       Network network,
       Method<LeaderRequest, LeaderReply> method,
       Supplier<List<String>> addresses,
       Scheduler scheduler) {
+    this(network, method, method, addresses, scheduler);
+  }
+
+  LeaderFinder(
+      Network network,
+      Method<LeaderRequest, LeaderReply> method,
+      Method<LeaderRequest, LeaderReply> relayed,
+      Supplier<List<String>> addresses,
+      Scheduler scheduler) {
     this.network = network;
     this.method = method;
+    this.relayed = relayed;
+    this.answeredLast = new Route("", method);
     this.addresses = addresses;
     this.scheduler = scheduler;
   }
@@ -50,7 +66,8 @@ final class LeaderFinder {
    */
   LeaderReply ask(
       Supplier<LeaderRequest> request, Duration silence, Duration limit, Consumer<String> notices) {
-    String favorite = answeredLast;
+    Route last = answeredLast;
+    String favorite = last.address();
     Supplier<List<String>> order =
         () ->
             addresses.get().stream()
@@ -60,16 +77,27 @@ final class LeaderFinder {
     Answer answer =
         new Failover<>(scheduler, order, favorite.isEmpty() ? Duration.ZERO : HEAD_START, RETRY)
             .ask(
-                address ->
-                    network
-                        .call(address, method, request.get(), CALL_TIMEOUT)
-                        .thenApply(reply -> new Answer(address, wait.hear(reply))),
+                address -> {
+                  Route route = route(address, last, wait);
+                  return network
+                      .call(address, route.method(), request.get(), CALL_TIMEOUT)
+                      .thenApply(reply -> new Answer(route, wait.hear(reply)));
+                },
                 _ -> wait.check());
-    answeredLast = answer.address();
+    answeredLast = answer.route();
     return answer.reply();
   }
 
-  private record Answer(String address, LeaderReply reply) {}
+  private Route route(String address, Route last, Wait wait) {
+    if (scheduler.nanos() - wait.began > RELAY_AFTER.toNanos()) {
+      return new Route(address, relayed);
+    }
+    return address.equals(last.address()) ? last : new Route(address, method);
+  }
+
+  private record Route(String address, Method<LeaderRequest, LeaderReply> method) {}
+
+  private record Answer(Route route, LeaderReply reply) {}
 
   /** How long one request has waited, and what the peers that can't answer it have said. */
   private final class Wait {
