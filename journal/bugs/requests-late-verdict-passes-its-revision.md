@@ -13,6 +13,11 @@ If her later changes alter something, both stand.
 
 **Cause** `Verdicts.change` gives no revision to a change that alters nothing, so the waiting command's `replaces` still fits in `Verdicts.obstacle`. The submit in `VerdictApi.commit` goes on for 15 s (`WebState.TIMEOUT`) after the caller has left. `Pauses` hides this only for a paused gateway.
 
-**Fix** None: open. It was found too late for an attempt. The tester's idea is to do as the policy does: `Disclosures.applyEdit` logs a change that alters nothing, with the settings that it named. For verdicts, such a change must still be told from a repeat after a lost answer, which adds nothing to the history, and a record without a verdict needs a place for the revision.
+**Fix** Two rules, both in the log.
 
-**Test** `WebStateTest.aLateVerdictDoesNotOverruleARemovalThatAlteredNothing`, marked `@KnownBug`.
+- A change that names the standing revision uses it up, even if it alters nothing. A repeat after a lost answer names an older one, and still adds nothing. A removal that names 0 and finds no verdict is recorded, and after it its author's `replaces=0` gets 409. The page then names the removal's revision by itself. This holds however late a request is delivered.
+- Each change names how many the gateway knew of when the request arrived, and is refused with 503 if one of those since was for its record (`Touches`). That covers changes without a revision, and `replaces=0` after a real removal.
+
+**Test** `WebStateTest.aLateVerdictDoesNotOverruleARemovalThatAlteredNothing` failed before the fix. `norAVerdictThatWasGivenAgain` and `aVerdictThatWaitedOverrulesNoChangeSinceItsArrival` came with it. The tester's script passes.
+
+**Cost** The history shows a verdict that was given again, and a removal of none. A change without a revision can get 503 at a gateway that has not yet heard of the record's last one.

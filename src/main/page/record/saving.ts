@@ -139,9 +139,13 @@ async function deliver(draft: Draft, decision: Decision, note: string, signal: A
       if (!last || last.verdict || !isOwn(last)) throw error;
       return write(last.revision);
     }
-    const { verdict, history } = await read();
-    if (!cameFrom(draft, history[0])) throw error;
-    return write(verdict?.revision ?? 0);
+    const { history } = await read();
+    const [last] = history;
+    // Her own removal shuts out what she sent before it. This draft began after it, unless it was an erasure.
+    const erased = history.some((event) => event.note === undefined);
+    const follows = !draft.replaces && !last?.verdict && isOwn(last) && !erased;
+    if (!last || !(follows || cameFrom(draft, last))) throw error;
+    return write(last.revision);
   }
 }
 

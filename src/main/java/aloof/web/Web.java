@@ -9,6 +9,7 @@ import aloof.task.Scheduler;
 import aloof.web.audit.AccessLogApi;
 import aloof.web.audit.AccessRecorder;
 import aloof.web.audit.PrivacyApi;
+import aloof.web.http.Arrival;
 import aloof.web.http.Authenticator;
 import aloof.web.http.Dispatcher;
 import aloof.web.http.Hangups;
@@ -46,6 +47,8 @@ import io.helidon.webserver.http1.Http1ConnectionSelector;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -99,7 +102,16 @@ public final class Web {
             .flatMap(List::stream)
             .toList();
     HttpRouting.Builder routing = HttpRouting.builder().addFilter(new UnreadBodies());
-    new Dispatcher(authenticator, gateway::closed, Pauses.watch(scheduler)).mount(routes, routing);
+    var requests = new AtomicLong();
+    Supplier<Arrival> arrivals =
+        () ->
+            new Arrival(
+                requests.incrementAndGet(),
+                bank.arrival(),
+                gateway.privacy().revision(),
+                state.verdicts.arrival());
+    new Dispatcher(authenticator, gateway::closed, Pauses.watch(scheduler), arrivals)
+        .mount(routes, routing);
     Pages.mount(() -> OpenApi.describe(routes), routing);
     return new Web(config, routing);
   }

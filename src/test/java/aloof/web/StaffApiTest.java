@@ -185,6 +185,18 @@ class StaffApiTest {
     admin.get("/v1/record?id=r8").ok();
   }
 
+  /** The gateway has begun to read it, and its caller seems to wait. */
+  @Test
+  void anUploadOverrulesNoChangeToItsIdsThatBeganAfterItsArrival() throws IOException {
+    String body = "id\nunknown\n";
+    try (Socket socket = connect()) {
+      BufferedReader answer = awaitAdmission(socket, admin, "/v1/deletions", body);
+      admin.send("POST", "/v1/deletions", body).ok();
+      socket.getOutputStream().write(body.getBytes(UTF_8));
+      assertEquals("HTTP/1.1 503 Service Unavailable", answer.readLine());
+    }
+  }
+
   @Test
   void aTokenThatIsRevokedWhileItsBodyArrivesDoesNothing() throws IOException {
     String refused = "HTTP/1.1 401 Unauthorized";

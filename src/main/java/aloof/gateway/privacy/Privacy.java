@@ -22,6 +22,8 @@ public final class Privacy {
   private static final System.Logger LOG = System.getLogger("aloof.gateway");
   private static final Duration TIDY_INTERVAL = Duration.ofSeconds(5);
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(10);
+  private static final String OVERTAKEN =
+      "Nothing was changed, since another change to the same setting came first. Look at the policy, and repeat yours if it is still wanted.";
 
   private final ReplicatedLog log;
   private final History history;
@@ -91,28 +93,36 @@ public final class Privacy {
     return search.distinctWithin(Duration.ofSeconds(2));
   }
 
-  public void edit(PolicyEdit edit, String by) {
-    edit(edit, by, () -> {});
+  /** The number of changes to the policy, as far as this member has applied the log. */
+  public int revision() {
+    return disclosures.changes().size();
   }
 
   /**
    * Changes the policy in the name of an auditor, whom the caller has authorized. An edit that
    * doesn't say what its sender had seen follows all that was confirmed before this call.
-   *
-   * @param wanted throws if the sender has given up. The wait for the log may have outlasted her,
-   *     and have brought her next change, which this one must not follow
    */
-  public void edit(PolicyEdit edit, String by, Runnable wanted) {
+  public void edit(PolicyEdit edit, String by) {
     Policy.check(edit);
     PolicyEdit.Builder guarded = edit.toBuilder();
     if (!edit.hasSeen()) {
       log.catchUp(READ_TIMEOUT);
-      guarded.setSeen(disclosures.changes().size());
-      wanted.run();
+      guarded.setSeen(revision());
     }
     if (!submit(guarded, by)) {
-      throw new Refusal(
-          "Nothing was changed, since another change to the same setting came first. Look at the policy, and repeat yours if it is still wanted.");
+      throw new Refusal(OVERTAKEN);
+    }
+  }
+
+  /**
+   * The same for a request that names no revision, and whose caller may have given up since.
+   *
+   * @param arrival the {@link #revision} when it arrived
+   */
+  public void editAsOf(int arrival, PolicyEdit edit, String by) {
+    Policy.check(edit);
+    if (!submit(edit.toBuilder().setSeen(arrival), by)) {
+      throw new Unavailable(OVERTAKEN);
     }
   }
 
@@ -186,7 +196,7 @@ public final class Privacy {
   }
 
   private void logConfig() {
-    int seen = disclosures.changes().size();
+    int seen = revision();
     BankPolicy next = policy();
     if (!next.equals(disclosures.policy())) {
       var edit = PolicyEdit.newBuilder().setKey(scheduler.randomLong()).addReset("trial");

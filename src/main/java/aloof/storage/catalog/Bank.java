@@ -13,6 +13,7 @@ import aloof.proto.MachineHealth;
 import aloof.proto.PositionMark;
 import aloof.proto.RecordQuery;
 import aloof.proto.RecordReply;
+import aloof.proto.RequestArrival;
 import aloof.proto.SchemaChange;
 import aloof.proto.ShardReply;
 import aloof.proto.ShardRequest;
@@ -96,6 +97,15 @@ public final class Bank implements Machines {
   /** As far as this member has applied the log. */
   public CatalogHead head() {
     return catalog.head();
+  }
+
+  /** For a request that arrives now. It never waits for the log, which may bring later changes. */
+  public RequestArrival arrival() {
+    CatalogHead head = catalog.head();
+    return RequestArrival.newBuilder()
+        .setPosition(head.getPosition())
+        .setRevision(head.getRevision())
+        .build();
   }
 
   /** Returns once this member has applied the change. */

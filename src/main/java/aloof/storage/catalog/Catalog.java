@@ -12,6 +12,7 @@ import aloof.proto.LoadNote;
 import aloof.proto.LoadReceipt;
 import aloof.proto.PartitionPieces;
 import aloof.proto.PositionMark;
+import aloof.proto.RequestArrival;
 import aloof.proto.RowExpiry;
 import aloof.proto.SavedCatalog;
 import aloof.proto.SnapshotPin;
@@ -202,14 +203,17 @@ public final class Catalog implements StateMachine {
     }
     CatalogCommand.Commit admitted = BankSchemas.admit(commit, head, next);
     close(written.getTicket(), next.setPosition(head.getPosition() + 1));
-    next.setNewestBegun(
-        Math.clamp(commit.getBegunRevision(), head.getNewestBegun(), head.getRevision()));
+    long begun = Math.min(commit.getBegunRevision(), head.getRevision());
+    next.setNewestBegun(Math.max(begun, head.getNewestBegun()));
     partitions.add(admitted.getWritten(), next);
     if (claim.hasIds() && head.getUndoableFrom() == 0) {
       next.setUndoableFrom(next.getPosition());
     }
     result.setReceipt(
-        admitted.getReceipt().toBuilder().setPosition(next.getPosition()).setTimeMillis(now));
+        admitted.getReceipt().toBuilder()
+            .setPosition(next.getPosition())
+            .setTimeMillis(now)
+            .setBegunRevision(begun));
     loads.add(result.getReceipt(), commit, undoableFrom(next));
   }
 
@@ -220,6 +224,7 @@ public final class Catalog implements StateMachine {
   private boolean isOvertaken(CatalogCommand.Commit commit) {
     return (commit.hasIfPosition() && commit.getIfPosition() != head.getPosition())
         || (commit.hasSeenRevision() && commit.getSeenRevision() < head.getNewestBegun())
+        || (commit.hasArrival() && !loads.rivals(commit.getArrival()).isEmpty())
         || (commit.hasLayoutEpoch() && commit.getLayoutEpoch() < head.getRetiredEpoch());
   }
 
@@ -346,6 +351,7 @@ public final class Catalog implements StateMachine {
               .setRows(expiry.getRecords())
               .setReplaced(expiry.getRecords())
               .setPosition(result.getPosition())
+              .setBegunRevision(command.hasIfPosition() ? next.getRevision() : 0)
               .setTimeMillis(command.getTimeMillis()));
       loads.add(
           result.getReceipt(), CatalogCommand.Commit.getDefaultInstance(), undoableFrom(next));
@@ -421,6 +427,10 @@ public final class Catalog implements StateMachine {
   /** Oldest first. */
   synchronized List<LoadReceipt> undosAfter(long position) {
     return loads.from(position + 1).stream().filter(load -> load.getUndoes() > 0).toList();
+  }
+
+  synchronized List<LoadReceipt> rivals(RequestArrival arrival) {
+    return loads.rivals(arrival);
   }
 
   void onMove(Runnable listener) {

@@ -86,6 +86,9 @@ public final class CatalogService {
     if (query.hasUndosAfter()) {
       return catalog.undosAfter(query.getUndosAfter());
     }
+    if (query.hasRivalsOf()) {
+      return catalog.rivals(query.getRivalsOf());
+    }
     return query.hasKey()
         ? catalog.receipt(query.getKey()).stream().toList()
         : bank.loads(query.getLimit());

@@ -3,6 +3,7 @@ package aloof.storage.catalog;
 import aloof.proto.CatalogCommand;
 import aloof.proto.LoadNote;
 import aloof.proto.LoadReceipt;
+import aloof.proto.RequestArrival;
 import aloof.proto.SavedCatalog;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -42,6 +43,14 @@ final class LoadBook {
   /** Oldest first. */
   Collection<LoadReceipt> from(long position) {
     return byPosition.tailMap(position, true).values();
+  }
+
+  /** Oldest first. */
+  List<LoadReceipt> rivals(RequestArrival arrival) {
+    return from(arrival.getPosition() + 1).stream()
+        .filter(load -> load.getBegunRevision() > arrival.getRevision())
+        .filter(load -> !arrival.getAheadList().contains(load.getPosition()))
+        .toList();
   }
 
   /** That of the newest load which stands, so that a query's watermark goes back with its rows. */

@@ -16,6 +16,7 @@ import aloof.proto.LoadReceipt;
 import aloof.proto.LoadsQuery;
 import aloof.proto.MachineHealth;
 import aloof.proto.NodeReport;
+import aloof.proto.RequestArrival;
 import aloof.proto.WriteTicket;
 import aloof.rpc.Method;
 import aloof.rpc.Network;
@@ -70,7 +71,7 @@ public final class BankClient {
 
   private final long bundleUnderBytes;
   private final LoadReceipt label;
-  private final Runnable wanted;
+  private final Request request;
   private final BankCaller peers;
   private final Scheduler scheduler;
 
@@ -86,7 +87,7 @@ public final class BankClient {
     this(
         BUNDLE_UNDER_BYTES,
         LoadReceipt.getDefaultInstance(),
-        () -> {},
+        Request.OWN,
         new BankCaller(members, network, scheduler),
         scheduler);
   }
@@ -94,10 +95,10 @@ public final class BankClient {
   private BankClient(
       long bundleUnderBytes,
       LoadReceipt label,
-      Runnable wanted,
+      Request request,
       BankCaller peers,
       Scheduler scheduler) {
-    this.wanted = wanted;
+    this.request = request;
     this.label = label;
     this.bundleUnderBytes = bundleUnderBytes;
     this.peers = peers;
@@ -108,7 +109,7 @@ public final class BankClient {
    * A client whose small loads take the path of large ones, so that tests reach it with few rows.
    */
   public BankClient withoutBundles() {
-    return new BankClient(0, label, wanted, peers, scheduler);
+    return new BankClient(0, label, request, peers, scheduler);
   }
 
   /** A client whose receipts name this file or database. */
@@ -121,17 +122,14 @@ public final class BankClient {
     return labelled(label.toBuilder().setBy(person));
   }
 
-  /**
-   * A client that loads and undoes for a caller who may give up. A commit overrules only what began
-   * before the state that it names, and {@code check} runs after that state is read. So if it
-   * throws once the caller has gone, nothing that she began afterwards is overruled.
-   */
-  public BankClient whileWanted(Runnable check) {
-    return new BankClient(bundleUnderBytes, label, check, peers, scheduler);
+  /** A client that loads and undoes for a caller who may give up. See {@link Request}. */
+  public BankClient forRequest(RequestArrival arrival, Runnable wanted) {
+    return new BankClient(
+        bundleUnderBytes, label, new Request(Optional.of(arrival), wanted), peers, scheduler);
   }
 
   private BankClient labelled(LoadReceipt.Builder changed) {
-    return new BankClient(bundleUnderBytes, changed.build(), wanted, peers, scheduler);
+    return new BankClient(bundleUnderBytes, changed.build(), request, peers, scheduler);
   }
 
   public Columns columns() {
@@ -151,18 +149,18 @@ public final class BankClient {
   /** Begins or resumes a load that adds rows, replacing any stored ones with the same ids. */
   public Load load(String key) {
     return new Load(
-        claim(key, false), BankSchemas::required, bundleUnderBytes, wanted, peers, scheduler);
+        claim(key, false), BankSchemas::required, bundleUnderBytes, request, peers, scheduler);
   }
 
   /** The same, for rows with these features, which must include the required ones. */
   public Load load(String key, Schema columns) {
-    return new Load(claim(key, false), _ -> columns, bundleUnderBytes, wanted, peers, scheduler);
+    return new Load(claim(key, false), _ -> columns, bundleUnderBytes, request, peers, scheduler);
   }
 
   /** Begins or resumes a load of ids to remove. Repeated and unknown ids are no error. */
   public Load delete(String key) {
     return new Load(
-        claim(key, true), BankSchemas::required, bundleUnderBytes, wanted, peers, scheduler);
+        claim(key, true), BankSchemas::required, bundleUnderBytes, request, peers, scheduler);
   }
 
   private LoadReceipt claim(String key, boolean deletion) {
@@ -189,7 +187,7 @@ public final class BankClient {
                 new Undo(
                         load,
                         claim(chains.nextKey(load.getPosition()), false),
-                        wanted,
+                        request,
                         peers,
                         scheduler)
                     .run());

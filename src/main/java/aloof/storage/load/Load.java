@@ -7,6 +7,8 @@ import aloof.proto.CatalogCommand;
 import aloof.proto.CatalogHead;
 import aloof.proto.CatalogReply;
 import aloof.proto.CatalogResult;
+import aloof.proto.CatalogUpdate;
+import aloof.proto.HoldRequest;
 import aloof.proto.LoadCheckReply;
 import aloof.proto.LoadNote;
 import aloof.proto.LoadReceipt;
@@ -74,7 +76,7 @@ public final class Load implements AutoCloseable {
 
   private final String key;
   private final boolean deletion;
-  private final Runnable wanted;
+  private final Request request;
   private final BankCaller peers;
   private final Scheduler scheduler;
   private final CatalogResult begun;
@@ -100,23 +102,22 @@ public final class Load implements AutoCloseable {
    * @param claim what is known of its receipt beforehand
    * @param columns chooses the rows' features, given the catalog
    * @param bundleUnderBytes a load whose pieces are smaller, on average, is stored as bundles
-   * @param wanted see {@link BankClient#whileWanted}
    */
   Load(
       LoadReceipt claim,
       Function<CatalogHead, Schema> columns,
       long bundleUnderBytes,
-      Runnable wanted,
+      Request request,
       BankCaller peers,
       Scheduler scheduler) {
-    this.wanted = wanted;
+    this.request = request;
     this.claim = claim;
     this.key = claim.getKey();
     this.deletion = claim.getDeletion();
     this.peers = peers;
     this.scheduler = scheduler;
     CatalogReply reply = command(CatalogCommand.newBuilder().setBegin(key));
-    wanted.run();
+    request.wanted().run();
     var head = reply.getUpdate().getHead();
     this.begun = reply.getResult();
     this.renewedNanos = scheduler.nanos();
@@ -285,6 +286,7 @@ public final class Load implements AutoCloseable {
     if (!deletion) {
       commit.setColumns(schema.toMessage()).putAllLargest(magnitudes.byName());
     }
+    request.arrival().ifPresent(commit::setArrival);
     return submit(commit);
   }
 
@@ -297,7 +299,14 @@ public final class Load implements AutoCloseable {
             "Other loads kept overtaking this one, which changed nothing. Repeat it.");
       }
       LoadReview.afterRetirements(commit, reply.getUpdate(), peers, scheduler);
-      wanted.run();
+      if (commit.hasArrival()) {
+        if (sent > 1) {
+          peers.tellMembers(
+              BankCalls.HOLD, HoldRequest.newBuilder().setTicket(begun.getTicket()).build());
+        }
+        passRivals(commit, reply.getUpdate());
+      }
+      request.wanted().run();
       commit.setSeenRevision(reply.getUpdate().getHead().getRevision());
       reply = command(CatalogCommand.newBuilder().setCommit(commit));
     }
@@ -307,6 +316,24 @@ public final class Load implements AutoCloseable {
           "Another load or an undo has moved the watermark meanwhile. Nothing was stored: load again.");
     }
     return reply.getResult().getReceipt();
+  }
+
+  /**
+   * Moves the commit's arrival past its rivals, or fails if one has touched its ids. The ticket
+   * stays open then, since a repeat of the request may be using it.
+   */
+  private void passRivals(CatalogCommand.Commit.Builder commit, CatalogUpdate now) {
+    List<LoadReceipt> rivals = Request.rivals(commit.getArrival(), peers);
+    // If a repeat has committed, the catalog answers with its receipt.
+    if (rivals.isEmpty() || rivals.stream().anyMatch(rival -> rival.getKey().equals(key))) {
+      return;
+    }
+    var fanout = new Fanout(Target.following(now, peers, scheduler), peers, scheduler);
+    List<Long> positions = rivals.stream().map(LoadReceipt::getPosition).toList();
+    if (new LoadReview(commit.getWritten(), fanout).isContested(positions)) {
+      throw Request.overtaken();
+    }
+    commit.getArrivalBuilder().setPosition(positions.getLast());
   }
 
   /**

@@ -52,6 +52,7 @@ public final class LoadReview {
             LoadCheckReply.newBuilder()
                 .setReplaced(a.getReplaced() + b.getReplaced())
                 .setRepeats(a.getRepeats() + b.getRepeats())
+                .setContested(a.getContested() || b.getContested())
                 .build());
   }
 
@@ -60,11 +61,11 @@ public final class LoadReview {
    */
   LoadCheckReply run(boolean compare) {
     try {
-      List<Fanout.Answer<LoadCheckReply>> first = confirm(compare, Map.of());
+      List<Fanout.Answer<LoadCheckReply>> first = ask(compare, List.of(), Map.of());
       if (fanout.target().get().leastCopies() > 1) {
         Map<Integer, String> asked = new HashMap<>();
         first.forEach(answer -> answer.partitions().forEach(p -> asked.put(p, answer.machine())));
-        confirm(false, asked);
+        ask(false, List.of(), asked);
       }
       return sum(first.stream().map(Fanout.Answer::reply));
     } catch (Unavailable e) {
@@ -72,8 +73,13 @@ public final class LoadReview {
     }
   }
 
-  private List<Fanout.Answer<LoadCheckReply>> confirm(
-      boolean compare, Map<Integer, String> except) {
+  /** Whether a change at one of these rising positions may have touched one of the load's ids. */
+  boolean isContested(List<Long> rivals) {
+    return ask(true, rivals, Map.of()).stream().anyMatch(answer -> answer.reply().getContested());
+  }
+
+  private List<Fanout.Answer<LoadCheckReply>> ask(
+      boolean compare, List<Long> rivals, Map<Integer, String> except) {
     Target known = fanout.target().get();
     return fanout.insist(
         pieces.keySet(),
@@ -83,7 +89,8 @@ public final class LoadReview {
           var request =
               LoadCheckRequest.newBuilder()
                   .setTicket(ticket)
-                  .setMinPosition(known.position())
+                  .setMinPosition(rivals.stream().reduce(known.position(), Math::max))
+                  .addAllRivals(rivals)
                   .setHistory(known.history())
                   .setPatient(patient)
                   .setCompare(compare);

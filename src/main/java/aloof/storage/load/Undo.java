@@ -42,13 +42,13 @@ final class Undo {
   private final LoadReceipt load;
   private final LoadReceipt claim;
   private final String key;
-  private final Runnable wanted;
+  private final Request request;
   private final BankCaller peers;
   private final Scheduler scheduler;
 
   Undo(
-      LoadReceipt load, LoadReceipt claim, Runnable wanted, BankCaller peers, Scheduler scheduler) {
-    this.wanted = wanted;
+      LoadReceipt load, LoadReceipt claim, Request request, BankCaller peers, Scheduler scheduler) {
+    this.request = request;
     this.load = load;
     this.claim = claim;
     this.key = claim.getKey();
@@ -166,7 +166,7 @@ final class Undo {
               .setBegunRevision(begun.getRevision())
               .setLayoutEpoch(epoch)
               .setIfPosition(checkedAt.getPosition());
-      wanted.run();
+      request.wanted().run();
       CatalogReply reply = command(CatalogCommand.newBuilder().setCommit(commit));
       if (!reply.getResult().getOvertaken()) {
         return reply.getResult().getReceipt();
@@ -220,7 +220,7 @@ final class Undo {
     if (load.getUndoes() > 0) {
       requireSamePast(head, chains);
     }
-    var request =
+    var question =
         UndoRequest.newBuilder()
             .setLoad(load.getPosition())
             .setMinPosition(head.getPosition())
@@ -230,6 +230,40 @@ final class Undo {
             .addAllSkipped(skipped)
             .setExpiry(load.getExpiry())
             .build();
+    UndoReply sum = gather(fanout, head, question);
+    if (!load.getExpiry() && sum.getUntouched() != load.getIds()) {
+      throw new Refusal(
+          String.format(
+              Locale.ROOT,
+              "The load '%s' can't be undone: later loads have touched %,d of its %,d ids."
+                  + " Undo those first, newest first.",
+              load.getKey(),
+              load.getIds() - sum.getUntouched(),
+              load.getIds()));
+    }
+    if (ticket == 0) {
+      requireNoRival(fanout, head, question, sum.getUntouched());
+    }
+    return sum;
+  }
+
+  /**
+   * A rival that stands hinders any undo of its ids. This counts those that were taken back too.
+   */
+  private void requireNoRival(
+      Fanout fanout, CatalogHead head, UndoRequest question, long untouched) {
+    Set<Long> cancelled = new TreeSet<>(question.getCancelledList());
+    request.arrival().stream()
+        .flatMap(arrival -> Request.rivals(arrival, peers).stream())
+        .forEach(rival -> cancelled.remove(rival.getPosition()));
+    var stricter = question.toBuilder().clearCancelled().addAllCancelled(cancelled).build();
+    if (cancelled.size() < question.getCancelledCount()
+        && gather(fanout, head, stricter).getUntouched() != untouched) {
+      throw Request.overtaken();
+    }
+  }
+
+  private static UndoReply gather(Fanout fanout, CatalogHead head, UndoRequest question) {
     var sum = UndoReply.newBuilder();
     List<Integer> all = IntStream.range(0, head.getLayout().getPartitions()).boxed().toList();
     for (var answer :
@@ -237,7 +271,7 @@ final class Undo {
             all,
             Map.of(),
             BankCalls.UNDO,
-            (partitions, _) -> request.toBuilder().addAllPartitions(partitions).build())) {
+            (partitions, _) -> question.toBuilder().addAllPartitions(partitions).build())) {
       UndoReply part = answer.reply();
       sum.setUntouched(sum.getUntouched() + part.getUntouched())
           .setAdded(sum.getAdded() + part.getAdded())
@@ -250,16 +284,6 @@ final class Undo {
           .forEach(
               (name, size) ->
                   sum.putLargest(name, Math.max(size, sum.getLargestOrDefault(name, 0))));
-    }
-    if (!load.getExpiry() && sum.getUntouched() != load.getIds()) {
-      throw new Refusal(
-          String.format(
-              Locale.ROOT,
-              "The load '%s' can't be undone: later loads have touched %,d of its %,d ids."
-                  + " Undo those first, newest first.",
-              load.getKey(),
-              load.getIds() - sum.getUntouched(),
-              load.getIds()));
     }
     return sum.build();
   }

@@ -98,7 +98,8 @@ public final class LoadChecker {
                   .forEach(bundle -> bundled.addAll(cut(bundle)));
               return compare(
                   view,
-                  new TreeMap<>(Maps.transformValues(plain, refs -> fetcher.open(view, refs))));
+                  new TreeMap<>(Maps.transformValues(plain, refs -> fetcher.open(view, refs))),
+                  request.getRivalsList());
             });
     return LoadReview.sum(Stream.concat(Stream.of(own), haveCompared(bundled, request)));
   }
@@ -121,6 +122,7 @@ public final class LoadChecker {
                     .setMinPosition(request.getMinPosition())
                     .setHistory(request.getHistory())
                     .setPatient(request.getPatient())
+                    .addAllRivals(request.getRivalsList())
                     .build())
         .stream()
         .map(Fanout.Answer::reply);
@@ -141,7 +143,7 @@ public final class LoadChecker {
         fresh.keySet(),
         view -> {
           requireQuick(view, List.of(), fresh.keySet(), request.getPatient());
-          return compare(view, fresh);
+          return compare(view, fresh, request.getRivalsList());
         });
   }
 
@@ -154,12 +156,22 @@ public final class LoadChecker {
     }
   }
 
-  private LoadCheckReply compare(CatalogView view, SortedMap<Integer, List<Piece>> fresh) {
+  private LoadCheckReply compare(
+      CatalogView view, SortedMap<Integer, List<Piece>> fresh, List<Long> rivals) {
     List<List<Piece>> own = List.copyOf(fresh.values());
     List<List<ListedPiece>> stored =
         fetcher.visible(view, List.copyOf(fresh.keySet()), view.head().getPosition());
     LoadCheckReply[] counts = new LoadCheckReply[own.size()];
-    scheduler.parallel(counts.length, i -> counts[i] = compare(view, own.get(i), stored.get(i)));
+    var later = new Rivals(view, Set.copyOf(rivals));
+    scheduler.parallel(
+        counts.length,
+        i ->
+            counts[i] =
+                rivals.isEmpty()
+                    ? compare(view, own.get(i), stored.get(i))
+                    : LoadCheckReply.newBuilder()
+                        .setContested(later.touch(own.get(i), stored.get(i)))
+                        .build());
     return LoadReview.sum(Arrays.stream(counts));
   }
 

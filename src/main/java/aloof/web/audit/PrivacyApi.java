@@ -273,9 +273,13 @@ public record PrivacyApi(Gateway gateway, Freshness freshness) {
     Account by = call.account();
     var message = edit.toMessage(ThreadLocalRandom.current().nextLong()).toBuilder();
     call.number(REPLACES, 0, Integer.MAX_VALUE).ifPresent(message::setSeen);
-    // A revision guards the change by itself, and a watch costs the connection.
-    Runnable wanted = message.hasSeen() ? () -> {} : call.whileWanted();
-    gateway.privacy().edit(message.build(), by.name() + " (token " + by.id() + ")", wanted);
+    String author = by.name() + " (token " + by.id() + ")";
+    if (message.hasSeen()) {
+      gateway.privacy().edit(message.build(), author);
+    } else {
+      call.whileWanted().run();
+      gateway.privacy().editAsOf(call.arrival().policy(), message.build(), author);
+    }
     return Policy.Status.of(policy());
   }
 }

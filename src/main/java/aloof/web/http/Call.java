@@ -28,6 +28,7 @@ public final class Call {
 
   private final ServerRequest request;
   private final @Nullable Account account;
+  private final Arrival arrival;
   private final Runnable admission;
 
   /**
@@ -37,7 +38,13 @@ public final class Call {
    *
    * @param admission throws if the request would no longer be admitted
    */
-  Call(Route route, ServerRequest request, @Nullable Account account, Runnable admission) {
+  Call(
+      Route route,
+      ServerRequest request,
+      @Nullable Account account,
+      Arrival arrival,
+      Runnable admission) {
+    this.arrival = arrival;
     this.admission = admission;
     this.request = request;
     this.account = account;
@@ -61,6 +68,10 @@ public final class Call {
     return requireNonNull(account);
   }
 
+  public Arrival arrival() {
+    return arrival;
+  }
+
   /** The caller's own secret. */
   public String token() {
     return Dispatcher.token(request);
@@ -73,8 +84,9 @@ public final class Call {
 
   /**
    * For a change that takes long. The check that this returns also throws if the caller has hung
-   * up: she may have made a newer change since, which hers must not overrule. A body that is still
-   * unread is dropped, since the connection's end lies behind it.
+   * up. That saves the work, and covers a pause too short for {@link Pauses}, in which the request
+   * waited before its {@link Arrival}. A body that is still unread is dropped, since the
+   * connection's end lies behind it.
    */
   public Runnable whileWanted() {
     if (UnreadBodies.unread(request)) {

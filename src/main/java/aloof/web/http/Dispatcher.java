@@ -34,11 +34,17 @@ public final class Dispatcher {
   private final Authenticator authenticator;
   private final Supplier<Optional<String>> closed;
   private final Pauses pauses;
+  private final Supplier<Arrival> arrivals;
 
   /**
    * @param closed why this copy of the bank answers nobody, if it doesn't
    */
-  public Dispatcher(Authenticator authenticator, Supplier<Optional<String>> closed, Pauses pauses) {
+  public Dispatcher(
+      Authenticator authenticator,
+      Supplier<Optional<String>> closed,
+      Pauses pauses,
+      Supplier<Arrival> arrivals) {
+    this.arrivals = arrivals;
     this.pauses = pauses;
     this.closed = closed;
     this.authenticator = authenticator;
@@ -58,11 +64,15 @@ public final class Dispatcher {
   }
 
   private Reply handle(List<Route> here, ServerRequest request, ServerResponse response) {
+    Arrival arrival = arrivals.get();
     Optional<Route> asked =
         here.stream().filter(route -> route.method().equals(request.prologue().method())).findAny();
     if (asked.isPresent() && asked.get().roles().isEmpty()) {
       requireOpen();
-      return asked.get().handler().apply(new Call(asked.get(), request, null, this::requireOpen));
+      return asked
+          .get()
+          .handler()
+          .apply(new Call(asked.get(), request, null, arrival, this::requireOpen));
     }
     Account account = admit(request);
     if (here.isEmpty()) {
@@ -79,14 +89,17 @@ public final class Dispatcher {
       throw new Problem(Status.FORBIDDEN_403, "This needs the role " + roles + ".");
     }
     authenticator.charge(route.rate(), account.id());
-    return route.handler().apply(new Call(route, request, account, () -> admit(request)));
+    return route.handler().apply(new Call(route, request, account, arrival, () -> admit(request)));
   }
 
   private Account admit(ServerRequest request) {
+    // The wait for the log may outlast the time in which a pause counts.
+    boolean paused = pauses.hasJustEnded();
     Account account = authenticator.identify(token(request)).orElseThrow(Authenticator::stranger);
     requireOpen();
-    if (!request.prologue().method().equals(Method.GET)) {
-      pauses.requireNoneJustEnded();
+    if (!request.prologue().method().equals(Method.GET) && (paused || pauses.hasJustEnded())) {
+      throw new Unavailable(
+          "This gateway was paused, so the request may be out of date. Repeat it if it is still wanted.");
     }
     return account;
   }

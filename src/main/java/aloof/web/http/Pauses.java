@@ -1,6 +1,5 @@
 package aloof.web.http;
 
-import aloof.model.Unavailable;
 import aloof.task.Scheduler;
 import java.time.Duration;
 
@@ -49,10 +48,7 @@ public final class Pauses {
     return scheduler.nanos() - lastTickNanos > NOTICED.toNanos();
   }
 
-  synchronized void requireNoneJustEnded() {
-    if (draining > 0 || isOverdue()) {
-      throw new Unavailable(
-          "This gateway was paused, so the request may be out of date. Repeat it if it is still wanted.");
-    }
+  synchronized boolean hasJustEnded() {
+    return draining > 0 || isOverdue();
   }
 }

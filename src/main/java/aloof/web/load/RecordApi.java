@@ -55,7 +55,8 @@ public record RecordApi(BankClient bank, LoadConfirmer confirmer) {
     String key = call.text(LOAD_KEY).orElseThrow(() -> new Refusal("Give the load's key."));
     Runnable wanted = call.whileWanted();
     wanted.run();
-    BankClient.Undone undone = bank.by(call.account().name()).whileWanted(wanted).undo(key);
+    BankClient.Undone undone =
+        bank.by(call.account().name()).forRequest(call.arrival().records(), wanted).undo(key);
     confirmer.confirm(undone.receipt().getKey(), undone.receipt().getPosition());
     return Receipt.of(undone).json();
   }

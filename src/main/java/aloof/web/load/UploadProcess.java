@@ -11,6 +11,7 @@ import aloof.ingest.Receipt;
 import aloof.ingest.table.ReadOptions;
 import aloof.model.Refusal;
 import aloof.model.Unavailable;
+import aloof.proto.RequestArrival;
 import aloof.rpc.Credentials;
 import aloof.rpc.GrpcNetwork;
 import aloof.storage.load.BankClient;
@@ -56,7 +57,22 @@ final class UploadProcess {
       boolean strict,
       ReadOptions.Given read) {}
 
-  record Job(WebConfig.Identity identity, List<String> members, Options options) {}
+  /** The last three are those of its {@link RequestArrival}. */
+  record Job(
+      WebConfig.Identity identity,
+      List<String> members,
+      Options options,
+      long position,
+      long revision,
+      List<Long> ahead) {
+    RequestArrival arrival() {
+      return RequestArrival.newBuilder()
+          .setPosition(position)
+          .setRevision(revision)
+          .addAllAhead(ahead)
+          .build();
+    }
+  }
 
   record Outcome(Receipt.@Nullable Json receipt, boolean refused, String error) {}
 
@@ -112,7 +128,7 @@ final class UploadProcess {
                   new BankClient(job.members(), network, scheduler)
                       .from(options.name())
                       .by(options.by())
-                      .whileWanted(UploadProcess::askIfWanted),
+                      .forRequest(job.arrival(), UploadProcess::askIfWanted),
                   LoadKeys.given(options.key()),
                   notes::add,
                   false,

@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import aloof.ingest.Receipt;
 import aloof.model.Refusal;
 import aloof.model.Unavailable;
+import aloof.proto.RequestArrival;
+import aloof.web.http.Arrival;
 import aloof.web.http.Call;
 import aloof.web.http.HttpLimits;
 import aloof.web.http.Json;
@@ -24,7 +26,6 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
@@ -38,7 +39,7 @@ public final class Uploads {
   private static final Duration LOAD_TIME = Duration.ofMinutes(30);
 
   private final WebConfig config;
-  private final Semaphore turn = new Semaphore(1, true);
+  private final UploadQueue queue = new UploadQueue();
   private final AtomicLong roomBytes = new AtomicLong(3 * HttpLimits.UPLOAD_BYTES);
 
   public Uploads(WebConfig config) {
@@ -52,14 +53,18 @@ public final class Uploads {
     try (var folder = new UploadFolder(config.scratch(), roomBytes)) {
       folder.save(call);
       Runnable wanted = call.whileWanted();
-      if (!turn.tryAcquire(QUEUE_TIME.toSeconds(), TimeUnit.SECONDS)) {
+      if (!queue.enter(call.arrival(), QUEUE_TIME)) {
         throw new Problem(Status.TOO_MANY_REQUESTS_429, "A member loads one upload at a time.");
       }
       try {
         wanted.run();
-        return receipt(run(folder.path(), options, wanted));
+        Receipt.Json receipt = receipt(run(folder.path(), job(call.arrival(), options), wanted));
+        if (receipt.position() != null && !Boolean.TRUE.equals(receipt.repeated())) {
+          queue.loaded(call.arrival(), receipt.position());
+        }
+        return receipt;
       } finally {
-        turn.release();
+        queue.leave();
       }
     } catch (IOException e) {
       throw new Unavailable("The upload could not be saved: " + e.getMessage(), e);
@@ -69,7 +74,18 @@ public final class Uploads {
     }
   }
 
-  private Outcome run(Path folder, Options options, Runnable wanted)
+  private Job job(Arrival arrival, Options options) {
+    RequestArrival known = queue.behindOthers(arrival);
+    return new Job(
+        config.identity(),
+        config.members().get(),
+        options,
+        known.getPosition(),
+        known.getRevision(),
+        known.getAheadList());
+  }
+
+  private Outcome run(Path folder, Job job, Runnable wanted)
       throws IOException, InterruptedException {
     Process process =
         new ProcessBuilder(
@@ -96,12 +112,12 @@ public final class Uploads {
             .orTimeout(LOAD_TIME.toSeconds(), TimeUnit.SECONDS)
             .exceptionally(_ -> process.destroyForcibly());
     try {
-      converse(process, new Job(config.identity(), config.members().get(), options), wanted);
+      converse(process, job, wanted);
       if (process.waitFor() != 0) {
         throw new Unavailable(
             ("The loader stopped, perhaps at its limit of 1 GiB or 30 minutes. Repeat the request"
                     + " with the key %s, or use aloof ingest.")
-                .formatted(options.key()));
+                .formatted(job.options().key()));
       }
       return Json.MAPPER.readValue(folder.resolve(UploadProcess.OUTCOME), Outcome.class);
     } finally {

@@ -7,6 +7,7 @@ import aloof.ledger.Stored;
 import aloof.model.PastedId;
 import aloof.model.RecordId;
 import aloof.model.Refusal;
+import aloof.model.Unavailable;
 import aloof.proto.StoredVerdict;
 import aloof.proto.VerdictChange;
 import aloof.proto.VerdictCommand;
@@ -157,13 +158,10 @@ public record VerdictApi(Gateway gateway, WebState state, Scheduler scheduler) {
         VerdictChange.newBuilder()
             .setVerdict(stored)
             .setEraseNotes(eraseNotes)
-            .setHeedsRemovals(true);
+            .setHeedsRemovals(true)
+            .setArrival(call.arrival().verdicts());
     call.number(REPLACES, 0, Integer.MAX_VALUE).ifPresent(change::setReplaces);
-    ByteString obstacle =
-        state.commit(
-            state.verdicts,
-            FeatureLevel.FOURTH,
-            VerdictCommand.newBuilder().setKey(scheduler.randomLong()).setChange(change).build());
+    ByteString obstacle = submit(change);
     if (!obstacle.isEmpty()) {
       VerdictEvent last = event(Stored.parse(StoredVerdict.parser(), obstacle));
       String deed =
@@ -177,6 +175,15 @@ public record VerdictApi(Gateway gateway, WebState state, Scheduler scheduler) {
     }
     return new Marked(
         gateway.schema().format(id), state.verdicts.of(id).map(Verdict::of).orElse(null));
+  }
+
+  private ByteString submit(VerdictChange.Builder change) {
+    var command = VerdictCommand.newBuilder().setKey(scheduler.randomLong()).setChange(change);
+    try {
+      return state.commit(state.verdicts, FeatureLevel.FOURTH, command.build());
+    } catch (Refusal e) {
+      throw Verdicts.OVERTAKEN.equals(e.getMessage()) ? new Unavailable(Verdicts.OVERTAKEN) : e;
+    }
   }
 
   private Marked marked(StoredVerdict stored) {

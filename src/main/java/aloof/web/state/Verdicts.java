@@ -22,6 +22,11 @@ import java.util.TreeMap;
  * belongs to a record and not to a run, so it is still there the next morning.
  */
 public final class Verdicts implements StateMachine {
+  /** The refusal of a change that another has overtaken since its arrival. */
+  public static final String OVERTAKEN =
+      "Nothing was changed, since another change to this verdict came while this request waited."
+          + " Repeat it if it is still wanted.";
+
   static final int MAX_VERDICTS = 200_000;
 
   /** Past this many replaced verdicts and removals, the oldest are forgotten. */
@@ -33,6 +38,7 @@ public final class Verdicts implements StateMachine {
   private final Map<RecordId, StoredVerdict> verdicts = new TreeMap<>();
   private final LinkedListMultimap<RecordId, StoredVerdict> past = LinkedListMultimap.create();
   private final RecentKeys recentKeys = new RecentKeys();
+  private final Touches touches = new Touches();
   private volatile long version;
   private int fillersDue;
 
@@ -55,6 +61,11 @@ public final class Verdicts implements StateMachine {
   /** Rises with every change that this member sees. */
   public long version() {
     return version;
+  }
+
+  /** What a change names as its arrival, if its request arrives now. */
+  public synchronized long arrival() {
+    return touches.count();
   }
 
   synchronized int fillersDue() {
@@ -133,6 +144,12 @@ public final class Verdicts implements StateMachine {
     if (seen != 0) {
       return seen != revision(removal);
     }
+    if (change.hasReplaces()
+        && before.reversed().stream()
+            .takeWhile(each -> each.getVerdict().isEmpty())
+            .anyMatch(each -> each.getRemovedNothing() && sameAuthor(wanted, each))) {
+      return true;
+    }
     // "I saw none" is also what a request says that was first sent before the removed verdict.
     // Its author may change her mind again, but an erased note must not come back that way.
     boolean saysSo = change.hasReplaces() && !wanted.getNote().isEmpty();
@@ -157,18 +174,32 @@ public final class Verdicts implements StateMachine {
         change.getHeedsRemovals()
             && change.getEraseNotes()
             && history(id).stream().anyMatch(each -> !each.getNote().isEmpty());
-    // A request that is repeated after a lost answer adds nothing to the history.
-    if (erasure || !standing.map(each -> same(each, wanted)).orElse(removal)) {
-      long earlier =
-          standing
-              .map(Verdicts::revision)
-              .orElseGet(() -> before.isEmpty() ? 0 : revision(before.getLast()));
-      StoredVerdict next = wanted.toBuilder().setEarlier(earlier).build();
+    boolean alters = !standing.map(each -> same(each, wanted)).orElse(removal);
+    if ((erasure || alters) && change.hasArrival() && touches.overtook(change)) {
+      throw new Refusal(OVERTAKEN);
+    }
+    long earlier =
+        standing
+            .map(Verdicts::revision)
+            .orElseGet(() -> before.isEmpty() ? 0 : revision(before.getLast()));
+    // A repeat after a lost answer names an older revision, and adds nothing to the history. One
+    // that names what stands uses that up, or a late request that names it too would still pass.
+    boolean confirms =
+        !alters
+            && change.getHeedsRemovals()
+            && change.hasReplaces()
+            && (change.getReplaces() == earlier || (removal && change.getReplaces() == 0));
+    if (erasure || alters || confirms) {
+      StoredVerdict next =
+          wanted.toBuilder().setEarlier(earlier).setRemovedNothing(confirms && removal).build();
       put(next);
       standing.ifPresent(this::retire);
       if (removal) {
         retire(next);
       }
+    }
+    if (change.hasArrival()) {
+      touches.add(change, earlier);
     }
     if (erasure) {
       fillersDue = FILLERS;
@@ -220,7 +251,9 @@ public final class Verdicts implements StateMachine {
 
   @Override
   public synchronized ByteString save() {
-    return VerdictsState.newBuilder()
+    VerdictsState.Builder state = VerdictsState.newBuilder();
+    touches.save(state);
+    return state
         .setVersion(Stored.FORMAT)
         .addAllVerdicts(verdicts.values())
         .addAllRecentKeys(recentKeys.saved())
@@ -253,6 +286,7 @@ public final class Verdicts implements StateMachine {
     state.getVerdictsList().forEach(each -> verdicts.put(idOf(each), each));
     state.getPastList().forEach(this::retire);
     fillersDue = state.getFillersDue();
+    touches.restore(state.getTouches());
     recentKeys.restore(state.getRecentKeysList());
     version = version + 1;
   }

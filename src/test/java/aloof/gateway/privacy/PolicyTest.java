@@ -253,18 +253,17 @@ class PolicyTest {
   }
 
   @Test
-  void anEditWithoutARevisionFollowsOnlyWhatCameWhileItsSenderWaited() {
+  void anEditWithoutARevisionFollowsOnlyWhatCameBeforeItArrived() {
     var raise = Policy.Edit.ofCap(50_000L);
+    int arrival = bank.privacy.revision();
     bank.set("{'cap': 10}");
-    Runnable gone =
-        () -> {
-          throw new Unavailable("The caller has gone.");
-        };
-    assertThrows(Unavailable.class, () -> bank.privacy.edit(raise.toMessage(1), "ann", gone));
+    assertThrows(
+        Unavailable.class, () -> bank.privacy.editAsOf(arrival, raise.toMessage(1), "ann"));
     assertEquals(10, shown().cap());
-    Runnable goesNext = () -> bank.set("{'cap': 5}");
-    assertThrows(Refusal.class, () -> bank.privacy.edit(raise.toMessage(2), "ann", goesNext));
-    assertEquals(5, shown().cap());
+    int later = bank.privacy.revision();
+    bank.set("{'budget': 7}");
+    bank.privacy.editAsOf(later, raise.toMessage(2), "ann");
+    assertEquals(50_000, shown().cap());
   }
 
   @Test

@@ -13,7 +13,6 @@ import aloof.sim.SimProcess;
 import aloof.storage.load.BankClient;
 import aloof.storage.load.Load;
 import aloof.storage.replica.SimBank.Row;
-import aloof.testing.KnownBug;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.time.Instant;
@@ -112,7 +111,7 @@ class LateCommandTest {
   void aLoadWhoseCallerHasGoneDoesNotCommitOverALaterOne() {
     SimBank bank = new SimBank(4, 3, SCHEMA);
     var gone = new AtomicBoolean();
-    Load slow = bank.client.whileWanted(() -> failIf(gone.get())).load("slow");
+    Load slow = bank.request(() -> failIf(gone.get())).load("slow");
     slow.add(bank.batch(bank.rows(0, 9, 2)));
     gone.set(true);
     bank.load(bank.rows(0, 9, 3));
@@ -122,10 +121,9 @@ class LateCommandTest {
 
   /** A cut has dropped the end of her connection, so the gateway's check goes on passing. */
   @Test
-  @KnownBug("requests-cut-hides-hang-up")
   void aLoadWhoseCallerHasGoneUnheardDoesNotCommitOverALaterOne() {
     SimBank bank = new SimBank(4, 3, SCHEMA);
-    Load slow = bank.client.whileWanted(() -> {}).load("slow");
+    Load slow = bank.request(() -> {}).load("slow");
     slow.add(bank.batch(bank.rows(0, 9, 2)));
     bank.load(bank.rows(0, 9, 3));
     assertThrows(Unavailable.class, slow::commit);
@@ -136,7 +134,7 @@ class LateCommandTest {
   void anUndoWhoseCallerHasGoneChangesNothing() {
     SimBank bank = new SimBank(4, 3, SCHEMA);
     bank.load(bank.client, "day", bank.rows(0, 9, 2));
-    assertThrows(Unavailable.class, () -> bank.client.whileWanted(() -> failIf(true)).undo("day"));
+    assertThrows(Unavailable.class, () -> bank.request(() -> failIf(true)).undo("day"));
     bank.assertHolds(bank.rows(0, 9, 2));
   }
 

@@ -10,6 +10,7 @@ import aloof.model.RecordId;
 import aloof.model.Schema;
 import aloof.node.BankNode;
 import aloof.proto.LoadReceipt;
+import aloof.proto.RequestArrival;
 import aloof.rpc.Caller;
 import aloof.rpc.Endpoint;
 import aloof.rpc.Network;
@@ -84,6 +85,15 @@ final class SimBank {
 
   String name(int node) {
     return name + "-" + (char) ('a' + node);
+  }
+
+  /** The client of a request over HTTP that arrives now. */
+  BankClient request(Runnable wanted) {
+    return client.forRequest(arrival(), wanted);
+  }
+
+  RequestArrival arrival() {
+    return bank().arrival();
   }
 
   BankClient client(SimProcess process) {

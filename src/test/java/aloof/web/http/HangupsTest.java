@@ -3,6 +3,7 @@ package aloof.web.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import aloof.model.Unavailable;
+import aloof.proto.RequestArrival;
 import aloof.testing.Eventually;
 import io.helidon.webserver.WebServer;
 import io.helidon.webserver.http.Handler;
@@ -38,7 +39,8 @@ class HangupsTest {
     var done = new CompletableFuture<Boolean>();
     Handler waits =
         (request, response) -> {
-          watch.complete(new Call(route, request, null, () -> {}).whileWanted());
+          var arrival = new Arrival(1, RequestArrival.getDefaultInstance(), 0, 0);
+          watch.complete(new Call(route, request, null, arrival, () -> {}).whileWanted());
           done.join();
           response.send();
         };

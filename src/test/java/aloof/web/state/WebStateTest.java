@@ -2,9 +2,11 @@ package aloof.web.state;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import aloof.model.RecordId;
+import aloof.model.Refusal;
 import aloof.proto.AccountsCommand;
 import aloof.proto.HttpsConfig;
 import aloof.proto.StoredSession;
@@ -15,7 +17,6 @@ import aloof.proto.VerdictChange;
 import aloof.proto.VerdictCommand;
 import aloof.proto.VerdictsState;
 import aloof.raft.LogRetention;
-import aloof.testing.KnownBug;
 import com.google.protobuf.ByteString;
 import java.time.Instant;
 import java.util.List;
@@ -307,7 +308,6 @@ class WebStateTest {
   }
 
   @Test
-  @KnownBug("requests-late-verdict-passes-its-revision")
   void aLateVerdictDoesNotOverruleARemovalThatAlteredNothing() {
     Verdicts verdicts = new Verdicts();
     long key = 0;
@@ -317,5 +317,46 @@ class WebStateTest {
       verdicts.apply(key, command.build().toByteString());
     }
     assertTrue(verdicts.of(ID).isEmpty());
+  }
+
+  @Test
+  void norAVerdictThatWasGivenAgain() {
+    Verdicts verdicts = new Verdicts();
+    assertTrue(accepts(verdicts, heeding("Ana", "", "", 0)));
+    assertTrue(accepts(verdicts, heeding("Ana", "fraud", "", 1)));
+    assertTrue(accepts(verdicts, heeding("Ana", "fraud", "", 2)));
+    assertTrue(accepts(verdicts, heeding("Ana", "fraud", "", 2)), "a retry");
+    assertFalse(accepts(verdicts, heeding("Ana", "benign", "", 2)));
+    assertEquals(List.of("3 Ana fraud", "2 Ana fraud", "1 Ana"), history(verdicts));
+  }
+
+  private static VerdictChange.Builder arrived(long arrival, String verdict) {
+    return change("Ana", verdict, "").setHeedsRemovals(true).setArrival(arrival);
+  }
+
+  @Test
+  void aVerdictThatWaitedOverrulesNoChangeSinceItsArrival() {
+    Verdicts first = new Verdicts();
+    assertTrue(accepts(first, arrived(0, "")));
+    Verdicts verdicts = new Verdicts();
+    verdicts.restore(first.save());
+    assertThrows(Refusal.class, () -> accepts(verdicts, arrived(0, "fraud")));
+    assertTrue(accepts(verdicts, arrived(1, "fraud")));
+    assertTrue(accepts(verdicts, arrived(1, "fraud")), "its repeat");
+    assertThrows(Refusal.class, () -> accepts(verdicts, arrived(2, "benign").setReplaces(1)));
+    assertTrue(accepts(verdicts, arrived(3, "benign")));
+    assertTrue(accepts(verdicts, arrived(3, "fraud").setReplaces(2)), "she saw it elsewhere");
+  }
+
+  @Test
+  void changesToOtherRecordsHinderItOnlyOnceTheyAreForgotten() {
+    Verdicts verdicts = new Verdicts();
+    VerdictChange.Builder other = arrived(0, "");
+    other.getVerdictBuilder().setId(ByteString.copyFromUtf8("another"));
+    for (int i = 0; i <= Touches.KEPT; i++) {
+      assertTrue(accepts(verdicts, other));
+    }
+    assertThrows(Refusal.class, () -> accepts(verdicts, arrived(0, "fraud")));
+    assertTrue(accepts(verdicts, arrived(1, "fraud")));
   }
 }

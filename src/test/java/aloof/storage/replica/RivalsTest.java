@@ -1,0 +1,154 @@
+package aloof.storage.replica;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import aloof.model.Schema;
+import aloof.model.Unavailable;
+import aloof.proto.LoadReceipt;
+import aloof.proto.RequestArrival;
+import aloof.sim.SimProcess;
+import aloof.storage.load.BankClient;
+import aloof.storage.load.Load;
+import aloof.storage.replica.SimBank.Row;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Requests over HTTP, beside the changes that began after they had arrived. */
+class RivalsTest {
+  private final SimBank bank = new SimBank(4, 3, Schema.numbered(2, false));
+
+  /** Its caller seems to be there for ever. */
+  private BankClient request() {
+    return bank.request(() -> {});
+  }
+
+  private static void assertOvertaken(Executable request) {
+    String said = String.valueOf(assertThrows(Unavailable.class, request).getMessage());
+    assertTrue(said.contains("same records"), said);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false,false", "false,true", "true,false", "true,true"})
+  void aRequestFailsOnlyIfALaterLoadHasOneOfItsIds(boolean bundling, boolean compacted) {
+    bank.bundling(bundling).load(bank.rows(0, 200, 1));
+    BankClient late = request();
+    bank.load(bank.rows(99, 100, 3));
+    bank.delete(List.of(bank.id(500)));
+    for (int i = 0; i < 9; i++) {
+      bank.load(bank.rows(100, 200, 3));
+    }
+    if (compacted) {
+      bank.client.compact();
+    }
+    assertOvertaken(() -> bank.load(late, "draft", bank.rows(0, 100, 2)));
+    assertOvertaken(() -> bank.load(late, "unknown id", bank.rows(450, 550, 2)));
+    assertOvertaken(() -> bank.delete(late, bank.rows(0, 100, 2).keySet()));
+    bank.load(late, "others", bank.rows(0, 99, 3));
+    bank.assertHolds(bank.rows(0, 200, 3));
+    bank.load(request(), "draft", bank.rows(0, 100, 2));
+  }
+
+  @Test
+  void aCorrectionThatCanNoLongerBeUndoneStillCounts() {
+    BankClient late = request();
+    bank.delete(List.of(bank.id(1)));
+    bank.endUndoAndCompact();
+    assertOvertaken(() -> bank.load(late, "draft", bank.rows(0, 9, 2)));
+  }
+
+  @Test
+  void soDoesOneThatCommitsWhileTheOthersAreChecked() {
+    Load correction = bank.client.load("began before");
+    BankClient late = request();
+    correction.close();
+    Load again = bank.client.load("began before");
+    again.add(bank.batch(bank.rows(0, 9, 3)));
+    bank.load(bank.rows(9, 20, 3));
+    var commits = new AtomicInteger();
+    bank.steps.withhold =
+        command -> {
+          if (command.getCommit().hasArrival() && commits.incrementAndGet() == 2) {
+            again.commit();
+          }
+          return false;
+        };
+    assertOvertaken(() -> bank.load(late, "draft", bank.rows(0, 9, 2)));
+    bank.assertHolds(bank.rows(0, 20, 3));
+  }
+
+  @Test
+  void anExpiryCountsForTheRecordsThatItRemoved() {
+    Row old = new Row(List.of(1.0, 1.0), 1);
+    bank.load(Map.of(bank.id(1), old, bank.id(2), new Row(old.values(), 20)));
+    BankClient late = request();
+    bank.client.expire(Instant.ofEpochMilli(9));
+    bank.client.compact();
+    assertOvertaken(() -> bank.load(late, "expired", Map.of(bank.id(1), old)));
+    bank.load(late, "kept", Map.of(bank.id(2), old));
+  }
+
+  @Test
+  void loadsThatBeganEarlierOrWereAheadOfItAreNoRivals() {
+    Load earlier = bank.client.load("earlier");
+    earlier.add(bank.batch(bank.rows(0, 9, 1)));
+    RequestArrival.Builder arrival = bank.arrival().toBuilder();
+    earlier.commit();
+    arrival.addAhead(bank.load(bank.rows(0, 9, 2)).getPosition());
+    bank.load(bank.client.forRequest(arrival.build(), () -> {}), "next", bank.rows(0, 9, 3));
+    bank.assertHolds(bank.rows(0, 9, 3));
+  }
+
+  @Test
+  void norIsItsOwnRepeat() {
+    Load first = request().load("day");
+    first.add(bank.batch(bank.rows(0, 9, 2)));
+    LoadReceipt repeat = bank.load(request(), "day", bank.rows(0, 9, 2));
+    assertEquals(repeat, first.commit());
+  }
+
+  @Test
+  void anUndoDoesNotOverruleALaterPutBack() {
+    bank.load(bank.client, "day", bank.rows(0, 9, 2));
+    bank.load(bank.client, "other", bank.rows(9, 20, 2));
+    BankClient late = request();
+    bank.client.undo(bank.client.undo("day").receipt().getKey());
+    assertOvertaken(() -> late.undo("day"));
+    late.undo("other");
+    bank.assertHolds(bank.rows(0, 9, 2));
+    request().undo("day");
+    bank.assertHolds(Map.of());
+  }
+
+  @Test
+  void aRequestGetsThroughAStreamOfLoadsOfOtherIds() {
+    var next = new AtomicInteger(1000);
+    var done = new AtomicBoolean();
+    for (int i = 0; i < 8; i++) {
+      SimProcess loader = bank.sim.process("loader-" + i);
+      BankClient client = bank.client(loader);
+      loader.start(
+          "stream",
+          () -> {
+            while (!done.get()) {
+              bank.load(client, bank.zeros(next.getAndIncrement(), 1));
+            }
+          });
+    }
+    for (int round = 0; round < 3; round++) {
+      BankClient late = request();
+      bank.sim.runFor(Duration.ofMillis(500));
+      assertEquals(100, bank.load(late, "upload " + round, bank.rows(0, 100, round)).getRows());
+    }
+    done.set(true);
+  }
+}
