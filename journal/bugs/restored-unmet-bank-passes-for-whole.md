@@ -1,24 +1,18 @@
-# A restored bank passes for whole if a restored ledger did not count it as a member
+# A restored bank passed for whole if a restored ledger did not count it as a member
 
 **Found by** the restores tester, a model.
 
-**Showed as** a list of 600 records without an acknowledged one, with no `accept-loss` and no warning. `aloof banks` said "linked".
+**Showed as** a list without an acknowledged record, with no `accept-loss` and no warning. The bank and the ledger had both been restored, and the bank had either joined after the ledger's backup, or was removed for one list and added again.
 
-1. Back up the bank north and the ledger. Load record 9001 at north, which is then listed first.
-2. Lose both sites, and restore the ledger.
-3. Either remove north, get a list from the other bank, and add north again. Or, if north had joined after the ledger's backup, repeat `aloof banks --add`.
-4. Restore north, run `aloof banks --take-over`, and start a run over both banks.
+**Cause** [The first fix](tools-restored-ledger-forgets-loss.md) borrowed the set `unmet`, which says whose hello may still widen the history's gap. That holds only the backup's members, ends with the first snapshot, and ends for a bank with its hello, which has no mark. And only a takeover looked at it, so emptied machines of a bank with no load in the backup went live.
 
-If north is a member in the backup and stays one, it "may have lost acknowledged data" and the run is incomplete, as it should be.
+**Fix** One rule, kept in each bank's own record: a restored ledger awaits the report of the copy that was live, and any other is behind until then. Leaving, snapshots, hellos and a second restore don't end that. Being behind is derived from it and is no longer a made-up lost mark, which the live copy would lack too when it came back.
 
-**Cause** A gap in the fix of tools-restored-ledger-forgets-loss.md. `Ledger.resume` fills `unmet` only with the backup's present members, and `Members.admit` adds nobody. `Ledger.pinned` clears all of it at any snapshot, also for banks that the snapshot doesn't hold. So `Members.takeOver` is told that the bank was met.
+The backup may name no live copy, as for a bank whose admission is repeated. The awaited one is then any that was not restored and holds history from before the restore.
 
-By the tester's reading, there are more cases:
+Awaiting every bank that is ever added would call each new one behind for the rest of the ledger's life. So it is done for admissions during the hold, where the manual has them repeated. One that comes later is taken for new until a restored copy takes over.
+Its emptied machines say exactly what a new bank does, and pass.
 
-- A bank that had left at the backup's time, and was added again.
-- Emptied machines of such a bank, or of one with no load in the ledger's backup, lack no mark. They go live with no records and no `--take-over` (`Members.after`).
-- `InboundLink.checkHistory` writes `Meet` before the bank's report, and `Meet` has no mark, so a bank that is lost between the two counts as met.
+**Test** `ForgottenLoadsTest`, and `SettingsTest.aBankThatJoinedAfterTheLedgersBackupIsBehindIfACopyTakesOver`.
 
-**Fix** None: open. It was found too late for an attempt. The cause suggests keeping a bank in `unmet` until its live copy has reported, with those that have left or are added later. But `unmet` also lets a bank's hello widen the history's gap and end all runs (`Ledger.meet`), which today can't happen once a snapshot is cut. So a fix probably needs a second set in the ledger's state.
-
-**Test** `SettingsTest.aBankThatJoinedAfterTheLedgersBackupIsBehindIfACopyTakesOver`, marked `@KnownBug`.
+**Cost** An `accept-loss` for a bank whose very first link follows a restore of the ledger, if it was admitted before `--resume`. The field `awaited` in the welcome.

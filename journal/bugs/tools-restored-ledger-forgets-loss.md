@@ -6,7 +6,7 @@
 
 **Cause.** Only the ledger holds the marks, and its backup lacked the later ones.
 
-**Fix.** If a copy takes over before a restored ledger has met the live one, the ledger counts a mark that no copy has as lost. The bank is behind until the operator accepts that.
+**Fix.** If a copy takes over before a restored ledger has met the live one, the bank is behind until the operator accepts the loss. The first form of that [had gaps](restored-unmet-bank-passes-for-whole.md).
 A bank whose folders are put back from copies while the ledger is lost [still passes](restores-ledger-and-bank-both-put-back.md): it is the live incarnation, and no site knows more.
 
 **Test.** `SettingsTest.aCopyThatTakesOverAtARestoredLedgerIsBehindUntilItsLossIsAccepted`, written with the fix.

@@ -131,6 +131,7 @@ final class ProgressKeeper {
             .setAfter(version)
             .setIncarnation(hello.getIncarnation())
             .setRestored(hello.getRestored())
+            .setKnewLostLedger(knewLostLedger(before))
             .setReport(report);
     BankProgress after = Members.after(before, command);
     if (after.equals(before)) {
@@ -142,10 +143,18 @@ final class ProgressKeeper {
     }
     long next = lead.scheduler.randomLong();
     lead.write(LeaderTerm.command().setReport(command.setVersion(next)));
-    if (before.getLostCount() < after.getLostCount()) {
+    if (before.getLostCount() < after.getLostCount()
+        || (!Members.isBehind(before) && Members.isBehind(after))) {
       lead.history.behind(bank).ifPresent(why -> LOG.log(Level.ERROR, why));
     }
     return next;
+  }
+
+  /** Only a copy that has reported gets history from this ledger. */
+  private boolean knewLostLedger(BankProgress before) {
+    return hello.getRevision() > 0
+        && lead.ledger.authorOf(hello.getRevision()) == 0
+        && before.getIncarnations().getLinked() != hello.getIncarnation();
   }
 
   private BankProgress progress() {

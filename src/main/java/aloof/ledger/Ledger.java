@@ -5,6 +5,7 @@ import aloof.model.Limits;
 import aloof.model.Refusal;
 import aloof.model.Schema;
 import aloof.model.TimeWindows;
+import aloof.proto.AdmitBank;
 import aloof.proto.BankTally;
 import aloof.proto.ChangeSettings;
 import aloof.proto.CutSnapshot;
@@ -22,6 +23,7 @@ import aloof.proto.SnapshotRecord;
 import aloof.proto.SnapshotRecord.State;
 import aloof.proto.StandingQuestion;
 import aloof.proto.StartRun;
+import aloof.proto.TakeOver;
 import aloof.raft.BulkFiles;
 import aloof.raft.StateMachine;
 import com.google.common.primitives.Longs;
@@ -276,6 +278,7 @@ public final class Ledger implements StateMachine {
       raiseSettingsVersion();
       unmet.clear();
       unmet.addAll(members.names());
+      members.all().forEach(bank -> members.awaitLiveCopy(bank.getName()));
     }
   }
 
@@ -597,11 +600,10 @@ public final class Ledger implements StateMachine {
                       : replacing(settings.getSchedule(), change.getSchedule()));
       case NO_SCHEDULE -> next.clearSchedule();
       case RESUME -> next.clearHeld();
-      case ADMIT -> members.admit(change.getAdmit());
+      case ADMIT -> admit(change.getAdmit());
       case REMOVE -> remove(change.getRemove());
       case ACCEPT_LOSS -> members.acceptLoss(change.getAcceptLoss());
-      case TAKE_OVER ->
-          members.takeOver(change.getTakeOver(), isUnmet(change.getTakeOver().getBank()));
+      case TAKE_OVER -> takeOver(change.getTakeOver(), format);
       case SCHEMA -> schemas.announce(change.getSchema(), schema, now, format);
       case CHANGE_NOT_SET -> throw new Refusal("Name a setting to change.");
     }
@@ -616,6 +618,21 @@ public final class Ledger implements StateMachine {
     if (format > 3) {
       raiseSettingsVersion();
     }
+  }
+
+  /** During the hold the operator repeats admissions that the backup lacks. */
+  private void admit(AdmitBank admit) {
+    boolean unknown = members.find(admit.getName()).isEmpty();
+    members.admit(admit);
+    if (unknown && settings.getHeld()) {
+      members.awaitLiveCopy(admit.getName());
+    }
+  }
+
+  /** One that was repeated later passes for a new bank's, but a new bank has nothing to restore. */
+  private void takeOver(TakeOver word, int format) {
+    boolean unloaded = members.member(word.getBank()).getProgress().getHighest() == 0;
+    members.takeOver(word, format > 3 && unloaded && history.status().getGapsCount() > 0);
   }
 
   /** It is a revision, because a restore doesn't set those back. */

@@ -16,7 +16,6 @@ import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.collect.Maps;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -34,12 +33,12 @@ import java.util.stream.Stream;
  *
  * <p>One of a bank's {@link Incarnations} is live. Another takes its place by reporting after a
  * restore, by ceasing to be behind, or on the operator's word, and the one before never returns.
+ *
+ * <p>A restored ledger has lost the last marks. It awaits them from each bank's live copy, and any
+ * other that links or takes over before that one has reported is behind.
  */
 public final class Members {
   private static final int SETTLED_MARKS_KEPT = 32;
-
-  /** The stamp of a mark that no bank has. It stands for loads that a restored ledger forgot. */
-  private static final long FORGOTTEN = -1;
 
   private volatile ImmutableSortedMap<String, BankRecord> byName = ImmutableSortedMap.of();
 
@@ -125,11 +124,29 @@ public final class Members {
     BankProgress.Builder next = after(before, report.getReport()).toBuilder();
     if (report.getIncarnation() != 0) {
       next.getIncarnationsBuilder().setLinked(report.getIncarnation());
-      if (report.getRestored() || next.getLostCount() == 0) {
+      if (isAwaited(before.getIncarnations(), report)) {
+        next.getIncarnationsBuilder().clearAwaited();
+      }
+      if (report.getRestored() || !isBehind(next.build())) {
         makeLive(next, report.getIncarnation());
       }
     }
     return next.build();
+  }
+
+  /** If the backup names no copy, it is one that comes straight from the ledger that is lost. */
+  private static boolean isAwaited(Incarnations known, LedgerCommand.ReportOrBuilder report) {
+    return known.getAwaited() != 0
+        ? known.getAwaited() == report.getIncarnation()
+        : report.getKnewLostLedger() && !report.getRestored();
+  }
+
+  private static boolean isInDoubt(Incarnations known) {
+    return known.hasAwaited() && known.getLinked() != known.getAwaited();
+  }
+
+  public static boolean isBehind(BankProgress progress) {
+    return progress.getLostCount() > 0 || isInDoubt(progress.getIncarnations());
   }
 
   private static void makeLive(BankProgress.Builder progress, long incarnation) {
@@ -180,21 +197,20 @@ public final class Members {
   SortedMap<String, String> behind() {
     SortedMap<String, String> behind = new TreeMap<>();
     for (BankRecord bank : all()) {
-      if (!bank.getLeft()) {
-        bank.getProgress().getLostList().stream()
-            .max(Comparator.comparingLong(PositionMark::getPosition))
-            .ifPresent(mark -> behind.put(bank.getName(), whyBehind(bank.getName(), mark)));
+      if (!bank.getLeft() && isBehind(bank.getProgress())) {
+        behind.put(bank.getName(), whyBehind(bank.getName(), bank.getProgress()));
       }
     }
     return behind;
   }
 
-  private static String whyBehind(String bank, PositionMark lost) {
-    return lost.getStamp() == FORGOTTEN
+  private static String whyBehind(String bank, BankProgress progress) {
+    long lost = progress.getLostList().stream().mapToLong(PositionMark::getPosition).max().orElse(0);
+    return isInDoubt(progress.getIncarnations())
         ? "%s may have lost acknowledged data: the ledger was restored too, and knows no load after its backup. Load again what is missing, then have the operator run aloof accept-loss."
             .formatted(bank)
         : "%s has lost acknowledged data: it no longer has position %d, which it had reported. Restore its data, or have the operator run aloof accept-loss."
-            .formatted(bank, lost.getPosition());
+            .formatted(bank, lost);
   }
 
   /** Takes in a bank of a coordinator's config, which never overrules the ledger. */
@@ -247,6 +263,9 @@ public final class Members {
     BankProgress.Builder progress = record.getProgressBuilder();
     // Release 0.2.0 knew no incarnations, and its entries must replay to the same state.
     if (progress.hasIncarnations()) {
+      if (isInDoubt(progress.getIncarnations())) {
+        progress.getIncarnationsBuilder().clearAwaited();
+      }
       settle(progress, progress.getLostList());
       makeLive(progress, progress.getIncarnations().getLinked());
     }
@@ -254,20 +273,29 @@ public final class Members {
     put(record);
   }
 
+  /** The bank may have acknowledged loads that this ledger has forgotten. */
+  void awaitLiveCopy(String bank) {
+    BankRecord.Builder record = builder(bank);
+    Incarnations.Builder known = record.getProgressBuilder().getIncarnationsBuilder();
+    if (!known.hasAwaited()) {
+      known.setAwaited(known.getLive());
+      put(record);
+    }
+  }
+
   /**
    * A new version ends the link of the incarnation before.
    *
-   * @param unmet whether the ledger was restored, and has not heard from that incarnation since.
-   *     Nobody then knows what it has acknowledged, so the new one is behind
+   * @param forgotten whether the bank may have had a live copy that this ledger never knew
    */
-  void takeOver(TakeOver word, boolean unmet) {
+  void takeOver(TakeOver word, boolean forgotten) {
     BankRecord.Builder record = member(word.getBank()).toBuilder();
     BankProgress.Builder progress = record.getProgressBuilder();
     if (progress.getIncarnations().getFormerList().contains(word.getIncarnation())) {
       throw new Refusal("That copy of " + word.getBank() + " is shut out for good.");
     }
-    if (unmet) {
-      progress.addLostBuilder().setPosition(progress.getHighest() + 1).setStamp(FORGOTTEN);
+    if (forgotten && !progress.getIncarnations().hasAwaited()) {
+      progress.getIncarnationsBuilder().setAwaited(0);
     }
     makeLive(progress.setVersion(progress.getVersion() + 1), word.getIncarnation());
     put(record);

@@ -13,7 +13,6 @@ import aloof.proto.ChangeSettings;
 import aloof.proto.LedgerCommand;
 import aloof.proto.PositionMark;
 import aloof.proto.TakeOver;
-import aloof.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -67,7 +66,6 @@ class SettingsTest {
   }
 
   @Test
-  @KnownBug("restored-unmet-bank-passes-for-whole")
   void aBankThatJoinedAfterTheLedgersBackupIsBehindIfACopyTakesOver() {
     test.restore(test.ledger.save());
     test.change(read().setAdmit(AdmitBank.newBuilder().setName("north").setAuthority("pem")));

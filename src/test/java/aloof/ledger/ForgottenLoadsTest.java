@@ -1,0 +1,141 @@
+package aloof.ledger;
+
+import static aloof.ledger.TestLedger.top;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import aloof.coordinator.LeaderTerm;
+import aloof.proto.AdmitBank;
+import aloof.proto.BankProgress;
+import aloof.proto.ChangeSettings;
+import aloof.proto.LedgerCommand;
+import aloof.proto.TakeOver;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Which copies of a bank a restored ledger takes to have all that the bank acknowledged. */
+class ForgottenLoadsTest {
+  private static final long LIVE = 1;
+  private static final long EMPTIED = 2;
+  private static final long RESTORED = 3;
+
+  private final TestLedger test = new TestLedger();
+
+  private BankProgress progress(String bank) {
+    return test.ledger.members().member(bank).getProgress();
+  }
+
+  private void report(String bank, long copy, long position, boolean knewLostLedger) {
+    long version = progress(bank).getVersion();
+    var report =
+        LedgerCommand.Report.newBuilder()
+            .setBank(bank)
+            .setAfter(version)
+            .setVersion(version + 1)
+            .setIncarnation(copy)
+            .setRestored(copy == RESTORED)
+            .setKnewLostLedger(knewLostLedger);
+    report.getReportBuilder().getMarkBuilder().setPosition(position).setStamp(position);
+    test.apply(LeaderTerm.command().setReport(report));
+  }
+
+  private void restoreLedger() {
+    test.restore(test.ledger.save());
+  }
+
+  private void admit(String bank) {
+    test.change(ChangeSettings.newBuilder().setAdmit(AdmitBank.newBuilder().setName(bank)));
+  }
+
+  private void resume() {
+    test.change(ChangeSettings.newBuilder().setResume(true));
+  }
+
+  private void restoreBank(String bank) {
+    var word = TakeOver.newBuilder().setBank(bank).setIncarnation(RESTORED);
+    test.change(ChangeSettings.newBuilder().setTakeOver(word));
+    report(bank, RESTORED, 5, true);
+  }
+
+  private boolean isBehind(String bank) {
+    return test.history.behind(bank).isPresent();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void leavingIsNoWayAround(boolean beforeTheBackup) {
+    admit("c");
+    report("c", LIVE, 5, false);
+    if (beforeTheBackup) {
+      test.change(ChangeSettings.newBuilder().setRemove("c"));
+    }
+    restoreLedger();
+    test.change(ChangeSettings.newBuilder().setRemove("c"));
+    test.commit(test.start(Ledger.OPERATOR, top(2)));
+    admit("c");
+    restoreBank("c");
+    assertTrue(isBehind("c"));
+  }
+
+  @Test
+  void onlyTheLiveCopysReportCountsAndNotItsHello() {
+    report("a", LIVE, 5, false);
+    report("b", LIVE, 5, false);
+    restoreLedger();
+    test.apply(LeaderTerm.command().setMeet(LedgerCommand.Meet.newBuilder().setBank("a")));
+    report("b", LIVE, 5, true);
+    restoreBank("a");
+    restoreBank("b");
+    assertTrue(isBehind("a"));
+    assertFalse(isBehind("b"));
+  }
+
+  @Test
+  void emptiedMachinesAreBehindUntilTheLiveCopyReturns() {
+    report("a", LIVE, 0, false);
+    restoreLedger();
+    assertFalse(isBehind("a"));
+    report("a", EMPTIED, 0, false);
+    assertTrue(isBehind("a"));
+    assertEquals(LIVE, progress("a").getIncarnations().getLive());
+    report("a", LIVE, 5, true);
+    assertFalse(isBehind("a"));
+  }
+
+  @Test
+  void soAreThoseOfABankWhoseAdmissionIsRepeated() {
+    restoreLedger();
+    admit("c");
+    report("c", EMPTIED, 0, false);
+    assertTrue(isBehind("c"));
+    report("c", LIVE, 5, true);
+    assertFalse(isBehind("c"));
+  }
+
+  @Test
+  void afterTheHoldABankIsNewUnlessItIsRestored() {
+    restoreLedger();
+    resume();
+    admit("c");
+    report("c", EMPTIED, 0, false);
+    assertFalse(isBehind("c"));
+    restoreBank("c");
+    assertTrue(isBehind("c"));
+  }
+
+  @Test
+  void theDoubtOutlastsAnEarlyAcceptanceAndASecondRestore() {
+    report("a", LIVE, 5, false);
+    restoreLedger();
+    test.change(ChangeSettings.newBuilder().setAcceptLoss("a"));
+    restoreBank("a");
+    restoreLedger();
+    report("a", RESTORED, 5, true);
+    assertTrue(isBehind("a"));
+    test.change(ChangeSettings.newBuilder().setAcceptLoss("a"));
+    report("a", RESTORED, 6, true);
+    assertFalse(isBehind("a"));
+  }
+}
