@@ -47,11 +47,16 @@ final class HistoryCopy implements StateMachine {
 
   @Override
   public ByteString apply(long index, ByteString command) {
-    HistoryPage page = parse(command).getPage();
+    CopiedHistory copied = parse(command);
+    HistoryPage page = copied.getPage();
     if (history.ledgerId() != 0 && history.ledgerId() != page.getLedgerId()) {
       throw new Refusal("This bank holds the history of another ledger.");
     }
-    history.merge(page);
+    if (copied.getFormat() > 3) {
+      history.follow(page);
+    } else {
+      history.merge(page);
+    }
     changed.fire();
     return ByteString.EMPTY;
   }

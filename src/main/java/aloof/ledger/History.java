@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -57,6 +58,7 @@ public final class History {
   private long ledgerId;
   private long revision;
   private long author;
+  private OptionalLong recopied = OptionalLong.empty();
 
   public History(BulkFiles files) {
     this.files = files;
@@ -226,7 +228,7 @@ public final class History {
   }
 
   private static Stream<Long> newest(Set<Long> recent, Stream<Long> archived, int limit) {
-    return Stream.concat(archived, recent.stream()).sorted(Comparator.reverseOrder()).limit(limit);
+    return Stream.concat(archived, recent.stream()).sorted(Comparator.reverseOrder()).distinct().limit(limit);
   }
 
   /** Visits the runs, newest first, for as long as the visitor returns true. */
@@ -382,27 +384,70 @@ public final class History {
     change(run);
   }
 
+  /** The revision after which a copy's next page must begin. */
+  public synchronized long wantsAfter() {
+    return recopied.orElse(revision);
+  }
+
+  /**
+   * Takes a page from the ledger. If that was restored a second time, and from a newer backup, the
+   * first restore has taken this copy past changes that it never got. So before it goes on with a
+   * ledger that lacks a restore which it knows of, it goes through all of that ledger's history.
+   */
+  public synchronized void follow(HistoryPage page) {
+    if (recopied.isEmpty()
+        && page.getStatus().getRevision() > revision
+        && !page.getStatus().getGapsList().containsAll(status.getGapsList())) {
+      recopied = OptionalLong.of(0);
+    }
+    if (recopied.isEmpty()) {
+      merge(page);
+    } else if (page.getAfter() <= wantsAfter() && page.getRevision() > wantsAfter()) {
+      putChanges(page, wantsAfter());
+      recopied = OptionalLong.of(page.getRevision());
+      if (page.getStatus().getRevision() > revision) {
+        recopied = OptionalLong.empty();
+        endAt(page);
+      }
+      archiveOldest();
+    }
+  }
+
   /** Takes a page, unless it is old news or would leave a gap. */
   public synchronized void merge(HistoryPage page) {
     if (page.getAfter() > revision || page.getRevision() < revision) {
       return;
     }
     ledgerId = page.getLedgerId();
-    page.getListsList().forEach(list -> putList(list.getDigest(), list.getPacked()));
-    // What the page repeats may be in the archive by now.
-    records(page).tailMap(revision, false).values().stream()
-        .filter(record -> !hasSettled(record))
-        .forEach(this::put);
-    HistoryGaps.lost(this).forEach(this::put);
-    revision = page.getRevision();
-    author = page.getAuthor();
+    putChanges(page, revision);
+    endAt(page);
     archiveOldest();
   }
 
-  /** A restored ledger ends once more what was under way in its backup. */
+  private void putChanges(HistoryPage page, long after) {
+    page.getListsList().forEach(list -> putList(list.getDigest(), list.getPacked()));
+    // What the page repeats may be in the archive by now.
+    records(page).tailMap(after, false).values().stream()
+        .filter(record -> !hasSettled(record))
+        .forEach(this::put);
+  }
+
+  private void endAt(HistoryPage page) {
+    if (recopied.isEmpty()) {
+      HistoryGaps.lost(this).forEach(this::put);
+    }
+    revision = page.getRevision();
+    author = page.getAuthor();
+  }
+
+  /**
+   * A restored ledger ends once more what was under way in its backup. But it may have the list of a
+   * run that the restore of an older backup made this copy give up.
+   */
   private boolean hasSettled(Message record) {
     return switch (record) {
-      case RunRecord run -> run(run.getQuestion().getRun()).filter(Records::isSettled).isPresent();
+      case RunRecord run -> run(run.getQuestion().getRun()).filter(Records::isSettled)
+.filter(held -> run.getDigest().isEmpty() || !held.getReason().equals(HistoryGaps.REASON)).isPresent();
       case SnapshotRecord snapshot -> isGone(snapshot.getVersion());
       default -> false;
     };
@@ -420,10 +465,9 @@ public final class History {
   }
 
   public synchronized HistoryIndex saveIndex() {
-    return HistoryIndex.newBuilder()
-        .addAllArchive(archive.index())
-        .setOperatorsNewest(operatorsNewest)
-        .build();
+    var index = HistoryIndex.newBuilder().addAllArchive(archive.index());
+    recopied.ifPresent(index::setRecopied);
+    return index.setOperatorsNewest(operatorsNewest).build();
   }
 
   /**
@@ -434,6 +478,7 @@ public final class History {
     archive.restore(index.getArchiveList());
     status = ConsortiumStatus.getDefaultInstance();
     operatorsNewest = index.getOperatorsNewest();
+    recopied = index.hasRecopied() ? OptionalLong.of(index.getRecopied()) : OptionalLong.empty();
     revision = 0;
     merge(recent);
   }

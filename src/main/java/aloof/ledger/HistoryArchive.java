@@ -36,7 +36,10 @@ final class HistoryArchive {
     this.files = files;
   }
 
-  /** Takes records whose revisions are above those of all that it holds. */
+  /**
+   * Takes records whose revisions are above those of all that it holds, unless a bank has {@linkplain
+   * History#follow copied them late}. Only the ledger reads by revision.
+   */
   void add(HistoryPage page) {
     var entry = ArchivedPage.newBuilder().setRevision(page.getRevision());
     Map<StandingQuestion, LongSummaryStatistics> lists = new LinkedHashMap<>();

@@ -9,11 +9,12 @@ import aloof.proto.ChangeSettings;
 import aloof.proto.LedgerCommand;
 import aloof.proto.RunRecord.Status;
 import aloof.raft.MemoryFiles;
-import aloof.testing.KnownBug;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A ledger that is restored twice. */
 class HistoryGapsTest {
@@ -57,18 +58,40 @@ class HistoryGapsTest {
     assertTrue(snapshotOfARun() > used);
   }
 
-  @Test
-  @KnownBug("restores-newer-backup-after-older-skips-lists")
-  void aLaggingBankGetsTheListsOfANewerBackupAfterAnOlderOne() {
+  /** In the smallest pages, each on a new link and to a restarted bank. */
+  private void feed(History copy) {
+    while (copy.revision() < test.history.revision()) {
+      long before = copy.revision();
+      copy.follow(test.history.page("a", before, 0));
+      copy.restore(copy.saveRecent(), copy.saveIndex());
+      copy.follow(test.history.page("a", copy.wantsAfter(), 0));
+      assertTrue(copy.revision() >= before);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false,false", "true,false", "true,true"})
+  void aLaggingBankGetsTheListsOfANewerBackupAfterAnOlderOne(boolean sawStart, boolean archived) {
     long run = test.start(Ledger.OPERATOR, top(2));
-    test.commit(run);
     History copy = new History(new MemoryFiles());
+    if (sawStart) {
+      feed(copy);
+    }
+    test.commit(run);
     for (ByteString restored : List.of(backup, test.ledger.save())) {
       test.now += 10_000;
       test.restore(restored);
-      copy.merge(test.history.page("a", copy.revision(), Long.MAX_VALUE));
+      if (archived && restored.equals(backup)) {
+        test.change(ChangeSettings.newBuilder().setResume(true));
+        test.crowd();
+      }
+      feed(copy);
     }
     assertEquals(test.history.run(run), copy.run(run));
+    assertEquals(test.history.latest(), copy.latest());
+    assertEquals(test.history.list(test.ledger.run(run)), copy.list(test.ledger.run(run)));
+    assertEquals(archived ? 206 : 1, copy.runs(Integer.MAX_VALUE).size());
+    assertEquals(copy.revision(), copy.wantsAfter());
   }
 
   @Test
