@@ -81,6 +81,10 @@ final class Fence {
     if (hello.getRestored() && Members.awaitsWordOnRestores(next.progress.welcome())) {
       return Verdict.WAIT;
     }
+    // A live copy that never held anything has nothing to defend, and may be a drill's machines.
+    if (next.progress.welcome().getHighest() == 0 && hello.getMark().getPosition() > 0) {
+      return Verdict.ADMIT;
+    }
     if (holder != null && !hello.getRestored()) {
       return confirms(holder) ? Verdict.WAIT : Verdict.DIAL_AGAIN;
     }

@@ -153,11 +153,14 @@ final class RunHost {
       if (snapshot.isEmpty()) {
         break; // A later page brings its time, and asks for the pin again.
       }
+      if (bank.head().getRestoring()) {
+        throw new Unavailable("It is being restored, and holds none of the bank's records yet.");
+      }
       reply.addPins(bank.mark(bank.pin(version, snapshot.get().getRequestedAt())));
     }
     scheduler.join(copied);
     request.getDoubtedList().stream().filter(history::isGone).forEach(reply::addRetired);
-    return reply.setRevision(history.revision()).build();
+    return reply.setRevision(history.wantsAfter()).build();
   }
 
   private void solve(long call, BankRequest request, PositionMark pin, Egress egress) {

@@ -23,6 +23,7 @@ import aloof.proto.Invariant;
 import aloof.proto.LeaderReply;
 import aloof.proto.LeaderRequest;
 import aloof.proto.LinkHello;
+import aloof.proto.PositionMark;
 import aloof.proto.Question;
 import aloof.proto.RunAccount;
 import aloof.proto.RunRecord;
@@ -203,6 +204,15 @@ class CoordinatorTest {
     new Played("a", restored).link.take(sim, ToBank::hasWelcome);
     new Played("a", hello -> hello.setIncarnation(1).setTerm(99))
         .link.take(sim, ToBank::hasShutOut);
+  }
+
+  @Test
+  void aCopyThatNeverHeldAnythingGivesWayToOneWithALoad() {
+    Played drill = new Played("a", hello -> hello.setIncarnation(1));
+    PositionMark load = PositionMark.newBuilder().setPosition(2).setStamp(7).build();
+    new Played("a", hello -> hello.setIncarnation(2).setMark(load));
+    assertTrue(drill.link.closed().isDone());
+    new Played("a", hello -> hello.setIncarnation(1)).link.take(sim, ToBank::hasShutOut);
   }
 
   @Test

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import aloof.proto.LoadReceipt;
 import aloof.proto.Question;
 import aloof.proto.RunRecord;
+import aloof.proto.SnapshotRecord;
 import aloof.sim.World.Site;
 import aloof.testing.KnownBug;
 import java.time.Duration;
@@ -168,6 +169,19 @@ class FenceTest {
     assertTrue(
         line.obtain(line.trial.analyst.client()::overview).getStatus().containsBehind("bank-1"),
         "The loss is unnoticed");
+  }
+
+  @Test
+  void machinesWhoseRestoreHasBegunPinNoSnapshot() {
+    Trial joining = new Trial(new Simulation(1), line.world.plan);
+    Site bank = joining.world.sites.getFirst();
+    SimProcess process = joining.sim.process(bank.clientName());
+    joining.sim.runFor(Duration.ofSeconds(30));
+    var begun = process.fork("restore", () -> bank.copier(process).beginRestore(4));
+    joining.finish("the restore's start", List.of(begun));
+    var operator = joining.analyst.client();
+    SnapshotRecord cut = operator.snapshot(operator.newKey(), Duration.ofMinutes(1));
+    assertEquals(List.of(bank.name), cut.getWaitingForList());
   }
 
   @Test
