@@ -13,6 +13,8 @@ The backup may name no live copy, as for a bank whose admission is repeated. The
 Awaiting every bank that is ever added would call each new one behind for the rest of the ledger's life. So it is done for admissions during the hold, where the manual has them repeated. One that comes later is taken for new until a restored copy takes over.
 Its emptied machines say exactly what a new bank does, and pass.
 
+The first try let a restored copy link without `--take-over`: emptied machines in doubt had reported without becoming live, which looked like a ledger of 0.2.0. The tester's script found that.
+
 **Test** `ForgottenLoadsTest`, and `SettingsTest.aBankThatJoinedAfterTheLedgersBackupIsBehindIfACopyTakesOver`.
 
 **Cost** An `accept-loss` for a bank whose very first link follows a restore of the ledger, if it was admitted before `--resume`. The field `awaited` in the welcome.

@@ -159,10 +159,11 @@ public final class Members {
 
   /**
    * Whether a restored copy needs the operator's word, as it does before the bank's first link too.
-   * Only release 0.2.0 has left marks without a live copy, and its bank may have been restored.
+   * Unless one is awaited, only release 0.2.0 has left marks without a live copy, and its bank may have been restored.
    */
   public static boolean awaitsWordOnRestores(BankProgress progress) {
-    return progress.getIncarnations().getLive() != 0 || !progress.hasMark();
+    Incarnations known = progress.getIncarnations();
+    return known.getLive() != 0 || known.hasAwaited() || !progress.hasMark();
   }
 
   /** Whether a copy with this last mark may hold a load that the ledger has not heard of. */

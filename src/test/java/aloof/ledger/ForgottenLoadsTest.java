@@ -110,6 +110,7 @@ class ForgottenLoadsTest {
     admit("c");
     report("c", EMPTIED, 0, false);
     assertTrue(isBehind("c"));
+    assertTrue(Members.awaitsWordOnRestores(progress("c")));
     report("c", LIVE, 5, true);
     assertFalse(isBehind("c"));
   }
