@@ -9,12 +9,21 @@ import com.google.protobuf.InvalidProtocolBufferException;
 /** The group's seating as replicated state. Of two proposals for one version, the first wins. */
 public final class Handovers implements StateMachine {
   private final Seats seats;
+  private final RaftFolder folder;
+  private volatile long founding;
 
   /** The process may know a later one, which must not sway what a command does. */
   private Seating applied = Seating.getDefaultInstance();
 
-  public Handovers(Seats seats) {
+  public Handovers(Seats seats, RaftFolder folder) {
     this.seats = seats;
+    this.folder = folder;
+    founding = folder.origin().getFounding();
+  }
+
+  /** That of this member's own log, or 0. The process may have heard of another. */
+  public long founding() {
+    return founding;
   }
 
   /** The seating that follows when a seat goes to another process. */
@@ -38,7 +47,7 @@ public final class Handovers implements StateMachine {
     boolean founds = applied.getFounding() == 0 && next.getFounding() != 0;
     boolean follows =
         next.getVersion() + (founds ? 1 : 0) > applied.getVersion()
-            && (applied.getFounding() == 0 || next.getFounding() != 0);
+            && (applied.getFounding() == 0 || next.getFounding() == applied.getFounding());
     if (!follows && !next.equals(applied)) {
       throw new Refusal("Another change of members came first.");
     }
@@ -60,7 +69,12 @@ public final class Handovers implements StateMachine {
   @Override
   public void restore(ByteString saved) {
     applied = parse(saved);
+    if (founding == 0 && applied.getFounding() != 0) {
+      seats.found(applied);
+      founding = applied.getFounding();
+    }
     seats.learn(applied);
+    folder.adopt(applied);
   }
 
   private static Seating parse(ByteString bytes) {

@@ -20,8 +20,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 
 /**
@@ -61,13 +61,16 @@ public final class MemberCalls {
   /** What each of the others last said that it supports. */
   private final Map<Integer, Integer> supportedLevels = new ConcurrentHashMap<>();
 
-  /** That of this member's log: the first one under which it took part. */
-  private final AtomicLong founding;
+  private final LongSupplier founding;
 
-  public MemberCalls(RaftConfig config, Network network) {
+  /**
+   * @param founding that of this member's log. What members have only heard keeps none apart, since
+   *     an emptied group may have heard of the founding that it is about to replace
+   */
+  public MemberCalls(RaftConfig config, Network network, LongSupplier founding) {
     this.config = config;
     this.network = network;
-    founding = new AtomicLong(new RaftFolder(config.folder()).origin().getFounding());
+    this.founding = founding;
 
     int self = config.seat();
     others = IntStream.range(0, config.size()).filter(s -> s != self).boxed().toList();
@@ -75,6 +78,10 @@ public final class MemberCalls {
 
   public List<Integer> others() {
     return others;
+  }
+
+  public long founding() {
+    return founding.getAsLong();
   }
 
   public String name(int seat) {
@@ -92,7 +99,7 @@ public final class MemberCalls {
         .call(
             seating.getHolders(seat).getAddress(),
             method(call),
-            request.setGroup(hash(seating)).build(),
+            request.setGroup(hash(seating)).setFounding(founding()).build(),
             timeout)
         .thenApply(reply -> unlessChanged(seating, reply))
         .exceptionally(
@@ -125,7 +132,7 @@ public final class MemberCalls {
               .noneMatch(seat -> seating.getHolders(seat).getName().equals(caller.name()))) {
             throw new Refusal(caller.name() + " is not a member of this Raft group.");
           }
-          if (request.getGroup() != hash(seating) || !seated(seating)) {
+          if (request.getGroup() != hash(seating) || Seats.areApart(request.getFounding(), founding()) || !seated(seating)) {
             throw new Refusal(config.self() + " has another list of Raft members.");
           }
           return unlessChanged(seating, handler.apply(request));
@@ -134,8 +141,7 @@ public final class MemberCalls {
 
   /** A seat that was lost and given back needs a new floor, so it is not the same seat. */
   private boolean seated(Seating seating) {
-    founding.compareAndSet(0, seating.getFounding());
-    return !Seats.areApart(founding.get(), seating.getFounding())
+    return !Seats.areApart(founding(), seating.getFounding())
         && seating.getHolders(config.seat()).equals(config.holder());
   }
 
@@ -147,7 +153,7 @@ public final class MemberCalls {
   }
 
   private static long hash(Seating seating) {
-    return Hashing.sha256().hashBytes(seating.toByteArray()).asLong();
+    return Hashing.sha256().hashBytes(seating.toBuilder().clearFounding().build().toByteArray()).asLong();
   }
 
   private <R extends Message> Method<RaftCall, R> method(Call<R> call) {

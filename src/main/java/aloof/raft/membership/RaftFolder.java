@@ -25,11 +25,12 @@ public record RaftFolder(Path path) {
     return note().read();
   }
 
-  public boolean isOfAnotherFounding(Seating seating) {
-    return Seats.areApart(origin().getFounding(), seating.getFounding());
+  /** The folder is read first, since a log's founding reaches the seating before it. */
+  public boolean isOfAnotherFounding(Seats seats) {
+    return Seats.areApart(origin().getFounding(), seats.current().getFounding());
   }
 
-  /** Notes the founding of a log that has none. */
+  /** Notes the founding that the log has applied. */
   public void adopt(Seating seating) {
     if (seating.getFounding() != 0 && origin().getFounding() == 0 && Files.exists(path)) {
       var _ = note().write(Seating.newBuilder().setFounding(seating.getFounding()).build());
@@ -45,6 +46,6 @@ public record RaftFolder(Path path) {
     } catch (IOException e) {
       throw new UncheckedIOException("Can't set aside " + path, e);
     }
-    LOG.log(Level.WARNING, "Its Raft log is of another copy of its site, and is now in " + aside);
+    LOG.log(Level.WARNING, "Its Raft log is from before its group's founding, and is now in " + aside);
   }
 }

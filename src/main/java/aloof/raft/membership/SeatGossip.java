@@ -11,6 +11,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 
 /** Spreads a group's newest seating among the processes and commands of its site. */
@@ -33,15 +34,22 @@ public final class SeatGossip {
     this.network = network;
   }
 
-  /** Tells every caller, and believes only those whose role may hold a seat. */
-  public void serve(Endpoint endpoint, Role members) {
+  /**
+   * Tells every caller, and believes only those whose role may hold a seat.
+   *
+   * @param hearsay whether this process holds a seat, and its log has no founding
+   */
+  public void serve(Endpoint endpoint, Role members, BooleanSupplier hearsay) {
     endpoint.serve(
         EXCHANGE,
         (caller, theirs) -> {
           if (caller.role() == members) {
             seats.learn(theirs);
           }
-          return seats.committed();
+          // First, since a log's founding reaches the seating before it reaches the folder.
+          boolean unproven = hearsay.getAsBoolean();
+          Seating known = seats.committed();
+          return known.toBuilder().setHearsay(unproven && known.getFounding() != 0).build();
         });
   }
 

@@ -84,12 +84,24 @@ public final class Seats {
   }
 
   /**
+   * Takes the first founding in this process's own log. One that it had only heard of may be from
+   * before its site was emptied.
+   */
+  synchronized void found(Seating committed) {
+    if (committed.getFounding() != current.getFounding()) {
+      foundingAt.clear();
+      take(committed);
+    }
+  }
+
+  /**
    * Learns from the answer of the process at an address. Once most of the holders that this one
-   * knows belong to another founding, its own has no quorum left, and it goes over too.
+   * knows belong to another founding, its own has no quorum left, and it goes over too. A member
+   * belongs to none until its log does.
    */
   synchronized void hear(String address, Seating answer) {
     learn(answer);
-    long founding = answer.getFounding();
+    long founding = answer.getHearsay() ? 0 : answer.getFounding();
     foundingAt.put(address, founding);
     if (founding != 0
         && founding != current.getFounding()
@@ -106,7 +118,7 @@ public final class Seats {
   private void take(Seating committed) {
     Seating next =
         committed.getVersion() > 0
-            ? committed
+            ? committed.toBuilder().clearHearsay().build()
             : configured.toBuilder().setFounding(committed.getFounding()).build();
     // Stored first, since whoever hears of it from here may switch the old holder off.
     var _ = store.test(next);

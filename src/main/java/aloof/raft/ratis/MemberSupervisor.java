@@ -36,6 +36,7 @@ final class MemberSupervisor implements AutoCloseable {
   private final MemberCalls peers;
   private final Scheduler scheduler;
   private final Duration scrubPause;
+  private final CompletableFuture<Void> superseded;
   private final CompletableFuture<Void> closed = new CompletableFuture<>();
   private volatile @Nullable Replica replica;
   private @Nullable LogFolder folder;
@@ -46,7 +47,9 @@ final class MemberSupervisor implements AutoCloseable {
       StateMachines machines,
       MemberCalls peers,
       Scheduler scheduler,
-      Duration scrubPause) {
+      Duration scrubPause,
+      CompletableFuture<Void> superseded) {
+    this.superseded = superseded;
     this.config = config;
     this.machines = machines;
     this.peers = peers;
@@ -137,6 +140,10 @@ final class MemberSupervisor implements AutoCloseable {
       String trouble;
       try {
         List<RaftStanding> everyone = askEveryone(open);
+        if (isSuperseded(everyone)) {
+          superseded.complete(null);
+          throw new Unavailable("them with a log from before their founding");
+        }
         VoteFloor floor = VoteFloor.of(everyone);
         if (!everyone.get(config.seat()).getCompared()) {
           joinedVoters =
@@ -163,6 +170,19 @@ final class MemberSupervisor implements AutoCloseable {
       }
       pause(JOIN_PAUSE);
     }
+  }
+
+  /**
+   * A log without a founding may be from before its site was emptied. If it is not, it ends before
+   * an entry that all the other members have applied, so it holds nothing that they need.
+   */
+  private boolean isSuperseded(List<RaftStanding> everyone) {
+    RaftStanding own = everyone.get(config.seat());
+    return peers.founding() == 0
+        && !own.getCompared()
+        && !LogPosition.NONE.reaches(LogPosition.of(own.getLast()))
+        && everyone.size() > 1
+        && peers.others().stream().allMatch(seat -> everyone.get(seat).getFounding() != 0);
   }
 
   private boolean othersAwaitLeader(List<RaftStanding> everyone) {

@@ -20,6 +20,7 @@ import aloof.raft.membership.Handovers;
 import aloof.raft.membership.Member;
 import aloof.raft.membership.MemberCalls;
 import aloof.raft.membership.RaftConfig;
+import aloof.raft.membership.RaftFolder;
 import aloof.rpc.Endpoint;
 import aloof.rpc.Network;
 import aloof.task.Failover;
@@ -67,6 +68,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
   private final FeatureLevel level;
   private final Handovers handovers;
   private final CompletableFuture<Void> closed = new CompletableFuture<>();
+  private final CompletableFuture<Void> superseded = new CompletableFuture<>();
   private final ByteString client =
       ByteString.copyFrom(ClientId.randomId().toByteString().toByteArray());
   private final AtomicLong calls = new AtomicLong();
@@ -89,7 +91,8 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     this.config = config;
     this.scheduler = scheduler;
     this.socketBytes = socketBytes;
-    peers = new MemberCalls(config, network);
+    handovers = new Handovers(config.seats(), new RaftFolder(config.folder()));
+    peers = new MemberCalls(config, network, handovers::founding);
     contacts = new Contacts(peers);
     BulkFolder bulk = new BulkFolder(config.folder().resolve("files"));
     BulkTransfer transfer = new BulkTransfer(bulk, peers, scheduler);
@@ -97,7 +100,6 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     machines = new StateMachines(new BulkStore(bulk, transfer), stop);
     level = new FeatureLevel(config.supportedLevel());
     machines.register(level);
-    handovers = new Handovers(config.seats());
     machines.register(handovers);
     Transport.serve(peers, endpoint, () -> replica().gate());
     peers.serve(
@@ -109,6 +111,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
                 .setNow(scheduler.now().toEpochMilli())
                 .addAllCannotCall(contacts.cannotCall())
                 .setSlowDisk(slowDisk.getAsBoolean())
+                .setFounding(handovers.founding())
                 .build());
     peers.serve(endpoint, MemberCalls.READ, _ -> readPoint());
     peers.serve(
@@ -147,7 +150,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
   }
 
   void start(Duration scrubPause) {
-    var started = new MemberSupervisor(config, machines, peers, scheduler, scrubPause);
+    var started = new MemberSupervisor(config, machines, peers, scheduler, scrubPause, superseded);
     keeper = started;
     started.start();
     scheduler.keep("raise the level", this::raiseLevel);
@@ -247,6 +250,10 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
    * must all vote, since the successor gets its floor and its log from them.
    */
   public void handOver(String member, Member successor) {
+    if (!isFounded() && config.seats().current().getFounding() != 0) {
+      // The handover would bring a founding into the log that this member has only heard of.
+      found();
+    }
     Seating current = config.seats().current();
     int seat = RaftConfig.seatOf(current, member);
     if (peers.others().isEmpty()) {
@@ -265,9 +272,19 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
   }
 
   /** Gives the group's seating a founding, after which no other site's seating can replace it. */
-  public void found(long founding) {
-    Seating next = config.seats().current().toBuilder().setFounding(founding).build();
+  public void found() {
+    Seating next = config.seats().current().toBuilder().setFounding(scheduler.randomLong() | 1).build();
     submit(handovers, FeatureLevel.FOURTH, next.toByteString(), ATTEMPT.multipliedBy(2));
+  }
+
+  /** Whether this member's own log has a founding. */
+  public boolean isFounded() {
+    return handovers.founding() != 0;
+  }
+
+  /** Completes if this member can join only once its folder is set aside. */
+  public CompletableFuture<Void> superseded() {
+    return superseded;
   }
 
   private boolean votes(int seat) {

@@ -93,9 +93,8 @@ public final class ProcessContext {
     raft = new RaftFolder(data.resolve("raft"));
     // If the seating's file is lost, no single peer's founding may displace that of the log.
     seats.learn(raft.origin());
-    raft.adopt(seats.current());
     gossip = new SeatGossip(seats, network);
-    gossip.serve(endpoint, self.bank().isEmpty() ? Role.COORDINATOR : Role.GATEWAY);
+    gossip.serve(endpoint, self.bank().isEmpty() ? Role.COORDINATOR : Role.GATEWAY, () -> seatIn(seats.current()).isPresent() && raft.origin().getFounding() == 0);
     scheduler.keep("gossip", () -> gossip.spreadForever(member(), knownNodes(), scheduler));
     scheduler.keep("note the seating", () -> keepWritten(seats));
     trust =

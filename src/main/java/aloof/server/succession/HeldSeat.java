@@ -70,10 +70,10 @@ public final class HeldSeat implements Endpoint, AutoCloseable {
     scheduler.start(
         "founding",
         () -> {
-          while (config.seats().current().getFounding() == 0) {
+          while (!log.isFounded()) {
             try {
               if (log.leaderTerm() != 0 && hasData.getAsBoolean()) {
-                log.found(scheduler.randomLong() | 1);
+                log.found();
               }
             } catch (Unavailable | Refusal _) {
               // The next turn tries again.

@@ -44,8 +44,8 @@ public final class SeatKeeper {
     if (context.seatIn(context.seats.current()).isPresent()) {
       context.awaitSeating();
     }
+    dropLogOfAnotherFounding();
     Seating seating = context.seats.current();
-    dropLogOfAnotherFounding(seating);
     seated = context.seatIn(seating).isPresent() ? sit(seating) : null;
   }
 
@@ -85,8 +85,8 @@ public final class SeatKeeper {
     try {
       while (true) {
         CompletableFuture<Void> change = context.seats.nextChange();
+        dropLogOfAnotherFounding();
         Seating seating = context.seats.current();
-        dropLogOfAnotherFounding(seating);
         Optional<SeatHolder> given = context.seatIn(seating);
         if (!given.equals(seated().map(now -> now.seat().config.holder()))) {
           seated().ifPresent(this::leave);
@@ -97,8 +97,7 @@ public final class SeatKeeper {
             now.start();
           }
         }
-        context.raft.adopt(seating);
-        context.scheduler.join(change);
+        context.scheduler.join(CompletableFuture.anyOf(change, superseded()));
       }
     } catch (RuntimeException e) {
       // A process that ran on would seem to fill its seat, and never be replaced.
@@ -106,8 +105,12 @@ public final class SeatKeeper {
     }
   }
 
-  private void dropLogOfAnotherFounding(Seating seating) {
-    if (context.raft.isOfAnotherFounding(seating)) {
+  private CompletableFuture<Void> superseded() {
+    return seated().map(now -> now.seat().log.superseded()).orElseGet(CompletableFuture::new);
+  }
+
+  private void dropLogOfAnotherFounding() {
+    if (superseded().isDone() || context.raft.isOfAnotherFounding(context.seats)) {
       seated().ifPresent(this::leave);
       context.raft.setAside();
     }

@@ -5,15 +5,18 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import aloof.model.Refusal;
 import aloof.proto.Seating;
-import aloof.testing.KnownBug;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** A bank whose seats had moved from 1, 2, 3 to 4, 5, 6 is emptied and founded anew. */
 class FoundingTest {
   private static final List<String> FIRST = List.of("1", "2", "3");
   private static final List<String> LATER = List.of("4", "5", "6");
+
+  @TempDir Path dir;
 
   private static Seats configured() {
     return new Seats(FIRST.stream().map(name -> new Member(name, name)).toList());
@@ -59,20 +62,24 @@ class FoundingTest {
   }
 
   @Test
-  @KnownBug("restored-site-inherits-old-founding")
   void anEmptiedGroupFoundsAnewThoughAnOldNodeStillRuns() {
     Seats emptied = configured();
     emptied.hear("4", founded(11));
-    new Handovers(emptied).apply(1, founded(22).toByteString());
+    new Handovers(emptied, new RaftFolder(dir)).apply(1, founded(22).toByteString());
+    // The other members have yet to apply it.
+    Seating heard = founded(11).toBuilder().setHearsay(true).build();
+    Stream.of("2", "3").forEach(address -> emptied.hear(address, heard));
     assertEquals(22, emptied.current().getFounding());
+    assertEquals(22, new RaftFolder(dir).origin().getFounding());
   }
 
   @Test
   void aHandoverThatWasProposedBeforeTheFoundingDoesNotUndoIt() {
-    Handovers log = new Handovers(configured());
+    Handovers log = new Handovers(configured(), new RaftFolder(dir));
     log.apply(1, founded(11).toByteString());
     assertThrows(Refusal.class, () -> log.apply(2, founded(22).toByteString()));
     assertThrows(Refusal.class, () -> log.apply(3, handedOver(0).toByteString()));
+    assertThrows(Refusal.class, () -> log.apply(3, handedOver(22).toByteString()));
     log.apply(4, handedOver(11).toByteString());
     assertEquals(handedOver(11).toByteString(), log.save());
   }

@@ -8,6 +8,7 @@ import aloof.model.Refusal;
 import aloof.model.Unavailable;
 import aloof.raft.membership.Handovers;
 import aloof.raft.membership.Member;
+import aloof.raft.membership.RaftFolder;
 import aloof.raft.membership.Seats;
 import aloof.raft.ratis.TestRaftGroup.Node;
 import com.google.protobuf.ByteString;
@@ -127,7 +128,7 @@ final class HandoverTest {
   @Test
   void ofTwoProposalsForOneVersionTheFirstWins() {
     Seats seats = new Seats(List.of(new Member("a", "a"), new Member("b", "b")));
-    Handovers handovers = new Handovers(seats);
+    Handovers handovers = new Handovers(seats, new RaftFolder(root));
     ByteString first = Handovers.next(seats.current(), 0, new Member("c", "c")).toByteString();
     ByteString second = Handovers.next(seats.current(), 1, new Member("d", "d")).toByteString();
     handovers.apply(1, first);

@@ -96,7 +96,7 @@ public final class TestRaftGroup implements AutoCloseable {
       log.register(words);
       log.register(others);
       equip.accept(log);
-      gossip.serve(this, Role.GATEWAY);
+      gossip.serve(this, Role.GATEWAY, () -> !log.isFounded());
     }
 
     String add(String word) {
