@@ -36,6 +36,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -320,10 +321,18 @@ public final class Ledger implements StateMachine {
 
   private long cut(CutSnapshot cut, String requestedBy, long now) {
     String key = scoped(requestedBy, cut.getKey());
-    return history
-        .snapshotWithKey(key)
-        .map(SnapshotRecord::getVersion)
-        .orElseGet(() -> newSnapshot(key, now, now + cut.getDeadlineMillis(), null));
+    Optional<SnapshotRecord> earlier = history.snapshotWithKey(key);
+    if (earlier.isPresent()) {
+      return earlier.get().getVersion();
+    }
+    checkNotHeld(requestedBy);
+    return newSnapshot(key, now, now + cut.getDeadlineMillis(), null);
+  }
+
+  private void checkNotHeld(String requestedBy) {
+    if (settings.getHeld() && !requestedBy.equals(OPERATOR)) {
+      throw new Refusal(HELD);
+    }
   }
 
   private long newSnapshot(String key, long now, long deadline, @Nullable Feeds feeds) {
@@ -419,13 +428,9 @@ public final class Ledger implements StateMachine {
       throw new Refusal("At most " + MAX_RUNNING + " runs can be running at once.");
     }
     long version = question.getSnapshot();
-    if (format > 3 && !requestedBy.equals(OPERATOR)) {
-      if (settings.getHeld()) {
-        throw new Refusal(HELD);
-      }
-      if (version != 0 && !snapshot(version).getBanksList().contains(requestedBy)) {
+    checkNotHeld(requestedBy);
+    if (format > 3 && !requestedBy.equals(OPERATOR) && version != 0 && !snapshot(version).getBanksList().contains(requestedBy)) {
         throw new Refusal("There is no snapshot " + version + " that holds " + requestedBy + ".");
-      }
     }
     if (version != 0 && snapshot(version).getState() == State.RETIRED) {
       throw new Refusal("Snapshot " + version + " was retired and can't be run again.");
@@ -622,11 +627,20 @@ public final class Ledger implements StateMachine {
 
   /** During the hold the operator repeats admissions that the backup lacks. */
   private void admit(AdmitBank admit) {
-    boolean unknown = members.find(admit.getName()).isEmpty();
+    String bank = admit.getName();
+    boolean unknown = members.find(bank).isEmpty();
     members.admit(admit);
-    if (unknown && settings.getHeld()) {
-      members.awaitLiveCopy(admit.getName());
+    if (!settings.getHeld()) {
+      return;
     }
+    if (unknown) {
+      members.awaitLiveCopy(bank);
+    }
+    long restoredAt = history.status().getGapsList().getLast().getLastSnapshot();
+    spoil(
+        snapshot -> snapshot.getVersion() > restoredAt && !snapshot.getBanksList().contains(bank),
+        bank,
+        bank + " was added after the snapshot was cut, while the ledger's restore was under way.");
   }
 
   /** One that was repeated later passes for a new bank's, but a new bank has nothing to restore. */
@@ -640,17 +654,21 @@ public final class Ledger implements StateMachine {
     history.change(history.status().toBuilder().setSettingsVersion(history.revision() + 1));
   }
 
-  /** The runs on the bank's snapshots are ended by their drivers, which have their counts. */
   private void remove(String bank) {
     members.remove(bank);
+    spoil(snapshot -> snapshot.getBanksList().contains(bank), bank, bank + " has left the consortium.");
+  }
+
+  /** The runs on these snapshots are ended by their drivers, which have their counts. */
+  private void spoil(Predicate<SnapshotRecord> which, String bank, String reason) {
     for (State state : List.of(State.CUTTING, State.READY)) {
       for (SnapshotRecord snapshot : history.kept(state)) {
-        if (snapshot.getBanksList().contains(bank) && snapshot.getReason().isEmpty()) {
+        if (which.test(snapshot) && snapshot.getReason().isEmpty()) {
           history.change(
               snapshot.toBuilder()
                   .setState(state == State.CUTTING ? State.ABANDONED : state)
                   .addWaitingFor(bank)
-                  .setReason(bank + " has left the consortium."));
+                  .setReason(reason));
         }
       }
     }

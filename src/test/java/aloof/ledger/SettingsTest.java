@@ -10,6 +10,7 @@ import aloof.coordinator.LeaderTerm;
 import aloof.model.Refusal;
 import aloof.proto.AdmitBank;
 import aloof.proto.ChangeSettings;
+import aloof.proto.CutSnapshot;
 import aloof.proto.LedgerCommand;
 import aloof.proto.PositionMark;
 import aloof.proto.TakeOver;
@@ -71,6 +72,31 @@ class SettingsTest {
     test.change(read().setAdmit(AdmitBank.newBuilder().setName("north").setAuthority("pem")));
     test.change(read().setTakeOver(TakeOver.newBuilder().setBank("north").setIncarnation(2)));
     assertTrue(test.history.behind("north").isPresent());
+  }
+
+  private long cut(String by) {
+    var cut = CutSnapshot.newBuilder().setKey("night");
+    return test.apply(LeaderTerm.command().setRequestedBy(by).setCut(cut));
+  }
+
+  @Test
+  void aBankCutsNoSnapshotWithTheBackupsMembers() {
+    test.restore(test.ledger.save());
+    assertEquals(Ledger.HELD, assertThrows(Refusal.class, () -> cut("a")).getMessage());
+    test.change(read().setResume(true));
+    assertTrue(cut("a") > 0);
+  }
+
+  @Test
+  void theOperatorsCannotBeRunOnceAnAdmissionIsRepeated() {
+    long before = cut("a");
+    test.pin(before);
+    test.restore(test.ledger.save());
+    long held = cut(Ledger.OPERATOR);
+    test.pin(held);
+    test.change(read().setAdmit(AdmitBank.newBuilder().setName("north")));
+    assertThrows(Refusal.class, () -> test.start(Ledger.OPERATOR, top(2).setSnapshot(held)));
+    test.start(Ledger.OPERATOR, top(2).setSnapshot(before));
   }
 
   @Test
