@@ -228,7 +228,10 @@ public final class History {
   }
 
   private static Stream<Long> newest(Set<Long> recent, Stream<Long> archived, int limit) {
-    return Stream.concat(archived, recent.stream()).sorted(Comparator.reverseOrder()).distinct().limit(limit);
+    return Stream.concat(archived, recent.stream())
+        .sorted(Comparator.reverseOrder())
+        .distinct()
+        .limit(limit);
   }
 
   /** Visits the runs, newest first, for as long as the visitor returns true. */
@@ -441,13 +444,17 @@ public final class History {
   }
 
   /**
-   * A restored ledger ends once more what was under way in its backup. But it may have the list of a
-   * run that the restore of an older backup made this copy give up.
+   * A restored ledger ends once more what was under way in its backup. But it may have the list of
+   * a run that the restore of an older backup made this copy give up.
    */
   private boolean hasSettled(Message record) {
     return switch (record) {
-      case RunRecord run -> run(run.getQuestion().getRun()).filter(Records::isSettled)
-.filter(held -> run.getDigest().isEmpty() || !held.getReason().equals(HistoryGaps.REASON)).isPresent();
+      case RunRecord run ->
+          run(run.getQuestion().getRun())
+              .filter(Records::isSettled)
+              .filter(
+                  held -> run.getDigest().isEmpty() || !held.getReason().equals(HistoryGaps.REASON))
+              .isPresent();
       case SnapshotRecord snapshot -> isGone(snapshot.getVersion());
       default -> false;
     };

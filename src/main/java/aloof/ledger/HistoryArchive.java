@@ -37,8 +37,8 @@ final class HistoryArchive {
   }
 
   /**
-   * Takes records whose revisions are above those of all that it holds, unless a bank has {@linkplain
-   * History#follow copied them late}. Only the ledger reads by revision.
+   * Takes records whose revisions are above those of all that it holds, unless a bank has
+   * {@linkplain History#follow copied them late}. Only the ledger reads by revision.
    */
   void add(HistoryPage page) {
     var entry = ArchivedPage.newBuilder().setRevision(page.getRevision());

@@ -429,8 +429,11 @@ public final class Ledger implements StateMachine {
     }
     long version = question.getSnapshot();
     checkNotHeld(requestedBy);
-    if (format > 3 && !requestedBy.equals(OPERATOR) && version != 0 && !snapshot(version).getBanksList().contains(requestedBy)) {
-        throw new Refusal("There is no snapshot " + version + " that holds " + requestedBy + ".");
+    if (format > 3
+        && !requestedBy.equals(OPERATOR)
+        && version != 0
+        && !snapshot(version).getBanksList().contains(requestedBy)) {
+      throw new Refusal("There is no snapshot " + version + " that holds " + requestedBy + ".");
     }
     if (version != 0 && snapshot(version).getState() == State.RETIRED) {
       throw new Refusal("Snapshot " + version + " was retired and can't be run again.");
@@ -656,7 +659,10 @@ public final class Ledger implements StateMachine {
 
   private void remove(String bank) {
     members.remove(bank);
-    spoil(snapshot -> snapshot.getBanksList().contains(bank), bank, bank + " has left the consortium.");
+    spoil(
+        snapshot -> snapshot.getBanksList().contains(bank),
+        bank,
+        bank + " has left the consortium.");
   }
 
   /** The runs on these snapshots are ended by their drivers, which have their counts. */

@@ -159,7 +159,8 @@ public final class Members {
 
   /**
    * Whether a restored copy needs the operator's word, as it does before the bank's first link too.
-   * Unless one is awaited, only release 0.2.0 has left marks without a live copy, and its bank may have been restored.
+   * Unless one is awaited, only release 0.2.0 has left marks without a live copy, and its bank may
+   * have been restored.
    */
   public static boolean awaitsWordOnRestores(BankProgress progress) {
     Incarnations known = progress.getIncarnations();
@@ -206,7 +207,8 @@ public final class Members {
   }
 
   private static String whyBehind(String bank, BankProgress progress) {
-    long lost = progress.getLostList().stream().mapToLong(PositionMark::getPosition).max().orElse(0);
+    long lost =
+        progress.getLostList().stream().mapToLong(PositionMark::getPosition).max().orElse(0);
     return isInDoubt(progress.getIncarnations())
         ? "%s may have lost acknowledged data: the ledger was restored too, and knows no load after its backup. Load again what is missing, then have the operator run aloof accept-loss."
             .formatted(bank)

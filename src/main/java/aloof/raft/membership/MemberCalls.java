@@ -132,7 +132,9 @@ public final class MemberCalls {
               .noneMatch(seat -> seating.getHolders(seat).getName().equals(caller.name()))) {
             throw new Refusal(caller.name() + " is not a member of this Raft group.");
           }
-          if (request.getGroup() != hash(seating) || Seats.areApart(request.getFounding(), founding()) || !seated(seating)) {
+          if (request.getGroup() != hash(seating)
+              || Seats.areApart(request.getFounding(), founding())
+              || !seated(seating)) {
             throw new Refusal(config.self() + " has another list of Raft members.");
           }
           return unlessChanged(seating, handler.apply(request));
@@ -153,7 +155,9 @@ public final class MemberCalls {
   }
 
   private static long hash(Seating seating) {
-    return Hashing.sha256().hashBytes(seating.toBuilder().clearFounding().build().toByteArray()).asLong();
+    return Hashing.sha256()
+        .hashBytes(seating.toBuilder().clearFounding().build().toByteArray())
+        .asLong();
   }
 
   private <R extends Message> Method<RaftCall, R> method(Call<R> call) {

@@ -46,6 +46,7 @@ public record RaftFolder(Path path) {
     } catch (IOException e) {
       throw new UncheckedIOException("Can't set aside " + path, e);
     }
-    LOG.log(Level.WARNING, "Its Raft log is from before its group's founding, and is now in " + aside);
+    LOG.log(
+        Level.WARNING, "Its Raft log is from before its group's founding, and is now in " + aside);
   }
 }

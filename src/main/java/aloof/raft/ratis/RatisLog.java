@@ -273,7 +273,8 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
 
   /** Gives the group's seating a founding, after which no other site's seating can replace it. */
   public void found() {
-    Seating next = config.seats().current().toBuilder().setFounding(scheduler.randomLong() | 1).build();
+    Seating next =
+        config.seats().current().toBuilder().setFounding(scheduler.randomLong() | 1).build();
     submit(handovers, FeatureLevel.FOURTH, next.toByteString(), ATTEMPT.multipliedBy(2));
   }
 

@@ -94,7 +94,10 @@ public final class ProcessContext {
     // If the seating's file is lost, no single peer's founding may displace that of the log.
     seats.learn(raft.origin());
     gossip = new SeatGossip(seats, network);
-    gossip.serve(endpoint, self.bank().isEmpty() ? Role.COORDINATOR : Role.GATEWAY, () -> seatIn(seats.current()).isPresent() && raft.origin().getFounding() == 0);
+    gossip.serve(
+        endpoint,
+        self.bank().isEmpty() ? Role.COORDINATOR : Role.GATEWAY,
+        () -> seatIn(seats.current()).isPresent() && raft.origin().getFounding() == 0);
     scheduler.keep("gossip", () -> gossip.spreadForever(member(), knownNodes(), scheduler));
     scheduler.keep("note the seating", () -> keepWritten(seats));
     trust =
