@@ -16,3 +16,5 @@
 **Test** `NightsTest.alsoUnderALongDeadline` and `alsoAfterANightThatBeganInTheEvening`. Both failed before the fix.
 
 **Cost** None.
+
+The tester's steps now get past the allowance and end at the shared cap, since twice 2,600 is over 5,000.
