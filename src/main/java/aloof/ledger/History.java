@@ -112,6 +112,17 @@ public final class History {
         .findFirst();
   }
 
+  /** Whether the run asks a standing question, on a newer snapshot than its latest list's. */
+  public boolean isRoutine(RunRecord run) {
+    return standing(run)
+        .filter(
+            question ->
+                run.getOwnSnapshot()
+                    || run.getQuestion().getSnapshot()
+                        > latest(question).map(last -> last.getQuestion().getSnapshot()).orElse(0L))
+        .isPresent();
+  }
+
   /** The run of the latest list. See {@link StandingQuestions#main}. */
   public synchronized Optional<RunRecord> latest() {
     return latest(StandingQuestions.main(standing()));

@@ -457,6 +457,11 @@ public final class Ledger implements StateMachine {
         .filter(standing -> StandingQuestions.fits(standing, question, snapshot.getRequestedAt()))
         .min(Comparator.comparing(standing -> !standing.getName().equals(start.getStanding())))
         .ifPresent(fresh::setStanding);
+    if (format > 3 && !requestedBy.equals(OPERATOR)) {
+      // Noted now, so that all gateways judge it alike after the standing question has changed.
+      fresh.setQuestion(question.toBuilder().setSnapshot(snapshot.getVersion()));
+      fresh.setRoutine(history.isRoutine(fresh.build()));
+    }
     return newRun(fresh, question, snapshot);
   }
 

@@ -147,6 +147,20 @@ class SettingsTest {
   }
 
   @Test
+  void aMembersRunNotesWhetherItAskedAStandingQuestionOnANewSnapshot() {
+    test.commit(test.start(Ledger.OPERATOR, top(2)));
+    List<Long> runs =
+        List.of(
+            test.start("b", top(2)),
+            test.start("b", top(2).setSnapshot(2)),
+            test.start("b", top(2).setSnapshot(1)),
+            test.start("b", top(3)));
+    assertEquals(
+        List.of(true, true, false, false),
+        runs.stream().map(run -> test.ledger.history().run(run).get().getRoutine()).toList());
+  }
+
+  @Test
   void aRequestThatABanksRemovalHasOvertakenIsRefused() {
     test.change(read().setRemove("b"));
     assertThrows(Refusal.class, () -> test.start("b", top(2)));

@@ -7,14 +7,12 @@ import aloof.proto.BankPolicy;
 import aloof.proto.Question;
 import aloof.proto.RunAccount.Rule;
 import aloof.proto.RunRecord;
-import aloof.proto.StandingQuestion;
 import aloof.proto.TimeWindow;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 
 /**
  * Which runs a bank takes part in. It always joins the schedule's, and the operator's but for their
@@ -31,7 +29,7 @@ public final class Admission {
   private final History history;
   private final Clocks clocks;
 
-  /** Kept, so that a run isn't dropped halfway because another question became the standing one. */
+  /** Kept, since some take a walk through the history. */
   private final Map<Long, Verdict> verdicts = new HashMap<>();
 
   Admission(Disclosures disclosures, History history, Clocks clocks) {
@@ -108,16 +106,12 @@ public final class Admission {
   }
 
   /** Whether the run is one that the next night would make anyway. */
-  private boolean isRoutine(RunRecord run) {
+  private static boolean isRoutine(RunRecord run) {
     Question question = run.getQuestion();
-    Optional<StandingQuestion> standing = history.standing(run);
-    long listed =
-        standing.flatMap(history::latest).map(last -> last.getQuestion().getSnapshot()).orElse(0L);
     return question.getMethod() == Question.Method.LADDER
         // A cold run uses no leases, so it discloses as much as a first one.
         && !question.getCold()
-        && standing.isPresent()
-        && (run.getOwnSnapshot() || question.getSnapshot() > listed);
+        && run.getRoutine();
   }
 
   /** The same member's scores in the 24 hours before this one. Refused ones took nothing. */

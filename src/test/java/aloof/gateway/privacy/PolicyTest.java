@@ -68,7 +68,6 @@ class PolicyTest {
   }
 
   @Test
-  @KnownBug("bytes-successor-declines-a-running-run")
   void aSuccessorStaysInAMembersRunAfterTheStandingQuestionHasChanged() {
     RunRecord run = bank.alongside("b", nightly());
     assertEquals(Rule.ADMITTED, bank.privacy.admission().judge(run));

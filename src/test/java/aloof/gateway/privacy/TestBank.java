@@ -132,14 +132,15 @@ final class TestBank implements ReplicatedLog, Scheduler {
     boolean cuts = question.getSnapshot() == 0;
     var tally = RunTally.newBuilder();
     members.forEach(member -> tally.addBanksBuilder().setBank(member));
-    history.change(
+    RunRecord.Builder run =
         RunRecord.newBuilder()
             .setTally(tally)
             .setQuestion(
                 question.clone().setRun(id).setSnapshot(cuts ? id : question.getSnapshot()))
             .setOwnSnapshot(cuts)
             .setRequestedBy(askedBy)
-            .setRequestedAt(now.plus(ledgerError).toEpochMilli()));
+            .setRequestedAt(now.plus(ledgerError).toEpochMilli());
+    history.change(run.setRoutine(history.isRoutine(run.build())));
     return history.run(id).orElseThrow();
   }
 
