@@ -258,6 +258,17 @@ class MishapsPageTest {
   }
 
   @Test
+  void aFailedSaveIsSentAgainAfterSheTookBackAVerdictThatNeverArrived() {
+    ana.send("DELETE", "/v1/verdicts" + Http.id(ids.get(83)) + "&replaces=0", "").ok();
+    open(83);
+    browser.block(CHANGES);
+    browser.press("f");
+    browser.shows("#verdict", "Not confirmed");
+    browser.block();
+    becomes(83, "fraud", "");
+  }
+
+  @Test
   void aFailedSaveIsSentAgain() {
     open(7);
     browser.block(CHANGES);
