@@ -38,6 +38,9 @@ final class RequestHandler {
 
   private static final int MAX_LISTED = 10_000;
 
+  /** Every bank lists each kept snapshot in the part of its catalog that all its nodes follow. */
+  static final int MAX_KEPT_FOR_MEMBERS = 10_000;
+
   private final String coordinator;
   private final Leader leader;
   private final LeaderTerm lead;
@@ -62,6 +65,7 @@ final class RequestHandler {
     }
     if (!operator) {
       ledger.members().member(asker);
+      requireRoom(asker, request);
     }
     LedgerCommand.Builder command = LeaderTerm.command().setRequestedBy(asker);
     LeaderReply.Builder reply = LeaderReply.newBuilder();
@@ -98,6 +102,25 @@ final class RequestHandler {
       case KIND_NOT_SET -> throw new Refusal("The coordinator does not know this request.");
     }
     return operator ? reply.build() : forBank(asker, request, reply);
+  }
+
+  /** The operator and the schedule are never refused, so that no member can cost them a list. */
+  private void requireRoom(String bank, LeaderRequest request) {
+    int kept = lead.history.kept(SnapshotRecord.State.READY).size()
+                + lead.history.kept(SnapshotRecord.State.CUTTING).size();
+    if (kept >= MAX_KEPT_FOR_MEMBERS && cutsAnew(bank, request)) {
+      throw new Refusal(
+          "The banks keep 10,000 snapshots, so a member can cut no more. Name one of them, or ask the operator to shorten the retention.");
+    }
+  }
+
+  private boolean cutsAnew(String bank, LeaderRequest request) {
+    if (request.hasCut()) {
+      return lead.history.snapshotWithKey(Ledger.scoped(bank, request.getCut().getKey())).isEmpty();
+    }
+    return request.hasStart()
+        && request.getStart().getQuestion().getSnapshot() == 0
+        && lead.history.runWithKey(Ledger.scoped(bank, request.getStart().getKey())).isEmpty();
   }
 
   /** A bank hears only of the runs and snapshots that cover it. */

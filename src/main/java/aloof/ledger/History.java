@@ -225,7 +225,7 @@ public final class History {
     return Optional.ofNullable(runs.get(run)).or(() -> archive.run(run));
   }
 
-  synchronized Optional<RunRecord> runWithKey(String key) {
+  public synchronized Optional<RunRecord> runWithKey(String key) {
     return Stream.concat(
             runs.values().stream(),
             archive.withKey(key).flatMap(page -> page.getRunsList().stream()))
@@ -298,7 +298,7 @@ public final class History {
     return Optional.ofNullable(snapshots.get(version)).or(() -> archive.snapshot(version));
   }
 
-  synchronized Optional<SnapshotRecord> snapshotWithKey(String key) {
+  public synchronized Optional<SnapshotRecord> snapshotWithKey(String key) {
     return Stream.concat(
             snapshots.values().stream(),
             archive.withKey(key).flatMap(page -> page.getSnapshotsList().stream()))

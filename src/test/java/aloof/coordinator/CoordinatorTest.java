@@ -17,6 +17,7 @@ import aloof.model.Unavailable;
 import aloof.proto.AdmitBank;
 import aloof.proto.BankReport;
 import aloof.proto.ChangeSettings;
+import aloof.proto.CutSnapshot;
 import aloof.proto.FromBank;
 import aloof.proto.HistoryPage;
 import aloof.proto.Invariant;
@@ -408,6 +409,35 @@ class CoordinatorTest {
     assertEquals(2, operator.overview().getRunningCount());
     a.ask(LeaderRequest.newBuilder().setCancel(own));
     assertEquals("a cancelled the run.", operator.result(own).run().getReason());
+  }
+
+  private static LeaderRequest.Builder startOn(long snapshot, String key) {
+    var question = Question.newBuilder().setTop(1).setNeighbors(1).setSnapshot(snapshot);
+    return LeaderRequest.newBuilder()
+        .setStart(StartRun.newBuilder().setKey(key).setQuestion(question).setDeadlineMillis(60_000));
+  }
+
+  @Test
+  void onlyTheOperatorCutsSnapshotsWithoutLimit() {
+    Played a = new Played("a");
+    assertTrue(a.ask(startOn(0, "first")).hasReply());
+    var cut = CutSnapshot.newBuilder().setDeadlineMillis(60_000);
+    var command =
+        LeaderTerm.command()
+            .setFormat(Ledger.FORMAT)
+            .setTerm(log.leaderTerm())
+            .setNow(process.now().toEpochMilli())
+            .setRequestedBy("a");
+    for (int i = 1; i < RequestHandler.MAX_KEPT_FOR_MEMBERS; i++) {
+      coordinator.ledger().apply(i, command.setCut(cut.setKey("" + i)).build().toByteString());
+    }
+    var another = LeaderRequest.newBuilder().setCut(cut.setKey("another"));
+    assertTrue(a.ask(another).getRefusal().contains("10,000"));
+    assertTrue(a.ask(startOn(0, "second")).getRefusal().contains("10,000"));
+    assertTrue(a.ask(startOn(0, "first")).hasReply(), "a repeat");
+    assertTrue(a.ask(startOn(1, "second")).hasReply());
+    Question fresh = startOn(0, "").getStart().getQuestion();
+    assertEquals(10_001, operator.start("own", fresh, Duration.ofMinutes(1)).getQuestion().getSnapshot());
   }
 
   private void restore(ByteString backup) {
