@@ -106,8 +106,9 @@ final class RequestHandler {
 
   /** The operator and the schedule are never refused, so that no member can cost them a list. */
   private void requireRoom(String bank, LeaderRequest request) {
-    int kept = lead.history.kept(SnapshotRecord.State.READY).size()
-                + lead.history.kept(SnapshotRecord.State.CUTTING).size();
+    int kept =
+        lead.history.kept(SnapshotRecord.State.READY).size()
+            + lead.history.kept(SnapshotRecord.State.CUTTING).size();
     if (kept >= MAX_KEPT_FOR_MEMBERS && cutsAnew(bank, request)) {
       throw new Refusal(
           "The banks keep 10,000 snapshots, so a member can cut no more. Name one of them, or ask the operator to shorten the retention.");

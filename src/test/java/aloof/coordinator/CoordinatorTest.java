@@ -414,7 +414,8 @@ class CoordinatorTest {
   private static LeaderRequest.Builder startOn(long snapshot, String key) {
     var question = Question.newBuilder().setTop(1).setNeighbors(1).setSnapshot(snapshot);
     return LeaderRequest.newBuilder()
-        .setStart(StartRun.newBuilder().setKey(key).setQuestion(question).setDeadlineMillis(60_000));
+        .setStart(
+            StartRun.newBuilder().setKey(key).setQuestion(question).setDeadlineMillis(60_000));
   }
 
   @Test
@@ -437,7 +438,8 @@ class CoordinatorTest {
     assertTrue(a.ask(startOn(0, "first")).hasReply(), "a repeat");
     assertTrue(a.ask(startOn(1, "second")).hasReply());
     Question fresh = startOn(0, "").getStart().getQuestion();
-    assertEquals(10_001, operator.start("own", fresh, Duration.ofMinutes(1)).getQuestion().getSnapshot());
+    assertEquals(
+        10_001, operator.start("own", fresh, Duration.ofMinutes(1)).getQuestion().getSnapshot());
   }
 
   private void restore(ByteString backup) {
