@@ -15,7 +15,11 @@ import java.util.function.Predicate;
  * one. Thread-safe.
  */
 public final class Seats {
+  /** In a domain that never resolves. */
+  private static final String NOWHERE = "gone.invalid:1";
+
   private final Predicate<Seating> store;
+  private final Map<String, String> moved;
   private final Seating configured;
   private volatile Seating current;
 
@@ -25,16 +29,21 @@ public final class Seats {
 
   /** Starts with the members that the config names. */
   public Seats(List<Member> members) {
-    this(members, _ -> true);
+    this(members, Map.of(), _ -> true);
   }
 
   /** Goes on from the seating in a file, and keeps each newer one there. */
-  public Seats(List<Member> members, SeatingFile file) {
-    this(members, file::write);
+  public Seats(List<Member> members, Map<String, String> moved, SeatingFile file) {
+    this(members, moved, file::write);
     learn(file.read());
   }
 
-  private Seats(List<Member> members, Predicate<Seating> store) {
+  /**
+   * @param moved the site's addresses from before it moved as a whole, each with today's or none.
+   *     Its folders still name the old ones, where the original of a copy may be running.
+   */
+  public Seats(List<Member> members, Map<String, String> moved, Predicate<Seating> store) {
+    this.moved = moved;
     this.store = store;
     var first = Seating.newBuilder();
     members.forEach(m -> first.addHoldersBuilder().setName(m.name()).setAddress(m.address()));
@@ -118,7 +127,7 @@ public final class Seats {
   private void take(Seating committed) {
     Seating next =
         committed.getVersion() > 0
-            ? committed.toBuilder().clearHearsay().build()
+            ? readdressed(committed)
             : configured.toBuilder().setFounding(committed.getFounding()).build();
     // Stored first, since whoever hears of it from here may switch the old holder off.
     var _ = store.test(next);
@@ -126,6 +135,15 @@ public final class Seats {
     CompletableFuture<Void> awaited = change;
     change = new CompletableFuture<>();
     awaited.complete(null);
+  }
+
+  private Seating readdressed(Seating committed) {
+    Seating.Builder here = committed.toBuilder().clearHearsay();
+    for (SeatHolder.Builder holder : here.getHoldersBuilderList()) {
+      String address = moved.getOrDefault(holder.getAddress(), holder.getAddress());
+      holder.setAddress(address.isEmpty() ? NOWHERE : address);
+    }
+    return here.build();
   }
 
   /** Stores the seating if a disk fault has kept it from that, and says whether it is stored. */

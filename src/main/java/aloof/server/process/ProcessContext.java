@@ -89,7 +89,7 @@ public final class ProcessContext {
             self.name(), new DiskWatch.Probe(data), List.of(endpoint, network), scheduler);
     scheduler.keep("watch the disk", disk::runForever);
     scheduler.keep("heap", () -> HeapTrimmer.trimForever(scheduler));
-    seats = new Seats(members(config.getMembersList()), seatingFile(data));
+    seats = new Seats(members(config.getMembersList()), config.getMovedMap(), seatingFile(data));
     raft = new RaftFolder(data.resolve("raft"));
     // If the seating's file is lost, no single peer's founding may displace that of the log.
     seats.learn(raft.origin());

@@ -13,6 +13,7 @@ import aloof.server.process.Configs;
 import aloof.server.setup.ConsortiumPlan.Machine;
 import aloof.server.setup.FolderPaths.KeyFiles;
 import aloof.web.state.Tokens;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import com.google.common.net.HostAndPort;
 import java.nio.file.Files;
@@ -26,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
@@ -168,6 +170,9 @@ public final class Setup {
       }
       ProcessConfig old = config(entry.getName());
       ProcessConfig.Builder config = old.toBuilder().setSchema(cluster.getSchema());
+      if (isElsewhere(entry.getBank(), before, plan)) {
+        noteMove(config, peers(before, entry.getBank()), addresses(cluster));
+      }
       readdress(config, cluster);
       if (entry.getBank().isEmpty()) {
         banks.stream().filter(bank -> !old.getBanksList().contains(bank)).forEach(config::addBanks);
@@ -194,7 +199,18 @@ public final class Setup {
     return keys.held(cluster);
   }
 
+  /** The data folders may come along, and name the addresses of this move or of an earlier one. */
+  private static void noteMove(
+      ProcessConfig.Builder config, List<PeerAddress> before, Map<String, String> now) {
+    Map<String, String> move = new TreeMap<>();
+    before.forEach(peer -> move.put(peer.getAddress(), now.getOrDefault(peer.getName(), "")));
+    Map<String, String> earlier =
+        new TreeMap<>(Maps.transformValues(config.getMovedMap(), at -> move.getOrDefault(at, at)));
+    config.putAllMoved(earlier).putAllMoved(move);
+  }
+
   private static void readdress(ProcessConfig.Builder config, ClusterConfig cluster) {
+    addresses(cluster).values().forEach(config::removeMoved);
     ProcessConfig old = config.build();
     config
         .clearMembers()

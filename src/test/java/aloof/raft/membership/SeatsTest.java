@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -23,8 +24,8 @@ class SeatsTest {
   @Test
   void aSeatingIsOnDiskBeforeAnyoneHearsOfIt() throws IOException {
     var file = new SeatingFile(dir.resolve("seating"));
-    Seats seats = new Seats(FOUNDERS, file);
-    var restarted = seats.nextChange().thenApply(_ -> new Seats(FOUNDERS, file).current());
+    Seats seats = new Seats(FOUNDERS, Map.of(), file);
+    var restarted = seats.nextChange().thenApply(_ -> new Seats(FOUNDERS, Map.of(), file).current());
     List<Path> synced = Syncs.during(() -> seats.learn(MOVED));
     assertEquals(MOVED, restarted.join());
     assertEquals(dir, synced.getFirst().getParent());
@@ -35,7 +36,7 @@ class SeatsTest {
   void aDiskFaultOnlyDelaysTheStoring() throws IOException {
     Path blocked = Files.createFile(dir.resolve("data"));
     var file = new SeatingFile(blocked.resolve("seating"));
-    Seats seats = new Seats(FOUNDERS, file);
+    Seats seats = new Seats(FOUNDERS, Map.of(), file);
     seats.learn(MOVED);
     assertEquals(MOVED, seats.current());
     assertFalse(seats.store());

@@ -12,6 +12,10 @@ import aloof.proto.ProcessConfig;
 import aloof.proto.ProcessEntry;
 import aloof.proto.Revocation;
 import aloof.proto.TrustNote;
+import aloof.raft.membership.Handovers;
+import aloof.raft.membership.Member;
+import aloof.raft.membership.SeatingFile;
+import aloof.raft.membership.Seats;
 import aloof.rpc.Authority;
 import aloof.rpc.Caller;
 import aloof.rpc.Credentials;
@@ -32,6 +36,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
@@ -108,9 +113,32 @@ class SetupTest {
     FolderPaths layout = trial();
     String three = HOSTS.replace("n4 north\n", "").replaceAll("n([1-3]) ", "drill$1 ");
     new Setup(layout.dir()).write(plan(three), List.of());
-    assertFalse(config(layout, "north-node-01").toString().contains("n4:"));
+    ProcessConfig drill = config(layout, "north-node-01");
+    assertFalse(drill.toBuilder().clearMoved().toString().contains("n4:"));
+    assertFalse(drill.getMovedMap().values().toString().contains("n4:"));
     assertFalse(Files.readString(layout.cluster()).contains("n4:"));
     assertFalse(Files.exists(layout.config("north-node-04")));
+  }
+
+  /** Where a node with this config looks for the members, if its folder names n1, n2 and n4. */
+  private List<String> lookedFor(FolderPaths layout) {
+    List<Member> first =
+        Stream.of(1, 2, 3).map(n -> new Member("north-node-0" + n, "n" + n + ":7400")).toList();
+    var file = new SeatingFile(layout.dir().resolve("seating"));
+    file.write(Handovers.next(new Seats(first).current(), 2, new Member("north-node-04", "n4:7400")));
+    return new Seats(first, config(layout, "north-node-01").getMovedMap(), file).addresses();
+  }
+
+  @Test
+  void foldersThatAreCopiedToOtherMachinesLookForTheirMembersThere() throws IOException {
+    FolderPaths layout = trial();
+    Setup setup = new Setup(layout.dir());
+    for (String site : List.of("copy", "third", "n")) {
+      setup.write(plan(HOSTS.replaceAll("n([1-4]) ", site + "$1 ")), List.of());
+      assertEquals(List.of(site + "1:7400", site + "2:7400", site + "4:7400"), lookedFor(layout));
+    }
+    setup.write(plan(HOSTS.replace("n4 north\n", "").replaceAll("n([1-3]) ", "few$1 ")), List.of());
+    assertEquals(List.of("few1:7400", "few2:7400", "gone.invalid:1"), lookedFor(layout));
   }
 
   @Test
