@@ -216,7 +216,9 @@ public final class Doctor {
   private void peers(Credentials credentials) {
     try (var scheduler = new ThreadScheduler();
         GrpcNetwork network = files.network(credentials, new Traffic())) {
-      Seats seats = new Seats(ProcessContext.members(config.getMembersList()), config.getMovedMap(), _ -> true);
+      Seats seats =
+          new Seats(
+              ProcessContext.members(config.getMembersList()), config.getMovedMap(), _ -> true);
       seats.learn(ProcessContext.seatingFile(data).read());
       Map<String, String> coordinators = coordinators(seats, network, scheduler);
       // A coordinator says nothing before the hello, so these links carry no message.

@@ -25,7 +25,8 @@ class SeatsTest {
   void aSeatingIsOnDiskBeforeAnyoneHearsOfIt() throws IOException {
     var file = new SeatingFile(dir.resolve("seating"));
     Seats seats = new Seats(FOUNDERS, Map.of(), file);
-    var restarted = seats.nextChange().thenApply(_ -> new Seats(FOUNDERS, Map.of(), file).current());
+    var restarted =
+        seats.nextChange().thenApply(_ -> new Seats(FOUNDERS, Map.of(), file).current());
     List<Path> synced = Syncs.during(() -> seats.learn(MOVED));
     assertEquals(MOVED, restarted.join());
     assertEquals(dir, synced.getFirst().getParent());

@@ -125,7 +125,8 @@ class SetupTest {
     List<Member> first =
         Stream.of(1, 2, 3).map(n -> new Member("north-node-0" + n, "n" + n + ":7400")).toList();
     var file = new SeatingFile(layout.dir().resolve("seating"));
-    file.write(Handovers.next(new Seats(first).current(), 2, new Member("north-node-04", "n4:7400")));
+    file.write(
+        Handovers.next(new Seats(first).current(), 2, new Member("north-node-04", "n4:7400")));
     return new Seats(first, config(layout, "north-node-01").getMovedMap(), file).addresses();
   }
 
