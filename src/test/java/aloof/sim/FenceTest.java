@@ -156,6 +156,23 @@ class FenceTest {
   }
 
   @Test
+  void aRestoredDrillOfABankThatHasYetToLinkWaits() {
+    Trial joining = new Trial(new Simulation(1), line.world.plan);
+    Site bank = joining.world.sites.getFirst();
+    Disasters early = new Disasters(joining, bank);
+    early.cutOff(bank);
+    SiteImage image = early.takeImage();
+    Site drill = early.copyOf(SiteImage.EMPTY, "drill");
+    early.cutOff(drill);
+    Disasters.started(drill);
+    joining.sim.runFor(Duration.ofSeconds(10));
+    early.restoreOn(drill, image);
+    bank.hosts.forEach(Host::kill);
+    joining.world.network.heal();
+    early.awaitTurnedAway(drill);
+  }
+
+  @Test
   @KnownBug("restores-ledger-and-bank-both-put-back")
   void aLoadIsMissedIfBothItsBankAndTheLedgerGoBack() {
     SiteImage image = disasters.takeImage();

@@ -225,6 +225,14 @@ class WebStateTest {
   }
 
   @Test
+  void aNoteThatWasNotErasedMayFollowItsAuthorsRemoval() {
+    Verdicts verdicts = new Verdicts();
+    assertTrue(accepts(verdicts, heeding("Ana", "fraud", "anew", 0)));
+    assertTrue(accepts(verdicts, heeding("Ana", "", "", 1)));
+    assertTrue(accepts(verdicts, heeding("Ana", "fraud", "anew", 0)));
+  }
+
+  @Test
   void anErasureAfterARemovalIsARevisionToo() {
     Verdicts verdicts = new Verdicts();
     assertTrue(accepts(verdicts, heeding("Ana", "fraud", "a name", 0)));
