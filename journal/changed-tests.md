@@ -57,17 +57,20 @@ An old test may change only if it was wrong, and only for one that is as strict.
 | The night after a burst of far records | Back with its sizes and limit, in four fixed orders. It lacks the older gateway that ignored the floor, since all sites now upgrade together |
 | `HintStoreTest` | Replaced by `FirstFloorTest`, with the same four assertions |
 
-## Not yet checked
+## Later changes
 
-These changed after the checker's reading.
+Another checker, a model that wrote none of these, read each against its form before the change.
 
-| Test | Change |
-|---|---|
-| `StoredLeasesTest` | The old set-up and assertions, with groups from dice of their own |
-| `CertificatesTest` | A revoked key is no longer among those to renew |
-| `WebStateTest` | A verdict with an erased note needs the removal's revision |
-| `IndexedClusterTest` | It also waits for the manifest |
-| `SchemaDraftTest` | The stand-in of a small sample is 0, not one record's value |
-| `ScheduleChangeTest`, `HistoryGapsTest` | They resume with the new field |
-| `RosterTest` | The wording for full or failing disks |
-| The simulation | `SimRaft` installs no later term's state from a late message. An opt-in on emptied machines doesn't outlast their restore |
+| Test | Change | Ruling |
+|---|---|---|
+| `StoredLeasesTest` | The old set-up and assertions, with groups from dice of their own | As strict for the one draw that it makes. That draw is one that passes, and one that doesn't is a `@KnownBug` test and a known issue |
+| `CertificatesTest` | A revoked key is no longer among those to renew | Stricter: it now pins the whole list. The old line was wrong, as it expected the advice to issue a revoked person a new key |
+| `WebStateTest` | A verdict with an erased note needs the removal's revision | Follows, and 0.3.0 had no such line. But it lost the case of a note that was never erased, and no other in the class had it. `aNoteThatWasNotErasedMayFollowItsAuthorsRemoval` restores that |
+| `IndexedClusterTest` | It also waits for the manifest | As strict. The old wait could end before the index was stored, and the assertions are as they were |
+| `SchemaDraftTest` | The stand-in of a small sample is 0, not one record's value | As strict. The old value was a record's, in a file for all banks. A new test pins the medians of a large sample |
+| `ScheduleChangeTest`, `HistoryGapsTest` | They resume with the new field | Stricter, and as strict. The first also checks that `--off` leaves the hold |
+| `RosterTest` | The wording for full or failing disks | As strict: the same names in the whole sentence |
+| `SimRaft` | A member that still leads installs no saved state from a late message | The old model was wrong: a snapshot comes with its sender's term. `RatisLogTest` checks the real log for it |
+| `SimRaft` | A member without a quorum may forget a leader that it can't reach | As a real follower does at its election timeout. It happens by chance, so stale beliefs still occur |
+| `Analyst` | An opt-in on emptied machines doesn't outlast their restore | The old check was wrong, since a restore replaces the policy. It excuses only a declined run. The check that no run gets more than was allowed is unchanged |
+| `ByteRules` | A list's entry excuses 1 byte, not 40 | Stricter |

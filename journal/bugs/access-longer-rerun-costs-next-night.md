@@ -9,5 +9,6 @@
 **Fix** Beside a schedule, such a run has the allowance, like any other question by day (`Nights.outgrows`). Our first fix made it part of its night, which [let out too much](nights-three-caps-in-13-hours.md).
 
 **Test** `NightsTest.aLongerRerunLeavesTheNextNightItsCap`, which failed before each fix.
+It fails if a longer rerun may draw on the cap.
 
 **Cost** A longer rerun that needs more new records than the allowance ends as incomplete.

@@ -12,5 +12,6 @@ Neither her erasure nor a colleague's removal cleared it.
 the memory too.
 
 **Test:** `MishapsPageTest.anErasedNoteDoesNotReturnWithHerNextVerdict`.
+Both cases fail without the two lines that clear the memory.
 
 **Cost:** None.

@@ -14,5 +14,6 @@ without opening its record. A failed lookup puts the focus in its field.
 
 **Test:** `KeysPageTest.keysAfterAClickJudgeItsRecordThoughALookupOrAnUndoWaited` and
 `keysAfterAFailedLookupJudgeNothing`.
+They fail without the abort and the focus.
 
 **Cost:** Any click ends a slow lookup, as it ends a step.

@@ -10,5 +10,6 @@ first query waited for the table's lock.
 **Fix.** The transaction starts without a snapshot. The first query takes the locks and keeps them, and the first read takes the snapshot.
 
 **Test.** `MariaDbTest.aTableThatIsRestoredAsTheLoadStartsIsReadWhole`.
+It fails with a snapshot from the start.
 
 **Cost.** None.

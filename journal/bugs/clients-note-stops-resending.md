@@ -9,5 +9,6 @@
 **Fix:** Typing clears only a refusal.
 
 **Test:** `MishapsPageTest.anUnconfirmedVerdictIsSentAgainThoughSheTypedInItsNote`.
+It fails if typing clears every failure.
 
 **Cost:** The resent verdict has the note as far as it is typed, as after a reload.

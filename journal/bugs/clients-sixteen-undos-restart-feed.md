@@ -12,5 +12,6 @@ it went on from keeps more, so entries of 0.3.0 replay as they did.
 
 **Test.** `UndoTest.aFeedsNoteGoesBackOverManyLoads` and `aNoteThatIsNoLongerKeptIsNotTakenForNone`, and
 `WatermarkCases.filesAreKeptThroughAnyNumberOfLoadsInADay`.
+Each fails without its part of the fix.
 
 **Cost.** Up to 4 MiB of the catalog for each feed. A feed whose first 16 loads or more are all undone needs `--from-start`.

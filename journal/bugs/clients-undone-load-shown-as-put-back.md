@@ -9,5 +9,6 @@
 **Fix:** A load is undone if any of its undos stands.
 
 **Test:** `MishapsPageTest.aLoadThatWasPutBackAndUndoneAnewIsShownUndone`.
+It fails if only the oldest undo counts.
 
 **Cost:** None.

@@ -9,5 +9,6 @@
 **Fix** A reading runs on by the steady clock from its arrival, and answers have 3 s, like any call between members.
 
 **Test** `GroupClockTest`.
+It fails with the old 250 ms for an answer.
 
 **Cost** A process that is elected right after its start waits up to 3 s for a peer that hangs.

@@ -9,5 +9,6 @@
 **Fix** If a night's standing question is agreed, its stretched window takes as many turns as agreed windows would cover it. The move has left them unused: two turns need 24 hours since the last. Each record of the long list is in the list of one of those windows, which 0.3.0 would have let out, with a cap each.
 
 **Test** `NightsTest.aWindowThatAMoveHasStretchedTakesTheTurnsOfItsDays`.
+It fails if the window counts at its stretched length.
 
 **Cost** Two days share one list and one cap. A batch of the disclosure log says how many turns it took.

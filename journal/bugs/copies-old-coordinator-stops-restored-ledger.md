@@ -10,5 +10,6 @@
 A founding from the first moment would let three emptied coordinators at addresses that the ledger has left answer the operator's commands.
 
 **Test.** `OldMemberTest` and `CoordinatorAddressesTest.aCoordinatorFromBeforeTheRestoreUndoesNoMove`.
+The first fails if an old log stays and answers, the second if foundings are not compared.
 
 **Cost.** One log entry, for which the members refuse each other until they have all heard of it.

@@ -9,5 +9,6 @@
 **Fix.** The new key is first written beside the old one, and renamed after the certificate. A reader takes the one that fits, and reads again if the certificate has changed meanwhile. A pause and a retry alone would not cover the power cut.
 
 **Test.** `KeyIssuerTest.aKeyCanBeReadAtEveryMomentOfItsRenewal`. `ConsortiumLifeTest` renews during its commands again.
+The first fails if a reader ignores the new key.
 
 **Cost.** One more sync for each key.

@@ -14,5 +14,6 @@ Once all other members' own logs have a founding, such a log holds nothing that 
 Going by what one node has heard would empty a bank whose members were all put back from before the upgrade. They now [found it anew](restored-site-inherits-old-founding.md).
 
 **Test.** `OldMemberTest`, on real processes, and `RefoundingTest`.
+`OldMemberTest` fails if an old log stays and answers.
 
 **Cost.** The file `raft/founding`, and a folder to delete by hand. A member that was down during its site's first load also leaves one, and copies the log again.

@@ -9,5 +9,6 @@
 **Fix.** It waits up to 10 s for the copy's link, and up to 2 s for its report. Waiting at the coordinator could outlast the call, whose repeat would then find no waiting copy.
 
 **Test.** `OldMemberTest`.
+Without the waits it prints `BEHIND`, and fails.
 
 **Cost.** The command takes about three seconds longer.

@@ -9,5 +9,6 @@
 **Fix.** A machine that is not ready is left out if its bank's leader says that it is retired.
 
 **Test.** `TakeoverTest.aSeatGoesBackAndForthWithoutARestart`.
+It fails if retired machines are awaited.
 
 **Cost.** A status call to the gateways every two seconds, while one of the bank's machines is awaited.

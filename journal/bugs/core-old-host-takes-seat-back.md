@@ -10,5 +10,6 @@
 That last rule alone was the first attempt. The old host still got in while the new one was down, or when a member that had just started heard it first. A list of former addresses would forbid moving back.
 
 **Test.** `PartitionLayoutsTest.aHostThatAMachineHasLeftIsNotTakenInUntilItIsMovedBack` and `RosterTest.theOldHostOfANodeThatHasMovedDoesNotTakeItsPlace`.
+Both fail if the moves are not compared.
 
 **Cost.** A field in configs, heartbeats and the catalog. A move that is set up from an outdated copy of the site's folder may need `moves` raised by hand.

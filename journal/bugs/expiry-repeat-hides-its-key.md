@@ -9,5 +9,6 @@
 **Fix** If the bank's last change is the same expiry, the command confirms that one and prints its count and key. After other changes it is a new expiry, and `aloof loads` has the first key.
 
 **Test** `MissingRecordsTest.anExpiryIsCountedShowsInTheNextListAndCanBeUndone`.
+It fails if a repeat is a new expiry.
 
 **Cost** One more read.

@@ -10,5 +10,6 @@
 A failing route between two machines that have been up for 10 s makes the bank `AT RISK`. Forgetting the failures of a machine that is said to be down would not do: two followers that are cut each say so of the other.
 
 **Test.** `OneMachineFaultTest.twoMachinesThatCannotReachEachOtherAreNamed`, `RaftGroupStatusTest`.
+Both fail if the verdict ignores failing routes.
 
 **Cost.** One small call a second from each node, beside its three heartbeats. A route between plain nodes of a bank of 60 takes up to 75 s to show.

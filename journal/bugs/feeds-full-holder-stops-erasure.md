@@ -10,5 +10,6 @@
 So a node also reports that its last repair could not store a copy.
 
 **Test.** `OneMachineFaultTest.theOthersEraseTheRowsOfAFullMachinesPartitions`.
+It fails if a full holder is not passed over.
 
 **Cost.** None.

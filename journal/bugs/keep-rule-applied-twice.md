@@ -10,5 +10,6 @@
 A load that is overtaken also sent its commit without a bound, and now ends with exit 1 after 100.
 
 **Test** `LateCommandTest.aKeepRuleWhoseAnswerWasLostIsNotAppliedAgainOverItsCorrection`, its twins for a retirement and a readmission, and `aLoadThatIsAlwaysOvertakenEndsAndCanBeResumed`.
+The first three fail without the comparison, and the last without the bound.
 
 **Cost** Of two different rules that are set at once, or two machines that are retired at once, one may have to be repeated.

@@ -9,5 +9,6 @@
 **Fix.** Loops that last as long as a process or its seat are started with `Scheduler.keep`, which begins them again after a second. The simulation doesn't, so that it still reports the failure.
 
 **Test.** `ThreadSchedulerTest.aLoopThatFailsIsBegunAgain`.
+It fails without the restart.
 
 **Cost.** None.

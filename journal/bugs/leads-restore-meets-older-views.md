@@ -9,5 +9,6 @@
 **Fix.** A report names its history, and one of another counts no copy. A writer asks for at least the revision that it began with.
 
 **Test.** `RosterTest.aReportOfAnotherHistoryCountsNoCopy`, `TargetTest`.
+Each fails without its half of the fix.
 
 **Cost.** A restored bank says for a second or two that its machines are starting.

@@ -10,5 +10,6 @@
 The keep rule's expiries were suspected too, but one at a pinned position is never dropped, and they are no longer reported as marks.
 
 **Test.** `CatalogStampTest`.
+It fails if the pin's stamp is ignored.
 
 **Cost.** Eight bytes a snapshot. A bank that stores 50,000 loads without a link, over more than a day, still looks behind until the operator accepts that.

@@ -8,6 +8,7 @@
 
 **Fix** A step that gets through clears them. An expiry by time would be a guess, since a failure takes as long as its timeout, and several calls may fail in turn.
 
-**Test** `CutsTest`, written with the fix.
+**Test** `CutsTest`.
+It fails if nothing clears them.
 
 **Cost** None.

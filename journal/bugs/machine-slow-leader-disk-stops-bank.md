@@ -9,6 +9,7 @@
 **Fix.** After three probes of over 2 s in a row a member calls its disk slow. A leader then steps down, but only if no other member's is
 slow too, so that machines which share a busy disk hold no elections.
 
-**Test.** `DiskWatchTest` and `OneMachineTest.aLeaderWithASlowDiskGivesWayOnlyToFasterOnes`. They were written with the fix, and only the tester's script was seen to fail.
+**Test.** `DiskWatchTest` and `OneMachineTest.aLeaderWithASlowDiskGivesWayOnlyToFasterOnes`.
+They fail if no disk is called slow, and if the leader stays.
 
 **Cost.** None. Status still calls a group survivable whose follower has such a disk.

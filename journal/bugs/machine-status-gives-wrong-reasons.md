@@ -9,6 +9,7 @@ and "The coordinators have no leader" next to `coordinators ok`.
 
 **Fix** A process whose disk fails its probe is not ready. That, and a member that doesn't vote and has no room, blame the disk. The two sentences name both causes.
 
-**Test** `OperationsTest` has a member whose probe fails. It was written with the fix. Dead disks and both cuts were also tried on real processes.
+**Test** `OperationsTest` has a member whose probe fails. Dead disks and both cuts were also tried on real processes.
+The test fails if readiness ignores the probe.
 
 **Cost** `aloof wait` waits for a node with a failing disk.

@@ -9,5 +9,6 @@
 **Fix** The ledger refuses a version that would bring all of them over 8 MiB. Withdrawing one still works, and commands of 0.3.0 replay as they did. Dropping old versions was rejected: `aloof schema --show` prints any of them.
 
 **Test** `SchemasTest`.
+It fails without the limit.
 
 **Cost** A consortium that reaches the limit keeps its schema. One that passed 12 MiB under 0.3.0 is not mended.

@@ -9,5 +9,6 @@
 **Fix** A member is sent to the operator. A standing question on a new snapshot can only be declined for a window that has not ended, and is told so.
 
 **Test** `AdviceTest`.
+Both of its new cases fail with the old advice.
 
 **Cost** None.

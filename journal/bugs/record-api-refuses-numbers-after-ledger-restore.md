@@ -8,6 +8,7 @@
 
 **Fix.** They read 64 bits.
 
-**Test.** `ApiTest`, with the access log's search. It was written with the fix, and only the tester's script was seen to fail.
+**Test.** `ApiTest`, with the access log's search.
+It fails with the old limit of 31 bits.
 
 **Cost.** None.

@@ -15,5 +15,6 @@ sweeper and the compactor compare with the latest catalog before they delete or 
 A new history at every start of a member would have been simpler, but one member that keeps crashing would then empty every node's caches.
 
 **Test.** `StorageFaultTest.aNodeThatOutlivesAPutBackOfItsCatalogForgetsTheLostLoad`, and `RejoinTest` for when Raft says so.
+The first fails without the new history and the check of the pin, the second if Raft never says so.
 
 **Cost.** One catalog query a node at the first read of a snapshot, and one for each sweep that has something to delete.

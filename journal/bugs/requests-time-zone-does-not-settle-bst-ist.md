@@ -8,6 +8,7 @@
 
 **Fix.** It is also sought among the given zone's.
 
-**Test.** `EventTimesTest.theGivenZoneSettlesANameThatItShares`. The two cases were written with the fix, and only the tester's script was seen to fail.
+**Test.** `EventTimesTest.theGivenZoneSettlesANameThatItShares`.
+Its two new cases fail without the fix.
 
 **Cost.** None.

@@ -8,6 +8,7 @@
 
 **Fix** `Call.whileWanted` reads and drops such a body, so it always watches.
 
-**Test** `HangupsTest.aCallerIsWatchedWhetherOrNotSheSendsABodyThatNobodyNeeds`, written with the fix.
+**Test** `HangupsTest.aCallerIsWatchedWhetherOrNotSheSendsABodyThatNobodyNeeds`.
+It fails if an unread body skips the watch.
 
 **Cost** An undo's body has the limits of any JSON body: a chunked one gets 411, and a large one 413.

@@ -10,5 +10,6 @@
 A founding from the first moment would make the catalog of [emptied first machines](storage-retired-founders-second-catalog.md) permanent.
 
 **Test.** `FoundingTest`.
+`aNodeFromBeforeTheRestoreMovesNoSeat` fails if versions are compared across foundings.
 
 **Cost.** A new field in seatings, at feature level 4.

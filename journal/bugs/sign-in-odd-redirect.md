@@ -9,5 +9,6 @@
 **Fix** The library's own check runs first, and gives 400.
 
 **Test** `SignInPageTest.nobodyGetsInWithoutAGroupOrWithACodeFromElsewhere`.
+Without the check it gets 500, and fails.
 
 **Cost** None.

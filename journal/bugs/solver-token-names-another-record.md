@@ -9,5 +9,6 @@
 **Fix** The coordinator's news holds each candidate's values. A gateway compares those of its own candidates with the records that their tokens name, and ends the run as `incomplete` if they differ. Two records with equal values have equal scores, so mistaking them changes no verdict.
 
 **Test** `RunEndTest.aBankThatHasLostPartOfTheRunsLogEndsItAndSaysSo`.
+It fails without the comparison.
 
 **Cost** A fingerprint for each of its own candidates in a gateway's heap. A gateway that takes over reads those records once more.

@@ -9,5 +9,6 @@
 **Fix.** A bank's health counts no member to spare while one is full. Each member also tells the status whether its disk is full or fails the probe, which covers the coordinators.
 
 **Test.** `RosterTest.aMemberWithAFullDiskIsNoMemberToSpare`, `RaftGroupStatusTest`.
+Both fail if a full member counts as sound.
 
 **Cost.** Full means under 65 MiB, so `AT RISK` comes a little before a vote would fail.

@@ -10,5 +10,6 @@
 `awaitSuccessor` stays: once the seat has moved, the retired machine is of no use to the group, whatever becomes of its successor.
 
 **Test.** `RosterTest.aMachineWithAFullDiskGetsNoSeat`, `DamageTest.aMemberThatCannotOpenItsFolderAtFirstTriesAgain`.
+Each fails without its half of the fix.
 
 **Cost.** A member whose Raft folder can't be written runs on and logs that each second, where it exited.

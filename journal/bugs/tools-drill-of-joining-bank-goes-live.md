@@ -8,6 +8,7 @@
 
 **Fix.** It also waits if the bank has never reported. The one exception is a ledger of 0.2.0, which has marks and no live copy: its bank may have been restored long ago, and must link after the upgrade.
 
-**Test.** `SettingsTest.aRestoredCopyOfABankThatHasNeverLinkedNeedsTheOperator` has the rule. It was written with the fix.
+**Test.** `SettingsTest.aRestoredCopyOfABankThatHasNeverLinkedNeedsTheOperator` has the rule.
+It does not reach the fence, so `FenceTest.aRestoredDrillOfABankThatHasYetToLinkWaits` plays the drill. Both fail without the fix.
 
 **Cost.** A bank that was restored before it joined needs `--take-over`.

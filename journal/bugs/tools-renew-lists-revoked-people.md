@@ -8,6 +8,7 @@
 
 **Fix.** The list leaves out those whose newest key is revoked.
 
-**Test.** `KeyIssuerTest.aPersonWhoWasRevokedIsNotListedForRenewal`, written with the fix.
+**Test.** `KeyIssuerTest.aPersonWhoWasRevokedIsNotListedForRenewal`.
+It fails without the filter.
 
 **Cost.** None.

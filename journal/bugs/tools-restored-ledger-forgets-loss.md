@@ -9,6 +9,7 @@
 **Fix.** If a copy takes over before a restored ledger has met the live one, the bank is behind until the operator accepts the loss. The first form of that [had gaps](restored-unmet-bank-passes-for-whole.md).
 A bank whose folders are put back from copies while the ledger is lost [still passes](restores-ledger-and-bank-both-put-back.md): it is the live incarnation, and no site knows more.
 
-**Test.** `SettingsTest.aCopyThatTakesOverAtARestoredLedgerIsBehindUntilItsLossIsAccepted`, written with the fix.
+**Test.** `SettingsTest.aCopyThatTakesOverAtARestoredLedgerIsBehindUntilItsLossIsAccepted`.
+It fails if no mark is counted as lost.
 
 **Cost.** An `accept-loss` after restoring both, also if nothing was lost.
