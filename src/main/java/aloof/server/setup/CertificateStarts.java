@@ -54,7 +54,7 @@ final class CertificateStarts {
         .build();
   }
 
-  private static Instant after(X509Certificate certificate) {
+  static Instant after(X509Certificate certificate) {
     return certificate.getNotBefore().toInstant().plusSeconds(1);
   }
 

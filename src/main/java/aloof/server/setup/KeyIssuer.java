@@ -182,7 +182,7 @@ public final class KeyIssuer {
         .toList();
   }
 
-  private boolean isRevoked(String site, Path certificate) {
+  boolean isRevoked(String site, Path certificate) {
     return Files.exists(layout.revocations(site))
         && trust(site).revokes(Pem.readCertificates(certificate).getFirst());
   }
@@ -271,6 +271,7 @@ public final class KeyIssuer {
   SortedMap<String, X509Certificate> current(String site, List<ProcessEntry> processes) {
     authority(site);
     List<Path> files = new ArrayList<>(ownCertificates(site, processes));
+    files.addAll(formerMachines(site, processes).values());
     files.addAll(issued(site));
     SortedMap<String, X509Certificate> current = new TreeMap<>();
     for (Path file : files) {
@@ -290,13 +291,34 @@ public final class KeyIssuer {
         .toList();
   }
 
+  /** The certificates' files, by name, of the machines that the site had before it moved. */
+  Map<String, Path> formerMachines(String site, List<ProcessEntry> processes) {
+    Map<String, Path> machines = new TreeMap<>();
+    for (Path file : list(layout.authorities().resolveSibling(""))) {
+      String name = MoreFiles.getNameWithoutExtension(file);
+      // The folder may also hold web servers' certificates, and other sites'.
+      if (file.equals(layout.process(name).certificate())
+          && readIfSound(file)
+              .filter(Subject::isOurs)
+              .map(Subject::of)
+              .filter(holder -> holder.name().equals(name) && holder.bank().equals(site))
+              .isPresent()) {
+        machines.put(name, file);
+      }
+    }
+    processes.forEach(entry -> machines.remove(entry.getName()));
+    return machines;
+  }
+
   private List<Path> issued(String site) {
+    return list(layout.issued(site));
+  }
+
+  private static List<Path> list(Path dir) {
     try {
-      return Files.exists(layout.issued(site))
-          ? MoreFiles.listFiles(layout.issued(site))
-          : List.of();
+      return Files.exists(dir) ? MoreFiles.listFiles(dir) : List.of();
     } catch (IOException e) {
-      throw new UncheckedIOException("Can't read " + layout.issued(site), e);
+      throw new UncheckedIOException("Can't read " + dir, e);
     }
   }
 

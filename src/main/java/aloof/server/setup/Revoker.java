@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -72,9 +73,10 @@ public final class Revoker {
     if (newest == null) {
       throw new Refusal("%s has issued no certificate to '%s'.".formatted(folder.dir(), name));
     }
+    boolean machine = isListed(name) || formerMachines().contains(name);
     return publish(
         List.of(
-            note(isProcess(name)).addAllRevoked(CertificateStarts.upTo(newest, Instant.now()))));
+            note(machine).addAllRevoked(CertificateStarts.upTo(newest, Instant.now()))));
   }
 
   /** This certificate alone. */
@@ -88,18 +90,27 @@ public final class Revoker {
         List.of(note(holder.role().serves()).addRevoked(CertificateStarts.only(certificate))));
   }
 
-  /** Every certificate that a newer one has replaced, and the site's earlier authorities. */
+  /**
+   * Every certificate that a newer one has replaced, those of the machines that the site has moved
+   * away from, and the site's earlier authorities.
+   */
   public List<String> revokeSuperseded() {
     Map<String, X509Certificate> current = keys.current(site, processes);
     checkInstalled(current);
     TrustNote.Builder people = note(false);
     TrustNote.Builder machines = note(true).setSoleAuthority(true);
+    Set<String> former = formerMachines();
     current.forEach(
-        (name, certificate) ->
-            (isProcess(name) ? machines : people)
-                .addRevokedBuilder()
-                .setName(name)
-                .setStartingBefore(certificate.getNotBefore().toInstant().toEpochMilli()));
+        (name, certificate) -> {
+          Instant before =
+              former.contains(name)
+                  ? CertificateStarts.after(certificate)
+                  : certificate.getNotBefore().toInstant();
+          (isListed(name) || former.contains(name) ? machines : people)
+              .addRevokedBuilder()
+              .setName(name)
+              .setStartingBefore(before.toEpochMilli());
+        });
     return publish(List.of(people, machines));
   }
 
@@ -165,7 +176,11 @@ public final class Revoker {
     }
   }
 
-  private boolean isProcess(String name) {
+  private Set<String> formerMachines() {
+    return keys.formerMachines(site, processes).keySet();
+  }
+
+  private boolean isListed(String name) {
     return processes.stream().anyMatch(entry -> entry.getName().equals(name));
   }
 

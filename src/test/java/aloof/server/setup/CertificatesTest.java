@@ -20,6 +20,7 @@ import aloof.storage.catalog.BankCalls;
 import aloof.testing.Aloof;
 import aloof.testing.ConnectProxy;
 import aloof.testing.Eventually;
+import aloof.server.setup.ConsortiumPlan.Machine;
 import aloof.testing.Result;
 import aloof.testing.TestCluster;
 import java.io.IOException;
@@ -177,6 +178,30 @@ class CertificatesTest {
       cluster.run("wait").ok();
       assertHas(cluster.run("revoke", "--bank", BANK, "--list").ok().out(), "ann (earlier keys)");
     }
+  }
+
+  @Test
+  void theKeysOfMachinesThatTheFolderHasForgottenAreRevoked() throws IOException {
+    try (TestCluster cluster = create(1)) {
+      FolderPaths layout = cluster.local().layout();
+      // What a move to fewer machines leaves: their keys, and no line in cluster.conf.
+      String fewer = Files.readString(layout.cluster());
+      String named = new Setup(layout.dir()).add(Machine.at(BANK, "lost-1:7000")).getName();
+      String unnamed = new Setup(layout.dir()).add(Machine.at(BANK, "lost-2:7000")).getName();
+      Files.writeString(layout.cluster(), fewer);
+      cluster.up();
+
+      cluster.run("revoke", "--bank", BANK, "--name", named).ok();
+      assertTrue(isRevoked(layout, named));
+      assertFalse(isRevoked(layout, unnamed));
+      cluster.run("revoke", "--bank", BANK, "--superseded").ok();
+      assertTrue(isRevoked(layout, unnamed));
+      assertFalse(isRevoked(layout, GATEWAY));
+    }
+  }
+
+  private static boolean isRevoked(FolderPaths layout, String process) {
+    return new KeyIssuer(layout).isRevoked(BANK, layout.process(process).certificate());
   }
 
   @Test
