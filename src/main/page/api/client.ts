@@ -21,6 +21,9 @@ export const hasStatus = (error: unknown, status: number) => error instanceof Ap
 export const isUnanswered = (error: unknown) =>
   error instanceof ApiError && (error.status === 0 || error.status >= 500);
 
+/** Whether the same request may succeed later. */
+export const isPassing = (error: unknown) => isUnanswered(error) || hasStatus(error, 429);
+
 interface Options {
   signal?: AbortSignal;
   /** For a read that makes the bank's machines search. */

@@ -1,5 +1,6 @@
+import type { UseQueryResult } from '@tanstack/react-query';
 import { type ReactNode, useState } from 'react';
-import { hasStatus } from '../api/client';
+import { hasStatus, isPassing } from '../api/client';
 import { useApi } from '../api/queries';
 import type { Schemas } from '../api/types';
 import { adjust, link, usePlace } from '../shell/place';
@@ -27,6 +28,9 @@ interface Props {
 
 const focus = (element: HTMLElement | null) => element?.focus({ preventScroll: true });
 
+/** A read that failed is made again, so its answer is still to come. */
+const isAwaited = ({ isPending, data, error }: UseQueryResult) => isPending || (!data && isPassing(error));
+
 const close = () => adjust({ id: undefined });
 
 /** One of the bank's own records. Its verdict is fetched apart from its values, which may be gone. */
@@ -50,7 +54,7 @@ export function RecordPanel({ id, run, listed, colleagues, leaving = false, past
   // Until the first read comes, only this tells of her own change.
   acknowledged.use();
   // Keys wait until there is a form for them, and it knows which verdict it would change.
-  useHold(!listed && (verdict.isPending || (!judgeable && record.isPending)));
+  useHold(!listed && (isAwaited(verdict) || (!judgeable && isAwaited(record))));
   useKeys({ escape: close });
   return (
     <aside className="card panel record" id="record" aria-label="Record" aria-busy={leaving}>

@@ -8,6 +8,9 @@ export const NOTE_CHARACTERS = 1000;
 
 export type Decision = VerdictKind | 'removed';
 
+/** A draft as it was when she decided on it. */
+export type Change = Pick<Draft, 'note' | 'restores'> & { decision: Decision };
+
 export interface Draft {
   id: string;
   note: string;
@@ -18,6 +21,10 @@ export interface Draft {
   before?: Verdict;
   /** Of an undo: the note that it puts back. What she has typed besides is not sent. */
   restores?: string;
+  /** Her last change, unless it was refused. The note may have been typed in since. */
+  made?: Change;
+  /** The unconfirmed change that the last one wrote over. An undo goes back to it, and not to `before`. */
+  previous?: Change;
   /** What was sent for this draft and never answered. The bank may hold any of it. */
   unanswered?: { decision: Decision; note: string }[];
   failure?: { text: string; passing: boolean };

@@ -1,7 +1,18 @@
 // What an analyst's keys and buttons do to her drafts.
 import type { Verdict } from '../api/types';
 import { dropped, inTurn, untilMoved, waiting } from '../ui/keys';
-import { blank, clashes, type Decision, type Draft, discard, draftOn, drafts, keep, keepNote } from './drafts';
+import {
+  blank,
+  type Change,
+  clashes,
+  type Decision,
+  type Draft,
+  discard,
+  draftOn,
+  drafts,
+  keep,
+  keepNote,
+} from './drafts';
 import { done, latest, newest, notUndone, removalSeen, requestFor, send } from './saving';
 
 /** A change builds on the one before, so it waits for the record's request, and later keys wait with it. */
@@ -36,7 +47,10 @@ export function saveNote(id: string, read?: Verdict) {
   afterSave(id, read, (standing) => {
     const draft = draftOn(id);
     const decision = draft?.decision ?? blank(id, standing).before?.verdict;
-    if (draft && decision) choose(draft, decision, standing);
+    const made = draft?.made;
+    // What changes nothing is no step for an undo to take back.
+    if (made && (made.decision === 'removed' || noteOf(made) === draft.note)) send(id);
+    else if (draft && decision) choose(draft, decision, standing);
   });
 }
 
@@ -47,7 +61,7 @@ function choose(draft: Draft, decision: Decision, standing?: Verdict) {
 }
 
 export const replace = (draft: Draft, standing: Verdict) =>
-  change({ ...draft, replaces: standing.revision, before: standing });
+  change({ ...draft, replaces: standing.revision, before: standing, made: undefined, previous: undefined });
 
 /** Takes the last change back by making another, so the history shows both. One that was never made is dropped. */
 export function undo(show: (id: string) => void) {
@@ -60,9 +74,19 @@ export function undo(show: (id: string) => void) {
     const last = done.get();
     const draft = draftOn(id);
     if (last) {
-      const { before } = last.draft;
-      const note = draft?.note ?? before?.note ?? last.draft.note;
-      change({ id, note, ...backTo(before), replaces: last.after?.revision ?? 0, before: last.after });
+      const { before, previous } = last.draft;
+      const back = previous ? { decision: previous.decision, restores: noteOf(previous) } : backTo(before);
+      const note = draft?.note ?? (back.decision === 'removed' ? last.draft.note : back.restores);
+      change({ id, note, ...back, replaces: last.after?.revision ?? 0, before: last.after });
+    } else if (draft?.previous) {
+      const { previous, note, made } = draft;
+      const typed = note !== made?.note || previous.decision === 'removed';
+      change({
+        ...draft,
+        ...previous,
+        restores: previous.restores,
+        ...(typed && { note, restores: noteOf(previous) }),
+      });
     } else if (draft?.decision && draft.unanswered?.length) {
       change({ ...draft, ...backTo(draft.before) });
     } else if (draft?.decision) {
@@ -75,10 +99,15 @@ export function undo(show: (id: string) => void) {
 const backTo = (verdict?: Verdict) =>
   ({ decision: verdict?.verdict ?? 'removed', restores: verdict?.note ?? '' }) as const;
 
+const noteOf = ({ decision, note, restores }: Change) => (decision === 'removed' ? '' : (restores ?? note));
+
 function change(draft: Draft, standing?: Verdict) {
+  const { decision, note, restores } = draft;
+  const asks = clashes(draft, standing);
+  const made = decision && !asks ? { decision, note, restores } : undefined;
   latest.set(draft.id);
   done.set(null);
   notUndone.set(null);
-  keep({ ...draft, failure: undefined });
-  if (!clashes(draft, standing)) send(draft.id);
+  keep({ ...draft, failure: undefined, made, previous: draft.made ?? draft.previous });
+  if (!asks) send(draft.id);
 }

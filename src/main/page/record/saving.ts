@@ -1,6 +1,6 @@
 // Sends drafts to the bank, again and again until it answers, and shows what it has acknowledged.
 import { useEffect } from 'react';
-import { ApiError, call, hasStatus, isUnanswered } from '../api/client';
+import { ApiError, call, hasStatus, isPassing } from '../api/client';
 import { amend, answersOf, onAnswer, refresh } from '../api/queries';
 import { me, session } from '../api/session';
 import { store } from '../api/store';
@@ -127,8 +127,11 @@ async function deliver(draft: Draft, decision: Decision, note: string, signal: A
   const over = length(note) - NOTE_CHARACTERS;
   if (decision !== 'removed' && over > 0) throw new ApiError(400, `The note is too long by ${over} of its characters.`);
   // The undo of a removal replaces no verdict, so `replaces` doesn't notice that the note was erased since.
-  if (draft.restores && !(await read()).history.some((event) => event.note === note))
-    throw new ApiError(409, 'The note was erased.');
+  if (draft.restores) {
+    // A note that was never confirmed is missing from the history too.
+    const notes = (await read()).history.map((event) => event.note);
+    if (notes.includes(undefined) && !notes.includes(note)) throw new ApiError(409, 'The note was erased.');
+  }
   try {
     return await write(draft.replaces);
   } catch (error) {
@@ -154,7 +157,7 @@ function fail(sent: Draft, error: Error) {
   const draft = draftOn(id);
   refresh('GET /v1/verdicts/record');
   if (!draft) return;
-  const passing = isUnanswered(error) || hasStatus(error, 429);
+  const passing = isPassing(error);
   const overtaken = hasStatus(error, 409);
   if (overtaken && sent.restores !== undefined) {
     notUndone.set(id);
@@ -164,7 +167,8 @@ function fail(sent: Draft, error: Error) {
   const text = overtaken
     ? 'Not saved: a colleague judged this record first.'
     : `${passing ? 'Not confirmed' : 'Not saved'}. ${error.message}`;
-  keep({ ...draft, unanswered: passing ? draft.unanswered : sent.unanswered, failure: { text, passing } });
+  const failure = { text, passing };
+  keep(passing ? { ...draft, failure } : { ...draft, failure, unanswered: sent.unanswered, made: undefined });
 }
 
 /** Shows everywhere what her change has left. */

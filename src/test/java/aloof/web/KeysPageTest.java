@@ -246,6 +246,23 @@ class KeysPageTest {
   }
 
   @Test
+  void keysWaitForARecordThatIsNotAmongTheRowsAndCannotBeRead() {
+    Desk desk = open(99, "");
+    desk.judge(0);
+    desk.next();
+    type(desk, new Random(0), 0);
+    assertDone(desk);
+    browser.block("*/record?*");
+    desk.undo();
+    desk.judge(1);
+    desk.note("jet fuel card");
+    type(desk, new Random(0), 0);
+    browser.shows("#record", "does not answer");
+    browser.block();
+    assertDone(desk);
+  }
+
+  @Test
   void keysOutlastAFailedStepAndAClickGivesThemUpOpenly() {
     Desk desk = open(99, "");
     browser.block("*/next*");

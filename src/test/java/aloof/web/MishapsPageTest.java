@@ -257,6 +257,30 @@ class MishapsPageTest {
     becomes(6, "", "");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "80, fbu, '', fraud, ''",
+    "81, fb, u, fraud, ''",
+    "82, fuu, '', fraud, ''",
+    "83, dnwhy⏎u, '', bad-data, ''",
+    "84, nwhy⏎fn not⏎, u, fraud, why",
+    "85, fbn⏎u, '', fraud, ''"
+  })
+  void undoTakesBackOnlyTheLastOfUnconfirmedChanges(
+      int record, String cutOff, String later, String kind, String note) {
+    open(record);
+    browser.block(CHANGES);
+    browser.press(cutOff.replace("⏎", Keys.ENTER));
+    browser.lists("#keys-waiting", List.of());
+    browser.shows("#verdict", "Not confirmed");
+    browser.block();
+    browser.shows("#saved");
+    if (!later.isEmpty()) {
+      browser.press(later);
+    }
+    becomes(record, kind, note);
+  }
+
   @Test
   void aFailedSaveIsSentAgainAfterSheTookBackAVerdictThatNeverArrived() {
     ana.send("DELETE", "/v1/verdicts" + Http.id(ids.get(83)) + "&replaces=0", "").ok();
