@@ -75,8 +75,7 @@ public final class Revoker {
     }
     boolean machine = isListed(name) || formerMachines().contains(name);
     return publish(
-        List.of(
-            note(machine).addAllRevoked(CertificateStarts.upTo(newest, Instant.now()))));
+        List.of(note(machine).addAllRevoked(CertificateStarts.upTo(newest, Instant.now()))));
   }
 
   /** This certificate alone. */
