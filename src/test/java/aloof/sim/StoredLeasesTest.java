@@ -11,7 +11,6 @@ import aloof.proto.Question;
 import aloof.proto.RunRecord;
 import aloof.sim.Change.Row;
 import aloof.storage.piece.Batch;
-import aloof.testing.KnownBug;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
@@ -206,8 +205,8 @@ class StoredLeasesTest {
         .toList();
   }
 
+  /** One of these groups lies so near an old one that its members look lone at home. */
   @Test
-  @KnownBug("leases-miss-some-members")
   void everyMemberOfATightGroupIsLeased() {
     List<Member> leased = List.copyOf(members);
     addGroups(6);

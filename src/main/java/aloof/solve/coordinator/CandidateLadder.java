@@ -341,15 +341,19 @@ final class CandidateLadder {
   }
 
   /**
-   * A nominee's group ends well before its usual neighbor at home. A known radius is the group's.
+   * A group ends well before its member's usual neighbor at home. The group's own radius, if it is
+   * known, won't do for a new lease: a search for members passes over the records that the index's
+   * margins put outside, which in a tight group can be all.
    */
   private double groupSquare(Pending pending) {
-    boolean fromHome =
-        pending.candidate.group() && !pending.guessed() && pending.bound == pending.homeBound;
-    double mean = pending.bound / k;
-    return fromHome
+    double known = 4 * Math.min(pending.guess, pending.square);
+    double mean = Math.min(pending.homeBound, Ranking.NO_BOUND) / k;
+    if (pending.hinted) {
+      return known;
+    }
+    return pending.candidate.group()
         ? Math.min(pending.square, mean * mean) / 4
-        : 4 * Math.min(pending.guess, pending.square);
+        : Math.max(known, mean * mean / 4);
   }
 
   private boolean takes(Search search, Pending pending, double[] prices) {
