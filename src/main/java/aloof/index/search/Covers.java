@@ -254,16 +254,20 @@ public final class Covers {
 
   /**
    * Keeps the run's new witnesses for later runs. None gets a radius under the least, and no lease
-   * is founded with one over the widest. Old leases age if they are too thin, or twice that wide.
+   * is founded with one over the widest. If the run {@code ages} old leases, those do that are too
+   * thin, or twice that wide.
    */
-  public void keep(float least, float widest) {
+  public void keep(float least, float widest, boolean ages) {
     List<Added> all;
     synchronized (this) {
       all = added.stream().filter(one -> !one.founded || one.seat.radius <= widest).toList();
       added.clear();
       BitSet weak = new BitSet();
       IntStream.range(0, leases()).filter(i -> confirmed[i] > 2.0 * k * widest).forEach(weak::set);
-      leases.age(position, held, weak);
+      leases.revive(held, weak);
+      if (ages) {
+        leases.age(position, held, weak);
+      }
     }
     index.expectIds(all.size());
     new Search(index, scheduler)

@@ -154,15 +154,22 @@ final class Leases {
     }
   }
 
-  /** Ages the leases that a count at this position found too weak, and revives the others. */
+  /** Revives the leases that a count found strong enough. */
+  synchronized void revive(Held held, BitSet weak) {
+    for (int i = weak.nextClearBit(0); i < held.handles.length; i = weak.nextClearBit(i + 1)) {
+      Lease lease = held.leases[i].idle > 0 ? byHandle.get(held.handles[i]) : null;
+      if (lease != null) {
+        put(held.handles[i], lease.idleFor(0));
+      }
+    }
+  }
+
+  /** Ages the others, once for each position. */
   synchronized void age(long at, Held held, BitSet weak) {
-    for (int i = 0; i < held.handles.length; i++) {
-      long handle = held.handles[i];
-      Lease lease = weak.get(i) || held.leases[i].idle > 0 ? byHandle.get(handle) : null;
-      if (lease != null && !weak.get(i)) {
-        put(handle, lease.idleFor(0));
-      } else if (lease != null && at > counted) {
-        put(handle, lease.idle < MAX_IDLE ? lease.idleFor(lease.idle + 1) : Lease.NONE);
+    for (int i = weak.nextSetBit(0); i >= 0 && at > counted; i = weak.nextSetBit(i + 1)) {
+      Lease lease = byHandle.get(held.handles[i]);
+      if (lease != null) {
+        put(held.handles[i], lease.idle < MAX_IDLE ? lease.idleFor(lease.idle + 1) : Lease.NONE);
       }
     }
     counted = Math.max(counted, at);

@@ -118,7 +118,7 @@ final class NodeRun {
     Question question = request.getQuestion();
     List<LiveRows> pieces = parts.holdings().read(request.getPosition(), partitions, schema);
     Index index =
-        (question.getAside() ? parts.indexes().temporary() : parts.indexes())
+        (question.getAside() && question.getCold() ? parts.indexes().temporary() : parts.indexes())
             .open(
                 new Shard(partitions, request.getPosition(), pieces, schema),
                 question.getRun(),

@@ -5,6 +5,7 @@ import aloof.index.search.Search;
 import aloof.model.RecordId;
 import aloof.proto.Adoption;
 import aloof.proto.Grant;
+import aloof.proto.Question;
 import aloof.proto.ShardGrant;
 import aloof.proto.ShardMeans;
 import aloof.proto.ShardReply;
@@ -51,7 +52,7 @@ final class ShardLeases {
     return reply.setNeighbors(Codec.points(means));
   }
 
-  static void grant(Covers covers, ShardGrant order, int section, int k) {
+  static void grant(Covers covers, ShardGrant order, int section, Question question) {
     if (order.getConfirmsCount() > 0) {
       LeaseCounts.apply(order.getConfirmsList(), covers);
     }
@@ -64,8 +65,11 @@ final class ShardLeases {
       }
     }
     if (order.getLastScore() > 0) {
+      int k = question.getNeighbors();
       covers.keep(
-          LeaseTerms.least(order.getLastScore(), k), LeaseTerms.widest(order.getLastScore(), k));
+          LeaseTerms.least(order.getLastScore(), k),
+          LeaseTerms.widest(order.getLastScore(), k),
+          !question.getAside());
     }
   }
 }

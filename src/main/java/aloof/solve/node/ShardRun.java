@@ -141,8 +141,7 @@ public final class ShardRun {
     return unlessFailed(
         () -> {
           LadderShard current = ladder;
-          ShardLeases.grant(
-              covers, order, current == null ? -1 : current.section, question.getNeighbors());
+          ShardLeases.grant(covers, order, current == null ? -1 : current.section, question);
           return ShardReply.newBuilder();
         });
   }
