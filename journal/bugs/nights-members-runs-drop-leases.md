@@ -1,7 +1,5 @@
 # Nine runs of a window drop the full list's leases
 
-**Open.** It was found too late for a safe fix, and none was tried.
-
 **Found by** the nights tester, a model.
 
 **Showed as** a night that ended at the default cap of 5,000, after a member's runs that disclosed nothing new.
@@ -14,8 +12,11 @@
 
 The operator's runs do the same. By reading, later nights fail too until the cap is raised, since only a commit keeps leases.
 
-**Cause** `BankRun.certify` passes every committed ladder run's last score to `Covers.keep`, which calls a lease weak if it is too wide for that cut-off. A window's can be far under the full list's. `Leases.age` drops a lease at the ninth such run in a row, if the bank's records changed before each.
+**Cause** `BankRun.certify` passed every committed ladder run's last score to `Covers.keep`, which calls a lease weak if it is too wide for that cut-off. A window's can be far under the full list's. `Leases.age` drops a lease at the ninth such run in a row, if the bank's records changed before each.
 
-**Ideas** Beside a schedule, let only its own runs age leases: `Admission.question` already marks the cold runs that are set aside. Or judge the width by the cut-off for which the lease was founded. A lease that is kept longer reveals more counts, so docs/privacy.md must follow.
+**Fix** Beside a schedule, `Admission.question` sets every other run aside, not only the cold ones. Such a run uses, founds and revives leases, and ages none.
+Judging a lease by the cut-off that founded it was rejected: a run with more neighbors would still find it too thin. Without a schedule a bank can't tell which question matters, and every run ages leases as before.
 
-**Test** `LeasePropertiesTest.nineRunsOfAWindowLeaveTheLeases`, which is expected to fail. With eight runs it passes.
+**Test** `LeasePropertiesTest.nineRunsOfAWindowLeaveTheLeasesIfTheyAreSetAside` and `NightsTest.besideAScheduleOnlyItsOwnRunsDropOrAgeTheLeases`.
+
+**Cost** A useless lease stays for nine nights, however many runs there are by day, and each of those tells the coordinator its count.

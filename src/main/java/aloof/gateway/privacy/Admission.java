@@ -58,13 +58,12 @@ public final class Admission {
   }
 
   /**
-   * The question for the bank's nodes. Beside a schedule, another's cold run must not drop the
+   * The question for the bank's nodes. Beside a schedule, another's run must not drop or age the
    * leases, or the next night would disclose as much as a first one.
    */
   public Question question(RunRecord run) {
-    Question asked = run.getQuestion();
-    return asked.toBuilder()
-        .setAside(asked.getCold() && history.status().getScheduled() && !Nights.isScheduled(run))
+    return run.getQuestion().toBuilder()
+        .setAside(history.status().getScheduled() && !Nights.isScheduled(run))
         .build();
   }
 

@@ -191,11 +191,12 @@ class NightsTest {
   }
 
   @Test
-  void besideAScheduleOnlyItsOwnColdRunsDropTheLeases() {
+  void besideAScheduleOnlyItsOwnRunsDropOrAgeTheLeases() {
     assertFalse(isAside("operator", full().setCold(true)));
     bank.schedule();
     assertTrue(isAside("operator", full().setCold(true)));
-    assertFalse(isAside("operator", full().setAside(true)));
+    assertTrue(isAside("operator", full()));
+    assertFalse(isAside("schedule", full().setAside(true)));
     assertFalse(isAside("schedule", full().setCold(true)));
   }
 
