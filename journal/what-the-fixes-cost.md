@@ -15,7 +15,26 @@ All runs of a snapshot gave the same digest, in both versions. Times are seconds
 | That run's MB between sites | 7.61, 7.62, 7.71 | 7.96, 8.07, 7.92 | 1.04 |
 
 Each median time lies inside 0.3.0's range. The first round of 0.3.0 waited for its host's CPUs, which widens that range.
-The bytes now include the commit and the banks' copies of the list. Why a night lets out more new records was not looked into.
+The bytes now include the commit and the banks' copies of the list.
 
 The benchmark's loader doesn't wait for the ledger's confirmation, as the commands do, so that cost is not in these times.
 Runs near a cap, which now go in rounds, were not timed either.
+
+## Why that night let out more new records
+
+It is no regression. A record is new if no earlier run let it out, so a night's count depends on how many needless records the two cold runs before it happened to send.
+The rule that counts them is the same in both versions. The outputs at 28 million were not kept, so this is from smaller sizes, with the same seed, on four busy cores.
+Each cell has the new records of each run, and then their sum.
+
+| Size and steps | 0.3.0 | da52eb0 |
+|---|---|---|
+| 2.8 million, 14 banks of 2 nodes; `cold,cold,next` | 2,293 + 229 + **20** = 2,542 | 2,197 + 8 + **45** = 2,250 |
+| 1 million, 4 banks of 1 node; `cold,cold,next` | 1,732 + 0 + **6** = 1,738 | 1,565 + 49 + **7** = 1,621 |
+| | 1,683 + 0 + **6** = 1,689 | 1,489 + 45 + **8** = 1,542 |
+| | 1,688 + 31 + **7** = 1,726 | 1,471 + 1 + **20** = 1,492 |
+| The same; `cold,next` | 1,628 + **8** = 1,636 | 1,625 + **7** = 1,632 |
+| | 1,489 + **12** = 1,501 | 1,614 + **7** = 1,621 |
+| | 1,523 + **10** = 1,533 | 1,489 + **15** = 1,504 |
+
+The night itself sent no more: 2,226 records against 0.3.0's 2,247 at 2.8 million, and 1,484 to 1,499 against 1,492 to 1,501 at 1 million.
+In both versions its new ones are the more, the fewer had left before. Why the cold runs mostly wasted fewer than 0.3.0's was not isolated.
