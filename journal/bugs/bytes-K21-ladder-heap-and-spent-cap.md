@@ -1,20 +1,27 @@
 # The ladder's heap has no bound, and a run can spend a cap in vain
 
-**Open.** Neither can change a list or pass a bank's limits.
+**Partly open:** a run can still spend a cap in vain. That can't change a list or pass a bank's limits.
 
 **Found by** a review of the manual against the promises, by a model.
 
 **Showed as** a node with room for one classic run that takes 64 ladder runs, and a run that needs a quarter more than
 a bank's cap and spends all of it. The first was shown only as a missing refusal, not as a node out of memory.
 
-**Cause** Only the classic method claims its heap from `NodeSolver`. The ladder's depends on how many records stay
+**Cause** Only the classic method claimed its heap from `NodeSolver`. The ladder's depends on how many records stay
 open, which nobody knows beforehand. A region stops taking records at 48 million values, but each run has its own. The
 forecast reads every count in the run's favor.
 
-**Fix** None was built. A claim for the worst case would refuse ordinary nights on small nodes, so the ladder would have
-to count as it grows, and wait. A stricter forecast gives up runs that fit, as in
+**Fix** After each step a node adds up the run's waiting items, covers, open records and candidates, and refuses the run
+whose growth takes all runs past 80% of the heap. A claim for the worst case would refuse ordinary nights on small nodes,
+and runs that wait for each other's memory on several nodes could wait for ever. So that nobody can have a night refused,
+the schedule's run drops the sessions of those that are set aside, which is to them as a restart of the node.
+
+The count errs low and follows the step, so many runs that each take a wide step at once can still end a node.
+
+The forecast was left alone. A stricter one gives up runs that fit, as in
 [solver-forecast-gives-up-on-easy-run](solver-forecast-gives-up-on-easy-run.md).
 
-**Test** `NodeSolverTest.ladderRunsCountTogether` and `ForecastTest.spendsNoCapThatFallsALittleShort`, both expected to fail.
+**Test** `NodeSolverTest.ladderRunsCountTogether` failed before the fix, and `runsThatAreSetAsideMakeRoomForTheSchedules` is new.
+`ForecastTest.spendsNoCapThatFallsALittleShort` is expected to fail.
 
-**Cost** None.
+**Cost** A run that is refused halfway has disclosed its candidates for nothing.

@@ -24,6 +24,11 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.stream.DoubleStream;
+import java.util.function.UnaryOperator;
+import aloof.proto.BankRequest;
+import org.junit.jupiter.params.provider.CsvSource;
+import aloof.model.Schema;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -220,6 +225,58 @@ class SolverNightsTest {
       assertEquals(list, consortium.rerun(question.setCold(rerun % 2 == 1)).list());
       assertEquals(left, consortium.everDisclosed(), "rerun " + rerun);
     }
+  }
+
+  /** A cap of 1 lets out only what it already counts, at every bank. */
+  private static void rerunWithNoRoom(MemoryConsortium consortium, Question.Builder question) {
+    consortium.cap = Long.MAX_VALUE;
+    UnaryOperator<BankRequest> inRerun = consortium.steerer;
+    consortium.steerer = request -> request;
+    List<Entry> list = consortium.run(question).list();
+    consortium.cap = 1;
+    consortium.steerer = inRerun;
+    assertEquals(list, consortium.rerun(question).list());
+  }
+
+  /** In one, a neighbor leaves as a nominee only in the rerun. The other alarms the forecast. */
+  @ParameterizedTest
+  @CsvSource({"plans, 6", "copies, 3"})
+  void aColdRerunNeedsNoRoom(String workload, int banks) {
+    inSeveralOrders(
+        threads ->
+            rerunWithNoRoom(
+                consortium(workload, 6000, banks, 1, threads),
+                Question.newBuilder().setTop(200).setNeighbors(K).setCold(true)));
+  }
+
+  /**
+   * Two records lie 10 apart, 20 from another bank's cloud and 70 from their own. One's score of
+   * 400 settles the other under a cut-off of 950. With half the neighbors, its verdict of 850 won't.
+   */
+  @Test
+  void aRerunWithALooserVerdictNeedsNoRoom() {
+    inSeveralOrders(
+        threads -> {
+          var consortium = new MemoryConsortium(Schema.numbered(2, false), 2, 1, threads);
+          consortium.data.get(0).getFirst().add(cloudAnd(-70, 0, -5, 0, 5, -117.5, 0));
+          consortium.data.get(1).getFirst().add(cloudAnd(20));
+          consortium.steerer =
+              request ->
+                  request.hasMeasure() && !request.getMeasure().getExhaustive()
+                      ? request.toBuilder()
+                          .setMeasure(request.getMeasure().toBuilder().setLimit(K / 2))
+                          .build()
+                      : request;
+          rerunWithNoRoom(consortium, Question.newBuilder().setTop(1).setNeighbors(K));
+        });
+  }
+
+  private static LiveRows cloudAnd(double x, double... others) {
+    DoubleStream cloud =
+        IntStream.range(0, 2 * K).boxed().flatMapToDouble(i -> DoubleStream.of(x, i * 1e-3));
+    double[] values = DoubleStream.concat(cloud, DoubleStream.of(others)).toArray();
+    long[] ids = LongStream.range(0, values.length / 2).toArray();
+    return new LiveRows(MemoryRows.of("rows", 2, ids, values), new BitSet());
   }
 
   @Test

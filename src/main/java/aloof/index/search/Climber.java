@@ -185,6 +185,11 @@ public final class Climber {
     return best;
   }
 
+  /** The heap that its waiting items and their covers take. */
+  public long bytes() {
+    return everyRung().mapToLong(rung -> rung.waiting.size()).sum() * Long.BYTES + covers.bytes();
+  }
+
   private List<Integer> sizes() {
     return everyRung().map(rung -> rung.waiting.size()).toList();
   }

@@ -318,6 +318,11 @@ public final class Covers {
     return place < 0 ? Double.POSITIVE_INFINITY : bounds[place];
   }
 
+  /** For each covered record, an entry of the map, a bound and mostly a seat. */
+  synchronized long bytes() {
+    return 40L * seats.size();
+  }
+
   /** 0 while nothing is covered. It rises whenever a bound may have fallen. */
   synchronized long changes() {
     return changes;

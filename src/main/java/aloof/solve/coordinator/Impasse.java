@@ -17,14 +17,17 @@ import java.util.Optional;
 final class Impasse {
   private final List<BankLine> banks;
   private final Optional<Question> earlier;
+  private final boolean repeats;
   private boolean sparing;
   private boolean thorough;
+  private boolean exact;
 
   /** {@code earlier} is that of the run's precedent. */
   Impasse(Question question, Optional<Question> earlier, List<BankLine> banks) {
     this.banks = banks;
     this.earlier = earlier;
-    sparing = earlier.filter(old -> Precedent.isRepeated(old, question)).isPresent();
+    repeats = earlier.filter(old -> Precedent.isRepeated(old, question)).isPresent();
+    sparing = repeats;
   }
 
   /** The bank with the highest withheld bound. */
@@ -43,6 +46,11 @@ final class Impasse {
     return guidance.setSparing(sparing).setThorough(thorough || isNear(banks));
   }
 
+  /** Whether every candidate is to get its score, however far under the floor its bound is. */
+  boolean wantsScores() {
+    return exact;
+  }
+
   /** For when all else has stopped, and this bank still withholds an open record. */
   Optional<Outcome> resolve(BankLine withholding) {
     if (!thorough) {
@@ -52,6 +60,10 @@ final class Impasse {
       earlier.ifPresent(old -> banks.forEach(bank -> bank.disclose(again(old))));
     } else if (sparing) {
       sparing = false;
+    } else if (repeats && !exact) {
+      // A verdict stops at any bound under the floor, and the first run's may have been tighter.
+      // This can cost many times the run, so it only takes the place of giving up.
+      exact = true;
     } else {
       return Optional.of(new Outcome.OutOfReach(withholding.survey.getLimit()));
     }

@@ -90,7 +90,7 @@ public final class RunSolver {
     // Without its floor, an audit's random sample would fill the first batch.
     double guess = hasPrecedent ? nextFloor(precedent) : question.getAudit().getFloor();
     dealer = new Dealer(question, exchange, banks, standings, guess);
-    ladder = new CandidateLadder(question, exchange, planner, this::cost, dealer::goal);
+    ladder = new CandidateLadder(question, exchange, planner, this::cost, this::goal);
     lessor = new Lessor(exchange, question.getNeighbors(), scheduler);
     phases = new Phases(scheduler);
   }
@@ -103,6 +103,10 @@ public final class RunSolver {
   private double nextFloor(List<Entry> list) {
     int places = list.size() / (question.hasWindow() ? WINDOW_ENTRIES_A_PLACE : ENTRIES_A_PLACE);
     return Math.max(0, 2 * list.getLast().score() - list.get(list.size() - 1 - places).score());
+  }
+
+  private double goal(Pending pending) {
+    return impasse.wantsScores() ? 0 : dealer.goal(pending);
   }
 
   private double cost(int depth) {

@@ -219,8 +219,10 @@ final class LadderNominator implements Nominator {
       // The regions have left their lone records for later.
       frontier = highest;
     }
-    // The cut-off says nothing of the pace while tight groups fill the batches.
+    // The cut-off says nothing of the pace while tight groups fill the batches. A sparing rerun
+    // spends nothing, and would withhold a spot check's records as if it needed them.
     if ((!offers.isEmpty() || climbing)
+        && !guidance.getSparing()
         && !(guidance.getGroupsFirst()
             && (absorbed || 2 * offers.stream().filter(Offer::group).count() > offers.size()))) {
       forecast.check(guidance.getSenders());

@@ -36,7 +36,10 @@ import java.util.stream.Stream;
  * reply, a lost owner or a new gateway loses no record.
  */
 final class LadderShard implements Climber.Plan {
-  private record Handed(int ref, double bound) {}
+  private record Handed(int ref, double bound) {
+    /** With its place in a log. */
+    static final int BYTES = 28;
+  }
 
   private final int top;
   final int section;
@@ -57,6 +60,7 @@ final class LadderShard implements Climber.Plan {
   private final List<List<Handed>> logs;
   private ShardStand stand;
   private List<RungCount> tallies = List.of();
+  private long bytes;
 
   private long settledById;
 
@@ -196,6 +200,7 @@ final class LadderShard implements Climber.Plan {
         .tallies()
         .forEach(rung -> all.add(rung.name(), rung.settled(), rung.open(), rung.nanos()));
     tallies = all.add("equal records", settledById, 0, 0).list();
+    bytes = climber.bytes() + Handed.BYTES * logs.stream().mapToLong(List::size).sum();
     return ShardStand.newBuilder()
         .setIncarnation(incarnation)
         .addAllHanded(Lists.transform(logs, List::size))
@@ -215,6 +220,10 @@ final class LadderShard implements Climber.Plan {
         part.stream()
             .map(item -> new Bounded(index.id(item.ref), index.point(item.ref), item.bound))
             .toList());
+  }
+
+  synchronized long bytes() {
+    return bytes;
   }
 
   synchronized ShardStand stand() {

@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.Function;
 import java.util.function.ObjLongConsumer;
 import java.util.stream.IntStream;
@@ -71,6 +72,23 @@ final class NodeRun {
 
   void end() {
     scheduler.end();
+  }
+
+  /**
+   * About the heap that its ladders, regions and candidates take. It errs low, so that no run is
+   * refused that would have fitted.
+   */
+  synchronized long ladderBytes() {
+    long candidates = session == null ? 0 : session.log.end().candidates();
+    return candidates * Double.BYTES * schema.size()
+        + shards.values().stream()
+            .filter(shard -> shard.state() == Future.State.SUCCESS)
+            .mapToLong(shard -> shard.resultNow().ladderBytes())
+            .sum()
+        + regions.values().stream()
+            .flatMap(byNumber -> byNumber.values().stream())
+            .mapToLong(Region::bytes)
+            .sum();
   }
 
   ShardReply handle(ShardRequest request) {

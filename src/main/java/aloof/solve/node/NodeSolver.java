@@ -46,9 +46,12 @@ public final class NodeSolver {
 
   private static final class Session {
     final NodeRun run;
+    final boolean aside;
 
-    /** The bytes that each shard has claimed, by its partitions. */
+    /** The bytes that each classic shard has claimed, by its partitions. */
     final Map<List<Integer>, Long> claims = new HashMap<>();
+
+    long ladderBytes;
 
     int calls;
     long usedAt;
@@ -56,14 +59,19 @@ public final class NodeSolver {
     /** Repeated from then on, since the first reply may be lost or overtaken by a failure. */
     volatile @Nullable ShardReply broken;
 
-    Session(NodeRun run) {
+    Session(NodeRun run, boolean aside) {
       this.run = run;
+      this.aside = aside;
+    }
+
+    long bytes() {
+      return claims.values().stream().reduce(ladderBytes, Long::sum);
     }
   }
 
   private final Parts parts;
 
-  /** What the classic method may hold, in all runs and for all stand-ins together. */
+  /** What all runs may hold together, with the stand-ins' shards. */
   private final long heapBytes;
 
   private final Scheduler scheduler;
@@ -128,7 +136,10 @@ public final class NodeSolver {
     }
     Session session = enter(run, request);
     try {
-      return Objects.requireNonNullElseGet(session.broken, () -> session.run.handle(request));
+      ShardReply reply =
+          Objects.requireNonNullElseGet(session.broken, () -> session.run.handle(request));
+      claimLadder(session, session.run.ladderBytes());
+      return reply;
     } finally {
       synchronized (this) {
         session.calls--;
@@ -170,10 +181,7 @@ public final class NodeSolver {
       throw new Unavailable("The run has ended.");
     }
     own.claims.remove(partitions);
-    long all =
-        sessions.values().stream()
-            .flatMap(session -> session.claims.values().stream())
-            .reduce(bytes, Long::sum);
+    long all = makeRoom(own, bytes);
     if (all > heapBytes) {
       throw new Refusal(
           "The classic method needs %,d MB of memory on one machine, which has too little.%s The ladder needs next to none."
@@ -186,13 +194,43 @@ public final class NodeSolver {
     own.claims.put(partitions, bytes);
   }
 
+  /** Nobody knows beforehand how many records will stay open, so a ladder counts as it grows. */
+  private synchronized void claimLadder(Session own, long bytes) {
+    long more = bytes - own.ladderBytes;
+    long all = more > 0 && sessions.containsValue(own) ? makeRoom(own, more) : 0;
+    if (all > heapBytes) {
+      throw new Refusal(
+          "The runs on one machine need %,d MB of memory, %,d of it for this one, and it has too little."
+              .formatted(all / 1_000_000, bytes / 1_000_000));
+    }
+    own.ladderBytes = bytes;
+  }
+
+  /**
+   * What all runs would hold if one took this much more. Those that are set aside give way to the
+   * schedule's, and start again as after a restart of the node.
+   */
+  private long makeRoom(Session own, long more) {
+    long all = sessions.values().stream().mapToLong(Session::bytes).sum() + more;
+    for (var others = sessions.values().iterator();
+        all > heapBytes && !own.aside && others.hasNext(); ) {
+      Session other = others.next();
+      if (other.aside && other.bytes() > 0) {
+        others.remove();
+        other.run.end();
+        all -= other.bytes();
+      }
+    }
+    return all;
+  }
+
   private synchronized Session enter(long run, ShardRequest request) {
     ended.check(run);
     long now = scheduler.nanos();
     Duration limit = run > lastRun ? IDLE_LIMIT_FOR_ROOM : IDLE_LIMIT;
     lastRun = Math.max(lastRun, run);
     sessions.values().removeIf(old -> now - old.usedAt > limit.toNanos() && old.calls == 0);
-    Session session = sessions.computeIfAbsent(run, _ -> new Session(newRun(request)));
+    Session session = sessions.computeIfAbsent(run, _ -> new Session(newRun(request), request.getQuestion().getAside()));
     session.calls++;
     return session;
   }

@@ -98,6 +98,11 @@ public final class ShardRun {
     return failed;
   }
 
+  long ladderBytes() {
+    LadderShard current = ladder;
+    return current == null ? 0 : current.bytes();
+  }
+
   ShardReply handle(ShardRequest request) {
     cutoff.raise(request.getCutoff());
     ShardReply.Builder reply =

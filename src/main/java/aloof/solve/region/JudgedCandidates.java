@@ -131,6 +131,33 @@ public final class JudgedCandidates {
     scheduler.parallel(parts.size(), part -> meetTogether(parts.get(part), floor));
   }
 
+  /**
+   * Bounds a record by every candidate and verdict. Ordinary meetings skip far neighbors and tight
+   * groups' nominees, and which those are differs from run to run. The neighbors aren't kept, or a
+   * later meeting would count some twice.
+   */
+  void meetAll(OpenRecord record) {
+    CandidateLog.Cursor end = log.end();
+    double[] squares = new double[end.candidates()];
+    var foreign = new Squares.Smallest(k, Squares.NONE);
+    for (int place = 0; place < squares.length; place++) {
+      squares[place] = Score.squaredDistance(record.point, log.get(place).point());
+      if (!log.get(place).own()) {
+        foreign.add(squares[place]);
+      }
+    }
+    record.lower(
+        Score.of(Squares.merge(Squares.withoutSelf(record.home), foreign.list(), k), k),
+        Rung.FOREIGN);
+    for (int v = 0; v < end.verdicts(); v++) {
+      CandidateLog.Verdict verdict = log.verdict(v);
+      double[] point = log.get(verdict.place()).point();
+      record.lower(
+          Triangle.bound(record.point, point, squares[verdict.place()], verdict.bound(), k),
+          Rung.TRIANGLE);
+    }
+  }
+
   /** Has each record meet the nearest judged group, if one has come since it last looked. */
   void meetGroups(List<OpenRecord> records) {
     List<List<OpenRecord>> parts =

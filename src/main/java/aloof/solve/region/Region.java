@@ -28,6 +28,12 @@ import org.jspecify.annotations.Nullable;
 
 /** One region's open records in one run. Its steps take turns. */
 public final class Region {
+  /** A record's id and its entry in the inbox, which stay once it is settled. */
+  private static final int ID_BYTES = 80;
+
+  /** An {@link OpenRecord} without its id, its point and its neighbors. */
+  private static final int RECORD_BYTES = 120;
+
   private final int number;
   private final int features;
   private final int k;
@@ -49,6 +55,7 @@ public final class Region {
   private long probed;
   private long tight;
   private long covered;
+  private volatile long bytes;
 
   public Region(int number, int features, int k, Planner planner, Scheduler scheduler) {
     this.number = number;
@@ -61,6 +68,11 @@ public final class Region {
     inbox = new Inbox(number, Codec.batchLimit(features, 0));
     groups = new TightGroups(k, scheduler);
     queues = new Queues(cutoff, inbox::forget);
+  }
+
+  /** About the heap that its records took after the last pass. Any thread may ask. */
+  public long bytes() {
+    return bytes;
   }
 
   /** Safe to repeat. If a peer fails, all that was done before stands. */
@@ -238,7 +250,22 @@ public final class Region {
                 order.getGather());
       }
       best.forEach(record -> record.ready |= isOpen(record));
+      if (order.getThorough()) {
+        spareTheHighest();
+      }
       return best;
+    }
+
+    /** Only the highest open record can end a run at a limit, so the others needn't cost this. */
+    private void spareTheHighest() {
+      for (OpenRecord record :
+          Ordering.from(OpenRecord.BEST_FIRST)
+              .sortedCopy(queues.active(one -> one.ready && isOpen(one)))) {
+        verdicts.meetAll(record);
+        if (isOpen(record)) {
+          return;
+        }
+      }
     }
 
     /** The best of some open records, once they have met the judged groups. */
@@ -293,6 +320,11 @@ public final class Region {
         highest = Math.max(highest, nominee.bound);
         held += nominee.members.size();
       }
+      long kept = queues.open() + held + queues.left();
+      bytes =
+          (long) ID_BYTES * inbox.size()
+              + kept * RECORD_BYTES
+              + (kept * features + Math.min(kept, probed) * k) * Double.BYTES;
       Tallies tallies = new Tallies();
       for (Rung rung : Rung.values()) {
         tallies.add(rung.label, queues.settled.count(rung), census.rungs.count(rung), 0);
@@ -314,10 +346,7 @@ public final class Region {
                   .setLone(census.lone.toMessage())
                   .setGrouped(census.grouped.toMessage())
                   .setFullest(queues.open() + held)
-                  .setReceived(
-                      inbox.received(
-                          peers.roster(),
-                          queues.open() + held + queues.left() + queues.settled.size()))
+                  .setReceived(inbox.received(peers.roster(), kept + queues.settled.size()))
                   .setProbed(probed)
                   .setTight(tight)
                   .setJoined(groups.joined())

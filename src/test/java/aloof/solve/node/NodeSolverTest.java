@@ -16,7 +16,6 @@ import aloof.proto.ShardRequest;
 import aloof.solve.MemoryRows;
 import aloof.solve.plan.MeasuredPlanner;
 import aloof.task.ThreadScheduler;
-import aloof.testing.KnownBug;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -79,19 +78,31 @@ class NodeSolverTest {
   }
 
   /** Each run holds a ladder and open records for the whole shard. */
-  @Test
-  @KnownBug("bytes-K21-ladder-heap-and-spent-cap")
-  void ladderRunsCountTogether() {
+  private void climb(long run, boolean aside) {
     var climb = ShardClimb.newBuilder().setSections(1).setBeam(RECORDS);
+    ShardRequest.Builder request = request(run).addPartitions(0).setClimb(climb);
+    request.getQuestionBuilder().setMethod(Question.Method.LADDER).setAside(aside);
+    var _ = node.handle(request.build());
+  }
+
+  private void climbUntilRefused(boolean aside) {
     assertThrows(
-        Refusal.class,
-        () -> {
-          for (long run = 1; run <= 64; run++) {
-            ShardRequest.Builder request = request(run).addPartitions(0).setClimb(climb);
-            request.getQuestionBuilder().setMethod(Question.Method.LADDER);
-            var _ = node.handle(request.build());
-          }
-        });
+        Refusal.class, () -> LongStream.rangeClosed(1, 64).forEach(run -> climb(run, aside)));
+  }
+
+  @Test
+  void ladderRunsCountTogether() {
+    climbUntilRefused(false);
+    climb(1, false);
+    var _ = node.handle(request(1).setForget(true).build());
+    climb(65, false);
+  }
+
+  @Test
+  void runsThatAreSetAsideMakeRoomForTheSchedules() {
+    climbUntilRefused(true);
+    climb(65, false);
+    assertThrows(Refusal.class, () -> climb(1, true));
   }
 
   @Test
