@@ -249,7 +249,8 @@ class LeasePropertiesTest {
     for (int run = 0; run < 9; run++) {
       banks.past.add(banks.state());
       banks.solver.positions = _ -> banks.past.size();
-      banks.solver.run(Question.newBuilder().setTop(1).setNeighbors(K).setWindow(window).setAside(aside));
+      banks.solver.run(
+          Question.newBuilder().setTop(1).setNeighbors(K).setWindow(window).setAside(aside));
     }
     assertEquals(aside, hasItsLeases(banks));
   }

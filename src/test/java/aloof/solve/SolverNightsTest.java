@@ -8,7 +8,9 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import aloof.model.Entry;
 import aloof.model.LiveRows;
 import aloof.model.RecordId;
+import aloof.model.Schema;
 import aloof.model.Score;
+import aloof.proto.BankRequest;
 import aloof.proto.News;
 import aloof.proto.Question;
 import aloof.proto.RungCount;
@@ -24,20 +26,18 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
-import java.util.stream.DoubleStream;
-import java.util.function.UnaryOperator;
-import aloof.proto.BankRequest;
-import org.junit.jupiter.params.provider.CsvSource;
-import aloof.model.Schema;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.UnaryOperator;
+import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What nodes remember between runs, and what a large bank's regions settle by themselves. */
@@ -251,7 +251,8 @@ class SolverNightsTest {
 
   /**
    * Two records lie 10 apart, 20 from another bank's cloud and 70 from their own. One's score of
-   * 400 settles the other under a cut-off of 950. With half the neighbors, its verdict of 850 won't.
+   * 400 settles the other under a cut-off of 950. With half the neighbors, its verdict of 850
+   * won't.
    */
   @Test
   void aRerunWithALooserVerdictNeedsNoRoom() {

@@ -230,7 +230,9 @@ public final class NodeSolver {
     Duration limit = run > lastRun ? IDLE_LIMIT_FOR_ROOM : IDLE_LIMIT;
     lastRun = Math.max(lastRun, run);
     sessions.values().removeIf(old -> now - old.usedAt > limit.toNanos() && old.calls == 0);
-    Session session = sessions.computeIfAbsent(run, _ -> new Session(newRun(request), request.getQuestion().getAside()));
+    Session session =
+        sessions.computeIfAbsent(
+            run, _ -> new Session(newRun(request), request.getQuestion().getAside()));
     session.calls++;
     return session;
   }
