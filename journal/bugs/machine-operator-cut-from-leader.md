@@ -8,6 +8,6 @@
 
 **Fix** As for loaders: after 2 s without an answer, the command asks each coordinator to pass its request on (`OperatorRelay`), and keeps to the route that worked. A follower passes on only while it follows the same leader, so that a dead one holds up no failover. Every request was already safe to repeat.
 
-**Test** `OperatorRouteTest`.
+**Test** `OperatorRouteTest`, written with the fix. On real processes, with that one route cut, six commands failed before the fix and passed after it.
 
 **Cost** Such a command takes 2 s more.

@@ -20,4 +20,4 @@ If her later changes alter something, both stand.
 
 **Test** `WebStateTest.aLateVerdictDoesNotOverruleARemovalThatAlteredNothing` failed before the fix. `norAVerdictThatWasGivenAgain` and `aVerdictThatWaitedOverrulesNoChangeSinceItsArrival` came with it. The tester's script passes.
 
-**Cost** The history shows a verdict that was given again, and a removal of none. A change without a revision can get 503 at a gateway that has not yet heard of the record's last one.
+**Cost** The history shows a verdict that was given again, and a removal of none. A change without a revision can get 503 at a gateway that has not yet heard of the record's last one. That hit 1 of 150 changes to one record that were sent back to back to three gateways in turn.
