@@ -163,6 +163,8 @@ public final class Setup {
     ClusterConfig cluster = moved(before, plan);
     List<String> banks = writeAuthorities(plan, trusted);
     equipStandbys(_ -> true);
+    List<PeerAddress> coordinators = peers(cluster, "");
+    boolean regrouped = coordinators.size() > peers(before, "").size();
     for (ProcessEntry entry : keys.held(cluster)) {
       if (!Files.exists(layout.config(entry.getName()))) {
         writeJoiner(entry, cluster);
@@ -174,6 +176,11 @@ public final class Setup {
         noteMove(config, peers(before, entry.getBank()), addresses(cluster));
       }
       readdress(config, cluster);
+      if (regrouped && entry.getBank().isEmpty()) {
+        config.clearMembers().addAllMembers(coordinators);
+      } else if (regrouped) {
+        config.clearCoordinators().addAllCoordinators(coordinators);
+      }
       if (entry.getBank().isEmpty()) {
         banks.stream().filter(bank -> !old.getBanksList().contains(bank)).forEach(config::addBanks);
       } else {
@@ -286,7 +293,7 @@ public final class Setup {
       }
     }
     for (ProcessEntry entry : planned.values()) {
-      if (entry.getBank().isEmpty() || peers(before, entry.getBank()).isEmpty()) {
+      if (entry.getBank().isEmpty() ? !isElsewhere("", before, plan) : peers(before, entry.getBank()).isEmpty()) {
         throw new Refusal(
             entry.getName() + " can't be added: only a bank that is set up here can grow.");
       }
@@ -309,7 +316,9 @@ public final class Setup {
     keys.issue(entry, cluster.getLocal());
     var config = firstConfig(cluster, entry.getBank()).toBuilder();
     List<PeerAddress> all = peers(cluster, entry.getBank());
+    if (!entry.getBank().isEmpty()) {
     config.addAllJoiners(all.subList(Math.min(config.getFoundersCount(), all.size()), all.size()));
+    }
     recordTraffic(!config.getRecordTraffic().isEmpty(), entry, config);
     writeConfig(entry, config);
   }

@@ -143,6 +143,16 @@ class SetupTest {
   }
 
   @Test
+  void aFolderGoesBackFromOneCoordinatorToThree() throws IOException {
+    FolderPaths layout = trial();
+    List<String> names = List.of("coordinator-1", "coordinator-3", "north-node-01");
+    List<ProcessConfig> before = names.stream().map(name -> config(layout, name)).toList();
+    new Setup(layout.dir()).write(plan("hub coordinator\nn1 north\n"), List.of());
+    new Setup(layout.dir()).write(plan(HOSTS), List.of());
+    assertEquals(before, names.stream().map(name -> config(layout, name)).toList());
+  }
+
+  @Test
   void aDrillWithOneCoordinatorKnowsNoneOfProductions() throws IOException {
     FolderPaths layout = trial();
     new Setup(layout.dir()).write(plan("hub coordinator\ndrill north\n"), List.of());
