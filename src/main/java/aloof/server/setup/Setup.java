@@ -293,7 +293,9 @@ public final class Setup {
       }
     }
     for (ProcessEntry entry : planned.values()) {
-      if (entry.getBank().isEmpty() ? !isElsewhere("", before, plan) : peers(before, entry.getBank()).isEmpty()) {
+      if (entry.getBank().isEmpty()
+          ? !isElsewhere("", before, plan)
+          : peers(before, entry.getBank()).isEmpty()) {
         throw new Refusal(
             entry.getName() + " can't be added: only a bank that is set up here can grow.");
       }
@@ -317,7 +319,8 @@ public final class Setup {
     var config = firstConfig(cluster, entry.getBank()).toBuilder();
     List<PeerAddress> all = peers(cluster, entry.getBank());
     if (!entry.getBank().isEmpty()) {
-    config.addAllJoiners(all.subList(Math.min(config.getFoundersCount(), all.size()), all.size()));
+      config.addAllJoiners(
+          all.subList(Math.min(config.getFoundersCount(), all.size()), all.size()));
     }
     recordTraffic(!config.getRecordTraffic().isEmpty(), entry, config);
     writeConfig(entry, config);
