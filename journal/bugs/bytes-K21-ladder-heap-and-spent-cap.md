@@ -1,11 +1,11 @@
 # The ladder's heap has no bound, and a run can spend a cap in vain
 
-**Partly open:** a run can still spend a cap in vain. That can't change a list or pass a bank's limits.
+**Partly open:** many runs can still end a node with a small heap, and a run can spend a cap in vain. Neither can change a list or pass a bank's limits.
 
 **Found by** a review of the manual against the promises, by a model.
 
 **Showed as** a node with room for one classic run that takes 64 ladder runs, and a run that needs a quarter more than
-a bank's cap and spends all of it. The first was shown only as a missing refusal, not as a node out of memory.
+a bank's cap and spends all of it.
 
 **Cause** Only the classic method claimed its heap from `NodeSolver`. The ladder's depends on how many records stay
 open, which nobody knows beforehand. A region stops taking records at 48 million values, but each run has its own. The
@@ -16,7 +16,9 @@ whose growth takes all runs past 80% of the heap. A claim for the worst case wou
 and runs that wait for each other's memory on several nodes could wait for ever. So that nobody can have a night refused,
 the schedule's run drops the sessions of those that are set aside, which is to them as a restart of the node.
 
-The count errs low and follows the step, so many runs that each take a wide step at once can still end a node.
+That is not enough. With the fix, ten runs at once on 250,000 `uniform` records a node ended both nodes of a real cluster at `-Xmx160m`,
+before any was refused. What filled the heap was not found. The count errs low, follows the step, and leaves out the indexes and a step's
+working memory. Claiming a step's beam before it is taken is the next thing to try. No test shows this part.
 
 The forecast was left alone. A stricter one gives up runs that fit, as in
 [solver-forecast-gives-up-on-easy-run](solver-forecast-gives-up-on-easy-run.md).
