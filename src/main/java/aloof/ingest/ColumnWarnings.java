@@ -21,6 +21,7 @@ final class ColumnWarnings {
   private final Map<String, String> currencies = new HashMap<>();
   private long textIds;
   private long changedIds;
+  private boolean guardedIds;
   private String lastId = "";
   private long untimed;
   private long atEpoch;
@@ -29,6 +30,7 @@ final class ColumnWarnings {
   void addTextId(String id) {
     textIds++;
     changedIds += Ids.looksChanged(id) ? 1 : 0;
+    guardedIds |= id.length() > 1 && id.charAt(0) == '\'' && Character.isDigit(id.charAt(1));
     lastId = id;
   }
 
@@ -48,6 +50,7 @@ final class ColumnWarnings {
     later.currencies.forEach(this::addCurrency);
     textIds += later.textIds;
     changedIds += later.changedIds;
+    guardedIds |= later.guardedIds;
     lastId = later.textIds > 0 ? later.lastId : lastId;
     untimed += later.untimed;
     atEpoch += later.atEpoch;
@@ -67,6 +70,12 @@ final class ColumnWarnings {
       throw new Refusal(
           "%s: most ids are %s. Export them as plain text, or give --verbatim-ids if they are right."
               .formatted(table, changed));
+    }
+    // An export for spreadsheets changes only the ids that look like numbers, so one is enough.
+    if (guardedIds) {
+      throw new Refusal(
+          table
+              + ": an id has an apostrophe before a digit, as in an export for spreadsheets. Remove those, or give --verbatim-ids if they are right.");
     }
     // With text ids, a spreadsheet's line of sums passes for a record, and would lead the list.
     if (TOTALS.matcher(lastId).matches()) {

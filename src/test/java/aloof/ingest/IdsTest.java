@@ -69,6 +69,13 @@ class IdsTest {
   }
 
   @Test
+  void oneIdThatIsGuardedForASpreadsheetIsRefusedUnlessVerbatim() throws IOException {
+    Path file = Files.writeString(dir.resolve("in.csv"), "id,a,b\nab,1,2\n'7f,1,2\ncd,1,2\n");
+    assertRefused("apostrophe", () -> Scanned.of(TEXT, file));
+    assertEquals(3, Scanned.of(TEXT, file, options("verbatimIds", "")).rows.size());
+  }
+
+  @Test
   void aListOfIdsDrawsTheSameWarning() throws IOException {
     List<String> notes = new ArrayList<>();
     Path file = Files.writeString(dir.resolve("in.csv"), "id\n101\n102\n104.0\n");

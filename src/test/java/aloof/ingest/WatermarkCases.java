@@ -109,7 +109,7 @@ abstract class WatermarkCases {
     var source = new SqlSource(TestDatabase.at(url), query, "mark", overlap, false);
     try (var watermark = new Watermark(source, note, marks, false, notes::add);
         var scan = new Scan(schema, deleting, reading, null, Listener.SILENT);
-        var table = new SqlTable(source, "id", watermark)) {
+        var table = new SqlTable(source, reading.idColumn(), watermark)) {
       scan.read(table, batch -> ids.addAll(ids(batch)));
       note = watermark.toNote();
     }
@@ -164,6 +164,35 @@ abstract class WatermarkCases {
   })
   void eachNightTakesExactlyTheNewRows(String type, String low, String high) throws SQLException {
     takesExactlyTheNewRows(type == null ? localTime() : type, low, high);
+  }
+
+  @Test
+  void anotherIdColumnDoesNotShareTheWatermark() throws SQLException {
+    table("int");
+    insert("(1, 4), (2, 5)");
+    query = "SELECT id, id + 10 AS refund, mark, a, b FROM t";
+    assertEquals(List.of(1, 2), night());
+    reading = Scanned.options("idColumn", "refund");
+    assertRefused("another column of ids", this::night);
+  }
+
+  @Test
+  void idsThatAreAllSpelledAnewMakeNoRowNew() throws SQLException {
+    table("int");
+    insert("(1, 3), (2, 4), (3, 5)");
+    assertEquals(List.of(1, 2, 3), night());
+    query = "SELECT concat('00', id) AS id, mark, a, b FROM t";
+    assertRefused("as many others", this::night);
+  }
+
+  @Test
+  @KnownBug("clients-widened-id-revives-records")
+  void norDoSomeThatAre() throws SQLException {
+    table("int");
+    insert("(1, 3), (2, 4), (3, 5)");
+    assertEquals(List.of(1, 2, 3), night());
+    query = "SELECT concat(CASE id WHEN 1 THEN '0' ELSE '' END, id) AS id, mark, a, b FROM t";
+    assertEquals(List.of(), night());
   }
 
   @Test

@@ -1,6 +1,7 @@
 package aloof.ingest.sql;
 
 import aloof.ingest.table.Table;
+import aloof.model.Refusal;
 import aloof.model.Unavailable;
 import aloof.proto.WatermarkNote.Hashes;
 import aloof.proto.WatermarkNote.Range;
@@ -53,6 +54,8 @@ final class ClosedRanges {
   private HashFiles.Builder keys;
   private BigDecimal lastValue;
   private long rangeRows;
+  private long knownKeys;
+  private long unknownKeys;
 
   /**
    * With no range {@code before}, the rows below {@code wasOpenFrom} count as taken.
@@ -107,14 +110,25 @@ final class ClosedRanges {
             cut(lasts.get(range - 1), false);
           }
           after.add(before.get(range));
+          knownKeys += before.get(range).getKeys().getCount();
         }
       }
       while (cursor.more) {
         cursor.keep();
       }
     }
+    refuseRespelledKeys();
     cut(lastValue, true);
     return after;
+  }
+
+  /** The server spells a key, and no list of the ways in which it may change that is complete. */
+  private void refuseRespelledKeys() {
+    long earlier = before.stream().mapToLong(range -> range.getKeys().getCount()).sum();
+    if (knownKeys == 0 && unknownKeys == earlier && earlier > 1) {
+      throw new Refusal(
+          "The loader can't tell which rows are new, since all the older ones have gone and as many others have come, as when the id's or the watermark's type or character set changes. Cast it back, or go on with a query for only the later rows. --from-start takes all rows again, over any later change in the bank.");
+    }
   }
 
   /**
@@ -184,7 +198,10 @@ final class ClosedRanges {
         && (range < lasts.size()
             ? cursor.value.compareTo(lasts.get(range)) <= 0
             : cursor.value.compareTo(wasOpenFrom) < 0)) {
-      if (known.isNew(cursor.was)) {
+      if (!known.isNew(cursor.was)) {
+        knownKeys++;
+      } else {
+        unknownKeys++;
         surveyed.add(cursor.was);
         unknown =
             unknown == null

@@ -34,7 +34,7 @@ record RowHash(List<Integer> columns, boolean legacy) {
     return columns.stream().map(at -> name(source.get(at))).toList();
   }
 
-  private static int name(SqlColumn column) {
+  static int name(SqlColumn column) {
     return Hashing.sha256().hashString(column.name(), UTF_8).asInt();
   }
 

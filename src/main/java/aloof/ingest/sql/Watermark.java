@@ -69,6 +69,10 @@ public final class Watermark implements AutoCloseable {
       throw new Refusal(
           "The type of '" + mark.column().name() + "' has changed; load once with --from-start.");
     }
+    if (last.hasIdColumn() && last.getIdColumn() != RowHash.name(id)) {
+      throw new Refusal(
+          "This feed's watermark is for another column of ids. Give each --id-column a --query of its own. --from-start takes all rows again, over any later change in the bank.");
+    }
     pass = new Pass(session, mark, id, wanted);
     return pass;
   }
@@ -216,6 +220,7 @@ public final class Watermark implements AutoCloseable {
       return WatermarkNote.newBuilder()
           .setGeneration(generation)
           .addAllColumns(hash.names(columns))
+          .setIdColumn(RowHash.name(wasKey.id()))
           .setKind(mark.kind().name())
           .setValue(openFrom.toPlainString())
           .setHighest(highest.toPlainString())
