@@ -362,7 +362,9 @@ final class Analyst {
   private boolean late(RunRecord run) {
     // A clock may have been set back between passing the deadline and ending the run.
     long doubt = sim.marks().containsKey("fault WRONG_CLOCK") ? 2L * Nemesis.MAX_SKEW_MILLIS : 0;
-    long now = Math.min(run.getEndedAt(), process.now().toEpochMilli());
+    // An end before the start is the stamp of a leader that has heard only a slow clock since.
+    long ended = run.getEndedAt() < run.getRequestedAt() ? Long.MAX_VALUE : run.getEndedAt();
+    long now = Math.min(ended, process.now().toEpochMilli());
     return now + doubt >= run.getDeadline();
   }
 

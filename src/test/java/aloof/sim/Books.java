@@ -406,7 +406,7 @@ final class Books {
             .sorted()
             .toList();
     sim.check(receipt.getRows() == ids.size(), "An undo of %d rows gave %s", ids.size(), receipt);
-    touched.put(receipt.getPosition(), Set.copyOf(ids));
+    touched.put(receipt.getPosition(), touched.get(load));
     append(
         receipt.getPosition(),
         rows -> ids.forEach(id -> rows.compute(id, (_, _) -> before.get(id))));

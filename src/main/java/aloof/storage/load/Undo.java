@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
@@ -69,10 +70,13 @@ final class Undo {
     } catch (Refusal e) {
       command(CatalogCommand.newBuilder().setAbortTicket(ticket));
       // The load that touched the ids may be this same undo, sent twice.
-      var twin = peers.askCatalog(BankCalls.LOADS, LoadsQuery.newBuilder().setKey(key).build());
-      return new BankClient.Undone(
-          earlier(twin.getReceiptsList().stream().findFirst().orElseThrow(() -> e)), true);
+      return new BankClient.Undone(earlier(receiptOf(key).orElseThrow(() -> e)), true);
     }
+  }
+
+  private Optional<LoadReceipt> receiptOf(String loadKey) {
+    var query = LoadsQuery.newBuilder().setKey(loadKey).build();
+    return peers.awaitCatalog(BankCalls.LOADS, query).getReceiptsList().stream().findFirst();
   }
 
   private LoadReceipt earlier(LoadReceipt receipt) {
@@ -210,6 +214,10 @@ final class Undo {
     if (load.getPosition() < Catalog.undoableFrom(head)) {
       throw Catalog.tooLateToUndo();
     }
+    // A bank that went back meanwhile may have given the position to another load.
+    if (receiptOf(load.getKey()).filter(now -> now.getPosition() == load.getPosition()).isEmpty()) {
+      throw new Refusal("The bank has lost the load '" + load.getKey() + "'.");
+    }
     UndoChains chains = UndoChains.read(peers).upTo(head.getPosition());
     Set<Long> cancelled =
         load.getKeepsPast() ? chains.cancelledAfter(load.getPosition()) : Set.of();
@@ -294,7 +302,7 @@ final class Undo {
         .setUndoes(load.getPosition())
         .setDigest(Hashing.sha256().hashString(key, StandardCharsets.UTF_8).toString())
         .setRows(rows)
-        .setIds(rows)
+        .setIds(changes.getUntouched())
         .setAdded(changes.getAdded())
         .setReplaced(changes.getReplaced())
         .setRemoved(changes.getRemoved())

@@ -1,5 +1,6 @@
 package aloof.storage.replica;
 
+import aloof.model.Rows;
 import aloof.proto.CatalogHead;
 import aloof.proto.PieceRef;
 import aloof.proto.UndoReply;
@@ -83,8 +84,12 @@ public final class Undoer {
             LiveRow earlier = before.row(request.getExpiry() ? place : versions.previous(place));
             if (earlier != null) {
               returning.add(earlier);
+              earlier.addTo(rows);
+            } else {
+              // Also if it has no row now, or undoing this undo would overlook the id.
+              tombstones.add(pieces.get(piece), row, Rows.NO_TIME, PieceWriter.NO_ORIGIN);
             }
-            takeBack(lives.row(place), earlier, rows, tombstones, reply);
+            count(lives.row(place), earlier, reply);
           }
         }
       }
@@ -235,21 +240,16 @@ public final class Undoer {
     }
   }
 
-  private static void takeBack(
+  private static void count(
       @Nullable LiveRow now,
       @Nullable LiveRow before,
-      PieceWriter rows,
-      PieceWriter tombstones,
       UndoReply.Builder counts) {
     if (before != null && now != null) {
-      before.addTo(rows);
       counts.setReplaced(counts.getReplaced() + 1);
       counts.setUnchanged(counts.getUnchanged() + (before.sameAs(now) ? 1 : 0));
     } else if (before != null) {
-      before.addTo(rows);
       counts.setAdded(counts.getAdded() + 1);
     } else if (now != null) {
-      now.addTo(tombstones);
       counts.setRemoved(counts.getRemoved() + 1);
     }
   }

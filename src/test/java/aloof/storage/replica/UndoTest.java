@@ -9,6 +9,7 @@ import aloof.model.RecordId;
 import aloof.model.Refusal;
 import aloof.model.Rows;
 import aloof.model.Schema;
+import aloof.proto.CatalogCommand;
 import aloof.proto.LoadReceipt;
 import aloof.rpc.Role;
 import aloof.sim.SimProcess;
@@ -235,11 +236,45 @@ class UndoTest {
             load.isExpiry()
                 ? Maps.filterValues(before, row -> row.time() < load.expires()).keySet()
                 : Sets.filter(load.ids(), id -> live.containsKey(id) || before.containsKey(id)));
-    Done undo = new Done(receipt.getKey(), changed, new TreeMap<>(live), index, -1);
+    Set<RecordId> touched = load.isExpiry() ? changed : load.ids();
+    Done undo = new Done(receipt.getKey(), touched, new TreeMap<>(live), index, -1);
     changed.forEach(id -> live.compute(id, (_, _) -> before.get(id)));
     assertEquals(changed.size(), receipt.getRows());
     assertEquals(live.size() - undo.before().size(), receipt.getAdded() - receipt.getRemoved());
     return undo;
+  }
+
+  @Test
+  void aDeletionIsNotPutBackInPartOverAnIdThatWasGoneThenAndIsBackNow() {
+    SimBank bank = new SimBank(1, 3, SCHEMA);
+    bank.load(bank.rows(0, 3, 1));
+    String monday = bank.delete(bank.rows(0, 2, 1).keySet()).getKey();
+    String tuesday = bank.delete(bank.rows(1, 3, 1).keySet()).getKey();
+    String undone = bank.client.undo(tuesday).receipt().getKey();
+    String undoneToo = bank.client.undo(monday).receipt().getKey();
+    assertTrue(refusal(bank, undone).contains("1 of its 2 ids"));
+    bank.client.undo(undoneToo);
+    bank.client.undo(undone);
+    bank.assertHolds(Map.of());
+  }
+
+  @Test
+  void theUndoOfALoadThatItsBankLosesMeanwhileTakesBackNoOther() {
+    SimBank bank = new SimBank(1, 3, SCHEMA);
+    bank.load(bank.rows(0, 5, 1));
+    Runnable putBack = bank.copyMembers();
+    long lost = bank.load(bank.client, "lost", bank.rows(0, 5, 2)).getPosition();
+    bank.steps.withhold = CatalogCommand::hasBegin;
+    SimProcess other = bank.sim.process("other");
+    var undo = other.fork("undo", () -> bank.client(other).undo("lost"));
+    bank.sim.runUntil(() -> !bank.steps.withheld.isEmpty(), Duration.ofMinutes(1));
+    other.pause();
+    bank.steps.withhold = _ -> false;
+    putBack.run();
+    assertEquals(lost, bank.load(bank.rows(0, 5, 3)).getPosition());
+    other.resume();
+    bank.sim.runUntil(undo::isDone, Duration.ofMinutes(1));
+    bank.assertHolds(bank.rows(0, 5, 3));
   }
 
   @Test
