@@ -241,9 +241,7 @@ public final class Undoer {
   }
 
   private static void count(
-      @Nullable LiveRow now,
-      @Nullable LiveRow before,
-      UndoReply.Builder counts) {
+      @Nullable LiveRow now, @Nullable LiveRow before, UndoReply.Builder counts) {
     if (before != null && now != null) {
       counts.setReplaced(counts.getReplaced() + 1);
       counts.setUnchanged(counts.getUnchanged() + (before.sameAs(now) ? 1 : 0));
