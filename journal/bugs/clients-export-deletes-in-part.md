@@ -9,6 +9,6 @@
 **Fix.** One id with an apostrophe before a digit refuses its source, unless `--verbatim-ids` is given. Taking it off would be a guess.
 An apostrophe before anything else is still a part of the id, as an older test requires of `'-x`.
 
-**Test.** `IdsTest.oneIdThatIsGuardedForASpreadsheetIsRefusedUnlessVerbatim`, written with the fix.
+**Test.** `IdsTest.oneIdThatIsGuardedForASpreadsheetIsRefusedUnlessVerbatim`, which fails without the fix.
 
 **Cost.** Ids that really have that form need the option.

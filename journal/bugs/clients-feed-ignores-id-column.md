@@ -8,6 +8,6 @@
 
 **Fix.** The note names its id column, and a load with another is refused. Adding the column to the identity would start every existing feed anew.
 
-**Test.** `WatermarkCases.anotherIdColumnDoesNotShareTheWatermark`, written with the fix.
+**Test.** `WatermarkCases.anotherIdColumnDoesNotShareTheWatermark`, which fails without the fix.
 
 **Cost.** Such feeds need a query each. So does a feed whose id column is renamed, or `--from-start`.

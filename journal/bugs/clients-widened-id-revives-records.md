@@ -9,6 +9,6 @@
 **Fix.** A load is refused if no older row is known any more, and just as many unknown ones have come (`ClosedRanges`).
 **Open:** only some ids are respelled, or older rows came or went too. That looks like late rows. Hashing ids as UTF-8 without their leading zeros has not been tried.
 
-**Test.** `WatermarkCases.idsThatAreAllSpelledAnewMakeNoRowNew`, written with the fix. `norDoSomeThatAre` is expected to fail.
+**Test.** `WatermarkCases.idsThatAreAllSpelledAnewMakeNoRowNew`, which fails without the fix. `norDoSomeThatAre` is expected to fail.
 
 **Cost.** A table whose older rows are all replaced by as many others under old values is refused.
