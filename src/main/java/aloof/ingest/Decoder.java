@@ -12,6 +12,9 @@ import aloof.ingest.table.Values;
 import aloof.model.Limits;
 import aloof.model.Schema;
 import aloof.storage.piece.Batch;
+import java.util.regex.Pattern;
+import java.time.ZoneOffset;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -23,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns one block into checked records, and says what is wrong with the rest of its rows. */
 final class Decoder {
+  private static final Pattern RESPELLED_TIME = Pattern.compile("[-\\d]{10}T[:.\\d]+Z");
+  private static final EventTimes ISO_TIMES = new EventTimes(null, ZoneOffset.UTC);
+
   /** Columns become rows in tiles that stay in the processor's cache. */
   private static final int TILE_VALUES = 8192;
 
@@ -230,7 +236,7 @@ final class Decoder {
     if (timeCells != null) {
       column = plan.layout().time();
       Object time = timeCells.get(row);
-      times[good] = plan.times().millis(time);
+      times[good] = millis(time);
       columnWarnings.addTime(time, times[good]);
     }
   }
@@ -356,7 +362,7 @@ final class Decoder {
     if (timeCells != null) {
       // An empty time loads too, so a rounded one is marked instead.
       Object time = timeCells.get(row);
-      texts.add(time instanceof Float ? "rounded " + time : text(time));
+      texts.add(time instanceof Float ? "rounded " + time : timeText(time));
     }
     return fits
         ? new Reject(block.place(row), columnName, reason, refusedId, texts)
@@ -390,6 +396,23 @@ final class Decoder {
     } catch (BadCell _) {
       return text(cell);
     }
+  }
+
+  /** A text that could be read is respelled, since without its pattern day and month may swap. */
+  private String timeText(@Nullable Object cell) {
+    try {
+      long millis = cell instanceof String ? millis(cell) : Batch.NO_TIME;
+      return millis == Batch.NO_TIME ? text(cell) : Instant.ofEpochMilli(millis).toString();
+    } catch (BadCell _) {
+      return text(cell);
+    }
+  }
+
+  /** What {@link #timeText} wrote is read whatever the time format. */
+  private long millis(@Nullable Object cell) {
+    boolean respelled =
+        plan.fromRejects() && cell instanceof String text && RESPELLED_TIME.matcher(text).matches();
+    return (respelled ? ISO_TIMES : plan.times()).millis(cell);
   }
 
   /** Without its prefix, hex could load as a decimal number. */

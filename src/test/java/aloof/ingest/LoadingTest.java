@@ -289,6 +289,23 @@ class LoadingTest {
     }
   }
 
+  @Test
+  void anEmptyPollDoesNotKeepAnUndoneLoadsWatermark() throws Exception {
+    var database = new Postgres(dir);
+    try {
+      database.execute(
+          "CREATE TABLE polled AS SELECT g AS id, 1 AS a, 2 AS b, g / 2 AS seq FROM generate_series(9300, 9309) g");
+      var source =
+          new SqlSource(TestDatabase.at(database.url()), "TABLE polled", "seq", null, false);
+      assertEquals(10, feed(source, LoadKeys.given("polled"), () -> {}).stored().getAdded());
+      assertEquals(0, feed(source, LoadKeys.random(), () -> {}).stored().getRows());
+      client.undo("polled");
+      assertEquals(10, feed(source, LoadKeys.random(), () -> {}).stored().getAdded());
+    } finally {
+      database.stop();
+    }
+  }
+
   private Receipt feed(SqlSource source, LoadKeys keys, Runnable whileReading) {
     var listener =
         new Listener() {

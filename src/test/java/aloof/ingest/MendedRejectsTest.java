@@ -42,6 +42,15 @@ class MendedRejectsTest {
   }
 
   @Test
+  void timesSurviveTheirFormat() throws IOException {
+    ReadOptions american = options("timeColumn", "at", "timeFormat", "MM.dd.yyyy");
+    Path file = mended(AB, "id,a,b,at\n1,2,BAD,01.02.1971\n", american);
+    for (ReadOptions options : List.of(american, options("timeColumn", "at"))) {
+      assertEquals(List.of(366 * 86_400_000L), Scanned.of(AB, file, options).times);
+    }
+  }
+
+  @Test
   void textIdsSurviveTheEncodingOption() throws IOException {
     assertReloads(
         "Köln:[1.0, 7.0]", TEXT, "id,a,b\nKöln,1,BAD\n", options("encoding", ISO_8859_1.name()));

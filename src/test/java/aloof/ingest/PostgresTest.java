@@ -324,6 +324,13 @@ class PostgresTest extends ServerCases {
     assertEquals(List.of(), night());
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"point(3, 4)", "'192.168.100.200'::inet", "ROW(5)", "numrange(3, 4, '()')"})
+  void aValueOfSeveralPartsIsNoNumber(String value) {
+    query = "SELECT 3 AS id, 5 AS mark, " + value + " AS a, 2 AS b";
+    assertRefused("select numbers", this::night);
+  }
+
   @Test
   void aWiderTimeColumnMakesNoRowNew() {
     reading = options("timeColumn", "at");

@@ -50,6 +50,9 @@ record SqlColumn(String name, String quoted, int type, String conversion, boolea
       case "timestamptz" -> as(Types.TIMESTAMP_WITH_TIMEZONE, "%s", false);
       case "money" -> surely ? as(Types.NUMERIC, "%s::numeric", false) : this;
       case "bit", "varbit" -> surely ? as(type, "%s::text", true) : this;
+      // Like a composite's, their text may pass for a number, as (3,4) does for -3.4.
+      case "point", "tid", "record", "inet", "cidr", "numrange" ->
+          surely ? as(Types.STRUCT, "%s", false) : this;
       case "_money" -> as(Types.ARRAY, "%s::numeric[]", false);
       default -> this;
     };

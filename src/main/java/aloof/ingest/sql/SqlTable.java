@@ -4,6 +4,7 @@ import aloof.ingest.table.ColumnCells;
 import aloof.ingest.table.ColumnMap;
 import aloof.ingest.table.RowBlock;
 import aloof.ingest.table.Table;
+import aloof.model.Refusal;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Types;
@@ -72,6 +73,7 @@ public final class SqlTable implements Table {
 
   private Stream<RowBlock> query(SortedSet<Integer> all) throws SQLException {
     List<SqlColumn> columns = session.columns();
+    all.stream().map(columns::get).forEach(this::requireOneValue);
     int mark =
         watermark == null
             ? ColumnMap.NONE
@@ -100,6 +102,16 @@ public final class SqlTable implements Table {
             "SELECT " + what + " " + session.from(pass == null ? "1 = 1" : pass.condition()), size);
     return Stream.generate(() -> nextBlock(results, selected, selected.indexOf(mark), size))
         .takeWhile(block -> block.rows() > 0);
+  }
+
+  /** An id may be any text. */
+  private void requireOneValue(SqlColumn column) {
+    if (column.type() == Types.STRUCT
+        && !ColumnMap.key(column.name()).equals(ColumnMap.key(idColumn))) {
+      throw new Refusal(
+          "The column '%s' holds points, addresses, ranges or records; select numbers from it."
+              .formatted(column.name()));
+    }
   }
 
   private RowBlock nextBlock(ResultSet results, List<Integer> selected, int mark, int size) {

@@ -46,12 +46,7 @@ public final class Watermark implements AutoCloseable {
     this.folder = folder;
     this.dryRun = dryRun;
     this.listener = listener;
-    WatermarkNote committed;
-    try {
-      committed = WatermarkNote.parseFrom(note == null ? ByteString.EMPTY : note);
-    } catch (InvalidProtocolBufferException e) {
-      throw new IllegalStateException("The catalog's watermark is unreadable", e);
-    }
+    WatermarkNote committed = parse(note == null ? ByteString.EMPTY : note);
     last = source.fromStart() ? WatermarkNote.getDefaultInstance() : committed;
     generation = committed.getGeneration() + 1;
     if (note != null && !dryRun) {
@@ -84,6 +79,19 @@ public final class Watermark implements AutoCloseable {
       KeptFiles.keep(folder, note);
     }
     return note.toByteString();
+  }
+
+  /** Whether a note says more than the last. One that doesn't would outlast that one's undo. */
+  public boolean hasMoved(ByteString note) {
+    return !parse(note).toBuilder().setGeneration(last.getGeneration()).build().equals(last);
+  }
+
+  private static WatermarkNote parse(ByteString note) {
+    try {
+      return WatermarkNote.parseFrom(note);
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException("The catalog's watermark is unreadable", e);
+    }
   }
 
   /** One load's reading of the source. */
