@@ -12,9 +12,8 @@ import aloof.ingest.table.Values;
 import aloof.model.Limits;
 import aloof.model.Schema;
 import aloof.storage.piece.Batch;
-import java.util.regex.Pattern;
-import java.time.ZoneOffset;
 import java.time.Instant;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -22,6 +21,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Turns one block into checked records, and says what is wrong with the rest of its rows. */

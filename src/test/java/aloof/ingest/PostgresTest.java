@@ -325,7 +325,8 @@ class PostgresTest extends ServerCases {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"point(3, 4)", "'192.168.100.200'::inet", "ROW(5)", "numrange(3, 4, '()')"})
+  @ValueSource(
+      strings = {"point(3, 4)", "'192.168.100.200'::inet", "ROW(5)", "numrange(3, 4, '()')"})
   void aValueOfSeveralPartsIsNoNumber(String value) {
     query = "SELECT 3 AS id, 5 AS mark, " + value + " AS a, 2 AS b";
     assertRefused("select numbers", this::night);
