@@ -1,6 +1,6 @@
 # A run's bytes omit its end, count twice, and lose a round
 
-**Partly open:** a failover still loses a round's replication.
+**Partly open:** a failover still loses the replication since the last save, which comes every 80 KB or so.
 
 **Found by** a review of the manual against the promises, by a model.
 
@@ -12,10 +12,11 @@ the commit and each bank's copy of the list.
 **Fix** `ByteShares` divides each socket count: a run gets its own messages and an equal part of the rest. The last
 write and the banks' copies are added by the size of their contents, and kept out of other runs' shares. Envelopes are
 not guessed: on real processes the report was short by 49 bytes sent and under 400 received for each bank, and by about
-3,000 among the coordinators, which includes the run's announcement. While runs overlap, a message that is half through
-the socket when one ends can count in part for that one.
+3,000 among the coordinators, which includes the run's announcement. The equal parts were wrong for a message that is
+half through the socket: see [bytes-overlapping-runs](bytes-overlapping-runs.md).
 
-Only the leader sees all bytes between the coordinators, and it saves its count once a round. What it had not saved
+Only the leader sees all bytes between the coordinators, and it saves its count each round and
+[by the bytes](bytes-double-failover.md). What it had not saved
 dies with it. A successor saw only its own connection, and a write that saves the count is itself replicated, so saving
 more often only shrinks the gap. Followers that report their counts to the successor would close it, and were not built.
 

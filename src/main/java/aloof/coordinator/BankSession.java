@@ -373,6 +373,12 @@ final class BankSession {
         .build();
   }
 
+  /** Fixes the run's share of the link for its last write. */
+  void closeCount(long run) {
+    meter.follow(lead.history);
+    meter.close(run);
+  }
+
   /**
    * Both ends count the same bytes, and each forgets some when it fails over. The larger count is
    * the truer one.

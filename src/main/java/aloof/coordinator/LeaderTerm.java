@@ -53,7 +53,7 @@ public final class LeaderTerm {
       Scheduler scheduler) {
     this.term = term;
     this.log = log;
-    this.replication = new ByteShares(log::replicationBytes);
+    this.replication = new ByteShares(log::replicationBytes, ByteShares.Rest.SPLIT);
     this.lastRestore = log.lastRestore();
     this.ledger = ledger;
     this.history = ledger.history();
@@ -99,10 +99,16 @@ public final class LeaderTerm {
     return replication.of(run);
   }
 
+  /** Fixes that share for the run's last write. */
+  void closeReplication(long run) {
+    replication.follow(history);
+    replication.close(run);
+  }
+
   /** Keeps a run's last write out of other runs' shares, and returns the bytes of its copies. */
   long replicateLast(long commandBytes) {
     long bytes = commandBytes * Math.max(0, seating().getHoldersCount() - 1);
-    replication.note(ByteShares.ENDED, bytes);
+    replication.queued(ByteShares.ENDED, bytes);
     return bytes;
   }
 

@@ -25,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 final class RunBanks implements Banks {
   private final RunRecord run;
   private final LeaderTerm lead;
+  private final Runnable onTraffic;
   private final NavigableMap<String, BankSession> lines = new TreeMap<>();
   private final CompletableFuture<Void> closed = new CompletableFuture<>();
 
@@ -34,7 +35,8 @@ final class RunBanks implements Banks {
   private final List<String> called = new ArrayList<>();
   private final Set<String> failing = new TreeSet<>();
 
-  RunBanks(RunRecord run, LeaderTerm lead, Collection<BankSession> sessions) {
+  RunBanks(RunRecord run, LeaderTerm lead, Collection<BankSession> sessions, Runnable onTraffic) {
+    this.onTraffic = onTraffic;
     this.run = run;
     this.lead = lead;
     decided = !Admission.isMembers(run);
@@ -70,11 +72,13 @@ final class RunBanks implements Banks {
       if (isClosed() || policyStop().isPresent()) {
         throw new Unavailable("The run has stopped.");
       }
+      onTraffic.run();
       BankReply reply = line.solve(request, closed);
       answered = true;
       return reply;
     } finally {
       noteAnswer(line.bank(), answered);
+      onTraffic.run();
     }
   }
 

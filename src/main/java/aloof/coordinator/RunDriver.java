@@ -17,7 +17,9 @@ import aloof.solve.coordinator.RunKeeper;
 import aloof.solve.coordinator.RunSolver;
 import aloof.solve.plan.MeasuredPlanner;
 import aloof.solve.protocol.BrokenInvariant;
+import aloof.task.Signal;
 import java.lang.System.Logger.Level;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -28,11 +30,22 @@ import java.util.concurrent.CompletableFuture;
 final class RunDriver implements RunKeeper {
   private static final System.Logger LOG = System.getLogger("aloof.coordinator");
 
+  /** With so many unsaved bytes a save is due. Its envelopes cost about 2% of that. */
+  private static final long UNSAVED_BYTES = 64 << 10;
+
+  /** A larger tally is saved less often, so that saves alone never make the next one due. */
+  private static final long UNSAVED_PER_TALLY_BYTE = 64;
+
+  // A call reaches the socket soon after it is made, so the checks start often and then thin out.
+  private static final long FIRST_CHECK_MILLIS = 2;
+  private static final long LAST_CHECK_MILLIS = 500;
+
   private final RunRecord run;
   private final long id;
   private final LeaderTerm lead;
   private final RunBanks banks;
   private final RunTally earlier;
+  private final Signal traffic;
 
   private volatile Progress progress;
 
@@ -43,7 +56,8 @@ final class RunDriver implements RunKeeper {
     this.run = run;
     this.id = run.getQuestion().getRun();
     this.lead = lead;
-    banks = new RunBanks(run, lead, lines);
+    traffic = new Signal(lead.scheduler);
+    banks = new RunBanks(run, lead, lines, traffic::fire);
     RunTally saved = lead.ledger.saved(id).tally();
     earlier = saved.getBanksCount() > 0 ? saved : run.getTally();
     progress = earlier.getProgress();
@@ -54,6 +68,7 @@ final class RunDriver implements RunKeeper {
   /** Returns when the run has ended or the lead is lost. */
   void drive() {
     CompletableFuture<Outcome> solving = lead.scheduler.fork("solve run " + id, this::solve);
+    lead.scheduler.start("keep the counts of run " + id, this::keepCounts);
     while (true) {
       CompletableFuture<Void> change = lead.changed.next();
       if (solving.isDone() || stopped()) {
@@ -71,6 +86,37 @@ final class RunDriver implements RunKeeper {
         lead.scheduler.sleep(LeaderTerm.RETRY);
       }
     }
+  }
+
+  /**
+   * A round can move megabytes, and a gateway's count is only in its memory. Saving by the bytes
+   * bounds what is lost if both ends fail.
+   */
+  private void keepCounts() {
+    long pause = FIRST_CHECK_MILLIS;
+    while (!banks.isClosed() && isOurs()) {
+      CompletableFuture<Void> moved = traffic.next();
+      RunTally now = tally();
+      long unsaved = bytes(now) - bytes(lead.ledger.saved(id).tally());
+      if (unsaved >= UNSAVED_BYTES + UNSAVED_PER_TALLY_BYTE * now.getSerializedSize()) {
+        try {
+          lead.write(saving(round(), now));
+        } catch (Unavailable | Refusal _) {
+          lead.scheduler.sleep(LeaderTerm.RETRY);
+        }
+      }
+      lead.scheduler.await(moved, Duration.ofMillis(pause));
+      pause = moved.isDone() ? FIRST_CHECK_MILLIS : Math.min(2 * pause, LAST_CHECK_MILLIS);
+    }
+  }
+
+  private static long bytes(RunTally tally) {
+    return RunResult.crossSiteBytes(RunRecord.newBuilder().setTally(tally).build());
+  }
+
+  private LedgerCommand.Builder saving(int round, RunTally tally) {
+    return LeaderTerm.command()
+        .setSave(LedgerCommand.Save.newBuilder().setRun(id).setRound(round).setTally(tally));
   }
 
   private Outcome solve() {
@@ -242,6 +288,8 @@ final class RunDriver implements RunKeeper {
    * they count by their contents: the tally itself, and so many bytes beside it.
    */
   private RunTally lastTally(long toCoordinator, long toBank) {
+    lead.closeReplication(id);
+    earlier.getBanksList().forEach(bank -> banks.line(bank.getBank()).closeCount(id));
     RunTally counted = tally();
     long own = counted.getSerializedSize();
     RunTally.Builder tally = counted.toBuilder();
@@ -262,9 +310,7 @@ final class RunDriver implements RunKeeper {
   public void save(int round) {
     // Until then a later leader could get another pin, from a bank that was restored meanwhile.
     awaitSnapshot();
-    var save =
-        LeaderTerm.command()
-            .setSave(LedgerCommand.Save.newBuilder().setRun(id).setRound(round).setTally(tally()));
+    var save = saving(round, tally());
     // Only counts would be lost with this write, so the next round need not wait for it.
     var _ = lead.scheduler.fork("save counts", () -> lead.write(save));
   }

@@ -2,6 +2,7 @@ package aloof.gateway;
 
 import aloof.ledger.History;
 import aloof.proto.FromBank;
+import aloof.proto.RunRecord;
 import aloof.proto.ToBank;
 import aloof.rpc.Link;
 import java.util.ArrayList;
@@ -17,14 +18,17 @@ public final class LinkMeter {
   private final boolean atBank;
   private final List<Link<?>> open = new ArrayList<>();
   private Bytes closed = new Bytes(0, 0);
-  private final ByteShares sent = new ByteShares(() -> total().sent);
-  private final ByteShares received = new ByteShares(() -> total().received);
+  private final ByteShares sent;
+  private final ByteShares received;
 
   /** The run of each unanswered call, since an answer doesn't name it. */
   private final Map<Long, Long> calls = new HashMap<>();
 
   private LinkMeter(boolean atBank) {
     this.atBank = atBank;
+    var rest = atBank ? ByteShares.Rest.DROPPED : ByteShares.Rest.TO_THE_LAST;
+    sent = new ByteShares(() -> total().sent, rest);
+    received = new ByteShares(() -> total().received, rest);
   }
 
   static LinkMeter atBank() {
@@ -43,6 +47,7 @@ public final class LinkMeter {
         links.remove();
       }
     }
+    (atBank ? sent : received).dropQueue();
     open.add(link);
   }
 
@@ -50,23 +55,42 @@ public final class LinkMeter {
     if (message.hasSolve()) {
       long run = message.getSolve().getQuestion().getRun();
       calls.put(message.getCall(), run);
-      received.note(run, message.getSerializedSize());
+      note(received, !atBank, run, message.getSerializedSize());
     }
     for (var list : message.getSync().getPage().getListsList()) {
-      received.note(ByteShares.ENDED, list.getPacked().size());
+      note(received, !atBank, ByteShares.ENDED, list.getPacked().size());
+    }
+    for (RunRecord run : message.getSync().getPage().getRunsList()) {
+      if (run.getStatus() != RunRecord.Status.RUNNING) {
+        note(received, !atBank, ByteShares.ENDED, run.getTally().getSerializedSize());
+      }
     }
   }
 
   public synchronized void note(FromBank message) {
     Long run = message.hasSolved() ? calls.remove(message.getCall()) : null;
     if (run != null) {
-      sent.note(run, message.getSerializedSize());
+      note(sent, atBank, run, message.getSerializedSize());
+    }
+  }
+
+  private static void note(ByteShares shares, boolean outgoing, long run, long bytes) {
+    if (outgoing) {
+      shares.queued(run, bytes);
+    } else {
+      shares.arrived(run, bytes);
     }
   }
 
   /** The run's share since the first call for it. */
   public synchronized Bytes during(long run) {
     return new Bytes(sent.of(run), received.of(run));
+  }
+
+  /** Fixes the run's share for its last write. */
+  public synchronized void close(long run) {
+    sent.close(run);
+    received.close(run);
   }
 
   /** Starts counting for the running runs, and drops those that have ended. */

@@ -323,6 +323,33 @@ class CoordinatorTest {
   }
 
   @Test
+  void aFailureOfBothEndsInMidRoundKeepsTheBytes() {
+    assertBytesOutliveBothEnds(Duration.ofSeconds(1));
+  }
+
+  @Test
+  @KnownBug("bytes-double-failover")
+  void aFailureOfBothEndsKeepsTheBytesOfItsLastMoment() {
+    assertBytesOutliveBothEnds(Duration.ZERO);
+  }
+
+  private void assertBytesOutliveBothEnds(Duration untilTheyFail) {
+    RunRecord started = startRun();
+    Played a = new Played("a");
+    a.sync(1);
+    a.link.send(ToBank.newBuilder().setUnavailable("x".repeat(500_000)).build());
+    log.replicationBytes += 1000;
+    sim.runFor(untilTheyFail);
+    a.link.close();
+    log.leads = false;
+    sim.runFor(Duration.ofSeconds(15));
+    log.leads = true;
+    RunTally tally = tallyAtEnd(started);
+    assertTrue(tally.getBanks(0).getBytesReceived() >= 500_000, tally.toString());
+    assertEquals(1000, tally.getReplicationBytes());
+  }
+
+  @Test
   @KnownBug("bytes-K25-run-bytes-are-inexact")
   void aFailoverLosesNoReplicatedBytes() {
     RunRecord started = startRun();

@@ -18,6 +18,7 @@ public final class HeldLink<M extends Message> implements Link<M> {
   private final CompletableFuture<Void> closed = new CompletableFuture<>();
   private final Caller peer;
   private long bytes;
+  public long received;
 
   public HeldLink(Caller peer) {
     this.peer = peer;
@@ -66,6 +67,6 @@ public final class HeldLink<M extends Message> implements Link<M> {
 
   @Override
   public long bytesReceived() {
-    return 0;
+    return received;
   }
 }
