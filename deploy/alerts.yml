@@ -39,6 +39,11 @@ groups:
         for: 5m
         annotations:
           summary: "{{ $labels.bank }} has no link."
+      - alert: AloofLedgerHeld
+        expr: max(aloof_ledger_held) == 1
+        for: 1h
+        annotations:
+          summary: The ledger was restored, and no night runs until aloof schedule --resume.
   # At every site.
   - name: aloof
     rules:

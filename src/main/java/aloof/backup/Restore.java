@@ -16,7 +16,7 @@ public final class Restore {
    * Returns once the backup is the site's state.
    *
    * @param name a bank's, or the empty string for the ledger
-   * @param notices told why the restored bank answers nobody yet, and of its keep rule
+   * @param notices told why the restored bank answers nobody yet, of its keep rule, and of a repeat
    */
   public static Summary run(
       ClusterFolder cluster, String name, Path dir, Consumer<String> notices) {
@@ -34,7 +34,16 @@ public final class Restore {
     try {
       put(state, folder, site, name);
     } catch (Refusal e) {
-      throw site.naming(e);
+      if (!site.wasRestoredFrom(state)) {
+        throw site.naming(e);
+      }
+      // A restored bank has no way to confirm its pieces again, so its repeat can't succeed.
+      if (!name.isEmpty() || !site.save().isUntouchedRestoreOf(state)) {
+        throw new Refusal(
+            "It was restored from this backup already: aloof status shows what is still to come. "
+                + e.getMessage());
+      }
+      notices.accept("It was restored from this backup already, and no setting has changed since.");
     }
     if (!name.isEmpty()) {
       site.awaitAdmission().ifPresent(notices);

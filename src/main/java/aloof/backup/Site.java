@@ -92,6 +92,16 @@ final class Site {
     restore(RestoreCommand.newBuilder().setFinish(finish).build());
   }
 
+  /** False also if the site can't say. */
+  boolean wasRestoredFrom(SiteState backup) {
+    try {
+      return backup.isRestoredBy(
+          ask(BackupService.RESTORED, Empty.getDefaultInstance()).getValue());
+    } catch (Unavailable | Refusal _) {
+      return false;
+    }
+  }
+
   /** Emptied machines have often only just been started. */
   private void restore(RestoreCommand command) {
     askFor(PATIENCE, BackupService.RESTORE, command);

@@ -67,6 +67,20 @@ record SiteState(ByteString bytes, RaftSnapshot snapshot) {
     return (digest().asReadOnlyByteBuffer().getLong() & UPPER_HALF) | (random >>> 32) | 1;
   }
 
+  /** Whether the restore with this key was one of this state. */
+  boolean isRestoredBy(long key) {
+    return key != 0 && (key & UPPER_HALF) == (restoreKey(0) & UPPER_HALF);
+  }
+
+  /** Whether this is a ledger that was restored from the backup, and still awaits its operator. */
+  boolean isUntouchedRestoreOf(SiteState backup) {
+    LedgerState now = ledger();
+    return backup.isRestoredBy(lastRestore())
+        && now.getShutOutBy().isEmpty()
+        && (now.getRestored() || now.getSettings().getHeld())
+        && now.getSettingsKeysList().equals(backup.ledger().getSettingsKeysList());
+  }
+
   private List<Long> stamps() {
     return Stored.parse(BackupStamps.parser(), machine(BackupService.STAMPS)).getStampsList();
   }
@@ -86,8 +100,7 @@ record SiteState(ByteString bytes, RaftSnapshot snapshot) {
       return false;
     }
     if (lastRestore() != earlier.lastRestore()) {
-      return (lastRestore() & UPPER_HALF) == (earlier.restoreKey(0) & UPPER_HALF)
-          && holdsLoadsOf(earlier);
+      return earlier.isRestoredBy(lastRestore()) && holdsLoadsOf(earlier);
     }
     return catalog().getHead().getOrigin() == earlier.catalog().getHead().getOrigin()
         && ledger().getHistory().getLedgerId() == earlier.ledger().getHistory().getLedgerId()

@@ -186,13 +186,16 @@ final class InboundLink implements Consumer<FromBank> {
       throw new Refusal(
           "It speaks link version " + hello.getVersion() + ", not " + Dialer.VERSION + ".");
     }
-    // A bank that joined later was founded with a later version.
+    // A bank that joined later was founded with a later version. A restored ledger may have to
+    // announce that again, and it can't come into force without the word of this former member.
     if (Schemas.orFirst(leader.lead.history.status().getSchemasList(), leader.lead.ledger.schema())
         .stream()
         .filter(
             version ->
                 version.getState() == SchemaVersion.State.IN_FORCE
-                    || version.getState() == SchemaVersion.State.REPLACED)
+                    || version.getState() == SchemaVersion.State.REPLACED
+                    || (version.getState() == SchemaVersion.State.ANNOUNCED
+                        && hello.getLedgerId() != 0))
         .noneMatch(version -> version.getSchema().equals(hello.getSchema()))) {
       throw new Refusal(
           "Its schema differs from the ledger's in names, order, transforms, scales or ids.");

@@ -180,6 +180,7 @@ public final class Incarnation implements StateMachine {
   private boolean isExempt(Caller caller, Method<?, ?> method, BooleanSupplier restoring) {
     return caller.role().serves()
         || method.equals(BackupService.RESTORE)
+        || method.equals(BackupService.RESTORED)
         || (caller.role() == Role.BACKUP
             && !lacksSafeguards(current())
             && (OF_BACKUPS.contains(method) || restoring.getAsBoolean()));

@@ -1,5 +1,6 @@
 package aloof.backup;
 
+import static org.junit.jupiter.api.Assertions.assertAll;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -125,6 +126,7 @@ class BackupTest {
               .statusCode());
       assertDamageIsNamed(cluster, backup);
       assertHas(Aloof.run(restore).ok().err(), "--take-over");
+      assertHas(Aloof.run(restore).exits(2).err(), "from this backup already");
       cluster.takeOver(BANK);
       assertEquals(disclosed, cluster.run("disclosures", "--bank", BANK, "--json").ok().json());
       assertHas(ask(cluster, bo, "GET verdicts", "").body(), "fraud");
@@ -374,6 +376,43 @@ class BackupTest {
     List<String> coordinators = List.of("coordinator-1", "coordinator-2", "coordinator-3");
     coordinators.forEach(cluster::wipe);
     coordinators.forEach(cluster.local()::start);
+  }
+
+  private static String metric(TestCluster cluster, String name) {
+    return Monitors.text(cluster, "coordinator-1", "/metrics")
+        .lines()
+        .filter(line -> line.startsWith("aloof_" + name + " "))
+        .map(line -> line.split(" ", 2)[1])
+        .findFirst()
+        .orElse("");
+  }
+
+  @Test
+  void aRestoredLedgerShowsItsHoldAndTheAgeOfItsList() {
+    try (TestCluster cluster = TestCluster.start(dir, 1, 1, "--features", 1)) {
+      load(cluster, 0);
+      cluster.run("run", "--neighbors", 1).ok();
+      Eventually.holds("a list", () -> !metric(cluster, "list_timestamp_seconds").isEmpty());
+      String listed = metric(cluster, "list_timestamp_seconds");
+      cluster.run("run", "--neighbors", 1, "--snapshot", 1).ok();
+      cluster.run("backup", "--ledger", "--to", dir.resolve("saved")).ok();
+      emptyTheLedger(cluster);
+      Object[] restore = {"restore", "--ledger", "--from", dir.resolve("saved")};
+      String done = cluster.run(restore).ok().out();
+      cluster.up();
+
+      assertAll(
+          () -> assertEquals(listed, metric(cluster, "list_timestamp_seconds")),
+          () -> assertEquals("1.0", metric(cluster, "ledger_held")),
+          () -> assertHas(cluster.run("status").ok().out(), "--resume"),
+          () -> assertTrue(cluster.run("status", "--json").ok().json().path("held").asBoolean()),
+          () -> assertEquals(done, cluster.run(restore).ok().out()));
+      cluster.run("retention", "40d").ok();
+      assertHas(cluster.run(restore).exits(2).err(), "holds snapshots");
+      cluster.run("schedule", "--resume").ok();
+      assertFalse(cluster.run("status").ok().out().contains("--resume"));
+      Eventually.holds("no hold", () -> metric(cluster, "ledger_held").equals("0.0"));
+    }
   }
 
   @Test

@@ -11,6 +11,8 @@ import aloof.model.Schema;
 import aloof.model.Schema.Feature;
 import aloof.model.Transform;
 import aloof.sim.Pool;
+import aloof.proto.ProcessConfig;
+import aloof.server.process.Configs;
 import aloof.testing.Aloof;
 import aloof.testing.Eventually;
 import aloof.testing.Https;
@@ -320,6 +322,36 @@ class SchemaChangeTest {
     assertPooled(first);
   }
 
+  private void restoreTheLedger() {
+    List<String> coordinators = List.of("coordinator-1", "coordinator-2", "coordinator-3");
+    coordinators.forEach(cluster::wipe);
+    coordinators.forEach(cluster.local()::start);
+    cluster.run("restore", "--ledger", "--from", dir.resolve("backup")).ok();
+  }
+
+  @Test
+  void aBankThatJoinedWithAForgottenVersionAgreesToItAgain() throws IOException {
+    start(schema("a", "b"), "1,1");
+    cluster.run("backup", "--ledger", "--to", dir.resolve("backup")).ok();
+    Schema later = schema("a/2");
+    cluster.run("schema", "--set", file(later)).ok();
+    awaitInForce();
+    Path authority = cluster.local().addBank("east", 1);
+    Path config = cluster.local().layout().config("east-node-01");
+    var founded = Configs.read(config, ProcessConfig.getDefaultInstance()).toBuilder();
+    Configs.write(config, founded.setSchema(later.toMessage()).build());
+    cluster.run("banks", "--add", authority).ok();
+    cluster.up();
+    load("east", 0, ROWS, "a").ok();
+    assertPooled(later);
+
+    restoreTheLedger();
+    cluster.run("banks", "--add", authority).ok();
+    cluster.run("schema", "--set", file(later)).ok();
+    awaitInForce();
+    assertPooled(later);
+  }
+
   @Test
   void aLedgerFromBeforeAChangeUsesItsNumberAgain() throws IOException {
     Schema first = schema("a", "b");
@@ -327,10 +359,7 @@ class SchemaChangeTest {
     assertPooled(first);
     cluster.run("backup", "--ledger", "--to", dir.resolve("backup")).ok();
     cluster.run("schema", "--set", file(schema("a"))).ok();
-    List<String> coordinators = List.of("coordinator-1", "coordinator-2", "coordinator-3");
-    coordinators.forEach(cluster::wipe);
-    coordinators.forEach(cluster.local()::start);
-    cluster.run("restore", "--ledger", "--from", dir.resolve("backup")).ok();
+    restoreTheLedger();
     cluster.up();
 
     Schema other = schema("b/3", "a");

@@ -2,6 +2,7 @@ package aloof.cli.cluster;
 
 import aloof.cli.common.ClusterOption;
 import aloof.cli.common.Text;
+import aloof.ledger.Ledger;
 import aloof.ledger.RunJson;
 import aloof.ledger.RunResult;
 import aloof.proto.BankHealth;
@@ -66,6 +67,9 @@ final class StatusCommand implements Runnable {
       lines.add("No run is under way.");
     }
     runs.forEach(run -> lines.add(describe(run, status)));
+    if (status.overview().filter(overview -> overview.getSettings().getHeld()).isPresent()) {
+      lines.add(Ledger.HELD);
+    }
     lines.add("");
     int width = banks(status).stream().mapToInt(String::length).reduce(12, Math::max);
     status.ledger().ifPresent(ledger -> describe("coordinators", width, ledger, "", lines));
@@ -139,6 +143,7 @@ final class StatusCommand implements Runnable {
         .ifPresent(
             overview -> {
               json.put("leader", overview.getLeader());
+              json.put("held", overview.getSettings().getHeld());
               json.put("runs", running(status).stream().map(RunJson::summary).toList());
             });
     status.ledger().ifPresent(ledger -> json.put("coordinators", json(ledger)));

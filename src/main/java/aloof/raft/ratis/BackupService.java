@@ -41,6 +41,10 @@ public final class BackupService {
   public static final Method<RestoreCommand, Empty> RESTORE =
       method("Restore", RestoreCommand.getDefaultInstance(), Empty.getDefaultInstance());
 
+  /** The key of the last restore, or 0. */
+  public static final Method<Empty, Int64Value> RESTORED =
+      method("Restored", Empty.getDefaultInstance(), Int64Value.getDefaultInstance());
+
   /** Notes that a backup is durable, with the time at which it was taken. */
   public static final Method<Int64Value, Empty> DONE =
       method("Done", Int64Value.getDefaultInstance(), Empty.getDefaultInstance());
@@ -67,6 +71,7 @@ public final class BackupService {
     endpoint.serve(SAVE, (_, _) -> service.save());
     endpoint.serve(READ, (_, part) -> service.read(part));
     endpoint.serve(RESTORE, (_, command) -> service.restore(command));
+    endpoint.serve(RESTORED, (_, _) -> service.lastRestore());
     endpoint.serve(DONE, (_, taken) -> service.note(taken.getValue()));
     return service;
   }
@@ -74,6 +79,11 @@ public final class BackupService {
   /** When the last backup was taken, or 0. */
   public long lastMillis() {
     return last.millis();
+  }
+
+  private Int64Value lastRestore() {
+    log.catchUp(TIMEOUT);
+    return Int64Value.of(log.lastRestore());
   }
 
   private Empty note(long takenMillis) {

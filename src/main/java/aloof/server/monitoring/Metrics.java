@@ -108,6 +108,10 @@ public final class Metrics {
             .register(registry);
       }
     }
+    flag(
+        "ledger.held",
+        "The ledger was restored, and the nights wait for its operator",
+        coordinator.ledger().settings().getHeld());
     member(coordinator.ledger().history(), backups);
   }
 
@@ -137,11 +141,19 @@ public final class Metrics {
                     "last.run.committed",
                     "The newest run that ended has a list",
                     status == RunRecord.Status.COMMITTED));
-    history.latest().ifPresent(this::list);
+    history.latest().ifPresent(run -> list(run, history));
   }
 
-  private void list(RunRecord run) {
-    gauge("list.timestamp.seconds", "When the newest list was committed", run.getEndedAt() / 1e3);
+  private void list(RunRecord run, History history) {
+    // Not the run's own time, or a rerun of an old snapshot would pass for a new list.
+    history
+        .snapshot(run.getQuestion().getSnapshot())
+        .ifPresent(
+            snapshot ->
+                gauge(
+                    "list.timestamp.seconds",
+                    "When the latest list's snapshot was requested",
+                    snapshot.getRequestedAt() / 1e3));
     gauge("list.run.seconds", "How long its run took", RunResult.seconds(run));
     gauge("list.records", "The records it covers", RunResult.records(run));
     gauge("list.cross.site.bytes", "Its run's traffic", RunResult.crossSiteBytes(run));
