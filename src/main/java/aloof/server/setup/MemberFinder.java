@@ -25,7 +25,7 @@ public final class MemberFinder {
   private final SeatingFile memo;
   private final Supplier<Network> network;
   private final Scheduler scheduler;
-  private final Seats seats;
+  private volatile Seats seats;
 
   /** Guarded by this. */
   private long nextLook;
@@ -77,12 +77,32 @@ public final class MemberFinder {
     if (!answers(asked, remembered)) {
       answers(processes.stream().map(ProcessEntry::getAddress).toList(), remembered);
     }
+    if (isRefoundedElsewhere(remembered)) {
+      seats =
+          new Seats(
+              remembered.getHoldersList().stream()
+                  .map(holder -> new Member(holder.getName(), holder.getAddress()))
+                  .toList());
+    }
     Seating found = seats.current();
     boolean refounded = found.getFounding() != 0 && remembered.getVersion() > 0;
     if ((found.getVersion() > 0 || refounded) && !found.equals(remembered)) {
       memo.write(found);
     }
     return found;
+  }
+
+  /**
+   * Whether the ledger was founded anew where its coordinators had moved to, so that no seating
+   * leads there any more. A bank is different: a node that answers need not be a member.
+   */
+  private boolean isRefoundedElsewhere(Seating remembered) {
+    Seating found = seats.current();
+    return found.getFounding() != 0
+        && found.getVersion() == 0
+        && processes.stream().allMatch(entry -> entry.getBank().isEmpty())
+        && !known().containsAll(Seats.addresses(remembered))
+        && !answers(known(), remembered);
   }
 
   /** A replaced member with an empty disk knows less than the folder, and is no answer. */
