@@ -74,3 +74,17 @@ Another checker, a model that wrote none of these, read each against its form be
 | `SimRaft` | A member without a quorum may forget a leader that it can't reach | As a real follower does at its election timeout. It happens by chance, so stale beliefs still occur |
 | `Analyst` | An opt-in on emptied machines doesn't outlast their restore | The old check was wrong, since a restore replaces the policy. It excuses only a declined run. The check that no run gets more than was allowed is unchanged |
 | `ByteRules` | A list's entry excuses 1 byte, not 40 | Stricter |
+
+## Not yet checked
+
+| Test | Change |
+|---|---|
+| `NightsTest` | A run in the 12 hours before a night now shares its cap, so five cases expect less to leave. The one that wanted both caps is expected to fail |
+| `TestBank` | It notes whether a run is a routine one, as the ledger does |
+| `SetupTest.aDrillOnFewerMachinesKnowsNoneOfProduction` | A config may name production's address as one that it must not call |
+| `UndoTest`'s model, and the simulation's `Books` | An undo touches all of its load's ids |
+| The simulation's `Analyst.late` | A run's end that is stamped before its start says nothing, so only the true time counts |
+| `PolicyTest`'s edit without a revision, three cases of `LateCommandTest`, and `HangupsTest` | They go by a request's arrival |
+| `RaftFolderTest.alsoOneThatThisReleaseHasNeverOpened` | Replaced by `RefoundingTest` |
+| `HistoryGapsTest`'s lagging bank | It is fed pages until it has caught up |
+| The script `operator-snapshot-number-used-twice` | It runs `schedule --resume` before a bank cuts |
