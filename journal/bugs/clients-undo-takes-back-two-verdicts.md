@@ -9,9 +9,11 @@ wrong if U came after the second verdict was confirmed.
 
 **Fix** A draft keeps the change that its last one wrote over, and U goes back to that. A refused change doesn't count,
 nor does Enter on an unchanged note. The note that U puts back may never have reached the bank, so it is taken for
-erased only if the history shows an erasure and lacks it.
+erased only if the history shows an erasure and lacks it. The tester's typing fuzzer then showed that an unconfirmed
+note that was undone stayed in the field, and went out with her next verdict. U now puts the earlier note there.
 
-**Test** `MishapsPageTest.undoTakesBackOnlyTheLastOfUnconfirmedChanges`, and the tester's script.
+**Test** `MishapsPageTest.undoTakesBackOnlyTheLastOfUnconfirmedChanges` and
+`anUnconfirmedNoteThatWasUndoneDoesNotStayAsADraft`, and the tester's script.
 
 **Cost** On a record whose notes were erased earlier, U may refuse to put back a note that was never confirmed, and
 says "Not undone".

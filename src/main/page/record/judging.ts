@@ -88,7 +88,8 @@ export function undo(show: (id: string) => void) {
         ...(typed && { note, restores: noteOf(previous) }),
       });
     } else if (draft?.decision && draft.unanswered?.length) {
-      change({ ...draft, ...backTo(draft.before) });
+      const { before, note, made } = draft;
+      change({ ...draft, ...backTo(before), note: before && note === made?.note ? before.note : note });
     } else if (draft?.decision) {
       keepNote(id, draft.note, draft.before);
     } else return;

@@ -293,6 +293,18 @@ class MishapsPageTest {
   }
 
   @Test
+  void anUnconfirmedNoteThatWasUndoneDoesNotStayAsADraft() {
+    open(86);
+    browser.press("n", "why", Keys.ENTER, "f");
+    browser.shows("#saved");
+    browser.block(CHANGES);
+    browser.press("n", " not", Keys.ENTER);
+    browser.shows("#verdict", "Not confirmed");
+    browser.press("u");
+    browser.holds("#note", "why");
+  }
+
+  @Test
   void aFailedSaveIsSentAgain() {
     open(7);
     browser.block(CHANGES);
