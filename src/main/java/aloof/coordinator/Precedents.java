@@ -6,6 +6,8 @@ import aloof.proto.RunRecord;
 import aloof.proto.TimeWindow;
 import aloof.solve.coordinator.RunKeeper.Precedent;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 
@@ -27,11 +29,20 @@ final class Precedents {
         .snapshot(question.getSnapshot())
         .flatMap(
             snapshot ->
-                history.newestRun(
+                oldest(
+                    history,
                     snapshot.getRequestedAt(),
                     like.and(earlier -> Precedent.isRepeated(earlier.getQuestion(), question))))
         .or(() -> history.newestRun(run.getRequestedAt() - RECENT.toMillis(), like))
         .map(earlier -> new Precedent(earlier.getQuestion(), history.list(earlier)));
+  }
+
+  /** A later rerun may have done with fewer candidates, thanks to leases. */
+  private static Optional<RunRecord> oldest(
+      History history, long since, Predicate<RunRecord> wanted) {
+    List<RunRecord> runs = new ArrayList<>();
+    history.walkRuns(run -> run.getRequestedAt() >= since && runs.add(run));
+    return runs.reversed().stream().filter(wanted).findFirst();
   }
 
   private static boolean alike(RunRecord earlier, RunRecord run) {

@@ -74,7 +74,10 @@ final class MemoryConsortium implements Banks {
   volatile Schema schema;
 
   final List<BankSolver> gateways = new ArrayList<>();
-  long cap = -1;
+  volatile long cap = -1;
+
+  /** Whether the cap also binds a run's own records, however free they are, as a bank's does. */
+  boolean capsOwn;
 
   /** Every bank's position at a snapshot. */
   LongUnaryOperator positions = snapshot -> snapshot;
@@ -285,7 +288,8 @@ final class MemoryConsortium implements Banks {
         Set<RecordId> out = disclosed.computeIfAbsent(bank, _ -> new LinkedHashSet<>());
         int taken = 0;
         while (taken < batch.size()
-            && (counted().size() < most || isFree(run, batch.get(taken).id()))) {
+            && (counted().size() < most || isFree(run, batch.get(taken).id()))
+            && (!capsOwn || out.size() < most)) {
           counted().add(batch.get(taken).id());
           out.add(batch.get(taken).id());
           leftNow.computeIfAbsent(bank, _ -> ConcurrentHashMap.newKeySet()).add(batch.get(taken++));
@@ -459,7 +463,11 @@ final class MemoryConsortium implements Banks {
                   scheduler)
               .solve();
       if (outcome instanceof Outcome.Proposal proposal) {
-        lists.put(kind, new RunKeeper.Precedent(question.build(), proposal.list()));
+        lists.merge(
+            kind,
+            new RunKeeper.Precedent(question.build(), proposal.list()),
+            (old, now) ->
+                RunKeeper.Precedent.isRepeated(old.question(), now.question()) ? old : now);
       }
       return new Result(
           outcome, last[0], disclosed.values().stream().mapToLong(Set::size).sum(), bytes.sum());

@@ -227,6 +227,41 @@ class SolverNightsTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRerunSpendsNoRoomOnAnotherRunsRecords(boolean cold) {
+    inSeveralOrders(
+        threads -> {
+          MemoryConsortium consortium = consortium("cards", 4000, 2, 1, threads);
+          consortium.capsOwn = true;
+          consortium.run(Question.newBuilder().setTop(1000).setNeighbors(K));
+          var question = Question.newBuilder().setTop(200).setNeighbors(K);
+          consortium.rerun(question);
+          List<Entry> list = consortium.run(question).list();
+          Set<RecordId> first = Set.copyOf(consortium.disclosedIds());
+          consortium.cap = consortium.mostDisclosed();
+          assertEquals(list, consortium.rerun(question.setCold(cold)).list());
+          assertTrue(first.containsAll(consortium.disclosedIds()));
+        });
+  }
+
+  @Test
+  void aCapThatIsRaisedAfterItHasForbiddenAnOfferHolds() {
+    inSeveralOrders(
+        threads -> {
+          MemoryConsortium consortium = consortium("cards", 4000, 2, 1, threads);
+          consortium.cap = 1;
+          consortium.listener =
+              (_, reply) -> {
+                if (reply.getSurvey().hasWithheld()) {
+                  consortium.cap = Long.MAX_VALUE;
+                }
+              };
+          assertEquals(TOP, run(consortium).list().size());
+          assertEquals(Long.MAX_VALUE, consortium.cap);
+        });
+  }
+
   /** A cap of 1 lets out only what it already counts, at every bank. */
   private static void rerunWithNoRoom(MemoryConsortium consortium, Question.Builder question) {
     consortium.cap = Long.MAX_VALUE;

@@ -10,7 +10,7 @@ import java.util.Optional;
 
 /**
  * What a run does about offers that their banks withhold: those that a limit forbids and, in a
- * rerun, those that never left before. Which records are offered depends on the order of replies,
+ * rerun, those that the first run didn't send. Which records are offered depends on the order of replies,
  * and the last ones are mostly needless. So the run waits for every verdict, and then tries what
  * costs no limit anything, before it lets a new record out or gives up.
  */
@@ -18,15 +18,20 @@ final class Impasse {
   private final List<BankLine> banks;
   private final Optional<Question> earlier;
   private final boolean repeats;
+  private boolean confined;
   private boolean sparing;
   private boolean thorough;
   private boolean exact;
+
+  /** How many records had come when the banks were last asked again. */
+  private long sentAtDoubt = -1;
 
   /** {@code earlier} is that of the run's precedent. */
   Impasse(Question question, Optional<Question> earlier, List<BankLine> banks) {
     this.banks = banks;
     this.earlier = earlier;
     repeats = earlier.filter(old -> Precedent.isRepeated(old, question)).isPresent();
+    confined = repeats;
     sparing = repeats;
   }
 
@@ -43,7 +48,7 @@ final class Impasse {
   }
 
   Guidance.Builder guide(Guidance.Builder guidance) {
-    return guidance.setSparing(sparing).setThorough(thorough || isNear(banks));
+    return guidance.setRepeatedRun(confined ? earlier.orElseThrow().getRun() : 0).setSparing(sparing).setThorough(thorough || isNear(banks));
   }
 
   /** Whether every candidate is to get its score, however far under the floor its bound is. */
@@ -53,17 +58,24 @@ final class Impasse {
 
   /** For when all else has stopped, and this bank still withholds an open record. */
   Optional<Outcome> resolve(BankLine withholding) {
+    long sent = banks.stream().mapToLong(bank -> bank.sent).sum();
     if (!thorough) {
       // An earlier run may have settled it by a search at home, or by a candidate that no other
       // record needs.
       thorough = true;
       earlier.ifPresent(old -> banks.forEach(bank -> bank.disclose(again(old))));
+    } else if (confined) {
+      confined = false;
     } else if (sparing) {
       sparing = false;
     } else if (repeats && !exact) {
       // A verdict stops at any bound under the floor, and the first run's may have been tighter.
       // This can cost many times the run, so it only takes the place of giving up.
       exact = true;
+    } else if (sent != sentAtDoubt) {
+      // A resting bank isn't surveyed, and its limits may have changed since.
+      sentAtDoubt = sent;
+      banks.forEach(BankLine::doubt);
     } else {
       return Optional.of(new Outcome.OutOfReach(withholding.survey.getLimit()));
     }

@@ -31,7 +31,7 @@ public interface RunKeeper {
     }
   }
 
-  /** The run that this one repeats, or else the newest like it. */
+  /** The first run that this one repeats, or else the newest like it. */
   default Optional<Precedent> precedent() {
     return Optional.empty();
   }

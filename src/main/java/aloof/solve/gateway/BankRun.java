@@ -258,7 +258,7 @@ final class BankRun {
       // Read while the nodes open their indexes, so that they are at hand when they are asked for.
       recalled =
           view.scheduler()
-              .fork("recall hints", () -> discloser.recall(hints.recall(), room().most()));
+              .fork("recall hints", () -> discloser.recall(hints.recall(), room().most(), guidance));
     }
   }
 
@@ -281,6 +281,7 @@ final class BankRun {
 
   private void survey(Survey survey, Attempt asking, BankReply.Builder reply) {
     var _ = tokens.atLeast(survey.getLogged());
+    discloser.review();
     var _ =
         await(
             result -> {

@@ -52,7 +52,10 @@ final class Discloser {
   /** Of the logged records that this gateway has sent or checked. */
   private final Map<RecordId, Long> fingerprints = new ConcurrentHashMap<>();
 
-  private volatile @Nullable String limit;
+  /** The room that was left when a limit last forbade an offer. */
+  private volatile DisclosureLog.@Nullable Room full;
+
+  private final Map<Long, Set<RecordId>> sentEarlier = new ConcurrentHashMap<>();
   private volatile boolean scarce;
 
   /** {@code judged} has the logged records that have a verdict, with that as their bound. */
@@ -72,9 +75,9 @@ final class Discloser {
   record Recalled(List<Offer> offers, Map<RecordId, Hint> hints) {}
 
   /** They may take half of the room, since a few will turn out needless. */
-  Recalled recall(List<Hint> kept, long room) {
+  Recalled recall(List<Hint> kept, long room, Guidance guidance) {
     Map<RecordId, Hint> byId = new LinkedHashMap<>();
-    kept.stream().limit(room / 2).forEach(hint -> byId.put(new RecordId(hint.getName()), hint));
+    kept.stream().filter(hint -> !isOutside(new RecordId(hint.getName()), guidance)).limit(room / 2).forEach(hint -> byId.put(new RecordId(hint.getName()), hint));
     return new Recalled(unchanged(List.copyOf(byId.keySet())), byId);
   }
 
@@ -120,7 +123,7 @@ final class Discloser {
     List<Offer> chosen = withinShare(due);
     int logged = stage(chosen);
     if (logged < chosen.size()) {
-      limit = log.room(run, view.records()).limit();
+      full = log.room(run, view.records());
       forbidden.add(chosen.get(logged).id());
       // A limit has no room left, so only a record that takes none may still fit.
       due.stream().skip(logged).filter(this::takesRoom).map(Offer::id).forEach(forbidden::add);
@@ -144,12 +147,40 @@ final class Discloser {
 
   /** Whether an offer must stay at home for now. Any thread may ask. */
   boolean withholds(Offer offer, Guidance guidance) {
-    return forbidden.contains(offer.id()) || (guidance.getSparing() && isNew(offer));
+    return forbidden.contains(offer.id())
+        || isOutside(offer.id(), guidance)
+        || (guidance.getSparing() && isNew(offer));
+  }
+
+  /** See {@code Guidance.repeated_run}. */
+  private boolean isOutside(RecordId id, Guidance guidance) {
+    long earlier = guidance.getRepeatedRun();
+    if (earlier == 0) {
+      return false;
+    }
+    // Not computeIfAbsent, which would hold a lock while the log reads files.
+    Set<RecordId> sent = sentEarlier.get(earlier);
+    if (sent == null) {
+      sent = Set.copyOf(log.ids(earlier));
+      sentEarlier.put(earlier, sent);
+    }
+    return !sent.contains(id);
+  }
+
+  /** Lets the forbidden offers try again if a limit has changed or has room. Any thread may. */
+  void review() {
+    if (!forbidden.isEmpty()) {
+      DisclosureLog.Room room = log.room(run, view.records());
+      if (room.fresh() > 0 || !room.equals(full)) {
+        forbidden.clear();
+        scarce = room.fresh() < log.count(run);
+      }
+    }
   }
 
   /** The limit that last forbade an offer. Any thread may ask. */
   Optional<String> limit() {
-    return Optional.ofNullable(limit);
+    return Optional.ofNullable(full).map(DisclosureLog.Room::limit);
   }
 
   private int stage(List<Offer> offers) {
