@@ -16,9 +16,9 @@ whose growth takes all runs past 80% of the heap. A claim for the worst case wou
 and runs that wait for each other's memory on several nodes could wait for ever. So that nobody can have a night refused,
 the schedule's run drops the sessions of those that are set aside, which is to them as a restart of the node.
 
-That is not enough. With the fix, ten runs at once on 250,000 `uniform` records a node ended both nodes of a real cluster at `-Xmx160m`,
-before any was refused. What filled the heap was not found. The count errs low, follows the step, and leaves out the indexes and a step's
-working memory. Claiming a step's beam before it is taken is the next thing to try. No test shows this part.
+That is not enough. With the fix, ten runs at once on 250,000 `uniform` records a node ended both nodes of a real cluster, at `-Xmx160m` and at `-Xmx400m`,
+before any was refused. Class histograms showed mostly arrays of primitives that came and went, by their kinds the probes' working memory, which isn't counted.
+So a node would also have to limit how many runs compute at once, without letting a long search hold up the night. That was not built, and no test shows this part.
 
 The forecast was left alone. A stricter one gives up runs that fit, as in
 [solver-forecast-gives-up-on-easy-run](solver-forecast-gives-up-on-easy-run.md).

@@ -17,4 +17,15 @@ class PrecedentsTest {
     assertEquals(
         2, Precedents.find(test.ledger.run(run), test.history).orElseThrow().list().size());
   }
+
+  @Test
+  void everyRerunFollowsTheFirstRun() {
+    TestLedger test = new TestLedger();
+    long first = test.start(Ledger.OPERATOR, top(2));
+    test.commit(first);
+    var again = top(2).setSnapshot(test.ledger.run(first).getQuestion().getSnapshot());
+    test.commit(test.start(Ledger.OPERATOR, again));
+    var third = test.ledger.run(test.start(Ledger.OPERATOR, again));
+    assertEquals(first, Precedents.find(third, test.history).orElseThrow().question().getRun());
+  }
 }
