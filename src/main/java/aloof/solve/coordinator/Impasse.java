@@ -10,9 +10,9 @@ import java.util.Optional;
 
 /**
  * What a run does about offers that their banks withhold: those that a limit forbids and, in a
- * rerun, those that the first run didn't send. Which records are offered depends on the order of replies,
- * and the last ones are mostly needless. So the run waits for every verdict, and then tries what
- * costs no limit anything, before it lets a new record out or gives up.
+ * rerun, those that the first run didn't send. Which records are offered depends on the order of
+ * replies, and the last ones are mostly needless. So the run waits for every verdict, and then
+ * tries what costs no limit anything, before it lets a new record out or gives up.
  */
 final class Impasse {
   private final List<BankLine> banks;
@@ -48,7 +48,10 @@ final class Impasse {
   }
 
   Guidance.Builder guide(Guidance.Builder guidance) {
-    return guidance.setRepeatedRun(confined ? earlier.orElseThrow().getRun() : 0).setSparing(sparing).setThorough(thorough || isNear(banks));
+    return guidance
+        .setRepeatedRun(confined ? earlier.orElseThrow().getRun() : 0)
+        .setSparing(sparing)
+        .setThorough(thorough || isNear(banks));
   }
 
   /** Whether every candidate is to get its score, however far under the floor its bound is. */

@@ -258,7 +258,8 @@ final class BankRun {
       // Read while the nodes open their indexes, so that they are at hand when they are asked for.
       recalled =
           view.scheduler()
-              .fork("recall hints", () -> discloser.recall(hints.recall(), room().most(), guidance));
+              .fork(
+                  "recall hints", () -> discloser.recall(hints.recall(), room().most(), guidance));
     }
   }
 

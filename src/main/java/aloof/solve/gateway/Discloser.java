@@ -77,7 +77,10 @@ final class Discloser {
   /** They may take half of the room, since a few will turn out needless. */
   Recalled recall(List<Hint> kept, long room, Guidance guidance) {
     Map<RecordId, Hint> byId = new LinkedHashMap<>();
-    kept.stream().filter(hint -> !isOutside(new RecordId(hint.getName()), guidance)).limit(room / 2).forEach(hint -> byId.put(new RecordId(hint.getName()), hint));
+    kept.stream()
+        .filter(hint -> !isOutside(new RecordId(hint.getName()), guidance))
+        .limit(room / 2)
+        .forEach(hint -> byId.put(new RecordId(hint.getName()), hint));
     return new Recalled(unchanged(List.copyOf(byId.keySet())), byId);
   }
 
