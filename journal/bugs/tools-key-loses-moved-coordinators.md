@@ -6,7 +6,7 @@
 
 **Cause** A site that is founded anew has no handover in its seating, and a folder then goes by its own config. It also overwrote the addresses that it remembered, though they had just answered.
 
-**Fix** If only the remembered coordinators answer, they are the members, and they stay remembered.
+**Fix** If only the remembered coordinators answer, they are the members, and they stay remembered. A first fix asked for a new founding and failed on real processes, since an emptied ledger has none yet.
 
 **Test** `MemberFinderTest`, which failed before the fix.
 

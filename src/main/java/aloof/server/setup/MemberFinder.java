@@ -97,12 +97,13 @@ public final class MemberFinder {
    * leads there any more. A bank is different: a node that answers need not be a member.
    */
   private boolean isRefoundedElsewhere(Seating remembered) {
-    Seating found = seats.current();
-    return found.getFounding() != 0
-        && found.getVersion() == 0
+    // Any answer counts, since an emptied ledger has no founding until it is restored.
+    Seating any = Seating.getDefaultInstance();
+    return seats.current().getVersion() == 0
         && processes.stream().allMatch(entry -> entry.getBank().isEmpty())
         && !known().containsAll(Seats.addresses(remembered))
-        && !answers(known(), remembered);
+        && answers(Seats.addresses(remembered), any)
+        && !answers(known(), any);
   }
 
   /** A replaced member with an empty disk knows less than the folder, and is no answer. */

@@ -52,6 +52,7 @@ class MemberFinderTest {
     moved.addHoldersBuilder().setName("coordinator-1").setAddress("new:1");
     new SeatingFile(dir.resolve("seating")).write(moved.build());
     assertFinds(new Ledger("new:1", 1, 3));
+    assertFinds(new Ledger("new:1", 0, 0));
     assertFinds(new Ledger("new:1", 2, 0));
     assertFinds(new Ledger("new:1", 2, 0));
     assertFinds(new Ledger("old:1", 3, 0));
