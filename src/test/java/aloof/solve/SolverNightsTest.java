@@ -262,6 +262,17 @@ class SolverNightsTest {
         });
   }
 
+  @Test
+  void aRunThatIsSetAsideLeavesNoHintsForTheNight() {
+    MemoryConsortium consortium = consortium("cards", 4000, 2, 1);
+    LongAdder kept = new LongAdder();
+    consortium.watcher = (_, request) -> kept.add(request.hasKeep() ? 1 : 0);
+    consortium.run(Question.newBuilder().setTop(TOP).setNeighbors(K).setAside(true)).list();
+    assertEquals(0, kept.sum());
+    run(consortium).list();
+    assertTrue(kept.sum() > 0);
+  }
+
   /** A cap of 1 lets out only what it already counts, at every bank. */
   private static void rerunWithNoRoom(MemoryConsortium consortium, Question.Builder question) {
     consortium.cap = Long.MAX_VALUE;

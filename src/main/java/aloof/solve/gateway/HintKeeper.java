@@ -47,8 +47,11 @@ final class HintKeeper {
         .map(node -> view.machines().call(node, request));
   }
 
-  /** Never blocks. */
+  /** Never blocks. A run that is set aside keeps none: the night would spend its cap on them. */
   void keep(List<Hint> hints) {
+    if (question.getAside()) {
+      return;
+    }
     var _ =
         call(ShardRequest.newBuilder()
                 .setKeep(Hints.newBuilder().setKind(kind()).addAllHints(hints)))
