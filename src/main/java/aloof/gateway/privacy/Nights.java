@@ -126,7 +126,7 @@ record Nights(Disclosures disclosures, History history, Clocks.Now now) {
   /**
    * What each other run takes from a run's 24 hours. One of a night ignores those of earlier nights
    * that began 12 hours before it. So runs that began closer together share one cap of new records,
-   * whoever asked. A rerun's other records tell nothing new, and take nothing from the schedule's,
+   * whoever asked. A rerun's other records tell nothing new, and take nothing from a night without its list,
    * as on the allowance.
    */
   LongFunction<Window.Share> countedAgainst(RunRecord run) {
@@ -142,11 +142,11 @@ record Nights(Disclosures disclosures, History history, Clocks.Now now) {
             _ ->
                 find(number)
                     .filter(other -> of(other).filter(its -> due(its) < due(own.get())).isPresent())
-                    .map(other -> shareOfEarlier(other, run))
+                    .map(other -> shareOfEarlier(other, run, own.get()))
                     .orElse(Window.Share.ALL));
   }
 
-  private Window.Share shareOfEarlier(RunRecord other, RunRecord run) {
+  private Window.Share shareOfEarlier(RunRecord other, RunRecord run, RunRecord night) {
     long number = other.getQuestion().getRun();
     long asked = other.getRequestedAt();
     long began =
@@ -156,6 +156,7 @@ record Nights(Disclosures disclosures, History history, Clocks.Now now) {
     if (asked <= run.getRequestedAt() - APART.toMillis() && now.over(APART, number, began) == 0) {
       return Window.Share.NONE;
     }
-    return isScheduled(run) && !isScheduled(other) ? Window.Share.NEW : Window.Share.ALL;
+    boolean owesList = isScheduled(run) || hasFailed(night);
+    return owesList && !isScheduled(other) ? Window.Share.NEW : Window.Share.ALL;
   }
 }

@@ -256,14 +256,20 @@ final class Undo {
   }
 
   /**
-   * A rival that stands hinders any undo of its ids. This counts those that were taken back too.
+   * A rival that stands hinders any undo of its ids. This counts those that were taken back too, and the load itself.
    */
   private void requireNoRival(
       Fanout fanout, CatalogHead head, UndoRequest question, long untouched) {
     Set<Long> cancelled = new TreeSet<>(question.getCancelledList());
-    request.arrival().stream()
-        .flatMap(arrival -> Request.rivals(arrival, peers).stream())
-        .forEach(rival -> cancelled.remove(rival.getPosition()));
+    List<Long> rivals =
+        request.arrival().stream()
+            .flatMap(arrival -> Request.rivals(arrival, peers).stream())
+            .map(LoadReceipt::getPosition)
+            .toList();
+    if (rivals.contains(load.getPosition())) {
+      throw Request.overtaken();
+    }
+    rivals.forEach(cancelled::remove);
     var stricter = question.toBuilder().clearCancelled().addAllCancelled(cancelled).build();
     if (cancelled.size() < question.getCancelledCount()
         && gather(fanout, head, stricter).getUntouched() != untouched) {

@@ -127,6 +127,18 @@ class NightsTest {
   }
 
   @Test
+  void aRerunsRepeatsTakeNothingFromTheNextNightsMakeUp() {
+    bank.schedule();
+    assertEquals(90, after(0, "schedule", day(0).setSnapshot(50), 90));
+    bank.pass(Duration.ofHours(19));
+    long rerun = ask("operator", day(0).setSnapshot(50));
+    assertEquals(90, bank.record(rerun, LongStream.range(0, 90).toArray()));
+    bank.end(rerun, 90, 0);
+    assertEquals(0, after(5, "schedule", day(1), 0));
+    assertEquals(CAP, after(6, "operator", day(1), CAP));
+  }
+
+  @Test
   void aLateRerunsRepeatsTakeNothingFromTheNextNight() {
     bank.schedule();
     assertEquals(90, after(0, "schedule", full().setSnapshot(50), 90));

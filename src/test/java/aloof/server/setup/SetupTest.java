@@ -35,6 +35,7 @@ import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -149,7 +150,10 @@ class SetupTest {
     List<ProcessConfig> before = names.stream().map(name -> config(layout, name)).toList();
     new Setup(layout.dir()).write(plan("hub coordinator\nn1 north\n"), List.of());
     new Setup(layout.dir()).write(plan(HOSTS), List.of());
-    assertEquals(before, names.stream().map(name -> config(layout, name)).toList());
+    assertEquals(
+        before,
+        names.stream().map(name -> config(layout, name).toBuilder().clearMoved().build()).toList());
+    assertEquals(Map.of("hub:7400", "c1:7400"), config(layout, "coordinator-1").getMovedMap());
   }
 
   @Test

@@ -12,6 +12,7 @@ import aloof.sim.SimProcess;
 import aloof.storage.load.BankClient;
 import aloof.storage.load.Load;
 import aloof.storage.replica.SimBank.Row;
+import aloof.testing.KnownBug;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -127,6 +128,22 @@ class RivalsTest {
     bank.assertHolds(bank.rows(0, 9, 2));
     request().undo("day");
     bank.assertHolds(Map.of());
+  }
+
+  @Test
+  void anUndoDoesNotTakeBackALoadThatBeganAfterItArrived() {
+    BankClient late = request();
+    bank.load(bank.client, "day", bank.rows(0, 9, 2));
+    assertOvertaken(() -> late.undo("day"));
+    bank.assertHolds(bank.rows(0, 9, 2));
+  }
+
+  @Test
+  @KnownBug("requests-cut-hides-hang-up")
+  void anUploadThatReachesTheGatewayAfterItsCorrectionDoesNotOverruleIt() {
+    bank.load(bank.client, "corrected", bank.rows(0, 9, 3));
+    bank.load(request(), "draft", bank.rows(0, 9, 2));
+    bank.assertHolds(bank.rows(0, 9, 3));
   }
 
   @Test
