@@ -126,8 +126,8 @@ record Nights(Disclosures disclosures, History history, Clocks.Now now) {
   /**
    * What each other run takes from a run's 24 hours. One of a night ignores those of earlier nights
    * that began 12 hours before it. So runs that began closer together share one cap of new records,
-   * whoever asked. A rerun's other records tell nothing new, and take nothing from a night without its list,
-   * as on the allowance.
+   * whoever asked. A rerun's other records tell nothing new, and take nothing from a night without
+   * its list, as on the allowance.
    */
   LongFunction<Window.Share> countedAgainst(RunRecord run) {
     Optional<RunRecord> own = of(run);

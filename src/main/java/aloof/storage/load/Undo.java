@@ -256,7 +256,8 @@ final class Undo {
   }
 
   /**
-   * A rival that stands hinders any undo of its ids. This counts those that were taken back too, and the load itself.
+   * A rival that stands hinders any undo of its ids. This counts those that were taken back too,
+   * and the load itself.
    */
   private void requireNoRival(
       Fanout fanout, CatalogHead head, UndoRequest question, long untouched) {
