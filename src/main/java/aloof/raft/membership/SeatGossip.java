@@ -43,12 +43,12 @@ public final class SeatGossip {
     endpoint.serve(
         EXCHANGE,
         (caller, theirs) -> {
-          if (caller.role() == members) {
+          if (caller.role() == members && !seats.isOfAnotherPlace(theirs)) {
             seats.learn(theirs);
           }
           // First, since a log's founding reaches the seating before it reaches the folder.
           boolean unproven = hearsay.getAsBoolean();
-          Seating known = seats.committed();
+          Seating known = seats.told();
           return known.toBuilder().setHearsay(unproven && known.getFounding() != 0).build();
         });
   }
@@ -56,7 +56,7 @@ public final class SeatGossip {
   /** Compares seatings with one process, and says whether it answered. It never fails. */
   public CompletableFuture<Boolean> exchange(String address) {
     return network
-        .call(address, EXCHANGE, seats.committed(), TIMEOUT)
+        .call(address, EXCHANGE, seats.told(), TIMEOUT)
         .thenAccept(answer -> seats.hear(address, answer))
         .handle((_, failure) -> failure == null);
   }

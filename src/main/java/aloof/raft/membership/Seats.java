@@ -15,40 +15,35 @@ import java.util.function.Predicate;
  * one. Thread-safe.
  */
 public final class Seats {
-  /** In a domain that never resolves. */
-  private static final String NOWHERE = "gone.invalid:1";
-
   private final Predicate<Seating> store;
-  private final Map<String, String> moved;
+  private final Place place;
   private final Seating configured;
   private volatile Seating current;
 
   // Guarded by this.
   private final Map<String, Long> foundingAt = new HashMap<>();
+  private long arrivedWith;
   private CompletableFuture<Void> change = new CompletableFuture<>();
 
   /** Starts with the members that the config names. */
   public Seats(List<Member> members) {
-    this(members, Map.of(), _ -> true);
+    this(members, Place.UNKNOWN, Seating.getDefaultInstance(), _ -> true);
   }
 
   /** Goes on from the seating in a file, and keeps each newer one there. */
-  public Seats(List<Member> members, Map<String, String> moved, SeatingFile file) {
-    this(members, moved, file::write);
-    learn(file.read());
+  public Seats(List<Member> members, Place place, SeatingFile file) {
+    this(members, place, file.read(), file::write);
   }
 
-  /**
-   * @param moved the site's addresses from before it moved as a whole, each with today's or none.
-   *     Its folders still name the old ones, where the original of a copy may be running.
-   */
-  public Seats(List<Member> members, Map<String, String> moved, Predicate<Seating> store) {
-    this.moved = moved;
+  public Seats(List<Member> members, Place place, Seating stored, Predicate<Seating> store) {
+    this.place = place;
+    arrivedWith = place.isApartFrom(stored.getPlace()) ? stored.getVersion() : stored.getArrivedWith();
     this.store = store;
     var first = Seating.newBuilder();
     members.forEach(m -> first.addHoldersBuilder().setName(m.name()).setAddress(m.address()));
     configured = first.build();
     current = configured;
+    learn(stored);
   }
 
   public Seating current() {
@@ -61,6 +56,16 @@ public final class Seats {
     return known.getVersion() > 0 || known.getFounding() != 0
         ? known
         : Seating.getDefaultInstance();
+  }
+
+  /** The same, for another process of the site. */
+  Seating told() {
+    return committed().toBuilder().setPlace(place.id()).build();
+  }
+
+  /** A copy of the site on other machines has the same founding, but hands its own seats over. */
+  boolean isOfAnotherPlace(Seating told) {
+    return place.isApartFrom(told.getPlace());
   }
 
   public List<String> addresses() {
@@ -109,6 +114,9 @@ public final class Seats {
    * belongs to none until its log does.
    */
   synchronized void hear(String address, Seating answer) {
+    if (isOfAnotherPlace(answer)) {
+      return;
+    }
     learn(answer);
     long founding = answer.getHearsay() ? 0 : answer.getFounding();
     foundingAt.put(address, founding);
@@ -123,14 +131,17 @@ public final class Seats {
     }
   }
 
-  /** Until the first handover, the members are where this process's config says. */
+  /** Until the first handover at this place, the members are where this process's config says. */
   private void take(Seating committed) {
+    if (areApart(committed.getFounding(), current.getFounding())) {
+      arrivedWith = 0;
+    }
     Seating next =
         committed.getVersion() > 0
             ? readdressed(committed)
             : configured.toBuilder().setFounding(committed.getFounding()).build();
     // Stored first, since whoever hears of it from here may switch the old holder off.
-    var _ = store.test(next);
+    var _ = store(next);
     current = next;
     CompletableFuture<Void> awaited = change;
     change = new CompletableFuture<>();
@@ -138,17 +149,21 @@ public final class Seats {
   }
 
   private Seating readdressed(Seating committed) {
-    Seating.Builder here = committed.toBuilder().clearHearsay();
-    for (SeatHolder.Builder holder : here.getHoldersBuilderList()) {
-      String address = moved.getOrDefault(holder.getAddress(), holder.getAddress());
-      holder.setAddress(address.isEmpty() ? NOWHERE : address);
+    Seating.Builder here = committed.toBuilder().clearHearsay().clearPlace().clearArrivedWith();
+    if (committed.getVersion() <= arrivedWith) {
+      here.getHoldersBuilderList()
+          .forEach(holder -> holder.setAddress(place.addressOf(holder.getName())));
     }
     return here.build();
   }
 
   /** Stores the seating if a disk fault has kept it from that, and says whether it is stored. */
   public synchronized boolean store() {
-    return store.test(committed());
+    return store(committed());
+  }
+
+  private boolean store(Seating seating) {
+    return store.test(seating.toBuilder().setPlace(place.id()).setArrivedWith(arrivedWith).build());
   }
 
   /** Completes when a newer seating is learned. Take it before reading the current one. */

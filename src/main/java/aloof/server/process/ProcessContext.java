@@ -8,6 +8,7 @@ import aloof.proto.ProcessConfig;
 import aloof.proto.SeatHolder;
 import aloof.proto.Seating;
 import aloof.raft.membership.Member;
+import aloof.raft.membership.Place;
 import aloof.raft.membership.RaftFolder;
 import aloof.raft.membership.SeatGossip;
 import aloof.raft.membership.SeatingFile;
@@ -24,7 +25,9 @@ import java.lang.System.Logger.Level;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -89,7 +92,7 @@ public final class ProcessContext {
             self.name(), new DiskWatch.Probe(data), List.of(endpoint, network), scheduler);
     scheduler.keep("watch the disk", disk::runForever);
     scheduler.keep("heap", () -> HeapTrimmer.trimForever(scheduler));
-    seats = new Seats(members(config.getMembersList()), config.getMovedMap(), seatingFile(data));
+    seats = new Seats(members(config.getMembersList()), place(config), seatingFile(data));
     raft = new RaftFolder(data.resolve("raft"));
     // If the seating's file is lost, no single peer's founding may displace that of the log.
     seats.learn(raft.origin());
@@ -159,6 +162,14 @@ public final class ProcessContext {
     return peers.stream()
         .map(peer -> new Member(peer.getName(), Configs.address(peer.getAddress()).toString()))
         .toList();
+  }
+
+  public static Place place(ProcessConfig config) {
+    Map<String, String> addresses = new HashMap<>();
+    Stream.of(config.getJoinersList(), config.getFoundersList(), config.getMembersList())
+        .flatMap(peers -> members(peers).stream())
+        .forEach(machine -> addresses.put(machine.name(), machine.address()));
+    return new Place(config.getPlace(), addresses);
   }
 
   public static SeatingFile seatingFile(Path data) {

@@ -13,9 +13,11 @@ import aloof.server.process.Configs;
 import aloof.server.setup.ConsortiumPlan.Machine;
 import aloof.server.setup.FolderPaths.KeyFiles;
 import aloof.web.state.Tokens;
-import com.google.common.collect.Maps;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
+import com.google.common.hash.Hashing;
 import com.google.common.net.HostAndPort;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;
@@ -27,7 +29,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
@@ -172,13 +173,11 @@ public final class Setup {
       }
       ProcessConfig old = config(entry.getName());
       ProcessConfig.Builder config = old.toBuilder().setSchema(cluster.getSchema());
-      if (isElsewhere(entry.getBank(), before, plan)) {
-        noteMove(config, peers(before, entry.getBank()), addresses(cluster));
-      }
       readdress(config, cluster);
-      if (regrouped && entry.getBank().isEmpty()) {
-        config.clearMembers().addAllMembers(coordinators);
-      } else if (regrouped) {
+      if (isElsewhere(entry.getBank(), before, plan)) {
+        relocate(config, cluster, entry.getBank());
+      }
+      if (regrouped && !entry.getBank().isEmpty()) {
         config.clearCoordinators().addAllCoordinators(coordinators);
       }
       if (entry.getBank().isEmpty()) {
@@ -206,18 +205,30 @@ public final class Setup {
     return keys.held(cluster);
   }
 
-  /** The data folders may come along, and name the addresses of this move or of an earlier one. */
-  private static void noteMove(
-      ProcessConfig.Builder config, List<PeerAddress> before, Map<String, String> now) {
-    Map<String, String> move = new TreeMap<>();
-    before.forEach(peer -> move.put(peer.getAddress(), now.getOrDefault(peer.getName(), "")));
-    Map<String, String> earlier =
-        new TreeMap<>(Maps.transformValues(config.getMovedMap(), at -> move.getOrDefault(at, at)));
-    config.putAllMoved(earlier).putAllMoved(move);
+  /**
+   * The data folders may come along, and any machine may hold a seat in them, so the config names
+   * all. A group that an earlier move had made smaller gets its size back.
+   */
+  private static void relocate(ProcessConfig.Builder config, ClusterConfig cluster, String site) {
+    List<PeerAddress> all = peers(cluster, site);
+    String addresses = String.join(" ", Lists.transform(all, PeerAddress::getAddress));
+    config.setPlace(Hashing.sha256().hashString(addresses, StandardCharsets.UTF_8).asLong());
+    int seats =
+        MemberFinder.founders(
+                cluster.getProcessesList().stream()
+                    .filter(entry -> entry.getBank().equals(site))
+                    .toList())
+            .size();
+    boolean regrown = config.getMembersCount() < seats;
+    config.clearMembers().addAllMembers(all.subList(0, seats));
+    if (!site.isEmpty()) {
+      int founders = regrown ? all.size() : config.getFoundersCount();
+      config.clearFounders().addAllFounders(all.subList(0, founders));
+      config.clearJoiners().addAllJoiners(all.subList(founders, all.size()));
+    }
   }
 
   private static void readdress(ProcessConfig.Builder config, ClusterConfig cluster) {
-    addresses(cluster).values().forEach(config::removeMoved);
     ProcessConfig old = config.build();
     config
         .clearMembers()
@@ -299,9 +310,16 @@ public final class Setup {
         throw new Refusal(
             entry.getName() + " can't be added: only a bank that is set up here can grow.");
       }
-      append(cluster, machine(entry), false);
+      append(cluster, machine(entry), regrows(entry.getBank(), before, plan));
     }
     return cluster.build();
+  }
+
+  /** Whether a site that has only its group's members gets more, on other machines altogether. */
+  private static boolean regrows(String site, ClusterConfig before, ConsortiumPlan plan) {
+    return isElsewhere(site, before, plan)
+        && before.getProcessesList().stream()
+            .noneMatch(entry -> entry.getBank().equals(site) && entry.getApi().isEmpty());
   }
 
   private static boolean isElsewhere(String site, ClusterConfig before, ConsortiumPlan plan) {
@@ -319,7 +337,7 @@ public final class Setup {
     var config = firstConfig(cluster, entry.getBank()).toBuilder();
     List<PeerAddress> all = peers(cluster, entry.getBank());
     if (!entry.getBank().isEmpty()) {
-      config.addAllJoiners(
+      config.clearJoiners().addAllJoiners(
           all.subList(Math.min(config.getFoundersCount(), all.size()), all.size()));
     }
     recordTraffic(!config.getRecordTraffic().isEmpty(), entry, config);

@@ -24,6 +24,7 @@ import aloof.rpc.Role;
 import aloof.server.CoordinatorProcess;
 import aloof.server.NodeProcess;
 import aloof.server.process.Configs;
+import aloof.server.process.ProcessContext;
 import aloof.server.process.DataFolder;
 import aloof.server.process.TrustKeeper;
 import aloof.server.setup.ConsortiumPlan.Machine;
@@ -35,7 +36,6 @@ import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -114,33 +114,69 @@ class SetupTest {
     FolderPaths layout = trial();
     String three = HOSTS.replace("n4 north\n", "").replaceAll("n([1-3]) ", "drill$1 ");
     new Setup(layout.dir()).write(plan(three), List.of());
-    ProcessConfig drill = config(layout, "north-node-01");
-    assertFalse(drill.toBuilder().clearMoved().toString().contains("n4:"));
-    assertFalse(drill.getMovedMap().values().toString().contains("n4:"));
+    assertFalse(config(layout, "north-node-01").toString().contains("n4:"));
     assertFalse(Files.readString(layout.cluster()).contains("n4:"));
     assertFalse(Files.exists(layout.config("north-node-04")));
   }
 
-  /** Where a node with this config looks for the members, if its folder names n1, n2 and n4. */
-  private List<String> lookedFor(FolderPaths layout) {
+  /** Starts the first node with its data folder, which at first names n1, n2 and n4. */
+  private static Seats start(FolderPaths layout) {
     List<Member> first =
         Stream.of(1, 2, 3).map(n -> new Member("north-node-0" + n, "n" + n + ":7400")).toList();
     var file = new SeatingFile(layout.dir().resolve("seating"));
-    file.write(
-        Handovers.next(new Seats(first).current(), 2, new Member("north-node-04", "n4:7400")));
-    return new Seats(first, config(layout, "north-node-01").getMovedMap(), file).addresses();
+    if (file.read().getVersion() == 0) {
+      file.write(
+          Handovers.next(new Seats(first).current(), 2, new Member("north-node-04", "n4:7400")));
+    }
+    return new Seats(first, ProcessContext.place(config(layout, "north-node-01")), file);
+  }
+
+  private void move(FolderPaths layout, String hosts, String to) throws IOException {
+    new Setup(layout.dir()).write(plan(hosts.replaceAll("n([1-4]) ", to + "$1 ")), List.of());
   }
 
   @Test
   void foldersThatAreCopiedToOtherMachinesLookForTheirMembersThere() throws IOException {
     FolderPaths layout = trial();
-    Setup setup = new Setup(layout.dir());
     for (String site : List.of("copy", "third", "n")) {
-      setup.write(plan(HOSTS.replaceAll("n([1-4]) ", site + "$1 ")), List.of());
-      assertEquals(List.of(site + "1:7400", site + "2:7400", site + "4:7400"), lookedFor(layout));
+      move(layout, HOSTS, site);
+      assertEquals(
+          List.of(site + "1:7400", site + "2:7400", site + "4:7400"), start(layout).addresses());
     }
-    setup.write(plan(HOSTS.replace("n4 north\n", "").replaceAll("n([1-3]) ", "few$1 ")), List.of());
-    assertEquals(List.of("few1:7400", "few2:7400", "gone.invalid:1"), lookedFor(layout));
+    move(layout, HOSTS.replace("n4 north\n", ""), "few");
+    assertEquals(List.of("few1:7400", "few2:7400", "gone.invalid:1"), start(layout).addresses());
+  }
+
+  @Test
+  void alsoAfterALineOfTheHostsFileWasMended() throws IOException {
+    FolderPaths layout = trial();
+    move(layout, HOSTS.replace("n4 ", "typo "), "copy");
+    assertEquals("typo:7400", start(layout).addresses().getLast());
+    move(layout, HOSTS, "copy");
+    assertEquals("copy4:7400", start(layout).addresses().getLast());
+  }
+
+  @Test
+  void aSeatCanThenGoToAnOldHost() throws IOException {
+    FolderPaths layout = trial();
+    move(layout, HOSTS, "copy");
+    Seats seats = start(layout);
+    seats.learn(Handovers.next(seats.current(), 1, new Member("north-node-05", "n2:7400")));
+    assertEquals(List.of("copy1:7400", "n2:7400", "copy4:7400"), start(layout).addresses());
+  }
+
+  @Test
+  void aBankGoesBackFromOneMachineToAGroupOfThree() throws IOException {
+    FolderPaths layout = trial();
+    List<String> names = List.of("north-node-01", "north-node-03", "north-node-04");
+    List<ProcessConfig> before = names.stream().map(name -> config(layout, name)).toList();
+    move(layout, HOSTS.replaceAll("n[2-4] north\n", ""), "one");
+    move(layout, HOSTS, "n");
+    assertEquals(
+        before,
+        names.stream()
+            .map(name -> config(layout, name).toBuilder().clearPlace().clearMoves().build())
+            .toList());
   }
 
   @Test
@@ -152,8 +188,7 @@ class SetupTest {
     new Setup(layout.dir()).write(plan(HOSTS), List.of());
     assertEquals(
         before,
-        names.stream().map(name -> config(layout, name).toBuilder().clearMoved().build()).toList());
-    assertEquals(Map.of("hub:7400", "c1:7400"), config(layout, "coordinator-1").getMovedMap());
+        names.stream().map(name -> config(layout, name).toBuilder().clearPlace().build()).toList());
   }
 
   @Test
