@@ -11,6 +11,10 @@ pending, so a failed read let them go.
 **Fix** Keys also wait after a read that got no answer, a 5xx or a 429, since it is made again. The panel does this, so
 it holds for an undo, "Not saved", the Verdicts page and a lookup alike.
 
+The same happened on a record that the bank doesn't know and that has no history, as from a wrong link. It now gets a
+form that takes the letters and saves nothing. A record with a draft always gets a working one.
+
 **Test** `KeysPageTest.keysWaitForARecordThatIsNotAmongTheRowsAndCannotBeRead`, and the tester's script.
+`aNoteOnAnUnknownRecordIsNotTakenForKeys` failed before the second fix.
 
 **Cost** While such a record can't be read, J, K and Esc wait too. A click leaves it.

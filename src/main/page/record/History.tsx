@@ -6,7 +6,7 @@ import { Failure } from '../ui/forms';
 import { Typed } from '../ui/parts';
 import { discard } from './drafts';
 import { VerdictChip } from './labels';
-import { done, showChange } from './saving';
+import { done, erasures, showChange } from './saving';
 
 export const VerdictLine = ({ event }: { event: Schemas['VerdictEvent'] }) => (
   <>
@@ -23,6 +23,7 @@ export function History({ known }: { known: Schemas['VerdictHistory'] }) {
     async () => {
       const replaces = verdict?.revision ?? 0;
       await call('DELETE /v1/verdicts', { query: { id, replaces } });
+      erasures.set(id, Math.max(replaces, history[0]?.revision ?? 0));
       showChange(id, { replaced: replaces });
       discard(id);
       done.set(null);

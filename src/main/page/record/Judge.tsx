@@ -14,10 +14,13 @@ interface Props {
   standing?: Verdict;
   /** After a step past the last record, keys are meant for a record that isn't there. */
   pastEnd: boolean;
+  /** The bank knows of no such record, so there is nothing to judge. */
+  unknown: boolean;
 }
 
 /** The note and the verdict. They stay at the foot of the panel, however long the evidence is. */
-export function Judge({ id, standing, pastEnd }: Props) {
+export function Judge({ id, standing, pastEnd, unknown }: Props) {
+  const inert = pastEnd || unknown;
   const kept = drafts.use().find((each) => each.id === id);
   const draft = kept ?? blank(id, standing);
   const busy = saving.use().includes(id);
@@ -33,9 +36,9 @@ export function Judge({ id, standing, pastEnd }: Props) {
   }
 
   useKeys({
-    ...Object.fromEntries(KINDS.map((kind) => [VERDICTS[kind].key, () => pastEnd || choose(kind)])),
+    ...Object.fromEntries(KINDS.map((kind) => [VERDICTS[kind].key, () => inert || choose(kind)])),
     n: goToNote,
-    r: asking && (() => pastEnd || replace(draft, asking)),
+    r: asking && (() => inert || replace(draft, asking)),
   });
 
   function leaveNote(event: KeyboardEvent<HTMLTextAreaElement>) {
@@ -43,7 +46,7 @@ export function Judge({ id, standing, pastEnd }: Props) {
     if (!enter && event.key !== 'Escape') return;
     event.preventDefault();
     event.currentTarget.blur();
-    if (enter && !pastEnd) saveNote(id, standing);
+    if (enter && !inert) saveNote(id, standing);
   }
 
   return (
@@ -65,9 +68,9 @@ export function Judge({ id, standing, pastEnd }: Props) {
         id="note"
         ref={field}
         rows={2}
-        readOnly={pastEnd}
+        readOnly={inert}
         aria-label="Note"
-        placeholder="Note (N). Enter ends it."
+        placeholder={unknown ? 'There is no record to judge.' : 'Note (N). Enter ends it.'}
         aria-invalid={characters > NOTE_CHARACTERS}
         value={draft.note}
         onChange={(event) => writeNote(id, event.target.value, standing)}
@@ -90,6 +93,7 @@ export function Judge({ id, standing, pastEnd }: Props) {
                 id={`verdict-${kind}`}
                 className={VERDICTS[kind].tone}
                 aria-pressed={standing?.verdict === kind}
+                disabled={unknown}
                 onClick={() => choose(kind)}
               >
                 {VERDICTS[kind].text} <Key>{VERDICTS[kind].key}</Key>

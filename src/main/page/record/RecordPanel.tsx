@@ -7,6 +7,7 @@ import { adjust, link, usePlace } from '../shell/place';
 import { useHold, useKeys } from '../ui/keys';
 import { Loaded } from '../ui/Loaded';
 import { Hint, Id, Typed } from '../ui/parts';
+import { drafts } from './drafts';
 import { Evidence, Standing } from './Evidence';
 import { History } from './History';
 import { Judge } from './Judge';
@@ -48,13 +49,17 @@ export function RecordPanel({ id, run, listed, colleagues, leaving = false, past
   const shown = record.data?.row.id === id ? record.data : listed;
   const gone = hasStatus(record.error, 404);
   const { question } = usePlace().params;
-  // Once there, the form stays: without it, the rest of a note would be taken for keys.
+  const drafted = drafts.use().some((draft) => draft.id === id);
   const [judgeable, setJudgeable] = useState(false);
-  if (!judgeable && (shown || verdict.data?.history.length)) setJudgeable(true);
+  if (!judgeable && (shown || drafted || verdict.data?.history.length)) setJudgeable(true);
   // Until the first read comes, only this tells of her own change.
   acknowledged.use();
   // Keys wait until there is a form for them, and it knows which verdict it would change.
-  useHold(!listed && (isAwaited(verdict) || (!judgeable && isAwaited(record))));
+  const held = !listed && (isAwaited(verdict) || (!judgeable && isAwaited(record)));
+  useHold(held);
+  // Without a form a note would be taken for keys. So an unknown record gets one too, and once there, it stays.
+  const [hasForm, setHasForm] = useState(false);
+  if (!hasForm && (judgeable || !held)) setHasForm(true);
   useKeys({ escape: close });
   return (
     <aside className="card panel record" id="record" aria-label="Record" aria-busy={leaving}>
@@ -91,11 +96,12 @@ export function RecordPanel({ id, run, listed, colleagues, leaving = false, past
         {!verdict.isPending && <Loaded query={verdict}>{(known) => <History known={known} />}</Loaded>}
         <div className="tall">{plot}</div>
       </div>
-      {judgeable && (
+      {hasForm && (
         <Judge
           id={id}
           standing={verdict.data ? verdict.data.verdict : newest(id, listed?.row.verdict)}
           pastEnd={pastEnd}
+          unknown={!judgeable}
         />
       )}
     </aside>

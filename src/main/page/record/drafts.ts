@@ -25,6 +25,8 @@ export interface Draft {
   made?: Change;
   /** The unconfirmed change that the last one wrote over. An undo goes back to it, and not to `before`. */
   previous?: Change;
+  /** The newest revision whose note she knew to be erased when she decided. */
+  erasedUpTo?: number;
   /** What was sent for this draft and never answered. The bank may hold any of it. */
   unanswered?: { decision: Decision; note: string }[];
   failure?: { text: string; passing: boolean };

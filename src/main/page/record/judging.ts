@@ -13,7 +13,7 @@ import {
   keep,
   keepNote,
 } from './drafts';
-import { done, latest, newest, notUndone, removalSeen, requestFor, send } from './saving';
+import { done, erasureSeen, latest, newest, notUndone, removalSeen, requestFor, send } from './saving';
 
 /** A change builds on the one before, so it waits for the record's request, and later keys wait with it. */
 function afterSave(id: string, standing: Verdict | undefined, change: (standing?: Verdict) => void) {
@@ -109,6 +109,6 @@ function change(draft: Draft, standing?: Verdict) {
   latest.set(draft.id);
   done.set(null);
   notUndone.set(null);
-  keep({ ...draft, failure: undefined, made, previous: draft.made ?? draft.previous });
+  keep({ ...draft, failure: undefined, erasedUpTo: erasureSeen(draft.id), made, previous: draft.made ?? draft.previous });
   if (!asks) send(draft.id);
 }

@@ -4,7 +4,7 @@ import { ApiError, call, hasStatus, isPassing } from '../api/client';
 import { amend, answersOf, onAnswer, refresh } from '../api/queries';
 import { me, session } from '../api/session';
 import { store } from '../api/store';
-import type { Verdict } from '../api/types';
+import type { Schemas, Verdict } from '../api/types';
 import {
   cameFrom,
   type Decision,
@@ -58,12 +58,22 @@ onAnswer('GET /v1/results/{run}/review', ({ rows }) => {
   for (const { bank, id, verdict } of rows) if (bank === me().bank && !verdict) sawNoVerdict(id);
 });
 
+const historySeen = (id: string) => answersOf('GET /v1/verdicts/record').find((known) => known?.id === id)?.history;
+
 /** What a record without a verdict is changed from: a colleague's removal, if she has seen one since her own changes. */
 export function removalSeen(id: string) {
-  const last = answersOf('GET /v1/verdicts/record').find((known) => known?.id === id)?.history[0];
+  const last = historySeen(id)?.[0];
   const own = acknowledged.get()[id]?.revision ?? 0;
   return last && !last.verdict && !isOwn(last) && last.revision > own ? last.revision : 0;
 }
+
+/** How far her own erasures reached. No read may have shown them yet. */
+export const erasures = new Map<string, number>();
+
+const lastErased = (history: Schemas['VerdictEvent'][] = []) =>
+  history.find((event) => event.note === undefined)?.revision ?? 0;
+
+export const erasureSeen = (id: string) => Math.max(erasures.get(id) ?? 0, lastErased(historySeen(id)));
 
 /** During the work, saves wait for no answer, and stay as unconfirmed drafts. */
 export async function withoutGateway(work: () => Promise<void>) {
@@ -114,6 +124,12 @@ interface Outcome {
   replaced: number;
 }
 
+class Erased extends ApiError {
+  constructor() {
+    super(409, 'The notes of this record were erased meanwhile.');
+  }
+}
+
 async function deliver(draft: Draft, decision: Decision, note: string, signal: AbortSignal): Promise<Outcome> {
   const { id } = draft;
   const read = () => call('GET /v1/verdicts/record', { query: { id } }, { signal });
@@ -130,7 +146,7 @@ async function deliver(draft: Draft, decision: Decision, note: string, signal: A
   if (draft.restores) {
     // A note that was never confirmed is missing from the history too.
     const notes = (await read()).history.map((event) => event.note);
-    if (notes.includes(undefined) && !notes.includes(note)) throw new ApiError(409, 'The note was erased.');
+    if (notes.includes(undefined) && !notes.includes(note)) throw new Erased();
   }
   try {
     return await write(draft.replaces);
@@ -144,10 +160,10 @@ async function deliver(draft: Draft, decision: Decision, note: string, signal: A
     }
     const { history } = await read();
     const [last] = history;
-    // Her own removal shuts out what she sent before it. This draft began after it, unless it was an erasure.
-    const erased = history.some((event) => event.note === undefined);
-    const follows = !draft.replaces && !last?.verdict && isOwn(last) && !erased;
-    if (!last || !(follows || cameFrom(draft, last))) throw error;
+    // Her own removal shuts out what she sent before it. This draft began after it, unless it erased notes since.
+    const afterOwnRemoval = !draft.replaces && !last?.verdict && isOwn(last);
+    if (!last || !(afterOwnRemoval || cameFrom(draft, last))) throw error;
+    if (!cameFrom(draft, last) && lastErased(history) > (draft.erasedUpTo ?? 0)) throw new Erased();
     return write(last.revision);
   }
 }
@@ -164,7 +180,7 @@ function fail(sent: Draft, error: Error) {
     keepNote(id, draft.note === sent.restores ? '' : draft.note);
     return;
   }
-  const text = overtaken
+  const text = overtaken && !(error instanceof Erased)
     ? 'Not saved: a colleague judged this record first.'
     : `${passing ? 'Not confirmed' : 'Not saved'}. ${error.message}`;
   const failure = { text, passing };

@@ -263,6 +263,19 @@ class KeysPageTest {
   }
 
   @Test
+  void aNoteOnAnUnknownRecordIsNotTakenForKeys() {
+    Desk desk = open(99, "");
+    browser.driver.get(ana.origin() + "/#list/1?id=never-loaded");
+    browser.shows("#record", "had no record with this id");
+    browser.press("fn", "jet fuel card", Keys.ENTER);
+    browser.shows(OPEN, "never-loaded");
+    browser.click("#rows a", ids.get(desk.open));
+    desk.judge(1);
+    type(desk, new Random(0), 0);
+    assertDone(desk);
+  }
+
+  @Test
   void keysOutlastAFailedStepAndAClickGivesThemUpOpenly() {
     Desk desk = open(99, "");
     browser.block("*/next*");

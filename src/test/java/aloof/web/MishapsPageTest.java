@@ -452,6 +452,35 @@ class MishapsPageTest {
   }
 
   @Test
+  void aLostVerdictIsSentAgainAfterHerErasureButNotOverOne() {
+    open(90);
+    browser.press("n", "a secret", Keys.ENTER, "f");
+    browser.shows("#history", "(1)");
+    browser.click("#history summary");
+    browser.block("*/verdicts/record*");
+    browser.click("#erase");
+    browser.confirm();
+    browser.shows("#verdict .byline", "No verdict yet");
+    browser.block(CHANGES, "*/verdicts/record*");
+    browser.press("n", "anew", Keys.ENTER, "f");
+    browser.shows("#verdict", "Not confirmed");
+    browser.block();
+    becomes(90, "fraud", "anew");
+
+    browser.click("#remove-verdict");
+    browser.shows("#saved", "Removed");
+    browser.block(CHANGES);
+    browser.press("n", "private", Keys.ENTER, "f");
+    browser.shows("#verdict", "Not confirmed");
+    ana.send("DELETE", "/v1/verdicts" + Http.id(ids.get(90)), "").ok();
+    browser.block();
+    browser.shows("#verdict", "Not saved", "erased");
+    assertFalse(history(90).toString().contains("private"));
+    browser.click("#save");
+    becomes(90, "fraud", "private");
+  }
+
+  @Test
   void anUnconfirmedVerdictIsSentAgainThoughSheTypedInItsNote() {
     open(74);
     browser.block(CHANGES);
