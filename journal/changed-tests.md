@@ -75,16 +75,28 @@ Another checker, a model that wrote none of these, read each against its form be
 | `Analyst` | An opt-in on emptied machines doesn't outlast their restore | The old check was wrong, since a restore replaces the policy. It excuses only a declined run. The check that no run gets more than was allowed is unchanged |
 | `ByteRules` | A list's entry excuses 1 byte, not 40 | Stricter |
 
-## Not yet checked
+## The last changes
 
-| Test | Change |
-|---|---|
-| `NightsTest` | A run in the 12 hours before a night now shares its cap, so five cases expect less to leave. The one that wanted both caps is expected to fail |
-| `TestBank` | It notes whether a run is a routine one, as the ledger does |
-| `SetupTest.aDrillOnFewerMachinesKnowsNoneOfProduction` | A config may name production's address as one that it must not call |
-| `UndoTest`'s model, and the simulation's `Books` | An undo touches all of its load's ids |
-| The simulation's `Analyst.late` | A run's end that is stamped before its start says nothing, so only the true time counts |
-| `PolicyTest`'s edit without a revision, three cases of `LateCommandTest`, and `HangupsTest` | They go by a request's arrival |
-| `RaftFolderTest.alsoOneThatThisReleaseHasNeverOpened` | Replaced by `RefoundingTest` |
-| `HistoryGapsTest`'s lagging bank | It is fed pages until it has caught up |
-| The script `operator-snapshot-number-used-twice` | It runs `schedule --resume` before a bank cuts |
+A checker, a model that wrote none of these, read every removed or altered line of the tests from da52eb0 to fec0d70. It ran only the script. None of the old cases had to be put back.
+
+| Test | Change | Ruling |
+|---|---|---|
+| `NightsTest`: a make-up or rerun in the 12 hours before a night | The two share a cap, so less leaves | The old cases were wrong: they expected [two caps within hours](bugs/nights-three-caps-in-13-hours.md). The counts are still exact, and wrong clocks have more cases. The one that wanted both caps is a `@KnownBug` test and a known issue |
+| `NightsTest`: a longer rerun | It gets the allowance, not the rest of the cap | Contradicted by [its fix](bugs/access-longer-rerun-costs-next-night.md). The next night must still have its whole cap, now one hour later and not 17 |
+| `NightsTest`: runs that are set aside | The operator's warm run is too | [Follows](bugs/nights-members-runs-drop-leases.md). That an asker can't set a run aside is now checked on the schedule's |
+| `LeasePropertiesTest` | The nine runs keep the leases only if they are set aside | Follows the same fix, and was expected to fail. With the line above it covers the bug beside a schedule. Without one the leases still go, which it now pins |
+| `NodeSolverTest` | The ladder runs' set-up is shared | Stricter: the same refusal within 64 runs, no longer expected to fail, and room must come back |
+| `CsvLinesTest` | Two cases that were expected to fail are in lists of cases | Stricter: both schemas, deletions too, and the rows or the message. [What no reader can mend](bugs/restored-csv-quote-rule-errs-both-ways.md) is expected to fail |
+| `PostgresTest` | A feature that was widened in some rows across the upgrade is refused, where the load was to be empty | [Follows](bugs/readers-first-feed-after-upgrade-revives-records.md), and was expected to fail. No old row may be taken, as before, and the feed must go on after one load of the old type |
+| `PolicyTest`'s edit without a revision | It goes by the request's arrival | [Follows](bugs/requests-cut-hides-hang-up.md). An overtaken edit must still change nothing. The check for a hang-up moved to the API, where only `HangupsTest` and an upload test it: no test sends a policy and hangs up |
+| `LateCommandTest`, `HangupsTest` | A request has an arrival | As strict: the same assertions, and one case is no longer expected to fail |
+| `UndoTest`'s model, and the simulation's `Books` | An undo touches all of its load's ids | The old models [shared the bug](bugs/core-put-back-deletion-leaves-records.md). They now demand the refusal, and check rows and counts as before |
+| The simulation's `Analyst.late` | A run's end that is stamped before its start says nothing | Looser for such a run only, and with cause. One clock may be a day slow, and a leader that knows two takes the earlier. The true time must still be past the deadline. No entry names the seed, so this is by reading |
+| `HistoryGapsTest`'s lagging bank | It is fed pages until it has caught up | Stricter. One page can't hold [the second pass](bugs/restores-newer-backup-after-older-skips-lists.md). It adds restarts, an archive and the lists |
+| `RaftFolderTest.alsoOneThatThisReleaseHasNeverOpened` | Replaced by `RefoundingTest` | The old one, expected to fail, was wrong: [one node's word must not set a log aside](bugs/copies-replaced-member-stops-restored-bank.md). The new one checks on a real group that such a log takes no part |
+| `SetupTest.aDrillOnFewerMachinesKnowsNoneOfProduction` | A config may name production's address as one that has moved | As strict: it may be no destination, and another test pins where the node looks |
+| `FoundingTest` | It has a folder, and more hearsay | Stricter |
+| `WatermarkCases`, `TestBank`, `HeldLink`, `SchemaChangeTest`, `SeatsTest`, `HandoverTest`, `TestRaftGroup` | New arguments and shared set-up | As strict: no assertion changed |
+| `SettingsTest`, `StoredLeasesTest`, `WebStateTest`, and other cases of `NightsTest` and `PolicyTest` | No longer expected to fail | Stricter |
+| `SolverNightsTest`, and `CoordinatorTest` and `LinkMeterTest` on a run's bytes | Only new lines | As they were |
+| [The script](scripts-after-take-over.md) `operator-snapshot-number-used-twice` | It runs `schedule --resume` before a bank cuts | Follows |

@@ -13,3 +13,7 @@ before that, and could no longer tell. Each got that step, which must exit with 
 
 The last one also took "Another copy" in the restore's output for the bug, which the drill's own ledger now says rightly. In its place, and before
 the drill's takeover, it runs `aloof banks --take-over north` at production. Anything but "No copy of north waits" is the bug.
+
+A sixth, `operator-snapshot-number-used-twice`, has a bank cut 200 snapshots after a restore of the ledger, which [now waits](bugs/tools-snapshot-in-hold-lacks-member.md) for
+`aloof schedule --resume`. It got that step after its first restore. A checker, a model, found it as strict: the cuts, the second restore and the verdicts are as they were,
+and without a snapshot it can't pass. It passes.
