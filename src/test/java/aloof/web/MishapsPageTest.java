@@ -283,13 +283,13 @@ class MishapsPageTest {
 
   @Test
   void aFailedSaveIsSentAgainAfterSheTookBackAVerdictThatNeverArrived() {
-    ana.send("DELETE", "/v1/verdicts" + Http.id(ids.get(83)) + "&replaces=0", "").ok();
-    open(83);
+    ana.send("DELETE", "/v1/verdicts" + Http.id(ids.get(87)) + "&replaces=0", "").ok();
+    open(87);
     browser.block(CHANGES);
     browser.press("f");
     browser.shows("#verdict", "Not confirmed");
     browser.block();
-    becomes(83, "fraud", "");
+    becomes(87, "fraud", "");
   }
 
   @Test
