@@ -100,3 +100,9 @@ A checker, a model that wrote none of these, read every removed or altered line 
 | `SettingsTest`, `StoredLeasesTest`, `WebStateTest`, and other cases of `NightsTest` and `PolicyTest` | No longer expected to fail | Stricter |
 | `SolverNightsTest`, and `CoordinatorTest` and `LinkMeterTest` on a run's bytes | Only new lines | As they were |
 | [The script](scripts-after-take-over.md) `operator-snapshot-number-used-twice` | It runs `schedule --resume` before a bank cuts | Follows |
+
+## Not yet checked
+
+| Test | Change |
+|---|---|
+| `UpgradeTest.theBackupsOfAnEarlierReleaseAreRestoredAndContinued` | The backups of 0.2.0 now need `--take-over` and `accept-loss` too, and both releases' banks must be `BEHIND` before that. The old case had a restored bank pass for whole at a restored ledger, which is [a bug](bugs/restored-unmet-bank-passes-for-whole.md): neither knows what was acknowledged after the backups. The changelog has both steps, and the answers are compared as before |

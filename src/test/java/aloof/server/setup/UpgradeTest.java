@@ -1,6 +1,7 @@
 package aloof.server.setup;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import aloof.ingest.SchemaFile;
 import aloof.model.Schema;
@@ -74,11 +75,11 @@ class UpgradeTest {
       trustTheNewKeys();
       start("bank-01");
       cluster.run("restore", "--bank", "bank-01", "--from", root.resolve("backups/bank-01")).ok();
-      // From format 3 on the ledger knows which copy of a bank is the live one.
-      if (format > 2) {
-        cluster.takeOver("bank-01");
-        cluster.run("accept-loss", "--bank", "bank-01").ok();
-      }
+      // Both were restored, so nobody knows what the bank acknowledged after the backups.
+      cluster.takeOver("bank-01");
+      String banks = cluster.run("banks").ok().out();
+      assertTrue(banks.contains("BEHIND"), banks);
+      cluster.run("accept-loss", "--bank", "bank-01").ok();
       cluster.up();
       checkAnswers();
       assertEquals(expected("night-2.json").get("outliers"), run("--cold").get("outliers"));
