@@ -37,7 +37,8 @@ public final class Seats {
 
   public Seats(List<Member> members, Place place, Seating stored, Predicate<Seating> store) {
     this.place = place;
-    arrivedWith = place.isApartFrom(stored.getPlace()) ? stored.getVersion() : stored.getArrivedWith();
+    arrivedWith =
+        place.isApartFrom(stored.getPlace()) ? stored.getVersion() : stored.getArrivedWith();
     this.store = store;
     var first = Seating.newBuilder();
     members.forEach(m -> first.addHoldersBuilder().setName(m.name()).setAddress(m.address()));

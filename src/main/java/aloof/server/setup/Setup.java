@@ -337,8 +337,9 @@ public final class Setup {
     var config = firstConfig(cluster, entry.getBank()).toBuilder();
     List<PeerAddress> all = peers(cluster, entry.getBank());
     if (!entry.getBank().isEmpty()) {
-      config.clearJoiners().addAllJoiners(
-          all.subList(Math.min(config.getFoundersCount(), all.size()), all.size()));
+      config
+          .clearJoiners()
+          .addAllJoiners(all.subList(Math.min(config.getFoundersCount(), all.size()), all.size()));
     }
     recordTraffic(!config.getRecordTraffic().isEmpty(), entry, config);
     writeConfig(entry, config);

@@ -27,8 +27,7 @@ class SeatsTest {
   void aSeatingIsOnDiskBeforeAnyoneHearsOfIt() throws IOException {
     var file = new SeatingFile(dir.resolve("seating"));
     Seats seats = new Seats(FOUNDERS, HERE, file);
-    var restarted =
-        seats.nextChange().thenApply(_ -> new Seats(FOUNDERS, HERE, file).current());
+    var restarted = seats.nextChange().thenApply(_ -> new Seats(FOUNDERS, HERE, file).current());
     List<Path> synced = Syncs.during(() -> seats.learn(MOVED));
     assertEquals(MOVED, restarted.join());
     assertEquals(dir, synced.getFirst().getParent());
