@@ -94,7 +94,6 @@ A checker, a model that wrote none of these, read every removed or altered line 
 | The simulation's `Analyst.late` | A run's end that is stamped before its start says nothing | Looser for such a run only, and with cause. One clock may be a day slow, and a leader that knows two takes the earlier. The true time must still be past the deadline. No entry names the seed, so this is by reading |
 | `HistoryGapsTest`'s lagging bank | It is fed pages until it has caught up | Stricter. One page can't hold [the second pass](bugs/restores-newer-backup-after-older-skips-lists.md). It adds restarts, an archive and the lists |
 | `RaftFolderTest.alsoOneThatThisReleaseHasNeverOpened` | Replaced by `RefoundingTest` | The old one, expected to fail, was wrong: [one node's word must not set a log aside](bugs/copies-replaced-member-stops-restored-bank.md). The new one checks on a real group that such a log takes no part |
-| `SetupTest.aDrillOnFewerMachinesKnowsNoneOfProduction` | A config may name production's address as one that has moved | As strict: it may be no destination, and another test pins where the node looks |
 | `FoundingTest` | It has a folder, and more hearsay | Stricter |
 | `WatermarkCases`, `TestBank`, `HeldLink`, `SchemaChangeTest`, `SeatsTest`, `HandoverTest`, `TestRaftGroup` | New arguments and shared set-up | As strict: no assertion changed |
 | `SettingsTest`, `StoredLeasesTest`, `WebStateTest`, and other cases of `NightsTest` and `PolicyTest` | No longer expected to fail | Stricter |

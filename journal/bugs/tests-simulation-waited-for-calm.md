@@ -16,5 +16,7 @@ emptied bank. And a copy of the live folders starts only in a calm, since it may
 the books follow one copy. `FenceTest` arranges such cases.
 
 **Test.** `MissingGuardsTest` takes out five guards, one at a time, and the seeds fail without each.
+The first was caught by luck, and after an unrelated change by none of 2,000 seeds: a bank that was put back nearly always lacked an older load too, which gave it away.
+Now it often goes back to the start of its cut, and 7 of 300 seeds fail without that guard.
 
 **Cost.** About 100 s on eight cores in the long tests.

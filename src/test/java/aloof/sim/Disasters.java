@@ -51,11 +51,16 @@ final class Disasters {
    * report what it has just stored or sent.
    */
   void strikeInStorm() {
+    int earlier = sim.random().nextInt(images.size());
     if (sim.chance(0.5)) {
+      // Back at this image it lacks only what it stored in the cut, so no older mark gives it away.
+      if (sim.chance(0.6)) {
+        earlier = images.size();
+        keepImage();
+      }
       cutOff(site);
       sim.runFor(sim.millis(0, 20_000));
     }
-    int earlier = sim.random().nextInt(images.size());
     SiteImage now = SiteImage.of(site, books);
     if (books.awaitsTheLedger() || sim.chance(0.25)) {
       sim.mark("drill in a storm");
