@@ -15,7 +15,9 @@ import aloof.sim.Change.Row;
 import aloof.sim.World.Site;
 import aloof.solve.protocol.CandidateLog;
 import aloof.solve.protocol.Codec;
+import com.google.common.collect.HashMultimap;
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Multisets;
 import com.google.common.primitives.Doubles;
@@ -41,6 +43,10 @@ import java.util.stream.IntStream;
 final class BorderWatch implements World.Tap {
   private static final class Run {
     final Map<String, Set<RecordId>> left = new HashMap<>();
+
+    /** The same, with those that a bank's loss has taken off its limits. */
+    final SetMultimap<String, RecordId> everLeft = HashMultimap.create();
+
     final Map<String, Set<ByteString>> arrived = new HashMap<>();
     final Set<Double> cutoffs = new HashSet<>();
 
@@ -228,7 +234,8 @@ final class BorderWatch implements World.Tap {
           fresh || wasLogged(site, ids.get(c), question.getRun()),
           "%s passed a new record off as known",
           site.name);
-      if (left.add(ids.get(c)) && fresh) {
+      left.add(ids.get(c));
+      if (run.everLeft.put(site.name, ids.get(c)) && fresh) {
         run.fresh.add(Doubles.asList(points.get(c)));
       }
     }
