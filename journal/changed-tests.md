@@ -107,3 +107,4 @@ A checker, a model that wrote none of these, read every removed or altered line 
 | `UpgradeTest.theBackupsOfAnEarlierReleaseAreRestoredAndContinued` | The backups of 0.2.0 now need `--take-over` and `accept-loss` too, and both releases' banks must be `BEHIND` before that. The old case had a restored bank pass for whole at a restored ledger, which is [a bug](bugs/restored-unmet-bank-passes-for-whole.md): neither knows what was acknowledged after the backups. The changelog has both steps, and the answers are compared as before |
 | The simulation's `Disasters.strikeInStorm` | A bank that is cut off often goes back to the start of that cut |
 | The simulation's `BorderWatch` | A record that leaves again after its bank's loss is one record without a verdict, not two |
+| `SimRaft.backUp` | A backup has every applied command, also if all members have just restarted. Seed 450 had listed a piece that was compacted away |

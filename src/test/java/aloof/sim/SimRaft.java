@@ -22,6 +22,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * A model of a Raft group. It takes the one committed log as given and plays out what users of it
@@ -96,6 +97,10 @@ public final class SimRaft {
   private final List<Command> uncommitted = new ArrayList<>();
   private final List<Observer> observers = new ArrayList<>();
   private Log leader;
+
+  /** The life that first applied the newest command. After restarts all members may be behind it. */
+  private Log furthest;
+
   private long term;
   private Duration readDelay = Duration.ZERO;
   private long electionAt;
@@ -134,8 +139,7 @@ public final class SimRaft {
 
   /** The state of the member that has applied most, as a backup would hold it. */
   Saved backUp() {
-    return members.values().stream()
-        .map(member -> member.log)
+    return Stream.concat(members.values().stream().map(member -> member.log), Stream.ofNullable(furthest))
         .max(Comparator.comparingInt(log -> log.applied))
         .orElseThrow()
         .save();
@@ -206,6 +210,7 @@ public final class SimRaft {
     committed.addAll(image.log);
     uncommitted.clear();
     leader = null;
+    furthest = null;
     for (Member member : members.values()) {
       member.held = committed.size();
       member.votes = true;
@@ -443,6 +448,7 @@ public final class SimRaft {
       applying = false;
       if (command.result == null) {
         command.result = result;
+        furthest = this;
         report(command);
       }
       sim.check(

@@ -68,7 +68,7 @@ record SiteImage(
             .map(disk -> disk.files().get(PieceName.of(ref).file()))
             .filter(file -> file != null && isSound(ref, file))
             .findFirst()
-            .orElseThrow();
+            .orElseThrow(() -> new AssertionError("No disk has a sound " + PieceName.of(ref)));
     return PieceFile.newBuilder().setRef(ref).setBytes(bytes).build();
   }
 
