@@ -98,7 +98,9 @@ public final class SimRaft {
   private final List<Observer> observers = new ArrayList<>();
   private Log leader;
 
-  /** The life that first applied the newest command. After restarts all members may be behind it. */
+  /**
+   * The life that first applied the newest command. After restarts all members may be behind it.
+   */
   private Log furthest;
 
   private long term;
@@ -139,7 +141,8 @@ public final class SimRaft {
 
   /** The state of the member that has applied most, as a backup would hold it. */
   Saved backUp() {
-    return Stream.concat(members.values().stream().map(member -> member.log), Stream.ofNullable(furthest))
+    return Stream.concat(
+            members.values().stream().map(member -> member.log), Stream.ofNullable(furthest))
         .max(Comparator.comparingInt(log -> log.applied))
         .orElseThrow()
         .save();
