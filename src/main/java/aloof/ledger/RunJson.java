@@ -67,9 +67,9 @@ public final class RunJson {
       Instant requestedAt,
       Instant deadline,
       @Nullable Instant endedAt,
-      @JsonPropertyDescription("Up to the commit's proposal: without its replication and delivery.")
+      @JsonPropertyDescription("The commit and the banks' copies of the list count by their contents.")
           long crossSiteBytes,
-      @JsonPropertyDescription("The part of crossSiteBytes between the coordinators.")
+      @JsonPropertyDescription("The part of crossSiteBytes between the leading coordinator and the others.")
           long replicationBytes,
       long disclosedRecords,
       @JsonPropertyDescription("Those that had not left before, with these values, to all members.")

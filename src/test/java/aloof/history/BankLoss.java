@@ -25,7 +25,7 @@ record BankLoss(FaultyCluster cluster, Session session, Writes writes, Random ra
   private void lose(long kept, Path folders) throws IOException {
     Runner runner = new Runner(session);
     write(writes.beginFull(random));
-    runner.mustCommit(0, true, "ladder");
+    runner.mustCommit(0, "ladder");
     long lostSnapshot = session.snapshots.last();
     long through = position();
 
@@ -44,7 +44,7 @@ record BankLoss(FaultyCluster cluster, Session session, Writes writes, Random ra
     cluster.acceptLoss(writes.bank);
     // An emptied bank is back at the default.
     cluster.liftCap(writes.bank);
-    runner.mustCommit(0, true, "ladder");
+    runner.mustCommit(0, "ladder");
     runner.tryRun(lostSnapshot);
     runner.tryRun(session.snapshots.first());
   }

@@ -29,6 +29,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -380,10 +381,32 @@ class CheckerTest {
   @Test
   void bytesThatTheRelaysDidNotSeeOrThatTheRunOmitsFail() {
     String run = run(1, 2, HONEST);
-    events.add(new Event.Metered(++clock, run, bytes(0), bytes(10_100)));
+    meter(run, 10_100, 3000, 2000, 2000, 0);
     assertPasses();
-    for (long carried : new long[] {9_999, 20_000}) {
-      events.set(events.size() - 1, new Event.Metered(clock, run, bytes(0), bytes(carried)));
+    for (long carried : new long[] {9_999, 12_100, 20_000}) {
+      meter(run, carried, 3000, 2000, 2000, 0);
+      assertBreaks(BYTES);
+    }
+  }
+
+  /** The report has 10,000 bytes. */
+  @ParameterizedTest
+  @CsvSource({
+    "3000, 1999, 1999, 0, false", // more than was carried
+    "5001, 100, 100, 0, false", // less than moved while it ran
+    "5000, 2000, 2000, 0, false", // no last write
+    "3000, 6200, 6200, 0, false", // too much after its end
+    "3000, 9000, 9000, 3000, true", // heartbeats until a late answer
+    "3000, 12200, 12200, 3000, false", // more than those
+    "3000, 3000, 0, 0, true", // a follower that has yet to get the last write
+    "3000, 3000, 12000, 0, true" // a follower that gets its backlog with it
+  })
+  void replicationIsHeldToTheRelaysAlsoOnASlowMachine(
+      long inRun, long lastToOne, long lastToOther, long lateMillis, boolean passes) {
+    meter(run(1, 2, HONEST), 10_100, inRun, lastToOne, lastToOther, lateMillis);
+    if (passes) {
+      assertPasses();
+    } else {
       assertBreaks(BYTES);
     }
   }
@@ -504,8 +527,24 @@ class CheckerTest {
     return outliers;
   }
 
-  private static Event.Bytes bytes(long each) {
-    return new Event.Bytes(Map.of("a", each, "b", each), Map.of("a", each, "b", each), each);
+  /** Each of two followers moves {@code inRun} bytes in the run, and 2 a millisecond at rest. */
+  private void meter(
+      String run, long ofBanks, long inRun, long lastToOne, long lastToOther, long lateMillis) {
+    events.removeIf(Event.Metered.class::isInstance);
+    events.add(
+        new Event.Metered(
+            ++clock,
+            run,
+            bytes(-1000, 0, -2000, -2000),
+            bytes(0, 0, 0, 0),
+            bytes(0, 0, 0, 0),
+            bytes(500, 0, inRun, inRun),
+            bytes(500 + lateMillis, ofBanks, inRun + lastToOne, inRun + lastToOther)));
+  }
+
+  private static Event.Bytes bytes(long at, long ofBanks, long oneFollower, long other) {
+    Map<String, Long> banks = Map.of("a", ofBanks, "b", ofBanks);
+    return new Event.Bytes(at, banks, banks, Map.of("c2", oneFollower, "c3", other));
   }
 
   private void disclose(String run, int token, double value) {

@@ -58,8 +58,13 @@ sealed interface Event {
   /** The ids that a bank's disclosure log holds for a run. */
   record Logged(long at, String bank, String run, List<String> ids) implements Event {}
 
-  /** The relays' counts around a run that met no fault and no other client. */
-  record Metered(long at, String key, Bytes before, Bytes after) implements Event {}
+  /**
+   * The relays' counts around a run that met no fault and no other client: as a rest began, before
+   * the request, once its start was answered, before its last write, and once its end was answered.
+   */
+  record Metered(
+      long at, String key, Bytes resting, Bytes before, Bytes started, Bytes ending, Bytes after)
+      implements Event {}
 
   /**
    * A bank had a low disclosure cap: perhaps between {@code from} and {@code at}, and surely
@@ -80,6 +85,10 @@ sealed interface Event {
   /** Written once the fault has ended. */
   record Fault(long from, long at, String kind, String target) implements Event {}
 
-  /** Bytes across the sites' edges: by bank, and between the coordinators. */
-  record Bytes(Map<String, Long> sent, Map<String, Long> received, long replication) {}
+  /**
+   * Bytes across the sites' edges: by bank, and between the leading coordinator and each follower.
+   * They were read by {@code at} on the wall clock, which also stamps a run's end.
+   */
+  record Bytes(
+      long at, Map<String, Long> sent, Map<String, Long> received, Map<String, Long> followers) {}
 }

@@ -35,7 +35,7 @@ record LastingFaults(
           stuck(writes.bank + " took no load under a lasting fault");
         }
       }
-      new Runner(session).mustCommit(0, true, "ladder");
+      new Runner(session).mustCommit(0, "ladder");
     } finally {
       mends.forEach(Runnable::run);
     }

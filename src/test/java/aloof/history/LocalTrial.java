@@ -5,7 +5,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.Callable;
-import java.util.function.Supplier;
 
 /** Records a history on a new local cluster, with faults in rounds and a recovery after each. */
 record LocalTrial(
@@ -42,7 +41,7 @@ record LocalTrial(
                 return nemesis.awaitRecovery();
               };
           recovered = round % 3 == 2 ? capped(cluster, session, storm) : storm.call();
-          runner.mustCommit(0, true, "ladder");
+          runner.mustCommit(0, "ladder");
           System.err.printf("%d of %d faults done%n", round * FAULTS_A_ROUND + count, faults);
         }
         var lasting = new LastingFaults(cluster, session, workload.banks(), new Random(seed), out);
@@ -53,9 +52,7 @@ record LocalTrial(
         capped(cluster, session, runner::askSeveral);
         capped(cluster, session, "--reset", DEFAULT_CAP, runner::askSeveral);
         workload.stop();
-        for (String method : List.of("ladder", "classic")) {
-          meter(cluster, history, () -> runner.mustCommit(0, false, method));
-        }
+        List.of("ladder", "classic").forEach(new RunMeter(cluster, session)::meter);
         new StaleLeases(cluster, session, workload.banks(), new Random(seed), out.resolve("kept"))
             .play(harms);
         workload.finish();
@@ -86,14 +83,5 @@ record LocalTrial(
     cluster.liftCap(bank);
     history.add(new Event.Capped(from, set, kept, history.now(), bank, cap));
     return recovered;
-  }
-
-  /** Counts the bytes of a run that has the network to itself. */
-  private static void meter(FaultyCluster cluster, Recorder history, Supplier<Event.Ask> run) {
-    // The last run's list must have reached the banks.
-    Waits.sleep(2000);
-    Event.Bytes before = cluster.network.bytes();
-    String key = run.get().key();
-    history.add(new Event.Metered(history.now(), key, before, cluster.network.bytes()));
   }
 }

@@ -1,5 +1,6 @@
 package aloof.history;
 
+import aloof.gateway.ConsortiumClient;
 import aloof.ledger.RunResult;
 import aloof.proto.Question;
 import aloof.proto.RunRecord;
@@ -16,9 +17,15 @@ final class Runner implements Client {
   private static final int WHOLE_LIST = 4000;
 
   private final Session session;
+  private final ConsortiumClient ledger;
 
   Runner(Session session) {
+    this(session, session.ledger);
+  }
+
+  Runner(Session session, ConsortiumClient ledger) {
     this.session = session;
+    this.ledger = ledger;
   }
 
   @Override
@@ -40,7 +47,7 @@ final class Runner implements Client {
       long run = started.get().getQuestion().getRun();
       Waits.sleep(random.nextInt(500));
       session.history.add(new Event.Cancel(session.history.now(), ask.key()));
-      session.attempt(ask.key(), () -> session.ledger.cancel(run));
+      session.attempt(ask.key(), () -> ledger.cancel(run));
     }
     started.ifPresent(run -> await(ask, run));
   }
@@ -59,17 +66,24 @@ final class Runner implements Client {
   }
 
   /** Runs with no fault in the way, so that anything but a commit is recorded as stuck. */
-  Event.Ask mustCommit(long snapshot, boolean whole, String method) {
-    return mustCommit(ask(snapshot, whole ? WHOLE_LIST : 100, 5, method, false, Waits.PATIENCE));
+  Event.Ask mustCommit(long snapshot, String method) {
+    return mustCommit(ask(snapshot, WHOLE_LIST, 5, method, false, Waits.PATIENCE), () -> {});
   }
 
   /** The same for a warm ladder run on a new snapshot. */
   void mustCommit(int top, int neighbors) {
-    mustCommit(ask(0, top, neighbors, "ladder", false, Waits.PATIENCE));
+    mustCommit(ask(0, top, neighbors, "ladder", false, Waits.PATIENCE), () -> {});
   }
 
-  private Event.Ask mustCommit(Event.Ask ask) {
-    Optional<Run> run = start(ask).flatMap(started -> await(ask, started));
+  /** The same for a short list of a new snapshot, with a step once the start is answered. */
+  Event.Ask mustCommit(String method, Runnable onStart) {
+    return mustCommit(ask(0, 100, 5, method, false, Waits.PATIENCE), onStart);
+  }
+
+  private Event.Ask mustCommit(Event.Ask ask, Runnable onStart) {
+    Optional<RunRecord> started = start(ask);
+    onStart.run();
+    Optional<Run> run = started.flatMap(record -> await(ask, record));
     if (run.filter(Run::committed).isEmpty()) {
       session.history.add(
           new Event.Stuck(session.history.now(), "without faults, " + ask + " gave " + run));
@@ -114,7 +128,7 @@ final class Runner implements Client {
     String key = session.newKey("c");
     session.history.add(new Event.Cut(session.history.now(), key));
     session
-        .attempt(key, () -> session.ledger.snapshot(key, Duration.ofSeconds(10)))
+        .attempt(key, () -> ledger.snapshot(key, Duration.ofSeconds(10)))
         .ifPresent(session::pinned);
   }
 
@@ -129,7 +143,7 @@ final class Runner implements Client {
             .build();
     Duration deadline = Duration.ofMillis(ask.deadlineMillis());
     Optional<RunRecord> started =
-        session.attempt(ask.key(), () -> session.ledger.start(ask.key(), question, deadline));
+        session.attempt(ask.key(), () -> ledger.start(ask.key(), question, deadline));
     started
         .filter(run -> run.getStatus() == RunRecord.Status.RUNNING)
         .ifPresent(run -> session.show(ask.key(), new RunResult(run, List.of(), false)));
@@ -140,8 +154,8 @@ final class Runner implements Client {
     return session.attempt(
         ask.key(),
         () -> {
-          Run run = session.show(ask.key(), session.ledger.await(started, _ -> {}));
-          session.learnSnapshots();
+          Run run = session.show(ask.key(), ledger.await(started, _ -> {}));
+          session.learnSnapshots(ledger);
           return run;
         });
   }

@@ -110,8 +110,8 @@ final class Session {
   }
 
   /** Records the recent snapshots that no client has seen yet. */
-  void learnSnapshots() {
-    ledger.snapshots(10).stream()
+  void learnSnapshots(ConsortiumClient client) {
+    client.snapshots(10).stream()
         .filter(snapshot -> !everPinned.contains(snapshot.getVersion()))
         .forEach(this::pinned);
   }

@@ -70,20 +70,25 @@ final class Switchboard implements AutoCloseable {
         .forEach(line -> line.relay().reset());
   }
 
-  /** The bytes that have crossed a site's edge so far. */
-  Event.Bytes bytes() {
+  /** The bytes that have crossed a site's edge so far. Followers exchange none of a run's. */
+  Event.Bytes bytes(String leader) {
     Map<String, Long> sent = new TreeMap<>();
     Map<String, Long> received = new TreeMap<>();
-    long replication = 0;
+    Map<String, Long> followers = new TreeMap<>();
     for (Line line : lines) {
       if (line.callee().coordinator() && line.caller().coordinator()) {
-        replication += line.relay().sent() + line.relay().received();
+        long both = line.relay().sent() + line.relay().received();
+        if (line.caller().name().equals(leader)) {
+          followers.merge(line.callee().name(), both, Long::sum);
+        } else if (line.callee().name().equals(leader)) {
+          followers.merge(line.caller().name(), both, Long::sum);
+        }
       } else if (line.callee().coordinator()) {
         sent.merge(line.caller().site(), line.relay().sent(), Long::sum);
         received.merge(line.caller().site(), line.relay().received(), Long::sum);
       }
     }
-    return new Event.Bytes(sent, received, replication);
+    return new Event.Bytes(System.currentTimeMillis(), sent, received, followers);
   }
 
   @Override

@@ -44,7 +44,7 @@ final class Workload implements AutoCloseable {
     Runner runner = new Runner(session);
     // Tight groups have far fewer members than this, so hundreds are settled through a nominee.
     runner.mustCommit(10, 50);
-    runner.mustCommit(0, true, "ladder");
+    runner.mustCommit(0, "ladder");
   }
 
   /** Sets the clients going. */
@@ -111,9 +111,9 @@ final class Workload implements AutoCloseable {
   /** Shows the final state in full, and reruns the first snapshot. */
   void finish() {
     Runner runner = new Runner(session);
-    runner.mustCommit(0, true, "classic");
+    runner.mustCommit(0, "classic");
     if (!session.snapshots.isEmpty()) {
-      runner.mustCommit(session.snapshots.first(), true, "ladder");
+      runner.mustCommit(session.snapshots.first(), "ladder");
     }
     collect();
   }
