@@ -67,9 +67,11 @@ public final class RunJson {
       Instant requestedAt,
       Instant deadline,
       @Nullable Instant endedAt,
-      @JsonPropertyDescription("The commit and the banks' copies of the list count by their contents.")
+      @JsonPropertyDescription(
+              "The commit and the banks' copies of the list count by their contents.")
           long crossSiteBytes,
-      @JsonPropertyDescription("The part of crossSiteBytes between the leading coordinator and the others.")
+      @JsonPropertyDescription(
+              "The part of crossSiteBytes between the leading coordinator and the others.")
           long replicationBytes,
       long disclosedRecords,
       @JsonPropertyDescription("Those that had not left before, with these values, to all members.")

@@ -79,11 +79,14 @@ final class RunMeter {
     }
     RunRecord run = ledger.runs(1).getFirst();
     Event.Bytes ending =
-        samples.stream().filter(sample -> sample.at() < run.getEndedAt()).reduce(before, (_, b) -> b);
+        samples.stream()
+            .filter(sample -> sample.at() < run.getEndedAt())
+            .reduce(before, (_, b) -> b);
     // The answer waits only a second for a slow bank's copy of the list.
     Waits.until(Waits.PATIENCE, () -> hasCopies(ending, relays.get(), ask.top()));
     Event.Bytes copied = relays.get();
-    var after = new Event.Bytes(atAnswer.at(), copied.sent(), copied.received(), atAnswer.followers());
+    var after =
+        new Event.Bytes(atAnswer.at(), copied.sent(), copied.received(), atAnswer.followers());
     return new Event.Metered(
         session.history.now(), ask.key(), resting, before, started.get(), ending, after);
   }
