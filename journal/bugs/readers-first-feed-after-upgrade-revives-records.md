@@ -15,9 +15,8 @@ note had some and none of them is known, the load is refused (`TakenRows.legacy`
 wider id or watermark, and so every replay of old rows.
 
 A wider feature may respell only some rows: `real` to `double precision` leaves 1.0 as it was, and every
-type leaves a null. So a known row now vouches only for cells of the forms that it has itself. If an old row
-is missing and an unknown one has another form, the load is refused too (`OldSpellings`). Hashing each row in its
-narrower spellings would avoid the refusal, but any subset of the columns may have been widened. Refusing
+type leaves a null. So each known row rules out the narrower types that would spell it otherwise. If an old row
+is missing, the unknown rows are looked up as the remaining types would spell them, and a hit refuses the load too (`OldSpellings`). Refusing
 whenever an old row is missing would stop every feed whose rows change under their value.
 
 **Test:** `PostgresTest.bitsThatTheThirdVersionTookAreNotNew`, `aNoteOfTheThirdVersionGoesOn`,
@@ -26,7 +25,6 @@ whenever an old row is missing would stop every feed whose rows change under the
 
 **Cost:** That one load reads its open rows' cells twice. A hole in an old file goes unseen if it
 held fewer than about 45 hashes. If every newest row was really changed under its value, that load is
-refused too, until one of them is as it was or all have new values. So is one where an old row has changed, and only
-new or changed rows have a value in some column. **Open:** a change between `numeric` and a float, which is no widening,
+refused too, until one of them is as it was or all have new values. **Open:** a change between `numeric` and a float, which is no widening,
 can still respell some rows unseen, as 1.50 beside 1.25 (`aDecimalThatHasBecomeAFloatMakesNoRowNew`, expected to fail).
 Nearly any float may have been a decimal, so to refuse that would stop sound feeds.

@@ -293,7 +293,11 @@ class PostgresTest extends ServerCases {
   }
 
   @ParameterizedTest
-  @CsvSource({"real, float8, 1, 1.0, 0.1", "int, float8, NULL, null, 7"})
+  @CsvSource({
+    "real, float8, 1, 1.0, 0.1",
+    "int, float8, NULL, null, 7",
+    "'numeric(5, 2)', 'numeric(9, 4)', NULL, null, 7.50"
+  })
   void aFeatureThatWasWidenedInSomeRowsMakesNoRowNew(
       String narrow, String wide, String same, String spelled, String respelled) {
     String rows =
@@ -314,6 +318,34 @@ class PostgresTest extends ServerCases {
     query = "SELECT id, 5 AS mark, a::float8, 2 AS b FROM (VALUES " + rows + ") v (id, a)";
     noteOfTheThirdVersion("[3, 5, 1.0, 2]", "[4, 5, 0.1, 2]");
     assertEquals(List.of(id), night());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"NULL, null, 3", "1, 1.0, 0.10000000149011612"})
+  void soIsOneThatHasChangedToAFormThatNoKnownRowHas(String old, String spelled, String changed) {
+    query =
+        "SELECT id, 5 AS mark, a::float8, 2 AS b FROM (VALUES (3, %s), (4, %s)) v (id, a)"
+            .formatted(old, changed);
+    noteOfTheThirdVersion("[3, 5, " + spelled + ", 2]", "[4, 5, " + spelled + ", 2]");
+    assertEquals(List.of(4), night());
+  }
+
+  @Test
+  void sparseColumnsThatWereWidenedInSeveralWaysMakeNoRowNew() {
+    reading = options("timeColumn", "at");
+    query =
+        "SELECT id, 5 AS mark, a::real::float8, b::float8, at::timestamptz"
+            + " FROM (VALUES (3, NULL, NULL, NULL), (4, 0.1, 7, '2026-01-01')) v (id, a, b, at)";
+    noteOfTheThirdVersion("[3, 5, null, null, null]", "[4, 5, 0.1, 7, 2026-01-01]");
+    assertRefused("earlier release", this::night);
+  }
+
+  @Test
+  void columnsWhoseNamesChangeOnlyInCaseAreTheSame() {
+    query = "SELECT 3 AS \"ID\", 5 AS mark, 1 AS \"A\", 2 AS b";
+    assertEquals(List.of(3), night());
+    query = "SELECT id, 5 AS mark, 1 AS a, 2 AS b FROM (VALUES (3), (4)) v (id)";
+    assertEquals(List.of(4), night());
   }
 
   @Test

@@ -2,6 +2,7 @@ package aloof.ingest.sql;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import aloof.ingest.table.ColumnMap;
 import com.google.common.collect.Lists;
 import com.google.common.hash.Hashing;
 import java.math.BigDecimal;
@@ -35,7 +36,7 @@ record RowHash(List<Integer> columns, boolean legacy) {
   }
 
   static int name(SqlColumn column) {
-    return Hashing.sha256().hashString(column.name(), UTF_8).asInt();
+    return Hashing.sha256().hashString(ColumnMap.key(column.name()), UTF_8).asInt();
   }
 
   long of(IntFunction<@Nullable Object> cells) {

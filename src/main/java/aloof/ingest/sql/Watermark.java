@@ -196,7 +196,7 @@ public final class Watermark implements AutoCloseable {
       return wasClosed
           ? late
           : value.compareTo(wasHighest) > 0
-              || (wasHash.legacy() ? isNewByOldSpelling(row) : wasOpen.isNew(wasHash.of(cells)));
+              || (wasHash.legacy() ? isNewByOldSpelling(row) : !wasTaken(cells));
     }
 
     private boolean isNewByOldSpelling(ResultSet row) throws SQLException {
@@ -204,15 +204,19 @@ public final class Watermark implements AutoCloseable {
       for (int column : selected()) {
         cells.put(column, columns.get(column).readLegacy(row, cells.size() + 1));
       }
-      boolean isNew = wasOpen.isNew(wasHash.of(cells::get));
+      boolean isNew = !wasTaken(cells::get);
       spellings.add(cells, !isNew);
       return isNew;
+    }
+
+    private boolean wasTaken(IntFunction<@Nullable Object> cells) {
+      return !wasOpen.isNew(wasHash.of(cells));
     }
 
     private WatermarkNote finish() {
       closed.requireAllFetched();
       wasOpen.finish();
-      if (spellings.inDoubt(last.getOpen().getCount())) {
+      if (spellings.inDoubt(last.getOpen().getCount(), this::wasTaken)) {
         throw new Refusal(TakenRows.LOOK_DIFFERENT);
       }
       if (lateRows > 0) {
