@@ -7,7 +7,7 @@
 **Cause.** The export guards such ids with an apostrophe, which the loader took for a part of them.
 
 **Fix.** One id with an apostrophe before a digit refuses its source, unless `--verbatim-ids` is given. Taking it off would be a guess.
-An apostrophe before anything else is still a part of the id, as an older test requires of `'-x`.
+The other ids that the export guards [came later](files-export-still-deletes-in-part.md).
 
 **Test.** `IdsTest.oneIdThatIsGuardedForASpreadsheetIsRefusedUnlessVerbatim`, which fails without the fix.
 

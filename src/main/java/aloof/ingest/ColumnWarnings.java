@@ -2,6 +2,7 @@ package aloof.ingest;
 
 import aloof.ingest.table.Ids;
 import aloof.model.Refusal;
+import aloof.model.SpreadsheetGuard;
 import aloof.storage.piece.Batch;
 import java.time.Duration;
 import java.time.Instant;
@@ -30,7 +31,7 @@ final class ColumnWarnings {
   void addTextId(String id) {
     textIds++;
     changedIds += Ids.looksChanged(id) ? 1 : 0;
-    guardedIds |= id.length() > 1 && id.charAt(0) == '\'' && Character.isDigit(id.charAt(1));
+    guardedIds |= SpreadsheetGuard.isGuarded(id);
     lastId = id;
   }
 
@@ -71,11 +72,11 @@ final class ColumnWarnings {
           "%s: most ids are %s. Export them as plain text, or give --verbatim-ids if they are right."
               .formatted(table, changed));
     }
-    // An export for spreadsheets changes only the ids that look like numbers, so one is enough.
+    // An export for spreadsheets changes only some ids, so one is enough.
     if (guardedIds) {
       throw new Refusal(
           table
-              + ": an id has an apostrophe before a digit, as in an export for spreadsheets. Remove those, or give --verbatim-ids if they are right.");
+              + ": an id has an apostrophe in front, as in an export for spreadsheets. Remove those or export plain CSV, or give --verbatim-ids if they are right.");
     }
     // With text ids, a spreadsheet's line of sums passes for a record, and would lead the list.
     if (TOTALS.matcher(lastId).matches()) {

@@ -251,11 +251,16 @@ class CsvTest {
   @Test
   void aMendedRejectKeepsAnIdThatASpreadsheetWouldRun() throws IOException {
     Path rejects = dir.resolve("rejects.csv");
-    Scanned.of(
-        TEXT, file("id,a,b\n-x,BAD,1\n'-x,BAD,1\n\"y \",BAD,1\n"), ReadOptions.DEFAULT, rejects);
+    Scanned.of(TEXT, file("id,a,b\n-x,BAD,1\n\"y \",BAD,1\n"), ReadOptions.DEFAULT, rejects);
+    assertEquals(
+        List.of("-x:[2.0, 1.0]", "y :[2.0, 1.0]"),
+        Scanned.of(TEXT, file(Files.readString(rejects).replace("BAD", "2"))).rows);
+    // One with an apostrophe of its own looks like an export of the first.
+    ReadOptions verbatim = options("verbatimIds", "");
+    Scanned.of(TEXT, file("id,a,b\n-x,BAD,1\n'-x,BAD,1\n\"y \",BAD,1\n"), verbatim, rejects);
     assertEquals(
         List.of("-x:[2.0, 1.0]", "'-x:[2.0, 1.0]", "y :[2.0, 1.0]"),
-        Scanned.of(TEXT, file(Files.readString(rejects).replace("BAD", "2"))).rows);
+        Scanned.of(TEXT, file(Files.readString(rejects).replace("BAD", "2")), verbatim).rows);
   }
 
   @Test

@@ -68,9 +68,11 @@ class IdsTest {
     assertEquals(List.of(cell.replace("\"", "")), ids(TEXT, options("verbatimIds", ""), cell));
   }
 
-  @Test
-  void oneIdThatIsGuardedForASpreadsheetIsRefusedUnlessVerbatim() throws IOException {
-    Path file = Files.writeString(dir.resolve("in.csv"), "id,a,b\nab,1,2\n'7f,1,2\ncd,1,2\n");
+  @ParameterizedTest
+  @ValueSource(strings = {"7f", "#1005", "{3F25}", "-Nx", "DEC-003", "true", "'a"})
+  void oneIdThatIsGuardedForASpreadsheetIsRefusedUnlessVerbatim(String id) throws IOException {
+    String text = "id,a,b\nab,1,2\n'" + id + ",1,2\ncd,1,2\n";
+    Path file = Files.writeString(dir.resolve("in.csv"), text);
     assertRefused("apostrophe", () -> Scanned.of(TEXT, file));
     assertEquals(3, Scanned.of(TEXT, file, options("verbatimIds", "")).rows.size());
   }

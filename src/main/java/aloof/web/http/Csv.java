@@ -1,5 +1,6 @@
 package aloof.web.http;
 
+import aloof.model.SpreadsheetGuard;
 import de.siegmar.fastcsv.writer.CsvWriter;
 import java.io.IOException;
 import java.io.StringWriter;
@@ -7,14 +8,9 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.function.Function;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Writes exports. A spreadsheet runs a cell that looks like a formula, rounds long numbers and
- * turns "007" and "1-2" into a number and a date, quoted or not. An apostrophe in front prevents
- * all that.
- */
+/** Writes exports. */
 public final class Csv {
   public static final Route.Parameter FORMAT =
       Route.Parameter.optional(
@@ -22,14 +18,6 @@ public final class Csv {
           "string",
           "csv (the default) puts an apostrophe before text that a spreadsheet would change or run;"
               + " plain-csv is for programs and doesn't; or json.");
-
-  /** Spreadsheets show longer numbers as 1.2E+11, and save them that way. */
-  private static final Pattern SHORT_INTEGER = Pattern.compile("0|-?[1-9][0-9]{0,10}");
-
-  private static final Pattern CONVERTED =
-      Pattern.compile(
-          "(?is)\\P{L}.*|(true|false)\\s*"
-              + "|(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*[\\s./,-]*[0-9][0-9\\s./,:-]*");
 
   /** A cell that is a String is a user's text. Other cells are written as they print. */
   public record Column<T>(String name, Function<T, @Nullable Object> cell) {}
@@ -67,11 +55,8 @@ public final class Csv {
   }
 
   private static String cell(@Nullable Object value, boolean forSpreadsheet) {
-    if (forSpreadsheet
-        && value instanceof String text
-        && CONVERTED.matcher(text).matches()
-        && !SHORT_INTEGER.matcher(text).matches()) {
-      return "'" + text;
+    if (forSpreadsheet && value instanceof String text) {
+      return SpreadsheetGuard.guard(text);
     }
     return value == null ? "" : value.toString();
   }
