@@ -169,6 +169,7 @@ class CsvLinesTest {
   void anEmptyExportAndColumnsNamedByNumbersLoad() throws IOException {
     assertEquals(List.of(), withRejects(AB, "id,a,b,shop"));
     assertEquals(List.of(), withRejects(AB, "id,a,b,address2\r\n"));
+    assertEquals(List.of(), withRejects(AB, "id,a,b,\"Address\nline 2\"\n"));
     assertEquals(RECORDS, withRejects(AB, "id,a,b,2026\n1,2,3,\n2,4,5,"));
   }
 
@@ -219,6 +220,7 @@ class CsvLinesTest {
         "id;a;b;note\n1;2;3;\"Called\nno; busy; no; gone\"\n2;4;5;a\n",
         "id,note,a,b\n1,\"Dear Sir, or Madam, hello\nThanks, Ann\",2,3\n2,x,4,5\n",
         "id,a,b,note\n1,2,3,\"Hi\nI paid 1,200 today, then, at last, the rest\"\n2,4,5,a\n",
+        "id,a,b,note\n1,2,3,\"{\"\"w\"\":[1,\n2,3,4],\"\"x\"\":5}\"\n2,4,5,a\n",
         "id,a,b,\"Shop,\nor site\"\n1,2,3,\"[\n  1,\n  2,\n  3,\n  4\n]\"\n2,4,5,a\n"
       })
   void addressesAndNotesOfSeveralLinesLoad(String text) throws IOException {
@@ -251,6 +253,10 @@ class CsvLinesTest {
         "id,a,b,shop\n1,1,2,\"Joe\n2, 3, 4, Pipe 5\"\n",
         "id,a,b,shop\n1, t, f, \"Joe\n2, t, f, Pipe 5\"\n",
         "id,shop,a,b\n1,\"Joe, Inc, Ltd,1,2\n2,Pipe 5\",3,4\n",
+        "id,a,b,shop\n1,1,2,\"[old] Joe\n2,3,4,Pipe [5]\"\n",
+        "id,a,b,shop\n1,1,2,\"Joe\n2,not known,not known,Pipe 5\"\n",
+        "id,a,b,shop\n1,1,2,\"Joe\nn/k,3,4,Pipe 5\"\n",
+        "shop,id,a,b\n\"Joe,1,1,2\nPipe, of oak, or ash, size 5\",2,3,4\n",
         "id,a,b,\"shop\n1,t,f,x\n2,t,f,Pipe 5\"\n"
       })
   void strayQuotesHideNoRowWhateverItHolds(String text) {
@@ -258,6 +264,26 @@ class CsvLinesTest {
       assertRefused("a quote opens", () -> withRejects(schema, text));
       assertRefused("a quote opens", () -> ids(schema, text));
     }
+  }
+
+  @Test
+  void aLineWithWordsWhereAllNumbersBelongIsNoRow() throws IOException {
+    for (String line : List.of("refunded 1,200 EUR", "received January 5, 2027, by mail")) {
+      assertEquals(Set.of(RecordId.of(1)), ids(AB, "id,reason\n1,\"Closed\n" + line + "\"\n"));
+    }
+    String text = "id,a,b,note\n1,2,3,\"Joe\n%s\"\n2,4,5,\n";
+    for (Schema schema : List.of(AB, TEXT)) {
+      assertEquals(
+          RECORDS, withRejects(schema, text.formatted("Paid 1,200 then 2,500 then 3,100")));
+      assertRefused("a quote opens", () -> withRejects(schema, text.formatted("AB 1,6,7,x")));
+    }
+    assertRefused("a quote opens", () -> ids(TEXT, "id,reason\nA1,\"Joe\nAB 1,Pipe 5\"\n"));
+  }
+
+  @Test
+  void aWrappedListLoads() throws IOException {
+    Path file = file("id,v\n1,\"[\n 2, 3]\"\n2,\"{4,\n5}\"\n");
+    assertEquals(RECORDS, Scanned.of(AB, file, options("listColumn", "v")).rows);
   }
 
   @Test

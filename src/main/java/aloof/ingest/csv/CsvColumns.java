@@ -7,12 +7,14 @@ import com.google.common.base.CharMatcher;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /** A CSV file's columns, and what they show a line to be: a title, a row or another header. */
 final class CsvColumns {
   private static final CharMatcher DIGIT = CharMatcher.inRange('0', '9');
-  private static final CharMatcher LINE_END = CharMatcher.anyOf("\r\n\u0085\u2028\u2029");
+  private static final CharMatcher OTHER_LINE_END = CharMatcher.anyOf("\u0085\u2028\u2029");
+  private static final Pattern PHRASE = Pattern.compile("\\S\\h+\\p{L}|\\p{L}\\h+\\S");
 
   final List<String> header;
 
@@ -118,17 +120,32 @@ final class CsvColumns {
   }
 
   /**
+   * Whether a line that is as wide as a row has several words for its id and for each feature. One
+   * word, such as n/k, may be a bad row's, and any text may be the id of a deletion.
+   */
+  boolean isSentence(List<String> cells) {
+    // Separators in an earlier cell's text move a cell to the right.
+    int extra = cells.size() - named;
+    return id >= 0
+        && (!textIds() || features.length > 0)
+        && IntStream.concat(IntStream.of(id), IntStream.of(features))
+            .flatMap(at -> IntStream.rangeClosed(at, at == 0 ? 0 : at + extra))
+            .allMatch(at -> PHRASE.matcher(cell(cells, at)).find());
+  }
+
+  /**
    * Whether a header with no row under it has the rows in it, since their line ends are lost,
    * quoted or of an unknown kind.
    */
-  boolean mayHoldRows(boolean endsItsLine) {
+  boolean mayHoldRows(char separator, boolean endsItsLine) {
     List<String> wanted = expected.names().stream().map(ColumnMap::key).toList();
     return header.stream()
         .filter(name -> !wanted.contains(ColumnMap.key(name)))
         .anyMatch(
             name ->
                 NumberText.isNumber(name)
-                    || LINE_END.matchesAnyOf(name)
+                    || OTHER_LINE_END.matchesAnyOf(name)
+|| name.lines().skip(1).anyMatch(line -> line.indexOf(separator) >= 0)
                     || (!endsItsLine && DIGIT.matchesAnyOf(name)));
   }
 

@@ -4,10 +4,11 @@ import aloof.ingest.table.NumberText;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * A record of several lines. In an export that never quotes, two stray quotes make one of the rows
- * between them. That is valid CSV too, and those rows may hold anything, so only the shape counts.
+ * between them. That is valid CSV too, and those rows may hold anything, so it goes by their shape.
  *
  * @param lines as they are in the file
  * @param fields as they were parsed
@@ -16,10 +17,30 @@ record LongRecord(List<String> lines, List<String> fields, char separator) {
   static final String MAY_BE_ROWS =
       "a quote opens a field that may run over whole rows. If it is a stray one, export the file with quoted fields. If the field is right, put its row's id in quotes too, or leave its column out";
 
+  private static final CharMatcher LINE_END = CharMatcher.anyOf("\r\n");
+
   boolean mayBeRows(CsvColumns columns) {
-    return lines.stream().filter(line -> cells(line).size() >= columns.named).count() > 1
+    return IntStream.range(0, lines.size()).filter(line -> mayBeRow(line, columns)).count() > 1
         && !meansItsQuotes(columns)
+        && !fields.stream().filter(LINE_END::matchesAnyOf).allMatch(LongRecord::isList)
         && !isProse(columns);
+  }
+
+  /** The first line may be the header, whose names are often several words. */
+  private boolean mayBeRow(int line, CsvColumns columns) {
+    List<String> cells = cells(lines.get(line));
+    return cells.size() >= columns.named && (line == 0 || !columns.isSentence(cells));
+  }
+
+  /** As a list or JSON is. Two stray quotes don't come with a pair of brackets. */
+  private static boolean isList(String field) {
+    int depth = 0;
+    int end = 0;
+    do {
+      char c = field.charAt(end++);
+      depth += c == '[' || c == '{' ? 1 : c == ']' || c == '}' ? -1 : 0;
+    } while (depth > 0 && end < field.length());
+    return depth == 0 && end > 1 && end == field.length();
   }
 
   /** No export without quoting puts an id in quotes, or has a row that is only a quote. */
