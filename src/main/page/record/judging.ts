@@ -79,8 +79,8 @@ export function undo(show: (id: string) => void) {
       const note = draft?.note ?? (back.decision === 'removed' ? last.draft.note : back.restores);
       change({ id, note, ...back, replaces: last.after?.revision ?? 0, before: last.after });
     } else if (draft?.previous) {
-      const { previous, note, made } = draft;
-      const typed = note !== made?.note || previous.decision === 'removed';
+      const { previous, note } = draft;
+      const typed = isTyped(draft) || previous.decision === 'removed';
       change({
         ...draft,
         ...previous,
@@ -88,8 +88,8 @@ export function undo(show: (id: string) => void) {
         ...(typed && { note, restores: noteOf(previous) }),
       });
     } else if (draft?.decision && draft.unanswered?.length) {
-      const { before, note, made } = draft;
-      change({ ...draft, ...backTo(before), note: before && note === made?.note ? before.note : note });
+      const { before, note } = draft;
+      change({ ...draft, ...backTo(before), note: before && !isTyped(draft) ? before.note : note });
     } else if (draft?.decision) {
       keepNote(id, draft.note, draft.before);
     } else return;
@@ -102,6 +102,9 @@ const backTo = (verdict?: Verdict) =>
 
 const noteOf = ({ decision, note, restores }: Change) => (decision === 'removed' ? '' : (restores ?? note));
 
+/** Whether the field has a note that her last change doesn't save. */
+const isTyped = ({ note, made }: Draft) => !made || note !== noteOf(made);
+
 function change(draft: Draft, standing?: Verdict) {
   const { decision, note, restores } = draft;
   const asks = clashes(draft, standing);
@@ -109,6 +112,12 @@ function change(draft: Draft, standing?: Verdict) {
   latest.set(draft.id);
   done.set(null);
   notUndone.set(null);
-  keep({ ...draft, failure: undefined, erasedUpTo: erasureSeen(draft.id), made, previous: draft.made ?? draft.previous });
+  keep({
+    ...draft,
+    failure: undefined,
+    erasedUpTo: erasureSeen(draft.id),
+    made,
+    previous: draft.made ?? draft.previous,
+  });
   if (!asks) send(draft.id);
 }

@@ -99,14 +99,16 @@ export function useResending(connected: boolean) {
 
 /** One request at a time for a record. */
 export function send(id: string) {
-  const sent = draftOn(id);
-  if (!sent?.decision || requests.has(id)) return;
+  const draft = draftOn(id);
+  if (!draft?.decision || requests.has(id)) return;
   if (patience.signal.aborted) return;
-  const { decision, unanswered = [] } = sent;
+  const { decision, unanswered = [] } = draft;
+  // What she has typed since she decided stays a draft.
+  const sent = { ...draft, note: draft.made?.note ?? draft.note };
   const note = sent.restores ?? sent.note;
   const others = unanswered.filter((each) => each.decision !== decision || each.note !== note);
   // Kept before it leaves, since a reload loses the answer too.
-  keep({ ...sent, unanswered: [...others, { decision, note }] });
+  keep({ ...draft, unanswered: [...others, { decision, note }] });
   const { token } = session.get();
   const settle = (outcome: Outcome | Error) => {
     requests.delete(id);
@@ -180,9 +182,10 @@ function fail(sent: Draft, error: Error) {
     keepNote(id, draft.note === sent.restores ? '' : draft.note);
     return;
   }
-  const text = overtaken && !(error instanceof Erased)
-    ? 'Not saved: a colleague judged this record first.'
-    : `${passing ? 'Not confirmed' : 'Not saved'}. ${error.message}`;
+  const text =
+    overtaken && !(error instanceof Erased)
+      ? 'Not saved: a colleague judged this record first.'
+      : `${passing ? 'Not confirmed' : 'Not saved'}. ${error.message}`;
   const failure = { text, passing };
   keep(passing ? { ...draft, failure } : { ...draft, failure, unanswered: sent.unanswered, made: undefined });
 }

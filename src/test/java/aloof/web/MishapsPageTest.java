@@ -281,6 +281,20 @@ class MishapsPageTest {
     becomes(record, kind, note);
   }
 
+  @ParameterizedTest
+  @CsvSource({"91, f, fraud", "92, fb, benign"})
+  void aDraftNoteOutlastsTwoUnconfirmedUndos(int record, String keys, String kind) {
+    open(record);
+    browser.block(CHANGES);
+    browser.press(keys, "n", "why", Keys.ESCAPE, "uu");
+    browser.lists("#keys-waiting", List.of());
+    browser.shows("#verdict", "Not confirmed");
+    browser.block();
+    browser.shows("#saved");
+    becomes(record, kind, "");
+    browser.holds("#note", "why");
+  }
+
   @Test
   void aFailedSaveIsSentAgainAfterSheTookBackAVerdictThatNeverArrived() {
     ana.send("DELETE", "/v1/verdicts" + Http.id(ids.get(87)) + "&replaces=0", "").ok();
@@ -489,7 +503,10 @@ class MishapsPageTest {
     browser.press("n", "why", Keys.ESCAPE, "j");
     browser.shows(OPEN, ids.get(75));
     browser.block();
-    becomes(74, "fraud", "why");
+    becomes(74, "fraud", "");
+    browser.press("k");
+    browser.shows("#verdict", "A draft");
+    browser.holds("#note", "why");
   }
 
   @Test
