@@ -145,7 +145,7 @@ final class CsvColumns {
             name ->
                 NumberText.isNumber(name)
                     || OTHER_LINE_END.matchesAnyOf(name)
-|| name.lines().skip(1).anyMatch(line -> line.indexOf(separator) >= 0)
+                    || name.lines().skip(1).anyMatch(line -> line.indexOf(separator) >= 0)
                     || (!endsItsLine && DIGIT.matchesAnyOf(name)));
   }
 

@@ -73,7 +73,8 @@ public final class CsvTable implements Table {
         .mayBeRows(columns)) {
       refuse(new CsvRows.Break(1, LongRecord.MAY_BE_ROWS), linesRead);
     }
-    if (columns.mayHoldRows(dialect.separator(), header.endsWith("\n") || header.endsWith("\r")) && noRowInSight()) {
+    if (columns.mayHoldRows(dialect.separator(), header.endsWith("\n") || header.endsWith("\r"))
+        && noRowInSight()) {
       refuse(new CsvRows.Break(1, NO_LINE_ENDS), linesRead);
     }
     linesRead += names.lineCount();
