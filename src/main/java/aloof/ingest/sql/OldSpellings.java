@@ -94,7 +94,7 @@ final class OldSpellings {
   /** The types that the column may have had, and that spell this cell otherwise. */
   private Stream<Narrower> respelling(int column, @Nullable Object cell) {
     return types(column).stream()
-        .filter(type -> spelled(cell, type) instanceof String old && !old.equals("" + cell));
+        .filter(type -> spelled(cell, type) != null && !("" + cell).equals(spelled(cell, type)));
   }
 
   private List<String> spellings(int column, @Nullable Object cell) {
