@@ -14,7 +14,7 @@ The operator's runs do the same. By reading, later nights fail too until the cap
 
 **Cause** `BankRun.certify` passed every committed ladder run's last score to `Covers.keep`, which calls a lease weak if it is too wide for that cut-off. A window's can be far under the full list's. `Leases.age` drops a lease at the ninth such run in a row, if the bank's records changed before each.
 
-**Fix** Beside a schedule, `Admission.question` sets every other run aside, not only the cold ones. Such a run uses, founds and revives leases, and ages none.
+**Fix** Beside a schedule, `Admission.question` sets every other run aside, not only the cold ones. Such a run uses and founds leases, and [changes no old one](turns-day-run-widens-leases.md).
 Judging a lease by the cut-off that founded it was rejected: a run with more neighbors would still find it too thin. Without a schedule a bank can't tell which question matters, and every run ages leases as before.
 
 **Test** `LeasePropertiesTest.nineRunsOfAWindowLeaveTheLeasesIfTheyAreSetAside` and `NightsTest.besideAScheduleOnlyItsOwnRunsDropOrAgeTheLeases`.

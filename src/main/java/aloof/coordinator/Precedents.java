@@ -1,6 +1,7 @@
 package aloof.coordinator;
 
 import aloof.ledger.History;
+import aloof.ledger.Ledger;
 import aloof.proto.Question;
 import aloof.proto.RunRecord;
 import aloof.proto.TimeWindow;
@@ -25,6 +26,7 @@ final class Precedents {
     Question question = run.getQuestion();
     Predicate<RunRecord> like =
         earlier -> earlier.getStatus() == RunRecord.Status.COMMITTED && alike(earlier, run);
+    long since = run.getRequestedAt() - RECENT.toMillis();
     return history
         .snapshot(question.getSnapshot())
         .flatMap(
@@ -33,8 +35,14 @@ final class Precedents {
                     history,
                     snapshot.getRequestedAt(),
                     like.and(earlier -> Precedent.isRepeated(earlier.getQuestion(), question))))
-        .or(() -> history.newestRun(run.getRequestedAt() - RECENT.toMillis(), like))
+        // A run by day may have asked about any snapshot, schema or window.
+        .or(() -> isScheduled(run) ? history.newestRun(since, like.and(Precedents::isScheduled)) : Optional.empty())
+        .or(() -> history.newestRun(since, like))
         .map(earlier -> new Precedent(earlier.getQuestion(), history.list(earlier)));
+  }
+
+  private static boolean isScheduled(RunRecord run) {
+    return run.getRequestedBy().equals(Ledger.SCHEDULE);
   }
 
   /** A later rerun may have done with fewer candidates, thanks to leases. */

@@ -19,6 +19,15 @@ class PrecedentsTest {
   }
 
   @Test
+  void aNightFollowsTheLastNightAndNotARunByDay() {
+    TestLedger test = new TestLedger();
+    long last = test.commit(test.night(top(2)));
+    test.commit(test.start(Ledger.OPERATOR, top(2)));
+    var night = test.ledger.run(test.night(top(2)));
+    assertEquals(last, Precedents.find(night, test.history).orElseThrow().question().getRun());
+  }
+
+  @Test
   void everyRerunFollowsTheFirstRun() {
     TestLedger test = new TestLedger();
     long first = test.start(Ledger.OPERATOR, top(2));

@@ -6,6 +6,7 @@ import aloof.model.RecordId;
 import aloof.model.Schema;
 import aloof.proto.ChangeSettings;
 import aloof.proto.LedgerCommand;
+import aloof.proto.NightlySchedule;
 import aloof.proto.Question;
 import aloof.proto.RunRecord;
 import aloof.proto.StartRun;
@@ -79,6 +80,16 @@ public final class TestLedger {
   long start(String by, StartRun.Builder start) {
     start.setKey("key" + keys++).setDeadlineMillis(1000);
     return apply(LeaderTerm.command().setRequestedBy(by).setStart(start));
+  }
+
+  /** Schedules a question, and begins its next night. */
+  public long night(Question.Builder question) {
+    var schedule =
+        NightlySchedule.newBuilder().setNextAt(++now).setDeadlineMillis(1000).setQuestion(question);
+    change(ChangeSettings.newBuilder().setSchedule(schedule));
+    var fire = LedgerCommand.Fire.newBuilder().setDueAt(now).setNextAt(now + 1);
+    apply(LeaderTerm.command().setFire(fire));
+    return history.runs(1).getFirst().getQuestion().getRun();
   }
 
   public long end(long run, RunRecord.Status status) {

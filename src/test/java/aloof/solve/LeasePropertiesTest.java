@@ -255,6 +255,32 @@ class LeasePropertiesTest {
     assertEquals(aside, hasItsLeases(banks));
   }
 
+  @Test
+  void aRunThatIsSetAsideFoundsLeasesForTheNight() {
+    Consortium banks = new Consortium(1, 30);
+    banks.solver.run(Question.newBuilder().setTop(TOP).setNeighbors(K).setAside(true)).list();
+    assertTrue(hasItsLeases(banks));
+  }
+
+  @Test
+  void aRerunOfAnOldSchemaThatIsSetAsideLeavesTheLeases() {
+    Consortium banks = new Consortium(1, 1);
+    banks.night();
+    Schema newest = banks.solver.schema;
+    banks.solver.schema = scaled(1e-3);
+    banks.solver.run(Question.newBuilder().setTop(TOP).setNeighbors(K).setAside(true)).list();
+    banks.solver.schema = newest;
+    assertTrue(hasItsLeases(banks));
+  }
+
+  private static Schema scaled(double first) {
+    return new Schema(
+        IntStream.range(0, FEATURES)
+            .mapToObj(f -> new Schema.Feature("f" + f, f == 0 ? first : 1))
+            .toList(),
+        false);
+  }
+
   private static boolean hasItsLeases(Consortium banks) {
     LongAdder witnesses = new LongAdder();
     banks.solver.listener = (_, reply) -> witnesses.add(reply.getVouchers().getWitnessesCount());
@@ -286,15 +312,7 @@ class LeasePropertiesTest {
         banks.load(elsewhere);
         banks.compact();
       }
-      case RESCALE -> {
-        double scale = banks.random.nextBoolean() ? 1e-3 : 1;
-        banks.solver.schema =
-            new Schema(
-                IntStream.range(0, FEATURES)
-                    .mapToObj(f -> new Schema.Feature("f" + f, f == 0 ? scale : 1))
-                    .toList(),
-                false);
-      }
+      case RESCALE -> banks.solver.schema = scaled(banks.random.nextBoolean() ? 1e-3 : 1);
       case REMOVE_A_BANK ->
           banks.solver.absent.add(Generator.bankName(banks.random.nextInt(BANKS)));
       case RESTORE_A_BANK ->

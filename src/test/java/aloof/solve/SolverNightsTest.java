@@ -13,6 +13,8 @@ import aloof.model.Score;
 import aloof.proto.BankRequest;
 import aloof.proto.News;
 import aloof.proto.Question;
+import java.time.Duration;
+import aloof.proto.TimeWindow;
 import aloof.proto.RungCount;
 import aloof.solve.protocol.Codec;
 import aloof.synthetic.Generator;
@@ -271,6 +273,19 @@ class SolverNightsTest {
     assertEquals(0, kept.sum());
     run(consortium).list();
     assertTrue(kept.sum() > 0);
+  }
+
+  @Test
+  void aDayAndAWeekKeepTheirOwnHintsThroughAChangeOfTheClocks() {
+    MemoryConsortium consortium = consortium("cards", 4000, 2, 1);
+    Set<String> kinds = ConcurrentHashMap.newKeySet();
+    consortium.watcher =
+        (_, request) -> kinds.addAll(request.hasKeep() ? Set.of(request.getKeep().getKind()) : Set.of());
+    for (long hours : new long[] {23, 25, 7 * 24}) {
+      var window = TimeWindow.newBuilder().setSince(0).setUntil(Duration.ofHours(hours).toMillis());
+      consortium.run(Question.newBuilder().setTop(TOP).setNeighbors(K).setWindow(window)).list();
+    }
+    assertEquals(2, kinds.size(), kinds::toString);
   }
 
   /** A cap of 1 lets out only what it already counts, at every bank. */

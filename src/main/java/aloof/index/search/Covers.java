@@ -8,6 +8,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.apache.lucene.internal.hppc.IntIntHashMap;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +47,9 @@ public final class Covers {
   /** Besides the first. Each rounding costs up to 3%. */
   private static final int COARSE_BITS = 5;
 
+  /** A group's later member is within three of its radii. One more allows for its host's. */
+  private static final int MOST_RADII = 4;
+
   private final Index index;
   private final Leases leases;
   private final long position;
@@ -55,6 +59,9 @@ public final class Covers {
 
   /** For each of those, its center's bound if it has been confirmed. */
   private final float[] confirmed;
+
+  /** The rising handles of all the bank's confirmed leases, which earlier runs have founded. */
+  private long[] inherited = {};
 
   /** What each search for members has found, until it is granted. */
   private final Map<Long, Witnesses> found = new HashMap<>();
@@ -121,6 +128,7 @@ public final class Covers {
 
   /** Takes the leases that hold at this snapshot, by rising handle, with their centers' bounds. */
   public synchronized void confirm(long[] handles, float[] centerBounds) {
+    inherited = handles;
     for (int i = 0, at = 0; i < leases(); i++) {
       long handle = held.handles()[i];
       while (at < handles.length && handles[at] < handle) {
@@ -253,19 +261,19 @@ public final class Covers {
   }
 
   /**
-   * Keeps the run's new witnesses for later runs. None gets a radius under the least, and no lease
-   * is founded with one over the widest. If the run {@code ages} old leases, those do that are too
-   * thin, or twice that wide.
+   * Keeps the run's new witnesses for later runs. A new lease gets no radius under the least, and
+   * is not founded with one over the widest. Only a run that {@code tends} the old leases changes
+   * them: it adds their new members, and ages those that are too thin, or twice that wide.
    */
-  public void keep(float least, float widest, boolean ages) {
+  public void keep(float least, float widest, boolean tends) {
     List<Added> all;
     synchronized (this) {
-      all = added.stream().filter(one -> !one.founded || one.seat.radius <= widest).toList();
+      all = added.stream().flatMap(one -> kept(one, least, widest, tends).stream()).toList();
       added.clear();
-      BitSet weak = new BitSet();
-      IntStream.range(0, leases()).filter(i -> confirmed[i] > 2.0 * k * widest).forEach(weak::set);
-      leases.revive(held, weak);
-      if (ages) {
+      if (tends) {
+        BitSet weak = new BitSet();
+        IntStream.range(0, leases()).filter(i -> confirmed[i] > 2.0 * k * widest).forEach(weak::set);
+        leases.revive(held, weak);
         leases.age(position, held, weak);
       }
     }
@@ -278,10 +286,26 @@ public final class Covers {
                 long[] witnesses = new long[one.refs.length];
                 Arrays.setAll(
                     witnesses,
-                    w -> Ranked.item(coarse(Math.max(least, one.seat.radius)), one.refs[w]));
-                leases.add(one.seat.lease, Lease.of(index, witnesses));
+                    w -> Ranked.item(coarse(one.seat.radius), one.refs[w]));
+                leases.add(one.seat.lease, Lease.of(index, witnesses), tends);
               }
             });
+  }
+
+  /**
+   * An old lease goes by its own mean radius, since this run's cut-off may be far over that of the
+   * question that needs it. Each of its seats includes a kept radius, so none is too narrow.
+   */
+  private Optional<Added> kept(Added one, float least, float widest, boolean tends) {
+    Seat seat = one.seat;
+    if (Arrays.binarySearch(inherited, seat.lease) >= 0) {
+      boolean member = seat.radius <= MOST_RADII * seat.centerBound / (k + 1.0);
+      return tends && member ? Optional.of(one) : Optional.empty();
+    }
+    Seat hidden = new Seat(seat.lease, seat.centerBound, Math.max(least, seat.radius));
+    return one.founded && seat.radius > widest
+        ? Optional.empty()
+        : Optional.of(new Added(hidden, one.refs, one.founded));
   }
 
   private void seat(int ref, Seat seat) {
@@ -320,7 +344,7 @@ public final class Covers {
 
   /** For each covered record, an entry of the map, a bound and mostly a seat. */
   synchronized long bytes() {
-    return 40L * seats.size();
+    return 40L * seats.size() + (long) Long.BYTES * inherited.length;
   }
 
   /** 0 while nothing is covered. It rises whenever a bound may have fallen. */

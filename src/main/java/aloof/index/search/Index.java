@@ -69,6 +69,7 @@ public final class Index {
       BitSet live,
       Workspace space,
       @Nullable Cells known,
+      NeighborCache memory,
       Scheduler scheduler) {
     this.base = base;
     this.arrivals = arrivals;
@@ -77,7 +78,7 @@ public final class Index {
     this.space = space;
     shape = arrivals.shape();
     layout = shape.layout();
-    memory = base.findings().memory();
+    this.memory = memory;
     records = live.cardinality();
     List<Cells.Part> parts = new ArrayList<>(arrivals.parts());
     parts.addFirst(new Cells.Part(base.segment(), 0, live));
@@ -126,6 +127,7 @@ public final class Index {
         refs,
         space,
         null,
+        findings.memory(),
         scheduler);
   }
 
@@ -159,7 +161,7 @@ public final class Index {
     } else {
       arrivals = Arrivals.of(base, pieces, missing, space, scheduler);
     }
-    return Optional.of(new Index(base, arrivals, pieces, pieces.live(), space, cells, scheduler));
+    return Optional.of(new Index(base, arrivals, pieces, pieces.live(), space, cells, base.findings().memory(), scheduler));
   }
 
   /** See {@link #over}. */
@@ -176,6 +178,11 @@ public final class Index {
   public Index leasedAt(long position, Scheduler scheduler) {
     base.findings().leases().follow(this, position, scheduler);
     return this;
+  }
+
+  /** The same for a run whose searches must leave the kept neighbors as they are. */
+  public Index aside(Scheduler scheduler) {
+    return new Index(base, arrivals, pieces, live, space, cells, memory.readOnly(), scheduler);
   }
 
   public Base base() {

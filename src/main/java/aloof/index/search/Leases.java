@@ -146,9 +146,9 @@ final class Leases {
     return new Held(Arrays.copyOf(handles, count), Arrays.copyOf(leases, count));
   }
 
-  /** A full table takes no more. */
-  synchronized void add(long handle, Lease more) {
-    if (witnesses < MAX_WITNESSES) {
+  /** A full table takes no more. Half of it is for the runs that {@code tend} it. */
+  synchronized void add(long handle, Lease more, boolean tend) {
+    if (witnesses < (tend ? MAX_WITNESSES : MAX_WITNESSES / 2)) {
       Lease old = byHandle.get(handle);
       put(handle, old == null ? more : old.with(more, followed));
     }

@@ -97,6 +97,9 @@ final class NeighborCache {
   private final long maxBytes;
   private final Map<Key, Item> items = new HashMap<>();
 
+  /** What it reads in place of its own entries, of which it then has none. */
+  private @Nullable NeighborCache viewed;
+
   /** What records and what points take. Records come first in a run, and must leave room. */
   private final long[] bytes = new long[2];
 
@@ -111,6 +114,13 @@ final class NeighborCache {
   /** With this much room for records, and again for points. */
   NeighborCache(long maxBytes) {
     this.maxBytes = maxBytes;
+  }
+
+  /** Reads these entries, and neither adds to them, renews them nor has them age. */
+  NeighborCache readOnly() {
+    NeighborCache view = new NeighborCache(0);
+    view.viewed = this;
+    return view;
   }
 
   /** How many witnesses to look for, so that enough outlive several nights' deletions. */
@@ -130,7 +140,7 @@ final class NeighborCache {
   }
 
   synchronized boolean hasRecords() {
-    return bytes[0] > 0;
+    return viewed != null ? viewed.hasRecords() : bytes[0] > 0;
   }
 
   /** Rises whenever {@link #write} would write something new. */
@@ -140,12 +150,20 @@ final class NeighborCache {
 
   /** The entry as it was put, with records of any snapshot. */
   synchronized @Nullable Entry get(Key key) {
+    if (viewed != null) {
+      return viewed.peek(key);
+    }
     used = true;
     Item item = items.get(key);
     // A proof keeps its snapshot's references in memory, so only renewing it keeps it.
     if (item != null && item.entry.proof == null) {
       item.usedIn = run;
     }
+    return item == null ? null : item.entry;
+  }
+
+  private synchronized @Nullable Entry peek(Key key) {
+    Item item = items.get(key);
     return item == null ? null : item.entry;
   }
 

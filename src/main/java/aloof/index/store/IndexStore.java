@@ -88,6 +88,16 @@ public final class IndexStore {
    * @param cold whether to use nothing that was made before that run began
    */
   public Index open(Shard shard, long run, boolean cold) {
+    // Outside a run, such as for an explanation, the schema may be an old one.
+    return open(shard, run, cold, run == 0);
+  }
+
+  /** The same for a run beside the schedule, which displaces nothing that the night leans on. */
+  public Index openAside(Shard shard, long run, boolean cold) {
+    return cold ? temporary().open(shard, run, true) : open(shard, run, false, true).aside(scheduler);
+  }
+
+  private Index open(Shard shard, long run, boolean cold, boolean aside) {
     if (temporary) {
       return builds.take(() -> unswept(() -> passing(build(shard, null))));
     }
@@ -100,7 +110,7 @@ public final class IndexStore {
             slot.load(folder);
           }
           return reuse(slot, shard, cold ? run : 0)
-              .orElseGet(() -> builds.take(() -> unswept(() -> build(slot, shard, run, cold))));
+              .orElseGet(() -> builds.take(() -> unswept(() -> build(slot, shard, cold, aside))));
         });
   }
 
@@ -144,10 +154,10 @@ public final class IndexStore {
     }
   }
 
-  private Index build(Slot slot, Shard shard, long run, boolean cold) {
+  private Index build(Slot slot, Shard shard, boolean cold, boolean aside) {
     Findings earlier = cold ? null : slot.findings(shard.schema());
     long builtIn = earlier == null ? lastRun() : 0;
-    boolean replaces = makeRoom(slot, shard, run, cold);
+    boolean replaces = makeRoom(slot, shard, cold, aside);
     Index index = build(shard, earlier);
     if (!replaces) {
       return passing(index);
@@ -172,20 +182,19 @@ public final class IndexStore {
 
   /**
    * Lets go of the kept base, so that memory holds both only while a run uses it. But a run on an
-   * old snapshot leaves a sound one for the night's run, and so does an explanation under another
-   * schema.
+   * old snapshot leaves a sound one for the night's run. One that is set aside leaves the leases of
+   * any base, also under another schema, whose change moves no position.
    */
-  private boolean makeRoom(Slot slot, Shard shard, long run, boolean cold) {
+  private boolean makeRoom(Slot slot, Shard shard, boolean cold, boolean aside) {
     Slot.Kept kept = slot.kept();
-    if (kept == null) {
-      return true;
-    }
-    boolean old = shard.position() < kept.position() || (run == 0 && !kept.serves(shard.schema()));
-    if (!cold && old && kept.base().segment().blocks().isSound()) {
+    boolean old =
+        kept != null
+            && shard.position() < kept.position()
+            && kept.base().segment().blocks().isSound();
+    if (!cold && (old || (aside && slot.wouldLoseLeases(shard)))) {
       return false;
     }
     slot.keep(null);
-
     return true;
   }
 

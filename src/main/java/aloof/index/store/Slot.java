@@ -67,7 +67,11 @@ final class Slot {
   private boolean loaded;
 
   /** Leases spare disclosures, so they outlast a base that is dropped before the next is built. */
-  private record Legacy(String schema, Supplier<Findings> findings) {}
+  private record Legacy(String schema, long position, Supplier<Findings> findings) {
+    Legacy(Kept kept) {
+      this(kept.schema, kept.position, kept.base.findings().heir());
+    }
+  }
 
   private @Nullable Legacy legacy;
 
@@ -109,6 +113,13 @@ final class Slot {
     return legacy != null && legacy.schema.equals(schema.digest()) ? legacy.findings.get() : null;
   }
 
+  /** Whether its leases are of another schema than the shard, or of later records. */
+  synchronized boolean wouldLoseLeases(Shard shard) {
+    Legacy held = kept == null ? legacy : new Legacy(kept);
+    return held != null
+        && (shard.position() < held.position || !held.schema.equals(shard.schema().digest()));
+  }
+
   synchronized @Nullable StoredIndex stored() {
     return stored;
   }
@@ -117,9 +128,7 @@ final class Slot {
     Kept old = kept;
     kept = next;
     legacy =
-        next != null
-            ? null
-            : old == null ? legacy : new Legacy(old.schema, old.base.findings().heir());
+        next != null ? null : old == null ? legacy : new Legacy(old);
     if (old != null) {
       retireIfUnused(old.base);
     }

@@ -5,6 +5,7 @@ import aloof.proto.Hints;
 import aloof.proto.Question;
 import aloof.proto.ShardReply;
 import aloof.proto.ShardRequest;
+import aloof.proto.TimeWindow;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -31,12 +32,20 @@ final class HintKeeper {
    * last.
    */
   private String kind() {
-    return "%d %d %b %s"
+    return "%d %d %s %s"
         .formatted(
             question.getTop(),
             question.getNeighbors(),
-            question.hasWindow(),
+            question.hasWindow() ? days(question.getWindow()) : "false",
             view.schema().digest());
+  }
+
+  /** Rounded, for a change of the clocks. A week's run would pay for a day's hints in vain. */
+  private static String days(TimeWindow window) {
+    double millis = (double) window.getUntil() - window.getSince();
+    return window.hasSince() && window.hasUntil()
+        ? Long.toString(Math.round(millis / Duration.ofDays(1).toMillis()))
+        : "true";
   }
 
   private Stream<CompletableFuture<ShardReply>> call(ShardRequest.Builder step) {

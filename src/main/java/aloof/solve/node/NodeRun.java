@@ -135,12 +135,11 @@ final class NodeRun {
     long start = scheduler.nanos();
     Question question = request.getQuestion();
     List<LiveRows> pieces = parts.holdings().read(request.getPosition(), partitions, schema);
+    Shard shard = new Shard(partitions, request.getPosition(), pieces, schema);
     Index index =
-        (question.getAside() && question.getCold() ? parts.indexes().temporary() : parts.indexes())
-            .open(
-                new Shard(partitions, request.getPosition(), pieces, schema),
-                question.getRun(),
-                question.getCold());
+        question.getAside()
+            ? parts.indexes().openAside(shard, question.getRun(), question.getCold())
+            : parts.indexes().open(shard, question.getRun(), question.getCold());
     return new ShardRun(
         question,
         schema,
