@@ -36,7 +36,11 @@ final class Precedents {
                     snapshot.getRequestedAt(),
                     like.and(earlier -> Precedent.isRepeated(earlier.getQuestion(), question))))
         // A run by day may have asked about any snapshot, schema or window.
-        .or(() -> isScheduled(run) ? history.newestRun(since, like.and(Precedents::isScheduled)) : Optional.empty())
+        .or(
+            () ->
+                isScheduled(run)
+                    ? history.newestRun(since, like.and(Precedents::isScheduled))
+                    : Optional.empty())
         .or(() -> history.newestRun(since, like))
         .map(earlier -> new Precedent(earlier.getQuestion(), history.list(earlier)));
   }

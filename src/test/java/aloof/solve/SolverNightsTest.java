@@ -13,9 +13,8 @@ import aloof.model.Score;
 import aloof.proto.BankRequest;
 import aloof.proto.News;
 import aloof.proto.Question;
-import java.time.Duration;
-import aloof.proto.TimeWindow;
 import aloof.proto.RungCount;
+import aloof.proto.TimeWindow;
 import aloof.solve.protocol.Codec;
 import aloof.synthetic.Generator;
 import aloof.synthetic.Workload;
@@ -24,6 +23,7 @@ import aloof.task.ThreadScheduler;
 import aloof.testing.KnownBug;
 import com.google.common.collect.Maps;
 import com.google.common.primitives.Doubles;
+import java.time.Duration;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
@@ -280,7 +280,8 @@ class SolverNightsTest {
     MemoryConsortium consortium = consortium("cards", 4000, 2, 1);
     Set<String> kinds = ConcurrentHashMap.newKeySet();
     consortium.watcher =
-        (_, request) -> kinds.addAll(request.hasKeep() ? Set.of(request.getKeep().getKind()) : Set.of());
+        (_, request) ->
+            kinds.addAll(request.hasKeep() ? Set.of(request.getKeep().getKind()) : Set.of());
     for (long hours : new long[] {23, 25, 7 * 24}) {
       var window = TimeWindow.newBuilder().setSince(0).setUntil(Duration.ofHours(hours).toMillis());
       consortium.run(Question.newBuilder().setTop(TOP).setNeighbors(K).setWindow(window)).list();

@@ -272,7 +272,9 @@ public final class Covers {
       added.clear();
       if (tends) {
         BitSet weak = new BitSet();
-        IntStream.range(0, leases()).filter(i -> confirmed[i] > 2.0 * k * widest).forEach(weak::set);
+        IntStream.range(0, leases())
+            .filter(i -> confirmed[i] > 2.0 * k * widest)
+            .forEach(weak::set);
         leases.revive(held, weak);
         leases.age(position, held, weak);
       }
@@ -284,9 +286,7 @@ public final class Covers {
             (from, to) -> {
               for (Added one : all.subList(from, to)) {
                 long[] witnesses = new long[one.refs.length];
-                Arrays.setAll(
-                    witnesses,
-                    w -> Ranked.item(coarse(one.seat.radius), one.refs[w]));
+                Arrays.setAll(witnesses, w -> Ranked.item(coarse(one.seat.radius), one.refs[w]));
                 leases.add(one.seat.lease, Lease.of(index, witnesses), tends);
               }
             });

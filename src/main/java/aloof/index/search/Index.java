@@ -161,7 +161,16 @@ public final class Index {
     } else {
       arrivals = Arrivals.of(base, pieces, missing, space, scheduler);
     }
-    return Optional.of(new Index(base, arrivals, pieces, pieces.live(), space, cells, base.findings().memory(), scheduler));
+    return Optional.of(
+        new Index(
+            base,
+            arrivals,
+            pieces,
+            pieces.live(),
+            space,
+            cells,
+            base.findings().memory(),
+            scheduler));
   }
 
   /** See {@link #over}. */

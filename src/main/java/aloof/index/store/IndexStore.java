@@ -94,7 +94,9 @@ public final class IndexStore {
 
   /** The same for a run beside the schedule, which displaces nothing that the night leans on. */
   public Index openAside(Shard shard, long run, boolean cold) {
-    return cold ? temporary().open(shard, run, true) : open(shard, run, false, true).aside(scheduler);
+    return cold
+        ? temporary().open(shard, run, true)
+        : open(shard, run, false, true).aside(scheduler);
   }
 
   private Index open(Shard shard, long run, boolean cold, boolean aside) {

@@ -127,8 +127,7 @@ final class Slot {
   synchronized void keep(@Nullable Kept next) {
     Kept old = kept;
     kept = next;
-    legacy =
-        next != null ? null : old == null ? legacy : new Legacy(old);
+    legacy = next != null ? null : old == null ? legacy : new Legacy(old);
     if (old != null) {
       retireIfUnused(old.base);
     }

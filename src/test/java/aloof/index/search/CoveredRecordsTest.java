@@ -31,14 +31,14 @@ class CoveredRecordsTest {
   @AutoClose private final ThreadScheduler scheduler = new ThreadScheduler(2);
 
   private final List<LiveRows> pieces =
-          List.of(
-              new LiveRows(
-                  MemoryRows.of(
-                      "all",
-                      1,
-                      LongStream.range(0, RECORDS).toArray(),
-                      IntStream.range(0, RECORDS).mapToDouble(i -> i == 0 ? FAR : i).toArray()),
-                  new BitSet()));
+      List.of(
+          new LiveRows(
+              MemoryRows.of(
+                  "all",
+                  1,
+                  LongStream.range(0, RECORDS).toArray(),
+                  IntStream.range(0, RECORDS).mapToDouble(i -> i == 0 ? FAR : i).toArray()),
+              new BitSet()));
 
   private final Index index = Index.build(Schema.numbered(1, false).scales(), pieces, scheduler);
 
@@ -99,7 +99,8 @@ class CoveredRecordsTest {
     for (int run = 2; run < 9; run++) {
       Index aside = index.moveTo(pieces, scheduler).orElseThrow().aside(scheduler);
       var other = new Search.Query(new double[] {200}, 16, run);
-      assertEquals(K, new CachedSearch(aside, List.of(other), K, scheduler).exact().getFirst().size());
+      assertEquals(
+          K, new CachedSearch(aside, List.of(other), K, scheduler).exact().getFirst().size());
     }
     assertEquals(changes, index.base().neighborChanges());
     assertNotNull(index.memory.get(new NeighborCache.Point(new double[] {100}, 1)));
