@@ -65,6 +65,10 @@ public final class Backup {
     SiteState state = site.save();
     BackupManifest.Builder manifest = state.manifest(name).setTakenMillis(now);
     previous.ifPresent(earlier -> requireSuccessor(earlier, state));
+    // Its restore would found another ledger, which no bank follows.
+    if (name.isEmpty() && !state.isFounded()) {
+      throw new Unavailable("No coordinator has led yet, so there is no ledger to back up.");
+    }
     copyPieces(state);
     copyFiles(state);
     writer.commit(manifest, state);

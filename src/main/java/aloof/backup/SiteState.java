@@ -102,11 +102,20 @@ record SiteState(ByteString bytes, RaftSnapshot snapshot) {
     if (lastRestore() != earlier.lastRestore()) {
       return earlier.isRestoredBy(lastRestore()) && holdsLoadsOf(earlier);
     }
-    return catalog().getHead().getOrigin() == earlier.catalog().getHead().getOrigin()
-        && ledger().getHistory().getLedgerId() == earlier.ledger().getHistory().getLedgerId()
+    return (!earlier.isFounded() || hasFoundingOf(earlier))
         && snapshot.getPlace().getIndex() >= earlier.snapshot.getPlace().getIndex()
         && holdsLoadsOf(earlier)
         && Authors.continues(ledger(), earlier.ledger());
+  }
+
+  /** An origin of 0 doesn't tell: a bank that an early release founded has none. */
+  boolean isFounded() {
+    return catalog().getHead().getRevision() > 0 || ledger().getHistory().getLedgerId() != 0;
+  }
+
+  private boolean hasFoundingOf(SiteState earlier) {
+    return catalog().getHead().getOrigin() == earlier.catalog().getHead().getOrigin()
+        && ledger().getHistory().getLedgerId() == earlier.ledger().getHistory().getLedgerId();
   }
 
   /** A site whose folders were put back has had no restore, but lacks a receipt. */
