@@ -23,5 +23,6 @@ Reviewers of 0.3.0, all models, had read these in the code or seen them once. A 
 | An odd `redirectUri` gives 500 | [Fixed](bugs/sign-in-odd-redirect.md) |
 | A top of 100,000 with 1,000 neighbors | It held, on three banks of 50,000 records with 4 features. An independent program gave the same list, bit for bit |
 | Members that join and leave around a restore | Fixed: [a bank that passed for whole](bugs/restored-unmet-bank-passes-for-whole.md), and [a snapshot without a member](bugs/tools-snapshot-in-hold-lacks-member.md) |
+| A bank that is added during a restored ledger's hold can't make it skip ahead | [Fixed](bugs/leads-bank-added-in-hold-shuts-ledger-out.md) |
 | Restores of large banks | Not tried |
 | Typing through an input method while keys wait | Not tried |

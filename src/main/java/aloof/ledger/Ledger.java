@@ -637,6 +637,7 @@ public final class Ledger implements StateMachine {
   private void admit(AdmitBank admit) {
     String bank = admit.getName();
     boolean unknown = members.find(bank).isEmpty();
+    boolean joins = !members.names().contains(bank);
     members.admit(admit);
     if (!settings.getHeld()) {
       return;
@@ -645,6 +646,12 @@ public final class Ledger implements StateMachine {
       members.awaitLiveCopy(bank);
     }
     long restoredAt = history.status().getGapsList().getLast().getLastSnapshot();
+    if (joins
+        && !unmet.contains(bank)
+        && history.snapshots(Integer.MAX_VALUE).stream()
+            .noneMatch(cut -> cut.getVersion() > restoredAt && cut.getPositionsCount() > 0)) {
+      unmet.add(bank);
+    }
     spoil(
         snapshot -> snapshot.getVersion() > restoredAt && !snapshot.getBanksList().contains(bank),
         bank,

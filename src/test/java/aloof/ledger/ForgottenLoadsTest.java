@@ -6,7 +6,6 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import aloof.coordinator.LeaderTerm;
-import aloof.proto.AdmitBank;
 import aloof.proto.BankProgress;
 import aloof.proto.ChangeSettings;
 import aloof.proto.LedgerCommand;
@@ -45,10 +44,6 @@ class ForgottenLoadsTest {
     test.restore(test.ledger.save());
   }
 
-  private void admit(String bank) {
-    test.change(ChangeSettings.newBuilder().setAdmit(AdmitBank.newBuilder().setName(bank)));
-  }
-
   private void resume() {
     test.change(ChangeSettings.newBuilder().setResume(true));
   }
@@ -66,7 +61,7 @@ class ForgottenLoadsTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void leavingIsNoWayAround(boolean beforeTheBackup) {
-    admit("c");
+    test.admit("c");
     report("c", LIVE, 5, false);
     if (beforeTheBackup) {
       test.change(ChangeSettings.newBuilder().setRemove("c"));
@@ -74,7 +69,7 @@ class ForgottenLoadsTest {
     restoreLedger();
     test.change(ChangeSettings.newBuilder().setRemove("c"));
     test.commit(test.start(Ledger.OPERATOR, top(2)));
-    admit("c");
+    test.admit("c");
     restoreBank("c");
     assertTrue(isBehind("c"));
   }
@@ -107,7 +102,7 @@ class ForgottenLoadsTest {
   @Test
   void soAreThoseOfABankWhoseAdmissionIsRepeated() {
     restoreLedger();
-    admit("c");
+    test.admit("c");
     report("c", EMPTIED, 0, false);
     assertTrue(isBehind("c"));
     assertTrue(Members.awaitsWordOnRestores(progress("c")));
@@ -119,7 +114,7 @@ class ForgottenLoadsTest {
   void afterTheHoldABankIsNewUnlessItIsRestored() {
     restoreLedger();
     resume();
-    admit("c");
+    test.admit("c");
     report("c", EMPTIED, 0, false);
     assertFalse(isBehind("c"));
     restoreBank("c");

@@ -95,6 +95,15 @@ class HistoryGapsTest {
   }
 
   @Test
+  void alsoForABankWhoseAdmissionIsRepeated() {
+    test.restore(backup);
+    long ahead = test.now + Duration.ofHours(1).toMillis();
+    test.admit("c");
+    meet("c", ahead);
+    assertTrue(test.history.revision() > ahead);
+  }
+
+  @Test
   void aLedgerThatHasMetTheBankOrCutASnapshotSkipsNoMore() {
     test.restore(backup);
     long ahead = test.now + Duration.ofHours(1).toMillis();
@@ -102,6 +111,8 @@ class HistoryGapsTest {
     meet("a", ahead);
     test.commit(test.start(Ledger.OPERATOR, top(2)));
     meet("b", ahead);
+    test.admit("c");
+    meet("c", ahead);
     assertTrue(test.history.revision() < ahead);
   }
 }

@@ -4,6 +4,7 @@ import aloof.coordinator.LeaderTerm;
 import aloof.model.Entry;
 import aloof.model.RecordId;
 import aloof.model.Schema;
+import aloof.proto.AdmitBank;
 import aloof.proto.ChangeSettings;
 import aloof.proto.LedgerCommand;
 import aloof.proto.NightlySchedule;
@@ -67,6 +68,10 @@ public final class TestLedger {
 
   void change(ChangeSettings.Builder change) {
     apply(LeaderTerm.command().setSettings(change.setKey("key" + keys++)));
+  }
+
+  void admit(String bank) {
+    change(ChangeSettings.newBuilder().setAdmit(AdmitBank.newBuilder().setName(bank)));
   }
 
   public static Question.Builder top(int top) {
