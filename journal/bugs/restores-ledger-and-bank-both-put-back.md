@@ -8,7 +8,7 @@
 
 **Cause** Only the bank and the ledger hold a load's mark. If the ledger is restored and the bank's folders are put back before the two meet, both are as if the load had never been. A restored bank is a new incarnation, and needs `accept-loss`. One that is put back is the old one.
 
-**Fix** None. Take a bank that was switched off when its folders were copied, and a ledger that is then restored. If no snapshot was cut after the lost load, every disk of every site is the same in the two cases. So a rule calls both banks behind, or neither.
+**Fix** A bank that the lost ledger had called behind [remembers that](again-emptied-joiner-passes-for-live.md). The rest has none. Take a bank that was switched off when its folders were copied, and a ledger that is then restored. If no snapshot was cut after the lost load, every disk of every site is the same in the two cases. So a rule calls both banks behind, or neither.
 
 | Who might know more | Why that doesn't close it |
 |---|---|
@@ -16,6 +16,6 @@
 | Its plain nodes | They are put back with it. If one isn't, its pieces don't show that their load was committed, let alone acknowledged |
 | Other banks | Their snapshots name its position, so they could tell of a load that a later snapshot held, and of no other. That part is possible and was not built: each bank would report the others' marks, and so be able to stop them. Telling all banks of every load would disclose when each one loads |
 
-**Test** `FenceTest.aLoadIsMissedIfBothItsBankAndTheLedgerGoBack`, expected to fail.
+**Test** `FenceTest.aLoadIsMissedIfBothItsBankAndTheLedgerGoBack`, expected to fail. At first it failed in its set-up, as the simulation could not restore a ledger. It now fails at its last assertion.
 
 **Cost** None.

@@ -187,7 +187,10 @@ final class BankSession {
     meter.follow(lead.history);
     var sync =
         SyncRequest.newBuilder()
-            .setPage(page.toBuilder().setAuthor(lead.ledger.authorOf(page.getRevision())))
+            .setPage(
+                page.toBuilder()
+                    .setAuthor(lead.ledger.authorOf(page.getRevision()))
+                    .setBehind(fed.progress.isBehind()))
             .addAllPin(unpinned)
             .addAllDoubted(lead.history.readyInBackup(bank));
     SyncReply reply =

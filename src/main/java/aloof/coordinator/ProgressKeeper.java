@@ -75,6 +75,10 @@ final class ProgressKeeper {
         && known.getClaimedCount() == 0;
   }
 
+  boolean isBehind() {
+    return Members.isBehind(progress());
+  }
+
   /** Whether the ledger holds the report that was the newest at this call. */
   synchronized BooleanSupplier caughtUp() {
     long position = heard == null ? 0 : heard.getMark().getPosition();
@@ -132,6 +136,7 @@ final class ProgressKeeper {
             .setIncarnation(hello.getIncarnation())
             .setRestored(hello.getRestored())
             .setKnewLostLedger(knewLostLedger(before))
+            .setWasBehind(hello.getBehind())
             .setReport(report);
     BankProgress after = Members.after(before, command);
     if (after.equals(before)) {

@@ -354,6 +354,7 @@ final class Uplink {
                 .setLedgerId(copied.getLedgerId())
                 .setRevision(copied.getRevision())
                 .setAuthor(copied.getAuthor())
+                .setBehind(copied.getBehind())
                 .build());
       } catch (Unavailable _) {
         link.close();

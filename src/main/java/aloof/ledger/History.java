@@ -58,6 +58,7 @@ public final class History {
   private long ledgerId;
   private long revision;
   private long author;
+  private boolean toldBehind;
   private OptionalLong recopied = OptionalLong.empty();
 
   public History(BulkFiles files) {
@@ -81,12 +82,16 @@ public final class History {
     return revision;
   }
 
-  /** Where this history ends, as a page without changes. Only a bank's copy has an author. */
+  /**
+   * Where this history ends, as a page without changes. Only a bank's copy has an author or is
+   * behind.
+   */
   public synchronized HistoryPage end() {
     return HistoryPage.newBuilder()
         .setLedgerId(ledgerId)
         .setRevision(revision)
         .setAuthor(author)
+        .setBehind(toldBehind)
         .build();
   }
 
@@ -452,6 +457,7 @@ public final class History {
     }
     revision = page.getRevision();
     author = page.getAuthor();
+    toldBehind = page.getBehind();
   }
 
   /**

@@ -125,7 +125,12 @@ public final class Members {
     if (report.getIncarnation() != 0) {
       next.getIncarnationsBuilder().setLinked(report.getIncarnation());
       if (isAwaited(before.getIncarnations(), report)) {
-        next.getIncarnationsBuilder().clearAwaited();
+        // One that was behind can't name the marks that it lacked, so another is awaited.
+        if (report.getWasBehind()) {
+          next.getIncarnationsBuilder().setAwaited(0);
+        } else {
+          next.getIncarnationsBuilder().clearAwaited();
+        }
       }
       if (report.getRestored() || !isBehind(next.build())) {
         makeLive(next, report.getIncarnation());
@@ -138,7 +143,7 @@ public final class Members {
   private static boolean isAwaited(Incarnations known, LedgerCommand.ReportOrBuilder report) {
     return known.getAwaited() != 0
         ? known.getAwaited() == report.getIncarnation()
-        : report.getKnewLostLedger() && !report.getRestored();
+        : known.hasAwaited() && report.getKnewLostLedger() && !report.getRestored();
   }
 
   private static boolean isInDoubt(Incarnations known) {

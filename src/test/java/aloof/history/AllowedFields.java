@@ -15,7 +15,7 @@ final class AllowedFields {
           // Envelopes, versions and counts.
           "FromBank call accounts hello synced solved fault request report broken confirmed",
           "RunAccount run records_in_day disclosed_records bytes_sent bytes_received declined records most_disclosed new_records from_allowance held_by_allowance next_turn_at kept_for_schedule",
-          "LinkHello version term schema ledger_id revision author incarnation restored waiting shut_out mark",
+          "LinkHello version term schema ledger_id revision author incarnation restored waiting shut_out mark behind",
           "SchemaMessage names scales text_ids",
           "SyncReply revision pins retired",
           "PositionMark position stamp",

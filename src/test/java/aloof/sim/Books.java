@@ -1,5 +1,6 @@
 package aloof.sim;
 
+import aloof.ledger.Ledger;
 import aloof.model.RecordId;
 import aloof.proto.CatalogCommand;
 import aloof.proto.CatalogResult;
@@ -121,8 +122,9 @@ final class Books {
     keepers = new Senders(sim);
     site.group.observe(this::applied);
     world.ledger.observe(
-        (_, command, _) -> {
-          if (LedgerCommand.parseFrom(command).getSettings().getAcceptLoss().equals(site.name)) {
+        (machine, command, _) -> {
+          if (machine.equals(Ledger.NAME)
+              && LedgerCommand.parseFrom(command).getSettings().getAcceptLoss().equals(site.name)) {
             reported.clear();
           }
         });

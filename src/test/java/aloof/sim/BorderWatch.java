@@ -1,5 +1,6 @@
 package aloof.sim;
 
+import aloof.ledger.Ledger;
 import aloof.model.Entry;
 import aloof.model.RecordId;
 import aloof.model.Schema;
@@ -87,7 +88,12 @@ final class BorderWatch implements World.Tap {
     this.sim = world.sim;
     this.world = world;
     world.taps.add(this);
-    world.ledger.observe((_, command, _) -> applied(command));
+    world.ledger.observe(
+        (machine, command, _) -> {
+          if (machine.equals(Ledger.NAME)) {
+            applied(command);
+          }
+        });
   }
 
   /** How many distinct records have left their banks in a run. */

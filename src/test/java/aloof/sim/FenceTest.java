@@ -189,6 +189,54 @@ class FenceTest {
   }
 
   @Test
+  void aBankThatLostNothingGoesOnAtARestoredLedger() {
+    SimRaft.Saved backup = line.world.ledger.backUp();
+    assertEquals("", disasters.confirm(line.bank(), storeOutlier(), false));
+    line.world.ledger.restore(backup);
+    line.sim.runFor(Duration.ofMinutes(1));
+    assertTrue(line.list().startsWith("101:46225"));
+  }
+
+  @Test
+  void aBankThatWasToldOfItsLossStaysBehindAtARestoredLedger() {
+    SiteImage image = disasters.takeImage();
+    SimRaft.Saved backup = line.world.ledger.backUp();
+    assertEquals("", disasters.confirm(line.bank(), storeOutlier(), false));
+    assertTheLossOutlastsTwoRestores(line.trial, image, backup);
+  }
+
+  @Test
+  void soDoEmptiedMachinesIfTheBackupIsFromBeforeTheBanksFirstLink() {
+    Trial joining = new Trial(new Simulation(1), line.world.plan);
+    Site bank = joining.world.sites.getFirst();
+    Disasters early = new Disasters(joining, bank);
+    early.cutOff(bank);
+    joining.sim.runFor(Duration.ofSeconds(30));
+    SimRaft.Saved backup = joining.world.ledger.backUp();
+    joining.world.network.heal();
+    joining.sim.runFor(Duration.ofSeconds(30));
+    Loader loader = joining.loaders.getFirst();
+    Change load = loader.change(false, List.of(Line.row(0, 0)));
+    joining.finish("the load", List.of(joining.fork(() -> loader.store(load))));
+    assertTheLossOutlastsTwoRestores(joining, SiteImage.EMPTY, backup);
+  }
+
+  private static void assertTheLossOutlastsTwoRestores(
+      Trial trial, SiteImage image, SimRaft.Saved backup) {
+    Site bank = trial.world.sites.getFirst();
+    image.putBack(bank, bank.hosts, trial.referee.books(bank));
+    Disasters.started(bank);
+    trial.sim.runFor(Duration.ofMinutes(1));
+    for (int restores = 0; restores < 2; restores++) {
+      trial.world.ledger.restore(backup);
+      trial.sim.runFor(Duration.ofMinutes(1));
+      assertTrue(
+          trial.analyst.client().overview().getStatus().containsBehind(bank.name),
+          "The loss is forgotten");
+    }
+  }
+
+  @Test
   void machinesWhoseRestoreHasBegunPinNoSnapshot() {
     Trial joining = new Trial(new Simulation(1), line.world.plan);
     Site bank = joining.world.sites.getFirst();

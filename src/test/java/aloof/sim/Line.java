@@ -50,7 +50,7 @@ final class Line {
     }
   }
 
-  private static Row row(long id, double place) {
+  static Row row(long id, double place) {
     double[] values = new double[40];
     values[0] = place;
     return new Row(RecordId.of(id), values, Batch.NO_TIME);
