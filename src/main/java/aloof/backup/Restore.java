@@ -31,17 +31,19 @@ public final class Restore {
     }
     Site.inBatches(state.pieces(), batch -> batch.forEach(folder::piece));
 
+    // A restored bank answers no backup key before it has its revocations back. So a repeat can't
+    // confirm the pieces, and without a link it would not even be refused.
+    if (!name.isEmpty() && site.wasRestoredFrom(state)) {
+      throw repeated();
+    }
     try {
       put(state, folder, site, name);
     } catch (Refusal e) {
       if (!site.wasRestoredFrom(state)) {
         throw site.naming(e);
       }
-      // A restored bank has no way to confirm its pieces again, so its repeat can't succeed.
       if (!name.isEmpty() || !site.save().isUntouchedRestoreOf(state)) {
-        throw new Refusal(
-            "It was restored from this backup already: aloof status shows what is still to come. "
-                + e.getMessage());
+        throw repeated();
       }
       notices.accept("It was restored from this backup already, and no setting has changed since.");
     }
@@ -53,6 +55,11 @@ public final class Restore {
       }
     }
     return Summary.of(manifest, state, bytes);
+  }
+
+  private static Refusal repeated() {
+    return new Refusal(
+        "It was restored from this backup already, and this command changed nothing. aloof status shows what is still to come. To go back to the backup once more, empty the machines first.");
   }
 
   private static void put(SiteState state, BackupFolder folder, Site site, String name) {

@@ -97,6 +97,8 @@ class SafeguardsTest {
     cluster.local().start(NODE);
     with("backup", "restore", "--from", dir.resolve("saved")).ok();
     assertTrue(with("auditor", "cap", 70_000).exits(1).err().contains("answers nobody"));
+    String repeat = with("backup", "restore", "--from", dir.resolve("saved")).exits(2).err();
+    assertTrue(repeat.contains("from this backup already"), repeat);
     List.of(COORDINATORS).forEach(cluster.local()::start);
     Eventually.holds(
         "the bank to wait", () -> with("auditor", "policy").err().contains("--take-over"));
