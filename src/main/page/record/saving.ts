@@ -145,18 +145,17 @@ async function deliver(draft: Draft, decision: Decision, note: string, signal: A
   const over = length(note) - NOTE_CHARACTERS;
   if (decision !== 'removed' && over > 0) throw new ApiError(400, `The note is too long by ${over} of its characters.`);
   // The undo of a removal replaces no verdict, so `replaces` doesn't notice that the note was erased since.
-  if (draft.restores) {
-    // A note that was never confirmed is missing from the history too.
-    const notes = (await read()).history.map((event) => event.note);
-    if (notes.includes(undefined) && !notes.includes(note)) throw new Erased();
-  }
+  const checked = draft.restores ? await read() : undefined;
+  // A note that was never confirmed is missing from the history too.
+  const notes = checked?.history.map((event) => event.note);
+  if (notes?.includes(undefined) && !notes.includes(note)) throw new Erased();
   try {
     return await write(draft.replaces);
   } catch (error) {
     if (!hasStatus(error, 409)) throw error;
     if (!draft.unanswered?.length) {
       // After her own erasure, the bank can't tell a new note from a late copy of the old one. This page can.
-      const last = draft.replaces || draft.restores ? undefined : (await read().catch(() => undefined))?.history[0];
+      const last = draft.replaces ? undefined : (checked ?? (await read().catch(() => undefined)))?.history[0];
       if (!last || last.verdict || !isOwn(last)) throw error;
       return write(last.revision);
     }

@@ -198,6 +198,36 @@ class MishapsPageTest {
   }
 
   @Test
+  void anOlderErasureDoesNotStopTheUndoOfHerRemoval() {
+    String verdict = "/v1/verdicts" + Http.id(ids.get(93));
+    ana.send("PUT", verdict, Map.of("verdict", "fraud", "note", "private")).ok();
+    ana.send("DELETE", verdict, "").ok();
+    open(93);
+    browser.press("n", "anew", Keys.ENTER, "f");
+    browser.shows("#saved", "Fraud");
+    browser.click("#remove-verdict");
+    browser.shows("#saved", "Removed");
+    browser.press("u");
+    becomes(93, "fraud", "anew");
+  }
+
+  @Test
+  void aDraftNoteOutlastsTheUndoOfAnUnconfirmedRemoval() {
+    open(94);
+    browser.press("n", "why", Keys.ENTER, "f");
+    browser.shows("#saved", "Fraud");
+    browser.press("n", " not", Keys.ESCAPE);
+    browser.block(CHANGES);
+    browser.click("#remove-verdict");
+    browser.shows("#verdict", "Not confirmed");
+    browser.press("u");
+    browser.block();
+    browser.shows("#saved", "Fraud");
+    becomes(94, "fraud", "why");
+    browser.holds("#note", "why not");
+  }
+
+  @Test
   void aVerdictIsGivenAgainAfterAColleagueRemovedIt() {
     open(12);
     browser.press("f");
