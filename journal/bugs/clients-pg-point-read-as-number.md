@@ -11,4 +11,4 @@ MariaDB's `SET` is still read as text, so `1,2` is 1.2 as it would be in a `VARC
 
 **Test.** `PostgresTest.aValueOfSeveralPartsIsNoNumber`, which fails without the fix.
 
-**Cost.** None.
+**Cost.** A closed `numrange` no longer passes for a `--list-column` of two features. 0.3.0 took no record or point for a list.

@@ -398,10 +398,10 @@ final class Decoder {
     }
   }
 
-  /** A text that could be read is respelled, since without its pattern day and month may swap. */
+  /** A text or count that could be read is respelled: without its format, day and month may swap. */
   private String timeText(@Nullable Object cell) {
     try {
-      long millis = cell instanceof String ? millis(cell) : Batch.NO_TIME;
+      long millis = cell instanceof String || cell instanceof Number ? millis(cell) : Batch.NO_TIME;
       return millis == Batch.NO_TIME ? text(cell) : Instant.ofEpochMilli(millis).toString();
     } catch (BadCell _) {
       return text(cell);

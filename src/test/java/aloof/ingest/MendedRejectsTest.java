@@ -42,6 +42,15 @@ class MendedRejectsTest {
   }
 
   @Test
+  void valuesWithAnExponentNeedNoDecimalOption() throws IOException {
+    ReadOptions comma = options("decimal", "comma");
+    assertReloads("1:[1.234E-4, 7.0]", AB, "id;a;b\n1;0,0001234;BAD\n", comma);
+    assertReloads("1:[1.234E7, 7.0]", AB, "id;a;b\n1;12340000;BAD\n", comma);
+    Path file = mended(AB, "id;a;b\n1;0,0001234;BAD\n", ReadOptions.DEFAULT);
+    Scanned.assertRefused("decimal point", () -> Scanned.of(AB, file, comma));
+  }
+
+  @Test
   void timesSurviveTheirFormat() throws IOException {
     ReadOptions american = options("timeColumn", "at", "timeFormat", "MM.dd.yyyy");
     Path file = mended(AB, "id,a,b,at\n1,2,BAD,01.02.1971\n", american);

@@ -14,6 +14,8 @@ import aloof.proto.WatermarkNote;
 import aloof.proto.WatermarkNote.Hashes;
 import aloof.testing.KnownBug;
 import com.google.common.hash.Hashing;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -21,6 +23,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -362,6 +365,17 @@ class PostgresTest extends ServerCases {
   void aValueOfSeveralPartsIsNoNumber(String value) {
     query = "SELECT 3 AS id, 5 AS mark, " + value + " AS a, 2 AS b";
     assertRefused("select numbers", this::night);
+  }
+
+  @Test
+  void aMendedRejectsFileNeedsNoUnitForItsTimes(@TempDir Path folder) throws IOException {
+    String row = "SELECT 1 AS id, 2 AS a, 'BAD' AS b, 1800000000 AS at";
+    Path rejects = folder.resolve("rejects.csv");
+    var seconds = options("timeColumn", "at", "timeFormat", "epoch-seconds");
+    TestDatabase.read(TestDatabase.at(database.url()), row, AB, seconds, rejects);
+    Files.writeString(rejects, Files.readString(rejects).replace("BAD", "7"));
+    assertEquals(
+        List.of(1_800_000_000_000L), Scanned.of(AB, rejects, options("timeColumn", "at")).times);
   }
 
   @Test

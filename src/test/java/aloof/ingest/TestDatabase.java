@@ -74,8 +74,13 @@ abstract class TestDatabase {
 
   /** The rows of a query, without a watermark. */
   static Scanned read(Database database, String query, Schema schema, ReadOptions options) {
+    return read(database, query, schema, options, null);
+  }
+
+  static Scanned read(
+      Database database, String query, Schema schema, ReadOptions options, Path rejects) {
     var scanned = new Scanned();
-    try (var scan = new Scan(schema, false, options, null, scanned.notes::add);
+    try (var scan = new Scan(schema, false, options, rejects, scanned.notes::add);
         var table =
             new SqlTable(
                 new SqlSource(database, query, null, null, false), options.idColumn(), null)) {

@@ -27,11 +27,11 @@ public enum NumberText {
   private static final Pattern NEGATIVE = Pattern.compile("^(?:\\((.+)\\)|(.+)-|\u2212(.+))$");
   private static final Pattern NOT_FINITE = Pattern.compile("(?i)[+-]?(nan|inf|infinity)");
 
-  /** Thousands marks count only in their proper places, Indian lakhs included. */
+  /** Thousands marks count only in their proper places, Indian lakhs included. 1.234E7 has none. */
   private static Pattern spelling(char decimal, char thousands) {
     return Pattern.compile(
         ("[+-]?(?=[D]?\\d)"
-                + "(\\d*|[1-9]\\d{0,2}([T '\u2019\u00a0\u202f])(?:(?:\\d{3}\\2)*|(?:\\d{2}\\2)*)\\d{3})"
+                + "(\\d*|[1-9]\\d{0,2}([T '\u2019\u00a0\u202f])(?:(?:\\d{3}\\2)*|(?:\\d{2}\\2)*)\\d{3}(?![eE]))"
                 + "([D]\\d*)?([eE][+-]?\\d+)?")
             .replace('D', decimal)
             .replace('T', thousands));
