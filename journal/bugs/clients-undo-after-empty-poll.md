@@ -6,7 +6,7 @@
 
 **Cause.** The watermark is that of the newest load which stands, and a poll without rows had stored a copy of the undone one's.
 
-**Fix.** A load stores no watermark that says the same as the last. A later load that has moved it still keeps it, so undo a feed's loads newest first.
+**Fix.** The watermark of a load without rows [takes the place of the last](users-idle-load-outlasts-undo.md). A later load with rows still keeps its own, so undo a feed's loads newest first.
 
 **Test.** `LoadingTest.anEmptyPollDoesNotKeepAnUndoneLoadsWatermark`, which fails without the fix.
 

@@ -130,11 +130,7 @@ public final class Loader {
             try (Table table = new SqlTable(source, options.read().idColumn(), watermark)) {
               scan.read(table, sink);
             }
-            if (watermark == null) {
-              return Map.of();
-            }
-            ByteString next = watermark.toNote();
-            return watermark.hasMoved(next) ? Map.of(note, next) : Map.of();
+            return watermark == null ? Map.of() : Map.of(note, watermark.toNote());
           }
         });
   }

@@ -300,7 +300,12 @@ class LoadingTest {
       assertEquals(10, feed(source, LoadKeys.given("polled"), () -> {}).stored().getAdded());
       assertEquals(0, feed(source, LoadKeys.random(), () -> {}).stored().getRows());
       client.undo("polled");
-      assertEquals(10, feed(source, LoadKeys.random(), () -> {}).stored().getAdded());
+      assertEquals(10, feed(source, LoadKeys.given("polled again"), () -> {}).stored().getAdded());
+      // A purge changes the watermark's note, but adds no row to it.
+      database.execute("DELETE FROM polled WHERE id = 9300");
+      assertEquals(0, feed(source, LoadKeys.random(), () -> {}).stored().getRows());
+      client.undo("polled again");
+      assertEquals(9, feed(source, LoadKeys.random(), () -> {}).stored().getAdded());
     } finally {
       database.stop();
     }

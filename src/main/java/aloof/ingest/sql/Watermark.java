@@ -81,11 +81,6 @@ public final class Watermark implements AutoCloseable {
     return note.toByteString();
   }
 
-  /** Whether a note says more than the last. One that doesn't would outlast that one's undo. */
-  public boolean hasMoved(ByteString note) {
-    return !parse(note).toBuilder().setGeneration(last.getGeneration()).build().equals(last);
-  }
-
   private static WatermarkNote parse(ByteString note) {
     try {
       return WatermarkNote.parseFrom(note);

@@ -81,9 +81,15 @@ final class LoadBook {
     }
     for (LoadNote note : commit.getNotesList()) {
       List<LoadNote> versions = notes.computeIfAbsent(note.getName(), _ -> new ArrayList<>());
-      versions.addFirst(note.toBuilder().setPosition(receipt.getPosition()).build());
       boolean ofFeed =
           commit.getIfNotesList().stream().anyMatch(read -> read.getName().equals(note.getName()));
+      int standing = versions.indexOf(note(note.getName()));
+      if (ofFeed && standing >= 0 && receipt.getRows() + receipt.getRejected() == 0) {
+        // It tells only of rows that earlier loads took, so it must go with their undo.
+        versions.set(standing, versions.get(standing).toBuilder().setValue(note.getValue()).build());
+      } else {
+        versions.addFirst(note.toBuilder().setPosition(receipt.getPosition()).build());
+      }
       while (versions.size() > KEPT_NOTE_VERSIONS
           && !(ofFeed && needsAll(versions, undoableFrom))) {
         versions.removeLast();

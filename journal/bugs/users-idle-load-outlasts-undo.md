@@ -1,0 +1,14 @@
+# A feed's load of no rows still outlasted an undo
+
+**Found by** the tester of clients, a model.
+
+**Showed as** an undone load's 20,000 rows that never came again, with exit 0.
+
+**Cause.** [The first fix](clients-undo-after-empty-poll.md) stored no watermark that equalled the last. But its hashes are in the database's order, and a purge changes them.
+
+**Fix.** Nothing is compared. In the catalog, the watermark of a load that took and rejected no row replaces the standing one's value, and so is undone with that load.
+Storing none would forget a wider `--overlap`, or that older rows are now the newest.
+
+**Test.** `LoadingTest.anEmptyPollDoesNotKeepAnUndoneLoadsWatermark`, whose purge fails without the fix.
+
+**Cost.** Undoing a load of no rows doesn't change the watermark, not even after `--from-start`.
