@@ -398,7 +398,9 @@ final class Decoder {
     }
   }
 
-  /** A text or count that could be read is respelled: without its format, day and month may swap. */
+  /**
+   * A text or count that could be read is respelled: without its format, day and month may swap.
+   */
   private String timeText(@Nullable Object cell) {
     try {
       long millis = cell instanceof String || cell instanceof Number ? millis(cell) : Batch.NO_TIME;

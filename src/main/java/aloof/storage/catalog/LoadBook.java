@@ -86,7 +86,8 @@ final class LoadBook {
       int standing = versions.indexOf(note(note.getName()));
       if (ofFeed && standing >= 0 && receipt.getRows() + receipt.getRejected() == 0) {
         // It tells only of rows that earlier loads took, so it must go with their undo.
-        versions.set(standing, versions.get(standing).toBuilder().setValue(note.getValue()).build());
+        versions.set(
+            standing, versions.get(standing).toBuilder().setValue(note.getValue()).build());
       } else {
         versions.addFirst(note.toBuilder().setPosition(receipt.getPosition()).build());
       }
