@@ -1,6 +1,6 @@
 # The ladder's heap has no bound, and a run can spend a cap in vain
 
-**Partly open:** many runs can still end a node with a small heap, and a run can spend a cap in vain. Neither can change a list or pass a bank's limits.
+**Partly open:** a run can spend a cap in vain. That can't change a list or pass a bank's limits.
 
 **Found by** a review of the manual against the promises, by a model.
 
@@ -16,14 +16,23 @@ whose growth takes all runs past 80% of the heap. A claim for the worst case wou
 and runs that wait for each other's memory on several nodes could wait for ever. So that nobody can have a night refused,
 the schedule's run drops the sessions of those that are set aside, which is to them as a restart of the node.
 
-That is not enough. With the fix, ten runs at once on 250,000 `uniform` records a node ended both nodes of a real cluster, at `-Xmx160m` and at `-Xmx400m`,
-before any was refused. Class histograms showed mostly arrays of primitives that came and went, by their kinds the probes' working memory, which isn't counted.
-So a node would also have to limit how many runs compute at once, without letting a long search hold up the night. That was not built, and no test shows this part.
+That was not enough. With it, ten runs at once on 250,000 `uniform` records a node ended both nodes of a real cluster, at `-Xmx160m` and at `-Xmx400m`,
+before any was refused. A heap dump showed ten probes' batches of about 28 MB each, which nothing counted. So:
+
+- Each climb and search states its working memory, and waits in `WorkingMemory` while those ahead of it fill a fifth of the heap, or what the runs have left. These steps call no other node, so no wait is circular.
+  The schedule's don't wait for the others'. A fixed number of runs at once was rejected: one long exact search would hold up every small step on a large heap too.
+- A probe's batch takes at most a sixteenth of the heap.
+- A region claims a pass's records before it pulls them. Counted afterwards, all runs grew by a pass before one was refused.
+
+Then ten runs committed at 400 MB, but still ended both nodes at 160 MB. The dumps showed 35 MB in the rungs' arrays, which were counted by their items and not their length,
+and about 45 MB of the process's own and of gaps in the collector's regions. So the arrays count whole, and the ladders' limit is 64 MB lower.
+At 160 MB five of the ten then committed, five were refused, and no node ended. An index that is still on the heap is not counted.
 
 The forecast was left alone. A stricter one gives up runs that fit, as in
 [solver-forecast-gives-up-on-easy-run](solver-forecast-gives-up-on-easy-run.md).
 
 **Test** `NodeSolverTest.ladderRunsCountTogether` failed before the fix, and `runsThatAreSetAsideMakeRoomForTheSchedules` is new.
+`aClimbWaitsForTheHeapOfAnotherUnlessOnlyThatIsSetAside` and `aRegionIsRefusedBeforeItPullsWhatWouldNotFit` fail without the wait and the early claim.
 `ForecastTest.spendsNoCapThatFallsALittleShort` is expected to fail.
 
-**Cost** A run that is refused halfway has disclosed its candidates for nothing.
+**Cost** A run that is refused halfway has disclosed its candidates for nothing. On a heap of under a gigabyte, probes go in smaller batches and a run's steps may wait for each other. That was not timed.

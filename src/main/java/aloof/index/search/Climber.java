@@ -187,7 +187,14 @@ public final class Climber {
 
   /** The heap that its waiting items and their covers take. */
   public long bytes() {
-    return everyRung().mapToLong(rung -> rung.waiting.size()).sum() * Long.BYTES + covers.bytes();
+    return everyRung().mapToLong(rung -> rung.waiting.bytes()).sum() + covers.bytes();
+  }
+
+  /** About the most that a climb holds besides: a probe's batch, and its items on two rungs. */
+  public long workBytes(int beam) {
+    long lifted = Math.min(selection.records(), (long) (beam * moments.share * WIDTH));
+    long probed = Math.min(lifted, (long) (beam * near.share));
+    return 2L * Long.BYTES * lifted + probes.bytes(probed, nodeCells);
   }
 
   private List<Integer> sizes() {

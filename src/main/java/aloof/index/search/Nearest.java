@@ -28,6 +28,11 @@ class Nearest {
     this.radius = radius;
   }
 
+  /** About the heap that a full one takes. */
+  static long bytes(int k) {
+    return 16L * k + 256;
+  }
+
   /**
    * Copies of some queries' radii, for scanners to read. A {@code Nearest} changes with each offer,
    * so it mostly lies in another core's cache.

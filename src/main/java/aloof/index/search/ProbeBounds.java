@@ -67,6 +67,10 @@ final class ProbeBounds {
     return bounds;
   }
 
+  long bytes(long items, int cells) {
+    return Prober.bytes(index, items, NeighborCache.withSpare(k + 1), cells);
+  }
+
   /** Null unless an earlier run probed the slot's record. */
   @Nullable Recalled recall(int slot) {
     NeighborCache.Entry known = inherited ? entry(slot) : null;

@@ -29,6 +29,9 @@ final class Prober {
   /** Deep probes take smaller batches, so that their lists of visits stay under 32 MB. */
   private static final int BATCH_VISITS = 1 << 21;
 
+  /** Only a heap of under a gigabyte makes batches smaller than those two do. */
+  private static final long BATCH_BYTES = Runtime.getRuntime().maxMemory() / 16;
+
   /** The queries, and the visits, that a core takes at once. */
   private static final int QUERIES = 64;
 
@@ -60,16 +63,30 @@ final class Prober {
    * @param cells about how many cells' worth of rows to look at
    */
   void probe(List<double[]> points, double[] radii, int k, int cells, Receiver receiver) {
-    int most =
-        Math.min(
-            BATCH_FLOATS / Math.max(index.layout.stride(), k / 2),
-            Math.max(QUERIES, BATCH_VISITS / stretches.wanted(cells)));
+    int most = batch(index, k, stretches.wanted(cells));
     for (int left = Math.ceilDiv(radii.length, most), from = 0, to; left > 0; left--, from = to) {
       int first = from;
       to = from + (radii.length - from) / left;
       new Batch(points.subList(from, to), Arrays.copyOfRange(radii, from, to), k, cells)
           .run((query, found) -> receiver.accept(first + query, found));
     }
+  }
+
+  /** How many points are probed for at once, if each visits so many stretches. */
+  private static int batch(Index index, int k, int visits) {
+    long fitting = Math.min(BATCH_VISITS / visits, BATCH_BYTES / queryBytes(index, k, visits));
+    return (int) Math.min(BATCH_FLOATS / Math.max(index.layout.stride(), k / 2), Math.max(QUERIES, fitting));
+  }
+
+  /** About the most heap that a probe for this many points holds at once. */
+  static long bytes(Index index, long points, int k, int cells) {
+    int visits = Stretches.inCells(Math.clamp(index.shape.leaves(), 1, cells));
+    return Math.min(points, batch(index, k, visits)) * queryBytes(index, k, visits);
+  }
+
+  /** Its point twice, its {@link Nearest}, and its route and visits. */
+  private static long queryBytes(Index index, int k, int visits) {
+    return 12L * index.layout.stride() + Nearest.bytes(k) + 12L * visits + 128;
   }
 
   /** Deals out the numbers under {@code count} in portions. Each core makes its own task. */

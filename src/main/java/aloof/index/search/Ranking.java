@@ -62,6 +62,10 @@ public final class Ranking {
     return size;
   }
 
+  long bytes() {
+    return (long) Long.BYTES * items.length;
+  }
+
   int count(double floor) {
     int count = 0;
     for (int i = 0; i < size; i++) {

@@ -70,6 +70,17 @@ public final class Search {
     stride = index.layout.stride();
   }
 
+  /** About the most heap that a search of this many cells holds at once. 0 cells is exact. */
+  public long bytes(int queries, int k, int cells) {
+    int most = NeighborCache.withSpare(k);
+    long batch =
+        cells > 0
+            ? Prober.bytes(index, queries, most, cells)
+            : Math.min(queries, BATCH_FLOATS / stride) * Nearest.bytes(most) * scheduler.cores();
+    // Each answer is held as witnesses and as squares.
+    return batch + 16L * most * queries;
+  }
+
   /** For each query, rising upper bounds on the squared distances of up to k different records. */
   public double[][] probe(List<Query> queries, int k, Probe how) {
     Witnesses[] found = new Witnesses[queries.size()];

@@ -89,7 +89,12 @@ final class Stretches {
   int wanted(int depth) {
     return depth >= cells
         ? Math.max(1, count())
-        : (int) Math.ceilDiv((long) depth * Trainer.CELL_RECORDS, BLOCKS * WIDTH);
+        : inCells(depth);
+  }
+
+  /** How many stretches so many cells of the usual size have. */
+  static int inCells(int cells) {
+    return (int) Math.ceilDiv((long) cells * Trainer.CELL_RECORDS, BLOCKS * WIDTH);
   }
 
   /**

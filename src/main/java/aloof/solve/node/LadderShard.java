@@ -60,7 +60,8 @@ final class LadderShard implements Climber.Plan {
   private final List<List<Handed>> logs;
   private ShardStand stand;
   private List<RungCount> tallies = List.of();
-  private long bytes;
+  
+  private volatile long bytes;
 
   private long settledById;
 
@@ -222,7 +223,11 @@ final class LadderShard implements Climber.Plan {
             .toList());
   }
 
-  synchronized long bytes() {
+  long workBytes(int beam) {
+    return climber.workBytes(beam);
+  }
+
+  long bytes() {
     return bytes;
   }
 

@@ -40,14 +40,19 @@ final class NodeRun {
   /** What belongs to one gateway. */
   private record Session(long term, CandidateLog log, FanOut fanOut) {}
 
+  /**
+   * Its share of the node's heap. The first two refuse if the node lacks the room.
+   *
+   * @param classic claims bytes for the shard of some partitions
+   * @param ladder claims its {@link NodeRun#ladderBytes}
+   */
+  record Heap(ObjLongConsumer<List<Integer>> classic, Runnable ladder, WorkingMemory.Gate gate) {}
+
   private final NodeSolver.Parts parts;
   private final Schema schema;
   private final Nodes nodes;
   private final Planner planner;
-
-  /** Claims bytes for the shard of some partitions. */
-  private final ObjLongConsumer<List<Integer>> heap;
-
+  private final Heap heap;
   private final RunScheduler scheduler;
   private final Map<List<Integer>, CompletableFuture<ShardRun>> shards = new HashMap<>();
 
@@ -60,7 +65,7 @@ final class NodeRun {
       NodeSolver.Parts parts,
       Schema schema,
       Nodes nodes,
-      ObjLongConsumer<List<Integer>> heap,
+      Heap heap,
       RunScheduler scheduler) {
     this.heap = heap;
     this.parts = parts;
@@ -148,7 +153,8 @@ final class NodeRun {
         new Covers(index, request.getPosition(), question.getNeighbors(), scheduler),
         scheduler.nanos() - start,
         planner,
-        bytes -> heap.accept(partitions, bytes),
+        bytes -> heap.classic.accept(partitions, bytes),
+        heap.gate,
         scheduler);
   }
 
@@ -234,6 +240,7 @@ final class NodeRun {
                     schema.size(),
                     request.getQuestion().getNeighbors(),
                     planner,
+                    heap.ladder,
                     scheduler));
   }
 }

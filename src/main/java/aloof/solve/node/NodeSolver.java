@@ -36,6 +36,12 @@ public final class NodeSolver {
   /** Another run needs the memory sooner. An idle run that does go on only repeats its work. */
   private static final Duration IDLE_LIMIT_FOR_ROOM = Duration.ofMinutes(2);
 
+  /** Steps that compute take at most one in this many parts of the runs' heap. */
+  private static final int WORKING_PARTS = 4;
+
+  /** A node's own objects and the gaps beside large arrays, which a small heap's fifth can't hold. */
+  private static final long PROCESS_BYTES = 64 << 20;
+
   /** What a node gives its solver. {@code peers} reaches the bank's other nodes. */
   public record Parts(
       String name,
@@ -74,19 +80,25 @@ public final class NodeSolver {
   /** What all runs may hold together, with the stand-ins' shards. */
   private final long heapBytes;
 
+  /** What they may hold after a ladder has grown, whose count is less sure than a classic claim. */
+  private final long ladderLimit;
+
+  private final WorkingMemory working;
   private final Scheduler scheduler;
   private final Map<Long, Session> sessions = new LinkedHashMap<>();
   private final EndedRuns ended = new EndedRuns();
   private long lastRun;
 
   public NodeSolver(Parts parts, Scheduler scheduler) {
-    this(parts, Runtime.getRuntime().maxMemory() / 5 * 4, scheduler);
+    this(parts, Runtime.getRuntime().maxMemory() / 5 * 4, PROCESS_BYTES, scheduler);
   }
 
-  NodeSolver(Parts parts, long heapBytes, Scheduler scheduler) {
+  NodeSolver(Parts parts, long heapBytes, long processBytes, Scheduler scheduler) {
     this.heapBytes = heapBytes;
     this.parts = parts;
     this.scheduler = scheduler;
+    ladderLimit = heapBytes - Math.min(heapBytes / 2, processBytes);
+    working = new WorkingMemory(() -> Math.min(heapBytes / WORKING_PARTS, ladderLimit - held()), scheduler);
   }
 
   /** Blocks until the answer is ready. Safe to repeat. */
@@ -138,7 +150,7 @@ public final class NodeSolver {
     try {
       ShardReply reply =
           Objects.requireNonNullElseGet(session.broken, () -> session.run.handle(request));
-      claimLadder(session, session.run.ladderBytes());
+      claimLadder(run);
       return reply;
     } finally {
       synchronized (this) {
@@ -149,6 +161,7 @@ public final class NodeSolver {
   }
 
   private NodeRun newRun(ShardRequest first) {
+    long run = first.getQuestion().getRun();
     return new NodeRun(
         parts,
         Schema.from(first.getQuestion().getSchema()),
@@ -156,7 +169,10 @@ public final class NodeSolver {
             node.equals(parts.name)
                 ? scheduler.fork("own share", () -> handle(request))
                 : callPeer(node, request),
-        (partitions, bytes) -> claim(first.getQuestion().getRun(), partitions, bytes),
+        new NodeRun.Heap(
+            (partitions, bytes) -> claim(run, partitions, bytes),
+            () -> claimLadder(run),
+            working.gate(first.getQuestion().getAside())),
         new RunScheduler(scheduler));
   }
 
@@ -181,7 +197,7 @@ public final class NodeSolver {
       throw new Unavailable("The run has ended.");
     }
     own.claims.remove(partitions);
-    long all = makeRoom(own, bytes);
+    long all = makeRoom(own, bytes, heapBytes);
     if (all > heapBytes) {
       throw new Refusal(
           "The classic method needs %,d MB of memory on one machine, which has too little.%s The ladder needs next to none."
@@ -195,10 +211,15 @@ public final class NodeSolver {
   }
 
   /** Nobody knows beforehand how many records will stay open, so a ladder counts as it grows. */
-  private synchronized void claimLadder(Session own, long bytes) {
+  private synchronized void claimLadder(long run) {
+    Session own = sessions.get(run);
+    if (own == null) {
+      return;
+    }
+    long bytes = own.run.ladderBytes();
     long more = bytes - own.ladderBytes;
-    long all = more > 0 && sessions.containsValue(own) ? makeRoom(own, more) : 0;
-    if (all > heapBytes) {
+    long all = more > 0 ? makeRoom(own, more, ladderLimit) : 0;
+    if (all > ladderLimit) {
       throw new Refusal(
           "The runs on one machine need %,d MB of memory, %,d of it for this one, and it has too little."
               .formatted(all / 1_000_000, bytes / 1_000_000));
@@ -210,10 +231,10 @@ public final class NodeSolver {
    * What all runs would hold if one took this much more. Those that are set aside give way to the
    * schedule's, and start again as after a restart of the node.
    */
-  private long makeRoom(Session own, long more) {
-    long all = sessions.values().stream().mapToLong(Session::bytes).sum() + more;
+  private long makeRoom(Session own, long more, long limit) {
+    long all = held() + more;
     for (var others = sessions.values().iterator();
-        all > heapBytes && !own.aside && others.hasNext(); ) {
+        all > limit && !own.aside && others.hasNext(); ) {
       Session other = others.next();
       if (other.aside && other.bytes() > 0) {
         others.remove();
@@ -222,6 +243,10 @@ public final class NodeSolver {
       }
     }
     return all;
+  }
+
+  private synchronized long held() {
+    return sessions.values().stream().mapToLong(Session::bytes).sum();
   }
 
   private synchronized Session enter(long run, ShardRequest request) {

@@ -55,6 +55,7 @@ public final class ShardRun {
   /** Takes the bytes that it is about to hold, and refuses if the node lacks them. */
   private final LongConsumer heap;
 
+  private final WorkingMemory.Gate gate;
   private final RunScheduler scheduler;
   private final SerialQueue turns;
   private final ShardSearches searches;
@@ -72,6 +73,7 @@ public final class ShardRun {
       long indexNanos,
       Planner planner,
       LongConsumer heap,
+      WorkingMemory.Gate gate,
       RunScheduler scheduler) {
     this.question = question;
     this.schema = schema;
@@ -85,9 +87,10 @@ public final class ShardRun {
     this.indexNanos = indexNanos;
     this.planner = planner;
     this.heap = heap;
+    this.gate = gate;
     this.scheduler = scheduler;
     turns = new SerialQueue(scheduler);
-    searches = new ShardSearches(index, covers, scheduler);
+    searches = new ShardSearches(index, covers, gate, scheduler);
   }
 
   /**
@@ -172,7 +175,7 @@ public final class ShardRun {
     LadderShard shard = inTurn(() -> ladder(order));
     List<double[]> poles =
         order.getTrain()
-            ? inTurn(() -> shard.train(order))
+            ? inTurn(() -> gate.hold(shard.workBytes(RegionMap.SAMPLE * order.getSections()), () -> shard.train(order)))
             : Codec.points(
                 order.getPoles(),
                 order.getPoles().getSerializedSize() == 0
@@ -181,7 +184,7 @@ public final class ShardRun {
     boolean more = true;
     for (int left = order.getBeam(); left > 0 && more; left -= TURN_BEAM) {
       int beam = Math.min(left, TURN_BEAM);
-      more = inTurn(() -> shard.climb(order, beam, poles));
+      more = inTurn(() -> gate.hold(shard.workBytes(beam), () -> shard.climb(order, beam, poles)));
     }
     return tallies()
         .setStand(shard.stand())

@@ -45,10 +45,12 @@ final class ShardSearches {
 
   private final Index index;
   private final Covers covers;
+  private final WorkingMemory.Gate gate;
   private final Scheduler scheduler;
   private final Map<Kind, Line> lines = new ConcurrentHashMap<>();
 
-  ShardSearches(Index index, Covers covers, Scheduler scheduler) {
+  ShardSearches(Index index, Covers covers, WorkingMemory.Gate gate, Scheduler scheduler) {
+    this.gate = gate;
     this.covers = covers;
     this.index = index;
     this.scheduler = scheduler;
@@ -77,8 +79,11 @@ final class ShardSearches {
 
   private void sweep(Kind kind, List<Waiting> batch) {
     long start = scheduler.nanos();
-    List<double[]> lists =
-        run(kind, batch.stream().flatMap(each -> each.queries.stream()).toList());
+    List<Search.Query> all = batch.stream().flatMap(each -> each.queries.stream()).toList();
+    long bytes =
+        new Search(index, scheduler)
+            .bytes(all.size(), kind.search.getNeighbors(), kind.search.getCells());
+    List<double[]> lists = gate.hold(bytes, () -> run(kind, all));
     int from = 0;
     for (Waiting each : batch) {
       each.lists = lists.subList(from, from + each.queries.size());

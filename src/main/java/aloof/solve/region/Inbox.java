@@ -55,6 +55,13 @@ final class Inbox {
     return known.size();
   }
 
+  /** How many records the next pull reads. */
+  long coming(ShardRoster roster) {
+    return roster.getMembersList().stream()
+        .mapToLong(member -> Math.max(0, handed(member) - cursor(member)))
+        .sum();
+  }
+
   void pull(Peers peers, Consumer<OpenRecord> receiver) {
     while (true) {
       List<ShardRoster.Member> behind =

@@ -38,6 +38,7 @@ public final class Region {
   private final int features;
   private final int k;
   private final Planner planner;
+  private final Runnable claim;
   private final Scheduler scheduler;
   private final SerialQueue turns;
   private final Cutoff cutoff = new Cutoff();
@@ -55,9 +56,15 @@ public final class Region {
   private long probed;
   private long tight;
   private long covered;
+
+  /** The records that it held whole after the last pass. */
+  private long kept;
+
   private volatile long bytes;
 
-  public Region(int number, int features, int k, Planner planner, Scheduler scheduler) {
+  /** {@code claim} has the node count its {@link #bytes}, and refuses if they don't fit. */
+  public Region(int number, int features, int k, Planner planner, Runnable claim, Scheduler scheduler) {
+    this.claim = claim;
     this.number = number;
     this.features = features;
     this.k = k;
@@ -70,7 +77,7 @@ public final class Region {
     queues = new Queues(cutoff, inbox::forget);
   }
 
-  /** About the heap that its records took after the last pass. Any thread may ask. */
+  /** About the heap that its records take, or may by the end of this pass. Any thread may ask. */
   public long bytes() {
     return bytes;
   }
@@ -152,7 +159,7 @@ public final class Region {
     }
 
     ShardReply run() {
-
+      expect(inbox.coming(peers.roster()));
       inbox.pull(
           peers,
           record -> {
@@ -166,6 +173,24 @@ public final class Region {
       List<OpenRecord> ready = order.getPouring() ? List.of() : ready();
       update();
       return report(ready.stream().filter(this::isOpen).toList());
+    }
+
+    /** Claims the pass's heap first, or many runs would all grow before any is refused. */
+    private void expect(long coming) {
+      long open = kept + coming;
+      long lists = Math.min(open, order.getBreadth());
+      // A message is held as bytes and as values, at both of its ends.
+      long messages = Math.min(Math.max(coming, lists), Codec.batchLimit(features, k));
+      bytes =
+          bytes(inbox.size() + coming, open, probed + lists)
+              + (lists * k + 2 * messages * Math.max(features, k)) * Double.BYTES;
+      claim.run();
+    }
+
+    private long bytes(long ids, long open, long lists) {
+      return ID_BYTES * ids
+          + RECORD_BYTES * open
+          + (open * features + Math.min(open, lists) * k) * Double.BYTES;
     }
 
     /**
@@ -320,11 +345,8 @@ public final class Region {
         highest = Math.max(highest, nominee.bound);
         held += nominee.members.size();
       }
-      long kept = queues.open() + held + queues.left();
-      bytes =
-          (long) ID_BYTES * inbox.size()
-              + kept * RECORD_BYTES
-              + (kept * features + Math.min(kept, probed) * k) * Double.BYTES;
+      kept = queues.open() + held + queues.left();
+      bytes = bytes(inbox.size(), kept, probed);
       Tallies tallies = new Tallies();
       for (Rung rung : Rung.values()) {
         tallies.add(rung.label, queues.settled.count(rung), census.rungs.count(rung), 0);

@@ -9,6 +9,15 @@ import aloof.model.LiveRows;
 import aloof.model.Refusal;
 import aloof.model.Schema;
 import aloof.model.Unavailable;
+import aloof.proto.NodeRelay;
+import aloof.proto.Refine;
+import aloof.solve.protocol.RunScheduler;
+import aloof.task.Scheduler;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.IntConsumer;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import aloof.proto.Question;
 import aloof.proto.ShardClimb;
 import aloof.proto.ShardPeek;
@@ -28,8 +37,30 @@ import org.junit.jupiter.api.Test;
 class NodeSolverTest {
   private static final int RECORDS = 1000;
   private static final int K = 50;
+  private static final Duration PATIENCE = Duration.ofMinutes(1);
 
   @AutoClose private final ThreadScheduler scheduler = new ThreadScheduler(2);
+
+  /** Runs once, in the middle of the next computation. */
+  private final AtomicReference<Runnable> meanwhile = new AtomicReference<>(() -> {});
+
+  /** Says whether a step had to wait before it was done. */
+  private final CompletableFuture<Boolean> waited = new CompletableFuture<>();
+
+  private final Scheduler watched =
+      new RunScheduler(scheduler) {
+        @Override
+        public void parallel(int count, IntConsumer task) {
+          meanwhile.getAndSet(() -> {}).run();
+          super.parallel(count, task);
+        }
+
+        @Override
+        public boolean await(CompletableFuture<?> future, Duration timeout) {
+          waited.complete(true);
+          return super.await(future, timeout);
+        }
+      };
 
   private final NodeSolver node =
       new NodeSolver(
@@ -40,7 +71,8 @@ class NodeSolverTest {
               (_, _) -> CompletableFuture.failedFuture(new Unavailable("It has no peers.")),
               MeasuredPlanner::new),
           RECORDS * (4 * K + 20) * 3L / 2,
-          scheduler);
+          0,
+          watched);
 
   private static LiveRows rows(String name) {
     return new LiveRows(
@@ -80,7 +112,8 @@ class NodeSolverTest {
   /** Each run holds a ladder and open records for the whole shard. */
   private void climb(long run, boolean aside) {
     var climb = ShardClimb.newBuilder().setSections(1).setBeam(RECORDS);
-    ShardRequest.Builder request = request(run).addPartitions(0).setClimb(climb);
+    // On one shard, the neighbors that a scheduled run keeps would make the others smaller.
+    ShardRequest.Builder request = request(run).addPartitions(aside ? 1 : 0).setClimb(climb);
     request.getQuestionBuilder().setMethod(Question.Method.LADDER).setAside(aside);
     var _ = node.handle(request.build());
   }
@@ -103,6 +136,36 @@ class NodeSolverTest {
     climbUntilRefused(true);
     climb(65, false);
     assertThrows(Refusal.class, () -> climb(1, true));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false, true", "false, true, true", "true, true, true", "true, false, false"})
+  void aClimbWaitsForTheHeapOfAnotherUnlessOnlyThatIsSetAside(
+      boolean firstAside, boolean secondAside, boolean waits) {
+    CompletableFuture<Boolean> done = new CompletableFuture<>();
+    meanwhile.set(
+        () -> {
+          scheduler.start(
+              "second",
+              () -> {
+                climb(2, secondAside);
+                waited.complete(false);
+                done.complete(true);
+              });
+          scheduler.await(waited, PATIENCE);
+        });
+    climb(1, firstAside);
+    assertTrue(scheduler.await(done, PATIENCE));
+    assertEquals(waits, waited.resultNow());
+  }
+
+  @Test
+  void aRegionIsRefusedBeforeItPullsWhatWouldNotFit() {
+    ShardRequest.Builder request = request(1);
+    NodeRelay.Builder relay = request.getRelayBuilder().addNodes("node");
+    relay.setRefine(Refine.getDefaultInstance());
+    relay.getRosterBuilder().addMembersBuilder().setNode("node").addPartitions(0).getStandBuilder().addHanded(10 * RECORDS);
+    assertThrows(Refusal.class, () -> node.handle(request.build()));
   }
 
   @Test

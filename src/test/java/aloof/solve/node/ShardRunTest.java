@@ -70,6 +70,7 @@ class ShardRunTest {
         0,
         new MeasuredPlanner(),
         _ -> {},
+        new WorkingMemory(() -> 0, scheduler).gate(false),
         scheduler);
   }
 
