@@ -9,6 +9,6 @@
 **Fix** At each survey a bank lets its forbidden offers try again if it has room or its limits have changed. That covers the allowance, the budget and records that age out.
 `Impasse` has all banks surveyed anew before it gives up. The forecast's verdict and the limit on points end a run with the bank's next reply, and were left alone.
 
-**Test** `SolverNightsTest.aCapThatIsRaisedAfterItHasForbiddenAnOfferHolds` failed before the fix.
+**Test** `SolverNightsTest.aCapThatIsRaisedAfterItHasForbiddenAnOfferHolds` failed before the fix. The tester's script passes on real processes.
 
 **Cost** One more exchange before a run ends at a limit.

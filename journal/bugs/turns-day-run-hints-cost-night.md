@@ -8,6 +8,6 @@
 
 **Fix** A run that is set aside, as every run beside a schedule but its own is, keeps no hints. So it can't replace the night's or push them out, whoever asks for it.
 
-**Test** `SolverNightsTest.aRunThatIsSetAsideLeavesNoHintsForTheNight` failed before the fix.
+**Test** `SolverNightsTest.aRunThatIsSetAsideLeavesNoHintsForTheNight` failed before the fix. The tester's script passes on real processes.
 
 **Cost** Beside a schedule, a question that is only asked by day starts without hints each time. That takes more rounds, and was not timed.

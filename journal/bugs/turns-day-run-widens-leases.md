@@ -23,6 +23,6 @@ It was the third find of its kind, so all kept state now follows one rule: a run
 Letting it found nothing was rejected. Only a commit keeps leases, so after a first night that ends at the cap and is made up under a lifted one, every later night would end there too.
 
 **Test** `CoveredRecordsTest.aHighCutOffWidensNoOldLease` and `aRunThatIsSetAsideNeitherAgesNorAddsToTheKeptNeighbors`, `SolverNightsTest.aDayAndAWeekKeepTheirOwnHintsThroughAChangeOfTheClocks` and
-`PrecedentsTest.aNightFollowsTheLastNightAndNotARunByDay` failed before the fix. `LeasePropertiesTest.aRunThatIsSetAsideFoundsLeasesForTheNight` guards the exception. No test fills the table.
+`PrecedentsTest.aNightFollowsTheLastNightAndNotARunByDay` failed before the fix. `LeasePropertiesTest.aRunThatIsSetAsideFoundsLeasesForTheNight` guards the exception. No test fills the table. The tester's script passes on real processes.
 
 **Cost** A question that is only asked by day searches anew each time, and a record far from a lease's center is seated anew each night. Neither was timed. A window's hints are lost once, at the upgrade.

@@ -9,6 +9,6 @@
 **Fix** A run that is set aside gets a temporary index if the kept leases are of another schema or of later records. That holds too while their base is damaged or dropped.
 Asking the node which schema is in force was rejected: it may hear of a change after the night does. So without a schedule such a rerun still replaces the index.
 
-**Test** `LeasePropertiesTest.aRerunOfAnOldSchemaThatIsSetAsideLeavesTheLeases` failed before the fix.
+**Test** `LeasePropertiesTest.aRerunOfAnOldSchemaThatIsSetAsideLeavesTheLeases` failed before the fix. The tester's script passes on real processes.
 
 **Cost** Between a change of schema and the background's next build, each run by day builds an index of its own, and its leases aren't kept.
