@@ -10,7 +10,6 @@ The cap also binds a run's own records, so no room was left when `Impasse` asked
 **Fix** Until its first impasse is through, a rerun may send only the first run's candidates, as hints too. `Guidance.repeated_run` names that run.
 It is now the oldest on that snapshot and not the newest, which may have done with fewer, thanks to leases.
 
-**Test** `SolverNightsTest.aRerunSpendsNoRoomOnAnotherRunsRecords` failed before the fix, on the records that left.
+**Test** `SolverNightsTest.aRerunSpendsNoRoomOnAnotherRunsRecords` failed before the fix, on the records that left. The tester's script passes on real processes.
 
 **Cost** More reruns reach an impasse, and so send all of the first run's candidates again. One more field crosses sites.
-A rerun after the cap has stopped counting the first run's candidates doesn't get them sent wholesale, and may still need other records.

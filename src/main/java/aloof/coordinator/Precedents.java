@@ -24,8 +24,11 @@ final class Precedents {
 
   static Optional<Precedent> find(RunRecord run, History history) {
     Question question = run.getQuestion();
+    Predicate<RunRecord> kindred =
+        earlier -> earlier.getStatus() == RunRecord.Status.COMMITTED && alike(earlier.getQuestion(), question);
+    // A repeat skips this, since a window with no end grows with the time of asking.
     Predicate<RunRecord> like =
-        earlier -> earlier.getStatus() == RunRecord.Status.COMMITTED && alike(earlier, run);
+        kindred.and(earlier -> Math.abs(length(earlier) - length(run)) <= ALIKE * length(run));
     long since = run.getRequestedAt() - RECENT.toMillis();
     return history
         .snapshot(question.getSnapshot())
@@ -34,7 +37,7 @@ final class Precedents {
                 oldest(
                     history,
                     snapshot.getRequestedAt(),
-                    like.and(earlier -> Precedent.isRepeated(earlier.getQuestion(), question))))
+                    kindred.and(earlier -> Precedent.isRepeated(earlier.getQuestion(), question))))
         // A run by day may have asked about any snapshot, schema or window.
         .or(
             () ->
@@ -57,14 +60,11 @@ final class Precedents {
     return runs.reversed().stream().filter(wanted).findFirst();
   }
 
-  private static boolean alike(RunRecord earlier, RunRecord run) {
-    Question old = earlier.getQuestion();
-    Question now = run.getQuestion();
+  private static boolean alike(Question old, Question now) {
     return old.getMethod() == now.getMethod()
         && old.getTop() == now.getTop()
         && old.getNeighbors() == now.getNeighbors()
-        && old.hasWindow() == now.hasWindow()
-        && Math.abs(length(earlier) - length(run)) <= ALIKE * length(run);
+        && old.hasWindow() == now.hasWindow();
   }
 
   private static double length(RunRecord run) {

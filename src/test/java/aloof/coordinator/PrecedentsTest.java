@@ -5,6 +5,10 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import aloof.ledger.Ledger;
 import aloof.ledger.TestLedger;
+import aloof.proto.RunRecord;
+import java.time.Duration;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.jupiter.api.Test;
 
 class PrecedentsTest {
@@ -25,6 +29,18 @@ class PrecedentsTest {
     test.commit(test.start(Ledger.OPERATOR, top(2)));
     var night = test.ledger.run(test.night(top(2)));
     assertEquals(last, Precedents.find(night, test.history).orElseThrow().question().getRun());
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-1, 1})
+  void aLaterRerunOfAWindowWithNoEndFollowsTheFirstRun(long hoursToItsStart) {
+    TestLedger test = new TestLedger();
+    var question = top(2);
+    long hour = Duration.ofHours(1).toMillis();
+    question.getWindowBuilder().setSince(test.now() + hoursToItsStart * hour);
+    RunRecord first = test.ledger.run(test.commit(test.start(Ledger.OPERATOR, question)));
+    RunRecord later = first.toBuilder().setRequestedAt(test.now() + 3 * hour).build();
+    assertEquals(first.getQuestion(), Precedents.find(later, test.history).orElseThrow().question());
   }
 
   @Test

@@ -36,6 +36,10 @@ public final class TestLedger {
     lead("a", "b");
   }
 
+  public long now() {
+    return now;
+  }
+
   void at(String time) {
     now = Instant.parse(time).toEpochMilli();
   }
@@ -108,7 +112,6 @@ public final class TestLedger {
     apply(LeaderTerm.command().setPinned(pinned.addPositions(4).addPositions(5)));
   }
 
-  /** Commits a list for a run without a window. */
   public long commit(long run) {
     Question question = ledger.run(run).getQuestion();
     pin(question.getSnapshot());
@@ -119,13 +122,16 @@ public final class TestLedger {
     var commit = LedgerCommand.Commit.newBuilder().setRun(run).setList(Stored.pack(list));
     commit.setTally(ledger.run(run).getTally());
     for (String bank : List.of("a", "b")) {
-      commit
+      var certificate = commit
           .addCertificatesBuilder()
           .setBank(bank)
           .setRun(run)
           .setSnapshot(question.getSnapshot())
           .setDigest(Entry.digest(list))
           .setRecords(5000);
+      if (question.hasWindow()) {
+        certificate.setWindow(question.getWindow()).setRecordsInWindow(5000);
+      }
     }
     apply(LeaderTerm.command().setCommit(commit));
     return run;

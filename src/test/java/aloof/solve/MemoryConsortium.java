@@ -79,6 +79,9 @@ final class MemoryConsortium implements Banks {
   /** Whether the cap also binds a run's own records, however free they are, as a bank's does. */
   boolean capsOwn;
 
+  /** False is like an allowance of 0. */
+  boolean allowsNew = true;
+
   /** Every bank's position at a snapshot. */
   LongUnaryOperator positions = snapshot -> snapshot;
 
@@ -248,8 +251,10 @@ final class MemoryConsortium implements Banks {
       @Override
       public Room room(long run, long records) {
         long most = cap < 0 ? Limits.defaultDisclosureCap(records) : cap;
-        return new Room(
-            most - counted().size(), most, String.format("its cap of %,d records", most));
+        long left = most - counted().size();
+        return allowsNew
+            ? new Room(left, most, String.format("its cap of %,d records", most))
+            : new Room(0, left, most, "its allowance of 0 new records");
       }
 
       @Override
@@ -289,6 +294,7 @@ final class MemoryConsortium implements Banks {
         int taken = 0;
         while (taken < batch.size()
             && (counted().size() < most || isFree(run, batch.get(taken).id()))
+            && (allowsNew || !isNew(run, batch.get(taken).id(), batch.get(taken).fingerprint()))
             && (!capsOwn || out.size() < most)) {
           counted().add(batch.get(taken).id());
           out.add(batch.get(taken).id());
@@ -406,8 +412,13 @@ final class MemoryConsortium implements Banks {
   /** On a new snapshot, and a day after the last run: the cap counts nothing of that. */
   Result run(Question.Builder question) {
     snapshot = runs + 1;
-    today.clear();
+    nextDay();
     return rerun(question);
+  }
+
+  /** The caps count nothing that has left so far. */
+  void nextDay() {
+    today.clear();
   }
 
   /** On the last run's snapshot, and under the same cap as that. */

@@ -300,6 +300,23 @@ class SolverNightsTest {
     assertEquals(list, consortium.rerun(question).list());
   }
 
+  @ParameterizedTest
+  @CsvSource({"plans, 6", "cards, 3"})
+  void aRerunOnALaterDayNeedsNoAllowanceAndFewBatches(String workload, int banks) {
+    inSeveralOrders(
+        threads -> {
+          MemoryConsortium consortium = consortium(workload, 6000, banks, 1, threads);
+          var question = Question.newBuilder().setTop(200).setNeighbors(K).setCold(true);
+          List<Entry> list = consortium.run(question).list();
+          consortium.nextDay();
+          consortium.allowsNew = false;
+          LongAdder batches = new LongAdder();
+          consortium.listener = (_, reply) -> batches.add(reply.hasDisclose() ? 1 : 0);
+          assertEquals(list, consortium.rerun(question).list());
+          assertTrue(2 * batches.sum() < consortium.disclosedIds().size(), batches::toString);
+        });
+  }
+
   /** In one, a neighbor leaves as a nominee only in the rerun. The other alarms the forecast. */
   @ParameterizedTest
   @CsvSource({"plans, 6", "copies, 3"})

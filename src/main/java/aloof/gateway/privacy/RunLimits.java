@@ -160,7 +160,7 @@ public final class RunLimits implements DisclosureLog {
           return terms
               .allowance()
               .filter(left -> left.room() < tightest.room())
-              .map(left -> new Room(left.room(), most, left.words()))
+              .map(left -> new Room(left.room(), tightest.room(), most, left.words()))
               .orElse(new Room(tightest.room(), most, tightest.words()));
         });
   }

@@ -110,14 +110,17 @@ final class Discloser {
     var _ = stage(recalled.offers);
   }
 
-  /** Logs those candidates of an earlier run that can leave again at no cost. */
-  void addFree(long earlier) {
-    var _ =
-        stage(
-            unchanged(
-                log.ids(earlier).stream()
-                    .filter(id -> !tokens.isLogged(id) && log.isFree(run, id))
-                    .toList()));
+  /**
+   * Logs those candidates of an earlier run that can leave again at no cost. A rerun of it logs all
+   * if they fit, since together they settled every other record.
+   */
+  void addEarlier(long earlier, Guidance guidance) {
+    List<RecordId> unsent = log.ids(earlier).stream().filter(id -> !tokens.isLogged(id)).toList();
+    List<RecordId> free = unsent.stream().filter(id -> log.isFree(run, id)).toList();
+    boolean all =
+        earlier == guidance.getRepeatedRun()
+            && unsent.size() - free.size() <= log.room(run, view.records()).again();
+    var _ = stage(unchanged(all ? unsent : free));
   }
 
   /** Logs the first offers that a request's credit covers, as far as the limits allow. */
@@ -126,17 +129,21 @@ final class Discloser {
     List<Offer> chosen = withinShare(due);
     int logged = stage(chosen);
     if (logged < chosen.size()) {
-      full = log.room(run, view.records());
+      DisclosureLog.Room room = log.room(run, view.records());
+      full = room;
       forbidden.add(chosen.get(logged).id());
-      // A limit has no room left, so only a record that takes none may still fit.
-      due.stream().skip(logged).filter(this::takesRoom).map(Offer::id).forEach(forbidden::add);
+      // A limit has no room left, so only a record that takes none of it may still fit.
+      due.stream().skip(logged).filter(room.again() > 0 ? this::isNew : this::takesRoom).map(Offer::id).forEach(forbidden::add);
     }
   }
 
   /** The last records of a batch are the likeliest to be needless, so none takes all the room. */
   private List<Offer> withinShare(List<Offer> offers) {
-    long share = Math.max(1, log.room(run, view.records()).fresh() / SHARES);
-    return prefix(offers, this::takesRoom, share);
+    DisclosureLog.Room room = log.room(run, view.records());
+    return prefix(
+        prefix(offers, this::takesRoom, Math.max(1, room.again() / SHARES)),
+        this::isNew,
+        Math.max(1, room.fresh() / SHARES));
   }
 
   private boolean takesRoom(Offer offer) {

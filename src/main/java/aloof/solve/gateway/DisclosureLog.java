@@ -19,11 +19,17 @@ public interface DisclosureLog {
    *
    * @param fresh how many more records may leave, whichever they are. More may if they are
    *     {@linkplain #isFree free} or not {@linkplain #isNew new}
+   * @param again how many more may leave that are not new, and so take none of the allowance
    * @param most the most distinct records that this run could disclose in all, counting those that
    *     it has logged and every free one. Forecast against this, or a repeated run looks hopeless
    * @param limit the limit that binds, such as "its disclosure cap of 5,000 records in 24 hours"
    */
-  record Room(long fresh, long most, String limit) {}
+  record Room(long fresh, long again, long most, String limit) {
+    /** Without an allowance. */
+    public Room(long fresh, long most, String limit) {
+      this(fresh, fresh, most, limit);
+    }
+  }
 
   /** A record with the values that would leave. */
   record Candidate(RecordId id, long fingerprint) {
