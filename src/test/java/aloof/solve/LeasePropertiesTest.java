@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import aloof.testing.KnownBug;
 import aloof.model.Entry;
 import aloof.model.LiveRows;
 import aloof.model.RecordId;
@@ -338,6 +339,21 @@ class LeasePropertiesTest {
             .filter(group -> group >= 0)
             .toList(),
         when);
+  }
+
+  @Test
+  @KnownBug("runs-rerun-after-deletions-loses-leases")
+  void aRerunNeedsNoNomineeThatItsFirstRunDidWithout() {
+    Consortium banks = new Consortium(1, 30);
+    banks.night();
+    assertNoMemberLeaves(banks, "the first run");
+    State first = banks.past.getLast();
+    IntStream.range(0, GROUPS).forEach(group -> banks.surplus(group).forEach(banks::delete));
+    banks.night();
+    rerun(banks, first);
+    assertTrue(
+        banks.solver.disclosedIds().stream().allMatch(id -> first.rows.get(id.asLong()).group < 0),
+        "a member left in the rerun");
   }
 
   @Test
