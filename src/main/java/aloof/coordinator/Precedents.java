@@ -25,7 +25,9 @@ final class Precedents {
   static Optional<Precedent> find(RunRecord run, History history) {
     Question question = run.getQuestion();
     Predicate<RunRecord> kindred =
-        earlier -> earlier.getStatus() == RunRecord.Status.COMMITTED && alike(earlier.getQuestion(), question);
+        earlier ->
+            earlier.getStatus() == RunRecord.Status.COMMITTED
+                && alike(earlier.getQuestion(), question);
     // A repeat skips this, since a window with no end grows with the time of asking.
     Predicate<RunRecord> like =
         kindred.and(earlier -> Math.abs(length(earlier) - length(run)) <= ALIKE * length(run));

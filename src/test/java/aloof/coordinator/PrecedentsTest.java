@@ -7,9 +7,9 @@ import aloof.ledger.Ledger;
 import aloof.ledger.TestLedger;
 import aloof.proto.RunRecord;
 import java.time.Duration;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.api.Test;
 
 class PrecedentsTest {
   @Test
@@ -40,7 +40,8 @@ class PrecedentsTest {
     question.getWindowBuilder().setSince(test.now() + hoursToItsStart * hour);
     RunRecord first = test.ledger.run(test.commit(test.start(Ledger.OPERATOR, question)));
     RunRecord later = first.toBuilder().setRequestedAt(test.now() + 3 * hour).build();
-    assertEquals(first.getQuestion(), Precedents.find(later, test.history).orElseThrow().question());
+    assertEquals(
+        first.getQuestion(), Precedents.find(later, test.history).orElseThrow().question());
   }
 
   @Test

@@ -122,13 +122,14 @@ public final class TestLedger {
     var commit = LedgerCommand.Commit.newBuilder().setRun(run).setList(Stored.pack(list));
     commit.setTally(ledger.run(run).getTally());
     for (String bank : List.of("a", "b")) {
-      var certificate = commit
-          .addCertificatesBuilder()
-          .setBank(bank)
-          .setRun(run)
-          .setSnapshot(question.getSnapshot())
-          .setDigest(Entry.digest(list))
-          .setRecords(5000);
+      var certificate =
+          commit
+              .addCertificatesBuilder()
+              .setBank(bank)
+              .setRun(run)
+              .setSnapshot(question.getSnapshot())
+              .setDigest(Entry.digest(list))
+              .setRecords(5000);
       if (question.hasWindow()) {
         certificate.setWindow(question.getWindow()).setRecordsInWindow(5000);
       }

@@ -4,7 +4,6 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import aloof.testing.KnownBug;
 import aloof.model.Entry;
 import aloof.model.LiveRows;
 import aloof.model.RecordId;
@@ -15,6 +14,7 @@ import aloof.proto.TimeWindow;
 import aloof.solve.coordinator.Outcome;
 import aloof.synthetic.Generator;
 import aloof.task.ThreadScheduler;
+import aloof.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;

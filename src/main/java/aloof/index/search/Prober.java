@@ -75,7 +75,8 @@ final class Prober {
   /** How many points are probed for at once, if each visits so many stretches. */
   private static int batch(Index index, int k, int visits) {
     long fitting = Math.min(BATCH_VISITS / visits, BATCH_BYTES / queryBytes(index, k, visits));
-    return (int) Math.min(BATCH_FLOATS / Math.max(index.layout.stride(), k / 2), Math.max(QUERIES, fitting));
+    return (int)
+        Math.min(BATCH_FLOATS / Math.max(index.layout.stride(), k / 2), Math.max(QUERIES, fitting));
   }
 
   /** About the most heap that a probe for this many points holds at once. */

@@ -87,9 +87,7 @@ final class Stretches {
 
   /** How many stretches a probe of this many cells takes. */
   int wanted(int depth) {
-    return depth >= cells
-        ? Math.max(1, count())
-        : inCells(depth);
+    return depth >= cells ? Math.max(1, count()) : inCells(depth);
   }
 
   /** How many stretches so many cells of the usual size have. */

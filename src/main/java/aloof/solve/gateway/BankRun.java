@@ -395,7 +395,13 @@ final class BankRun {
                 .result()
                 .ifPresent(result -> discloser.add(choose(result, disclose, asking), disclose));
           }
-          case EARLIER -> passes.result().ifPresent(result -> discloser.addEarlier(disclose.getEarlierRun(), result.order().guidance()));
+          case EARLIER ->
+              passes
+                  .result()
+                  .ifPresent(
+                      result ->
+                          discloser.addEarlier(
+                              disclose.getEarlierRun(), result.order().guidance()));
           case NOTHING, UNRECOGNIZED -> {}
         }
       }

@@ -133,7 +133,11 @@ final class Discloser {
       full = room;
       forbidden.add(chosen.get(logged).id());
       // A limit has no room left, so only a record that takes none of it may still fit.
-      due.stream().skip(logged).filter(room.again() > 0 ? this::isNew : this::takesRoom).map(Offer::id).forEach(forbidden::add);
+      due.stream()
+          .skip(logged)
+          .filter(room.again() > 0 ? this::isNew : this::takesRoom)
+          .map(Offer::id)
+          .forEach(forbidden::add);
     }
   }
 

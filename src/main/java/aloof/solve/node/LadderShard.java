@@ -60,7 +60,7 @@ final class LadderShard implements Climber.Plan {
   private final List<List<Handed>> logs;
   private ShardStand stand;
   private List<RungCount> tallies = List.of();
-  
+
   private volatile long bytes;
 
   private long settledById;

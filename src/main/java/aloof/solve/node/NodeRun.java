@@ -61,12 +61,7 @@ final class NodeRun {
 
   private @Nullable Session session;
 
-  NodeRun(
-      NodeSolver.Parts parts,
-      Schema schema,
-      Nodes nodes,
-      Heap heap,
-      RunScheduler scheduler) {
+  NodeRun(NodeSolver.Parts parts, Schema schema, Nodes nodes, Heap heap, RunScheduler scheduler) {
     this.heap = heap;
     this.parts = parts;
     this.schema = schema;

@@ -39,7 +39,9 @@ public final class NodeSolver {
   /** Steps that compute take at most one in this many parts of the runs' heap. */
   private static final int WORKING_PARTS = 4;
 
-  /** A node's own objects and the gaps beside large arrays, which a small heap's fifth can't hold. */
+  /**
+   * A node's own objects and the gaps beside large arrays, which a small heap's fifth can't hold.
+   */
   private static final long PROCESS_BYTES = 64 << 20;
 
   /** What a node gives its solver. {@code peers} reaches the bank's other nodes. */
@@ -98,7 +100,9 @@ public final class NodeSolver {
     this.parts = parts;
     this.scheduler = scheduler;
     ladderLimit = heapBytes - Math.min(heapBytes / 2, processBytes);
-    working = new WorkingMemory(() -> Math.min(heapBytes / WORKING_PARTS, ladderLimit - held()), scheduler);
+    working =
+        new WorkingMemory(
+            () -> Math.min(heapBytes / WORKING_PARTS, ladderLimit - held()), scheduler);
   }
 
   /** Blocks until the answer is ready. Safe to repeat. */

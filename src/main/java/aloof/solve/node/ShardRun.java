@@ -175,7 +175,11 @@ public final class ShardRun {
     LadderShard shard = inTurn(() -> ladder(order));
     List<double[]> poles =
         order.getTrain()
-            ? inTurn(() -> gate.hold(shard.workBytes(RegionMap.SAMPLE * order.getSections()), () -> shard.train(order)))
+            ? inTurn(
+                () ->
+                    gate.hold(
+                        shard.workBytes(RegionMap.SAMPLE * order.getSections()),
+                        () -> shard.train(order)))
             : Codec.points(
                 order.getPoles(),
                 order.getPoles().getSerializedSize() == 0

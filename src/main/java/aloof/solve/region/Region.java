@@ -63,7 +63,8 @@ public final class Region {
   private volatile long bytes;
 
   /** {@code claim} has the node count its {@link #bytes}, and refuses if they don't fit. */
-  public Region(int number, int features, int k, Planner planner, Runnable claim, Scheduler scheduler) {
+  public Region(
+      int number, int features, int k, Planner planner, Runnable claim, Scheduler scheduler) {
     this.claim = claim;
     this.number = number;
     this.features = features;

@@ -10,28 +10,28 @@ import aloof.model.Refusal;
 import aloof.model.Schema;
 import aloof.model.Unavailable;
 import aloof.proto.NodeRelay;
-import aloof.proto.Refine;
-import aloof.solve.protocol.RunScheduler;
-import aloof.task.Scheduler;
-import java.time.Duration;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.IntConsumer;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import aloof.proto.Question;
+import aloof.proto.Refine;
 import aloof.proto.ShardClimb;
 import aloof.proto.ShardPeek;
 import aloof.proto.ShardRequest;
 import aloof.solve.MemoryRows;
 import aloof.solve.plan.MeasuredPlanner;
+import aloof.solve.protocol.RunScheduler;
+import aloof.task.Scheduler;
 import aloof.task.ThreadScheduler;
+import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A node whose heap has room for one shard's classic bounds, and not for two. */
 class NodeSolverTest {
@@ -164,7 +164,13 @@ class NodeSolverTest {
     ShardRequest.Builder request = request(1);
     NodeRelay.Builder relay = request.getRelayBuilder().addNodes("node");
     relay.setRefine(Refine.getDefaultInstance());
-    relay.getRosterBuilder().addMembersBuilder().setNode("node").addPartitions(0).getStandBuilder().addHanded(10 * RECORDS);
+    relay
+        .getRosterBuilder()
+        .addMembersBuilder()
+        .setNode("node")
+        .addPartitions(0)
+        .getStandBuilder()
+        .addHanded(10 * RECORDS);
     assertThrows(Refusal.class, () -> node.handle(request.build()));
   }
 
