@@ -1,18 +1,19 @@
-# A restore brings back a keep rule that was changed under an earlier release
-
-Open.
+# A restore brought back a keep rule that was changed under an earlier release
 
 **Found by** the tools tester, a model, from reading.
 
-**Showed as** In the simulated bank: a change of the rule as 0.3.0 logged it leaves the bank's last mark as it was. A bank restored from before it, with no load since, is then not behind, and expires by the older rule. The backup keeps the records, and `aloof restore` says that it has a rule.
+**Showed as** a bank that was restored after the upgrade from a backup of 0.3.0, went by a rule that had been ended under 0.3.0, and was not behind. It took that no load had come since the backup.
 
-**Cause** Only [since 0.4.0](copies-lost-keep-rule-revives-expired-records.md) has a change a position and a receipt. Older entries must replay as they did.
+**Cause** Only [since 0.4.0](copies-lost-keep-rule-revives-expired-records.md) has a change a position and a receipt. Older entries must replay as they did, so such a change left no trace but the rule itself.
 
-**Fix** None. The change left no trace but the rule itself: the catalog of 0.3.0 doesn't show when it changed, or that there once was one. So the ledger can learn of it in only two ways.
+**Fix** A reported mark also has a digest of the rule, and a bank with another rule at that position lacks the mark. A later change under 0.4.0 has its own mark, and ends the comparison.
 
-- A new mark at the upgrade, in every bank, since one without a rule may have ended it. Each backup from before would then be behind although it lacks nothing, just when such backups are most likely to be needed.
-- The rule in every report, to be compared when the marks are equal. That works, and was not built: it tells the operator how long each bank keeps records, which no bank discloses today. A digest of a number of days hides nothing, and a salt would have to be in both of the old catalogs.
+The first attempt gave up. A new mark at the upgrade would make every older backup behind. The plain rule would tell the operator how long a bank keeps records, and a salt seemed to be in neither catalog. But the gap needs both to have the same loads, so the last one's key, checksum and time are a salt. Deletions, expiries, undos and empty loads are passed over, since their checksums might be guessed.
 
-The gap needs a backup from 0.3.0, a change under 0.3.0 after it, and no load, expiry or change of the rule since. The bank's next load closes it.
+A hello's mark has no such digest. The live copy would lack that of any old machine from before the change.
 
-**Test** `KeepRuleTest.aChangeThatAnEarlierReleaseMadeIsAMark`, expected to fail.
+No fix can help a bank that is lost before its first link under 0.4.0, since only it knew of the change. Nor is the rule compared for a bank with no receipt of a load of records. `aloof restore` says when a backup has a rule.
+
+**Test** `KeepRuleTest.aChangeThatAnEarlierReleaseMadeIsAMark`, which was expected to fail. On real processes, from 0.3.0 on: the restored bank passed before the fix, is behind now, and is not if the rule was left alone.
+
+**Cost** Eight bytes in a report, and the field `rule` on the link.

@@ -75,7 +75,8 @@ public final class Incarnation implements StateMachine {
             .setRestored(self.getRestore() != 0)
             .setWaiting(self.getWaiting())
             .setShutOut(self.getShutOut());
-    return lacksSafeguards(self) ? hello : hello.setMark(bank.lastMark());
+    // The ledger may have the live copy look for this mark, and this copy's rule may be the older.
+    return lacksSafeguards(self) ? hello : hello.setMark(bank.lastMark().toBuilder().clearRule());
   }
 
   /** The id under which these machines waited until their last restore, or 0. */

@@ -43,7 +43,7 @@ final class Reporter {
   List<PositionMark> check(BankProgress known) {
     // A deposed leader would find that it lacks its successor's loads.
     log.catchUp(TIMEOUT);
-    List<PositionMark> lacking = Members.marks(known).filter(mark -> !has(mark)).toList();
+    List<PositionMark> lacking = Members.marks(known).filter(mark -> !bank.has(mark)).toList();
     List<Long> lostRevocations = new ArrayList<>(known.getSafeguards().getRevokedTokensList());
     lostRevocations.removeAll(new HashSet<>(revoked.ids()));
     if (!lostRevocations.isEmpty()) {
@@ -64,11 +64,6 @@ final class Reporter {
               + ", which it had reported.");
     }
     return lacking;
-  }
-
-  private boolean has(PositionMark mark) {
-    long stamp = bank.mark(mark.getPosition()).getStamp();
-    return stamp != 0 && (mark.getStamp() == 0 || mark.getStamp() == stamp);
   }
 
   boolean holds(ConfirmLoad load) {

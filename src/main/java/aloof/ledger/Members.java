@@ -175,8 +175,8 @@ public final class Members {
   /** Whether a copy with this last mark may hold a load that the ledger has not heard of. */
   public static boolean isNews(BankProgress progress, PositionMark mark) {
     return mark.getPosition() > 0
-        && marks(progress).noneMatch(mark::equals)
-        && !progress.getIncarnations().getSettledList().contains(mark);
+        && Stream.concat(marks(progress), progress.getIncarnations().getSettledList().stream())
+            .noneMatch(known -> known.toBuilder().clearRule().build().equals(mark));
   }
 
   private static void settle(BankProgress.Builder progress, List<PositionMark> marks) {

@@ -18,7 +18,7 @@ final class AllowedFields {
           "LinkHello version term schema ledger_id revision author incarnation restored waiting shut_out mark behind",
           "SchemaMessage names scales text_ids",
           "SyncReply revision pins retired",
-          "PositionMark position stamp",
+          "PositionMark position stamp rule",
           "BankReport mark lacking safeguards",
           "Safeguards policy_change policy revoked_tokens",
           "BankPolicy cap budget points scores member_runs agreed allowance trial configured configured_cap",

@@ -181,7 +181,7 @@ public void count(Counter counter) {
                   "new Limit(counted.own(),")),
           new Variant(
               "a lost bank that passes for whole",
-              new Edit("gateway/Reporter.java", "mark -> !has(mark)", "_ -> false")),
+              new Edit("gateway/Reporter.java", "mark -> !bank.has(mark)", "_ -> false")),
           new Variant(
               "a lost bank that uses its positions again",
               new Edit(

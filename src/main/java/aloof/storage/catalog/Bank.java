@@ -79,6 +79,11 @@ public final class Bank implements Machines {
     return catalog.lastMark();
   }
 
+  /** See {@link Catalog#has}. */
+  public boolean has(PositionMark mark) {
+    return catalog.has(mark);
+  }
+
   /** The stamp is 0 unless the catalog knows of a load or an expiry at this position. */
   public PositionMark mark(long position) {
     return catalog.mark(position);

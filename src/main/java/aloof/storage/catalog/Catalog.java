@@ -443,11 +443,44 @@ public final class Catalog implements StateMachine {
    */
   synchronized PositionMark lastMark() {
     long load = loads.newest(1).stream().mapToLong(LoadReceipt::getPosition).sum();
-    return mark(
+    long position =
         head.getExpiriesList().stream()
             .filter(expiry -> !expiry.getKey().startsWith(RULE_EXPIRY))
             .mapToLong(RowExpiry::getPosition)
-            .reduce(load, Math::max));
+            .reduce(load, Math::max);
+    return mark(position).toBuilder().setRule(rule(position)).build();
+  }
+
+  /** Whether the history that this mark stands for is the start of this one. */
+  synchronized boolean has(PositionMark mark) {
+    long stamp = stamp(head, mark.getPosition());
+    long rule = rule(mark.getPosition());
+    return stamp != 0
+        && (mark.getStamp() == 0 || mark.getStamp() == stamp)
+        && (mark.getRule() == 0 || rule == 0 || mark.getRule() == rule);
+  }
+
+  /**
+   * A digest of the keep rule at this position, or 0 if that isn't known. Before 0.4.0 a change of
+   * the rule made no position, so only this tells the states before and after it apart. The salt is
+   * a checksum of records, which every copy with this position has, and no other site can guess.
+   * The position keeps two digests from showing that the rule is the same.
+   */
+  private long rule(long position) {
+    return loads.from(position + 1).stream().anyMatch(LoadReceipt::getKeepRule)
+        ? 0
+        : loads
+            .lastWithRecords(position)
+            .map(load -> digest(describe(load) + " " + position + " " + head.getKeepMillis()))
+            .orElse(0L);
+  }
+
+  private static String describe(LoadReceipt load) {
+    return load.getKey() + " " + load.getDigest() + " " + load.getTimeMillis();
+  }
+
+  private static long digest(String text) {
+    return Hashing.sha256().hashString(text, StandardCharsets.UTF_8).asLong() | 1;
   }
 
   /** The stamp is 0 if no load or expiry made this position, or it has aged out unpinned. */
@@ -465,17 +498,12 @@ public final class Catalog implements StateMachine {
         loads.from(position).stream()
             .limit(1)
             .filter(receipt -> receipt.getPosition() == position)
-            .map(
-                receipt ->
-                    receipt.getKey() + " " + receipt.getDigest() + " " + receipt.getTimeMillis());
+            .map(Catalog::describe);
     Stream<String> expiry =
         state.getExpiriesList().stream()
             .filter(each -> each.getPosition() == position)
             .map(each -> each.getKey() + " " + each.getBeforeMillis());
-    return Stream.concat(load, expiry)
-        .findFirst()
-        .map(event -> Hashing.sha256().hashString(event, StandardCharsets.UTF_8).asLong() | 1)
-        .orElse(0L);
+    return Stream.concat(load, expiry).findFirst().map(Catalog::digest).orElse(0L);
   }
 
   /** Without a name if there is none. Its position is what a commit's {@code if_notes} gives. */

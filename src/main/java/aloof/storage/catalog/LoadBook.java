@@ -35,6 +35,14 @@ final class LoadBook {
     return Optional.ofNullable(byKey.get(key));
   }
 
+  /** The last load up to this position that brought records. */
+  Optional<LoadReceipt> lastWithRecords(long position) {
+    return byPosition.headMap(position, true).descendingMap().values().stream()
+        .filter(load -> !load.getDeletion() && !load.getExpiry() && load.getUndoes() == 0)
+        .filter(load -> load.getRows() > 0)
+        .findFirst();
+  }
+
   /** Newest first. */
   List<LoadReceipt> newest(int limit) {
     return byPosition.descendingMap().values().stream().limit(Math.max(0, limit)).toList();

@@ -1,8 +1,10 @@
 package aloof.storage.replica;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import aloof.model.Refusal;
 import aloof.model.Schema;
@@ -10,7 +12,6 @@ import aloof.proto.CatalogCommand;
 import aloof.proto.LoadReceipt;
 import aloof.proto.PositionMark;
 import aloof.storage.replica.SimBank.Row;
-import aloof.testing.KnownBug;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -52,7 +53,6 @@ class KeepRuleTest {
   }
 
   @Test
-  @KnownBug("restores-earlier-releases-keep-rule-has-no-mark")
   void aChangeThatAnEarlierReleaseMadeIsAMark() {
     SimBank bank = new SimBank(3, 1, SCHEMA);
     bank.load(bank.rows(0, 9, 1));
@@ -62,6 +62,14 @@ class KeepRuleTest {
     bank.deliverLate();
     bank.pin();
     assertNotEquals(backedUp, bank.bank().lastMark());
+    assertFalse(bank.bank().has(backedUp));
+
+    PositionMark reported = bank.bank().lastMark();
+    bank.load(bank.rows(10, 19, 1));
+    assertTrue(bank.bank().has(reported));
+    assertFalse(bank.bank().has(backedUp));
+    bank.client.keepFor(Duration.ofDays(30));
+    assertTrue(bank.bank().has(reported));
   }
 
   /** So a bank that is restored from before it is behind, and pins nothing by the old rule. */
