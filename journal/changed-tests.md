@@ -109,3 +109,5 @@ A checker, a model that wrote none of these, read every removed or altered line 
 | The simulation's `BorderWatch` | A record that leaves again after its bank's loss is one record without a verdict, not two |
 | `SimRaft.backUp` | A backup has every applied command, also if all members have just restarted. Seed 450 had listed a piece that was compacted away |
 | The history check's `ByteRules` and `RunMeter`, and `CheckerTest` on bytes | Replication is read on the leader's lines only, with a client that asks the leader directly. Heartbeats outside the run and one slow follower are excused, and a run that meets an election is metered anew. A new rule wants every byte that moved during the run. The limits, the workload and the seed are the same. The old rule [counted traffic that is no run's](bugs/bytes-check-counts-others-traffic.md). The new one finds a smaller shortfall |
+| The simulation's `Books` and `BorderWatch` | They no longer read a restore of the ledger as one of its commands |
+| `KeepRuleTest.aChangeThatAnEarlierReleaseMadeIsAMark`, and `PlantedBugs` | The first is no longer expected to fail, and has more assertions. One pattern of the second follows a moved method |
