@@ -10,5 +10,6 @@
 Storing none would forget a wider `--overlap`, or that older rows are now the newest.
 
 **Test.** `LoadingTest.anEmptyPollDoesNotKeepAnUndoneLoadsWatermark`, whose purge fails without the fix.
+The feeds of `UndoTest` and `LateCommandTest` now load a row each time, since only such loads leave a version.
 
 **Cost.** Undoing a load of no rows doesn't change the watermark, not even after `--from-start`.

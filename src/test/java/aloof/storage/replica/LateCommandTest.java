@@ -253,6 +253,7 @@ class LateCommandTest {
 
   private static Load feed(SimBank bank, String key) {
     Load load = bank.client.load(key);
+    load.add(bank.batch(bank.rows(0, 1, 1)));
     load.require(bank.client.readNote("watermark"));
     load.note("watermark", ByteString.copyFromUtf8(key));
     return load;

@@ -424,6 +424,7 @@ class UndoTest {
     SimBank bank = new SimBank(4, 1, SCHEMA);
     for (int i = 0; i <= loads; i++) {
       Load load = bank.client.load("load " + i);
+      load.add(bank.batch(bank.rows(i, i + 1, 1)));
       load.require(bank.client.readNote("watermark"));
       load.note("watermark", ByteString.copyFrom(new byte[i == 0 ? 1 : noteBytes]));
       load.commit();
