@@ -368,6 +368,13 @@ class PostgresTest extends ServerCases {
   }
 
   @Test
+  void norIsARangeOfTheUsersOwn() throws SQLException {
+    database.execute("CREATE TYPE floatrange AS RANGE (subtype = float8)");
+    aValueOfSeveralPartsIsNoNumber("'(1,5)'::floatrange");
+    aValueOfSeveralPartsIsNoNumber("'1 234'::int2vector");
+  }
+
+  @Test
   void aMendedRejectsFileNeedsNoUnitForItsTimes(@TempDir Path folder) throws IOException {
     String row = "SELECT 1 AS id, 2 AS a, 'BAD' AS b, 1800000000 AS at";
     Path rejects = folder.resolve("rejects.csv");

@@ -51,10 +51,13 @@ record SqlColumn(String name, String quoted, int type, String conversion, boolea
       case "money" -> surely ? as(Types.NUMERIC, "%s::numeric", false) : this;
       case "bit", "varbit" -> surely ? as(type, "%s::text", true) : this;
       // Like a composite's, their text may pass for a number, as (3,4) does for -3.4.
-      case "point", "tid", "record", "inet", "cidr", "numrange" ->
+      case "point", "tid", "record", "inet", "cidr", "int2vector", "oidvector", "cube" ->
           surely ? as(Types.STRUCT, "%s", false) : this;
       case "_money" -> as(Types.ARRAY, "%s::numeric[]", false);
-      default -> this;
+      default ->
+          surely && type == Types.OTHER && typeName.matches(".*range\"?")
+              ? as(Types.STRUCT, "%s", false)
+              : this;
     };
   }
 
