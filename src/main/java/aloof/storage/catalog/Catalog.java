@@ -154,6 +154,7 @@ public final class Catalog implements StateMachine {
     }
     Optional<LoadReceipt> receipt = loads.receipt(key);
     if (receipt.isPresent()) {
+      loads.repeated(receipt.get(), next.getRevision());
       result.setReceipt(receipt.get());
       return;
     }
@@ -225,6 +226,8 @@ public final class Catalog implements StateMachine {
     return (commit.hasIfPosition() && commit.getIfPosition() != head.getPosition())
         || (commit.hasSeenRevision() && commit.getSeenRevision() < head.getNewestBegun())
         || (commit.hasArrival() && !loads.rivals(commit.getArrival()).isEmpty())
+        || (commit.hasUnrepeatedSince()
+ && commit.getUnrepeatedSince() < loads.lastRepeat(commit.getReceipt().getUndoes()))
         || (commit.hasLayoutEpoch() && commit.getLayoutEpoch() < head.getRetiredEpoch());
   }
 

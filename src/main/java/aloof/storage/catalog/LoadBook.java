@@ -31,6 +31,20 @@ final class LoadBook {
   /** Each note's versions, newest first. */
   private final Map<String, List<LoadNote>> notes = new TreeMap<>();
 
+  /** By a load's position, the revision at which it was last repeated. */
+  private final Map<Long, Long> repeats = new TreeMap<>();
+
+  /** Not for a load from before 0.4.0, since only some members replay its earlier repeats. */
+  void repeated(LoadReceipt load, long revision) {
+    if (load.getBegunRevision() > 0) {
+      repeats.put(load.getPosition(), revision);
+    }
+  }
+
+  long lastRepeat(long position) {
+    return repeats.getOrDefault(position, 0L);
+  }
+
   Optional<LoadReceipt> receipt(String key) {
     return Optional.ofNullable(byKey.get(key));
   }
@@ -105,6 +119,7 @@ final class LoadBook {
       }
     }
     remember(receipt);
+    repeats.keySet().removeIf(position -> position < undoableFrom);
     while (byKey.size() > KEPT_RECEIPTS && byPosition.firstKey() < undoableFrom) {
       byKey.remove(Objects.requireNonNull(byPosition.pollFirstEntry()).getValue().getKey());
     }
@@ -130,7 +145,7 @@ final class LoadBook {
   }
 
   void save(SavedCatalog.Builder saved) {
-    saved.addAllReceipts(byPosition.values());
+    saved.addAllReceipts(byPosition.values()).putAllRepeats(repeats);
     for (List<LoadNote> versions : notes.values()) {
       saved.addNotes(
           versions.getFirst().toBuilder().addAllEarlier(versions.subList(1, versions.size())));
@@ -141,6 +156,8 @@ final class LoadBook {
     byKey.clear();
     byPosition.clear();
     saved.getReceiptsList().forEach(this::remember);
+    repeats.clear();
+    repeats.putAll(saved.getRepeatsMap());
     notes.clear();
     for (LoadNote note : saved.getNotesList()) {
       List<LoadNote> versions = new ArrayList<>(note.getEarlierList());

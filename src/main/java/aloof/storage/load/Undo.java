@@ -170,6 +170,7 @@ final class Undo {
               .setBegunRevision(begun.getRevision())
               .setLayoutEpoch(epoch)
               .setIfPosition(checkedAt.getPosition());
+      request.arrival().ifPresent(arrival -> commit.setUnrepeatedSince(arrival.getRevision()));
       request.wanted().run();
       CatalogReply reply = command(CatalogCommand.newBuilder().setCommit(commit));
       if (!reply.getResult().getOvertaken()) {

@@ -139,6 +139,17 @@ class RivalsTest {
   }
 
   @Test
+  void norOneThatARepeatHasAcknowledgedSince() {
+    bank.load(bank.client, "day", bank.rows(0, 9, 2));
+    BankClient late = request();
+    bank.load(bank.client, "day", bank.rows(0, 9, 2));
+    assertThrows(Unavailable.class, () -> late.undo("day"));
+    bank.assertHolds(bank.rows(0, 9, 2));
+    request().undo("day");
+    bank.assertHolds(Map.of());
+  }
+
+  @Test
   @KnownBug("requests-cut-hides-hang-up")
   void anUploadThatReachesTheGatewayAfterItsCorrectionDoesNotOverruleIt() {
     bank.load(bank.client, "corrected", bank.rows(0, 9, 3));
