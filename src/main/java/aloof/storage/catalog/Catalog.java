@@ -227,7 +227,7 @@ public final class Catalog implements StateMachine {
         || (commit.hasSeenRevision() && commit.getSeenRevision() < head.getNewestBegun())
         || (commit.hasArrival() && !loads.rivals(commit.getArrival()).isEmpty())
         || (commit.hasUnrepeatedSince()
- && commit.getUnrepeatedSince() < loads.lastRepeat(commit.getReceipt().getUndoes()))
+            && commit.getUnrepeatedSince() < loads.lastRepeat(commit.getReceipt().getUndoes()))
         || (commit.hasLayoutEpoch() && commit.getLayoutEpoch() < head.getRetiredEpoch());
   }
 
