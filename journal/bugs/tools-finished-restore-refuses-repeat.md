@@ -9,7 +9,7 @@
 **Fix** After a refusal the command asks for the last restore's key, whose upper half names the backup. A ledger that is still held, with the backup's settings, counts as restored (exit 0). Any other site says that it was restored from this backup already.
 A bank's repeat still exits with 2. Exit 0 promises confirmed pieces, and confirming them needs the catalog, which a restored bank shows to nobody until it has its revocations back. Exit 2 is true as it is elsewhere: the command changed nothing.
 
-That first fix asked only after a refusal. A restored bank without a link refuses nothing, but says that it can't answer yet, so on real processes the repeat was still silent after 150 s. A bank is now asked first. The message also ended with the site's refusal, which read as an order to empty it.
+That first fix asked only after a refusal. A restored bank without a link refuses nothing, but says that it can't answer yet, so on real processes the repeat was still silent after 150 s. A bank is now asked first.
 
 **Test** `BackupTest.aRestoredLedgerShowsItsHoldAndTheAgeOfItsList`, which failed before the fix, and `aBankGoesOnFromACurrentBackupAndWaitsAfterAnOlderOne`. `SafeguardsTest` has the repeat without a link.
 

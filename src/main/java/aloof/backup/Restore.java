@@ -34,7 +34,7 @@ public final class Restore {
     // A restored bank answers no backup key before it has its revocations back. So a repeat can't
     // confirm the pieces, and without a link it would not even be refused.
     if (!name.isEmpty() && site.wasRestoredFrom(state)) {
-      throw repeated();
+      throw repeated("To go back to the backup once more, empty the machines first.");
     }
     try {
       put(state, folder, site, name);
@@ -43,7 +43,7 @@ public final class Restore {
         throw site.naming(e);
       }
       if (!name.isEmpty() || !site.save().isUntouchedRestoreOf(state)) {
-        throw repeated();
+        throw repeated(String.valueOf(e.getMessage()));
       }
       notices.accept("It was restored from this backup already, and no setting has changed since.");
     }
@@ -57,9 +57,9 @@ public final class Restore {
     return Summary.of(manifest, state, bytes);
   }
 
-  private static Refusal repeated() {
+  private static Refusal repeated(String more) {
     return new Refusal(
-        "It was restored from this backup already, and this command changed nothing. aloof status shows what is still to come. To go back to the backup once more, empty the machines first.");
+        "It was restored from this backup already, and this command changed nothing. aloof status shows what is still to come. " + more);
   }
 
   private static void put(SiteState state, BackupFolder folder, Site site, String name) {
