@@ -59,7 +59,8 @@ public final class Restore {
 
   private static Refusal repeated(String more) {
     return new Refusal(
-        "It was restored from this backup already, and this command changed nothing. aloof status shows what is still to come. " + more);
+        "It was restored from this backup already, and this command changed nothing. aloof status shows what is still to come. "
+            + more);
   }
 
   private static void put(SiteState state, BackupFolder folder, Site site, String name) {
