@@ -28,6 +28,7 @@ import aloof.server.process.DataFolder;
 import aloof.server.process.ProcessContext;
 import aloof.server.process.TrustKeeper;
 import aloof.server.setup.ConsortiumPlan.Machine;
+import aloof.testing.KnownBug;
 import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -163,6 +164,42 @@ class SetupTest {
     Seats seats = start(layout);
     seats.learn(Handovers.next(seats.current(), 1, new Member("north-node-05", "n2:7400")));
     assertEquals(List.of("copy1:7400", "n2:7400", "copy4:7400"), start(layout).addresses());
+  }
+
+  private static long place(FolderPaths layout) {
+    return config(layout, "north-node-01").getPlace();
+  }
+
+  @Test
+  @KnownBug("ops-drill-with-one-old-line-captures-production")
+  void aDrillThatKeepsTheLineOfADeadMachineIsAtAnotherPlace() throws IOException {
+    FolderPaths layout = trial();
+    long production = place(layout);
+    new Setup(layout.dir()).write(plan(HOSTS.replaceAll("n([134]) ", "drill$1 ")), List.of());
+    assertNotEquals(production, place(layout));
+  }
+
+  @Test
+  @KnownBug("ops-drill-at-former-spare-site-captures-production")
+  void soIsOneOnTheSpareHostsThatTheBankHasLeft() throws IOException {
+    FolderPaths layout = trial();
+    move(layout, HOSTS, "spare");
+    for (String away : List.of("[2-4]", "[34]", "4", "none")) {
+      new Setup(layout.dir())
+          .write(plan(HOSTS.replaceAll("n(" + away + ") ", "spare$1 ")), List.of());
+    }
+    long production = place(layout);
+    move(layout, HOSTS, "spare");
+    assertNotEquals(production, place(layout));
+  }
+
+  @Test
+  @KnownBug("ops-bank-on-its-spare-keeps-one-member")
+  void aBankThatIsRestoredOnItsSpareAndNewHostsHasAGroupOfThree() throws IOException {
+    FolderPaths layout = trial();
+    move(layout, HOSTS.replaceAll("n[2-4] north\n", ""), "spare");
+    new Setup(layout.dir()).write(plan(HOSTS.replace("n1 ", "spare1 ")), List.of());
+    assertEquals(3, config(layout, "north-node-01").getMembersCount());
   }
 
   @Test
