@@ -1,15 +1,13 @@
 # An added machine was retired from its start
 
-**Open.** No fix has been tried.
-
 **Found by** the tester of the operator's tools, a model, on real processes.
 
 **Showed as** a new machine without pieces, and a status of `ok`.
 
 **Cause** After a move to fewer hosts the folder forgets a name, and `aloof setup add` gives it out again. The catalog still has it as retired.
 
-**Fix** None yet. The folder could keep its highest number.
+**Fix** A machine that joins a running bank gets a name of which the folder has no key. So a hosts file's lines now stand for the folder's machines in order, not for numbers.
 
-**Test** None yet.
+**Test** `SetupTest.anAddedMachineDoesNotGetAForgottenOnesName`, seen to fail.
 
-**Cost** None.
+**Cost** Names can have gaps.

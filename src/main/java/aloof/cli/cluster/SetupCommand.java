@@ -78,7 +78,10 @@ final class SetupCommand {
       }
     }
     Setup setup = new Setup(dir);
-    print(setup.write(plan(schema, hosts, options), trusted == null ? List.of() : trusted));
+    ConsortiumPlan plan = plan(schema, hosts, options);
+    List<String> advice = setup.advice(plan);
+    print(setup.write(plan, trusted == null ? List.of() : trusted));
+    advice.forEach(System.err::println);
     through.ifPresent(setup::useProxy);
   }
 

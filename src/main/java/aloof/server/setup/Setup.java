@@ -1,5 +1,11 @@
 package aloof.server.setup;
 
+import static aloof.server.setup.ProcessList.GATEWAYS;
+import static aloof.server.setup.ProcessList.append;
+import static aloof.server.setup.ProcessList.describe;
+import static aloof.server.setup.ProcessList.machine;
+import static aloof.server.setup.ProcessList.peers;
+
 import aloof.model.Refusal;
 import aloof.proto.ClusterConfig;
 import aloof.proto.HttpsConfig;
@@ -23,19 +29,15 @@ import java.nio.file.Path;
 import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** Writes a cluster's folder: a config for each process, and what commands need to reach them. */
 public final class Setup {
-  private static final int GATEWAYS = 3;
-
   private final FolderPaths layout;
   private final KeyIssuer keys;
 
@@ -65,6 +67,13 @@ public final class Setup {
     return Files.exists(layout.cluster()) ? update(plan, trusted) : create(plan, trusted, false);
   }
 
+  /** What the operator must know about the moves that {@link #write} would make. */
+  public List<String> advice(ConsortiumPlan plan) {
+    return Files.exists(layout.cluster())
+        ? new Replanning(layout, ClusterFolder.readConfig(layout), plan).advice()
+        : List.of();
+  }
+
   private List<ProcessEntry> create(ConsortiumPlan plan, List<Path> trusted, boolean trial) {
     ClusterConfig cluster = describe(plan);
     List<String> banks = writeAuthorities(plan, trusted);
@@ -91,7 +100,7 @@ public final class Setup {
     if (machine.bank().isEmpty() || peers.isEmpty() || !keys.holds(machine.bank())) {
       throw new Refusal(layout.dir() + " holds no authority of a bank '" + machine.bank() + "'.");
     }
-    ProcessEntry entry = append(cluster, machine, false);
+    ProcessEntry entry = ProcessList.appendJoiner(cluster, machine, layout);
     writeJoiner(entry, cluster.build());
     Configs.write(layout.cluster(), cluster.build());
     return entry;
@@ -145,7 +154,7 @@ public final class Setup {
       throw new Refusal(layout.dir() + " has a bank '" + bank + "' already.");
     }
     List<ProcessEntry> entries =
-        plan.machines().stream().map(machine -> append(draft, machine, true)).toList();
+        plan.machines().stream().map(machine -> append(draft, machine)).toList();
     ClusterConfig cluster = draft.build();
     Path authority = keys.createAuthority(bank);
     Set<X509Certificate> trusted = new LinkedHashSet<>(Pem.readCertificates(layout.authorities()));
@@ -161,7 +170,8 @@ public final class Setup {
   /** Machines keep their names and roles, and take their addresses from the plan in its order. */
   private List<ProcessEntry> update(ConsortiumPlan plan, List<Path> trusted) {
     ClusterConfig before = ClusterFolder.readConfig(layout);
-    ClusterConfig cluster = moved(before, plan);
+    Replanning change = new Replanning(layout, before, plan);
+    ClusterConfig cluster = change.cluster();
     List<String> banks = writeAuthorities(plan, trusted);
     equipStandbys(_ -> true);
     List<PeerAddress> coordinators = peers(cluster, "");
@@ -174,7 +184,7 @@ public final class Setup {
       ProcessConfig old = config(entry.getName());
       ProcessConfig.Builder config = old.toBuilder().setSchema(cluster.getSchema());
       readdress(config, cluster);
-      if (isElsewhere(entry.getBank(), before, plan)) {
+      if (change.isElsewhere(entry.getBank())) {
         relocate(config, cluster, entry.getBank());
       }
       if (regrouped && !entry.getBank().isEmpty()) {
@@ -207,18 +217,14 @@ public final class Setup {
 
   /**
    * The data folders may come along, and any machine may hold a seat in them, so the config names
-   * all. A group that an earlier move had made smaller gets its size back.
+   * all. The old place goes into the new one, since the site may have been on these hosts before.
    */
   private static void relocate(ProcessConfig.Builder config, ClusterConfig cluster, String site) {
     List<PeerAddress> all = peers(cluster, site);
     String addresses = String.join(" ", Lists.transform(all, PeerAddress::getAddress));
-    config.setPlace(Hashing.sha256().hashString(addresses, StandardCharsets.UTF_8).asLong());
-    int seats =
-        MemberFinder.founders(
-                cluster.getProcessesList().stream()
-                    .filter(entry -> entry.getBank().equals(site))
-                    .toList())
-            .size();
+    String move = config.getPlace() + " " + addresses;
+    config.setPlace(Hashing.sha256().hashString(move, StandardCharsets.UTF_8).asLong());
+    int seats = Math.min(GATEWAYS, all.size());
     boolean regrown = config.getMembersCount() < seats;
     config.clearMembers().addAllMembers(all.subList(0, seats));
     if (!site.isEmpty()) {
@@ -263,10 +269,8 @@ public final class Setup {
     }
     var cluster = before.toBuilder().clearProcesses();
     for (ProcessEntry entry : before.getProcessesList()) {
-      append(
-          cluster,
-          entry.getName().equals(name) ? place : machine(entry),
-          !entry.getApi().isEmpty());
+      Machine machine = entry.getName().equals(name) ? place : machine(entry);
+      append(cluster, entry.getName(), machine, !entry.getApi().isEmpty());
     }
     return cluster.build();
   }
@@ -286,50 +290,6 @@ public final class Setup {
       }
     }
     Configs.write(layout.cluster(), cluster);
-  }
-
-  /**
-   * The plan's further machines are added. Those that it lacks stay, unless it puts their site on
-   * other machines altogether: they then belong to another copy of the site.
-   */
-  private static ClusterConfig moved(ClusterConfig before, ConsortiumPlan plan) {
-    Map<String, ProcessEntry> planned = new LinkedHashMap<>();
-    describe(plan).getProcessesList().forEach(entry -> planned.put(entry.getName(), entry));
-    var cluster = before.toBuilder().clearProcesses().setSchema(plan.schema().toMessage());
-    for (ProcessEntry entry : before.getProcessesList()) {
-      ProcessEntry listed = planned.remove(entry.getName());
-      if (listed != null || !isElsewhere(entry.getBank(), before, plan)) {
-        append(
-            cluster, machine(Objects.requireNonNullElse(listed, entry)), !entry.getApi().isEmpty());
-      }
-    }
-    for (ProcessEntry entry : planned.values()) {
-      if (entry.getBank().isEmpty()
-          ? !isElsewhere("", before, plan)
-          : peers(before, entry.getBank()).isEmpty()) {
-        throw new Refusal(
-            entry.getName() + " can't be added: only a bank that is set up here can grow.");
-      }
-      append(cluster, machine(entry), regrows(entry.getBank(), before, plan));
-    }
-    return cluster.build();
-  }
-
-  /** Whether a site that has only its group's members gets more, on other machines altogether. */
-  private static boolean regrows(String site, ClusterConfig before, ConsortiumPlan plan) {
-    return isElsewhere(site, before, plan)
-        && before.getProcessesList().stream()
-            .noneMatch(entry -> entry.getBank().equals(site) && entry.getApi().isEmpty());
-  }
-
-  private static boolean isElsewhere(String site, ClusterConfig before, ConsortiumPlan plan) {
-    List<String> listed =
-        plan.machines().stream()
-            .filter(machine -> machine.bank().equals(site))
-            .map(Machine::address)
-            .toList();
-    return !listed.isEmpty()
-        && peers(before, site).stream().noneMatch(peer -> listed.contains(peer.getAddress()));
   }
 
   private void writeJoiner(ProcessEntry entry, ClusterConfig cluster) {
@@ -360,56 +320,11 @@ public final class Setup {
     }
   }
 
-  private static Machine machine(ProcessEntry entry) {
-    return Machine.at(entry.getBank(), entry.getAddress());
-  }
-
   private static void place(ProcessEntry entry, ProcessConfig.Builder config) {
     config.setAddress(entry.getAddress()).setMetricsPort(machine(entry).metricsPort());
     if (config.hasHttps()) {
       config.getHttpsBuilder().setPort(machine(entry).httpsPort());
     }
-  }
-
-  /** Names the plan's processes, or refuses the plan. */
-  private static ClusterConfig describe(ConsortiumPlan plan) {
-    long coordinators = plan.machines().stream().filter(each -> each.bank().isEmpty()).count();
-    if (coordinators != 1 && coordinators != 3) {
-      throw new Refusal("List 3 coordinators (or 1 for a trial), not " + coordinators + ".");
-    }
-    var draft =
-        ClusterConfig.newBuilder()
-            .setVersion(Configs.VERSION)
-            .setLocal(plan.local())
-            .setSchema(plan.schema().toMessage());
-    plan.machines().forEach(machine -> append(draft, machine, true));
-    return draft.build();
-  }
-
-  private static ProcessEntry append(
-      ClusterConfig.Builder cluster, Machine machine, boolean founder) {
-    int number = 1;
-    for (ProcessEntry other : cluster.getProcessesList()) {
-      HostAndPort taken = Configs.address(other.getAddress());
-      if (taken.getHost().equals(machine.host())
-          && Math.abs(taken.getPort() - machine.port()) < Machine.PORTS) {
-        throw new Refusal(
-            "%s clashes with %s at %s: each process takes three ports in a row."
-                .formatted(machine.address(), other.getName(), taken));
-      }
-      number += other.getBank().equals(machine.bank()) ? 1 : 0;
-    }
-    var entry = ProcessEntry.newBuilder().setBank(machine.bank()).setAddress(machine.address());
-    if (machine.bank().isEmpty()) {
-      entry.setName("coordinator-" + number);
-    } else {
-      entry.setName("%s-node-%02d".formatted(machine.bank(), number));
-      if (founder && number <= GATEWAYS) {
-        entry.setApi(machine.origin());
-      }
-    }
-    cluster.addProcesses(entry);
-    return entry.build();
   }
 
   /**
@@ -493,12 +408,5 @@ public final class Setup {
         .setPort(machine(entry).httpsPort())
         .setCertificate(https.certificate().getFileName().toString())
         .setKey(https.key().getFileName().toString());
-  }
-
-  private static List<PeerAddress> peers(ClusterConfig cluster, String site) {
-    return cluster.getProcessesList().stream()
-        .filter(entry -> entry.getBank().equals(site))
-        .map(e -> PeerAddress.newBuilder().setName(e.getName()).setAddress(e.getAddress()).build())
-        .toList();
   }
 }

@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import aloof.model.Refusal;
 import aloof.model.Schema;
+import aloof.proto.PeerAddress;
 import aloof.proto.ProcessConfig;
 import aloof.proto.ProcessEntry;
 import aloof.proto.Revocation;
@@ -171,7 +172,6 @@ class SetupTest {
   }
 
   @Test
-  @KnownBug("ops-drill-with-one-old-line-captures-production")
   void aDrillThatKeepsTheLineOfADeadMachineIsAtAnotherPlace() throws IOException {
     FolderPaths layout = trial();
     long production = place(layout);
@@ -180,7 +180,6 @@ class SetupTest {
   }
 
   @Test
-  @KnownBug("ops-drill-at-former-spare-site-captures-production")
   void soIsOneOnTheSpareHostsThatTheBankHasLeft() throws IOException {
     FolderPaths layout = trial();
     move(layout, HOSTS, "spare");
@@ -194,12 +193,67 @@ class SetupTest {
   }
 
   @Test
-  @KnownBug("ops-bank-on-its-spare-keeps-one-member")
   void aBankThatIsRestoredOnItsSpareAndNewHostsHasAGroupOfThree() throws IOException {
     FolderPaths layout = trial();
     move(layout, HOSTS.replaceAll("n[2-4] north\n", ""), "spare");
     new Setup(layout.dir()).write(plan(HOSTS.replace("n1 ", "spare1 ")), List.of());
     assertEquals(3, config(layout, "north-node-01").getMembersCount());
+  }
+
+  @Test
+  void soHasOneThatGrewOnItsSpareAndIsRestoredOnNewHosts() throws IOException {
+    FolderPaths layout = trial();
+    move(layout, HOSTS.replaceAll("n[2-4] north\n", ""), "spare");
+    new Setup(layout.dir()).add(Machine.at("north", "spare2:7400"));
+    move(layout, HOSTS, "n");
+    List<PeerAddress> members = config(layout, "north-node-01").getMembersList();
+    assertEquals(
+        List.of("n1:7400", "n2:7400", "n3:7400"),
+        Lists.transform(members, PeerAddress::getAddress));
+    members.forEach(each -> assertEquals(members, config(layout, each.getName()).getMembersList()));
+  }
+
+  @Test
+  void aRunningSiteKeepsItsPlaceAndItsGroupWhenOneMachineMovesOrJoins() throws IOException {
+    FolderPaths layout = trial();
+    Setup setup = new Setup(layout.dir());
+    ConsortiumPlan changed = plan(HOSTS.replace("n3 ", "m3 ") + "s2 south\n");
+    assertEquals(
+        List.of(
+            "north-node-03 moves within its running site. Stop its old host, and start it before"
+                + " you restart the others."),
+        setup.advice(changed));
+    setup.write(changed, List.of());
+    assertEquals(0, place(layout));
+    assertEquals(1, config(layout, "south-node-01").getMembersCount());
+  }
+
+  @Test
+  void aRemovedLineIsNoMoveOfTheLinesAfterIt() throws IOException {
+    Setup setup = new Setup(trial().dir());
+    refused("clashes", () -> setup.write(plan(HOSTS.replace("n2 north\n", "")), List.of()));
+  }
+
+  @Test
+  @KnownBug("ops-drill-with-one-old-line-captures-production")
+  void aDrillWhoseLinesWereChangedOneAtATimeIsAtAnotherPlace() throws IOException {
+    FolderPaths layout = trial();
+    for (String away : List.of("1", "[12]", "[1-3]", "[1-4]")) {
+      new Setup(layout.dir())
+          .write(plan(HOSTS.replaceAll("n(" + away + ") ", "drill$1 ")), List.of());
+    }
+    assertNotEquals(0, place(layout));
+  }
+
+  @Test
+  void anAddedMachineDoesNotGetAForgottenOnesName() throws IOException {
+    FolderPaths layout = trial();
+    move(layout, HOSTS.replace("n4 north\n", ""), "new");
+    Setup setup = new Setup(layout.dir());
+    assertEquals("north-node-05", setup.add(Machine.at("north", "new4:7400")).getName());
+    String listed = Files.readString(layout.cluster());
+    move(layout, HOSTS, "new");
+    assertEquals(listed, Files.readString(layout.cluster()));
   }
 
   @Test
