@@ -10,7 +10,7 @@ import java.util.Optional;
 import java.util.function.Supplier;
 
 /** A log of one member, in memory, that leads unless told otherwise. For unit tests. */
-public final class MemoryLog implements ReplicatedLog {
+public class MemoryLog implements ReplicatedLog {
   public volatile boolean leads = true;
 
   private final Map<String, MemoryFiles> files = new HashMap<>();

@@ -6,7 +6,6 @@ import aloof.model.Entry;
 import aloof.model.RecordId;
 import aloof.proto.BankReply;
 import aloof.proto.BankRequest;
-import aloof.proto.Progress;
 import aloof.proto.Question;
 import aloof.solve.coordinator.Banks;
 import aloof.solve.coordinator.RunKeeper;
@@ -44,17 +43,6 @@ class FirstFloorTest {
     public Optional<Precedent> precedent() {
       return precedent;
     }
-
-    @Override
-    public void save(int round) {}
-
-    @Override
-    public int round() {
-      return 0;
-    }
-
-    @Override
-    public void report(Progress progress) {}
 
     @Override
     public boolean stopped() {

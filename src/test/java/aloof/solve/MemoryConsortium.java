@@ -440,11 +440,6 @@ final class MemoryConsortium implements Banks {
           }
 
           @Override
-          public int round() {
-            return 0;
-          }
-
-          @Override
           public long logged(String bank) {
             return savedCount;
           }

@@ -86,6 +86,16 @@ class MishapsPageTest {
     open(ana, "Ana", record);
   }
 
+  private static void judgeFraud(String note) {
+    browser.press("n", note, Keys.ENTER, "f");
+    browser.shows("#saved", "Fraud");
+  }
+
+  private static void removeVerdict() {
+    browser.click("#remove-verdict");
+    browser.shows("#saved", "Removed");
+  }
+
   private static JsonNode history(int record) {
     return ana.get("/v1/verdicts/record" + Http.id(ids.get(record))).ok();
   }
@@ -188,8 +198,7 @@ class MishapsPageTest {
     open(4);
     browser.press("n", "private", Keys.ENTER, "f");
     becomes(4, "fraud", "private");
-    browser.click("#remove-verdict");
-    browser.shows("#saved", "Removed");
+    removeVerdict();
     admin.issue("Ben", "analyst").send("DELETE", "/v1/verdicts" + Http.id(ids.get(4)), "").ok();
     browser.press("u");
     browser.shows("#not-undone", ids.get(4));
@@ -203,10 +212,8 @@ class MishapsPageTest {
     ana.send("PUT", verdict, Map.of("verdict", "fraud", "note", "private")).ok();
     ana.send("DELETE", verdict, "").ok();
     open(93);
-    browser.press("n", "anew", Keys.ENTER, "f");
-    browser.shows("#saved", "Fraud");
-    browser.click("#remove-verdict");
-    browser.shows("#saved", "Removed");
+    judgeFraud("anew");
+    removeVerdict();
     browser.press("u");
     becomes(93, "fraud", "anew");
   }
@@ -214,8 +221,7 @@ class MishapsPageTest {
   @Test
   void aDraftNoteOutlastsTheUndoOfAnUnconfirmedRemoval() {
     open(94);
-    browser.press("n", "why", Keys.ENTER, "f");
-    browser.shows("#saved", "Fraud");
+    judgeFraud("why");
     browser.press("n", " not", Keys.ESCAPE);
     browser.block(CHANGES);
     browser.click("#remove-verdict");
@@ -511,8 +517,7 @@ class MishapsPageTest {
     browser.block();
     becomes(90, "fraud", "anew");
 
-    browser.click("#remove-verdict");
-    browser.shows("#saved", "Removed");
+    removeVerdict();
     browser.block(CHANGES);
     browser.press("n", "private", Keys.ENTER, "f");
     browser.shows("#verdict", "Not confirmed");

@@ -6,16 +6,20 @@ import aloof.proto.Question;
 import java.util.List;
 import java.util.Optional;
 
-/** What a {@link RunSolver} needs from the coordinator that hosts it. */
+/**
+ * What a {@link RunSolver} needs from the coordinator that hosts it. By default nothing is kept.
+ */
 public interface RunKeeper {
   /**
    * Has the counts and the progress so far saved, for a successor. It returns once the snapshot can
    * no longer change, and only then may banks hear verdicts.
    */
-  void save(int round);
+  default void save(int round) {}
 
   /** The last round saved, or 0. */
-  int round();
+  default int round() {
+    return 0;
+  }
 
   /** How many records a bank has said that it logged in this run, to this or an earlier solver. */
   default long logged(String bank) {
@@ -37,7 +41,7 @@ public interface RunKeeper {
   }
 
   /** For display only. Never blocks. */
-  void report(Progress progress);
+  default void report(Progress progress) {}
 
   /** True once the deadline has passed, the run was cancelled or this coordinator was deposed. */
   boolean stopped();

@@ -4,7 +4,6 @@ import aloof.model.RecordId;
 import aloof.model.Schema;
 import aloof.proto.BankReply;
 import aloof.proto.BankRequest;
-import aloof.proto.Progress;
 import aloof.proto.Question;
 import aloof.solve.coordinator.Banks;
 import aloof.solve.coordinator.Outcome;
@@ -120,20 +119,9 @@ public final class LocalRun implements Banks, RunKeeper {
   }
 
   @Override
-  public void save(int round) {}
-
-  @Override
-  public int round() {
-    return 0;
-  }
-
-  @Override
   public Optional<Precedent> precedent() {
     return precedent;
   }
-
-  @Override
-  public void report(Progress progress) {}
 
   @Override
   public boolean stopped() {

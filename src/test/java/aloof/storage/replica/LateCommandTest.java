@@ -9,8 +9,6 @@ import aloof.model.Schema;
 import aloof.model.Unavailable;
 import aloof.proto.CatalogCommand;
 import aloof.proto.LoadReceipt;
-import aloof.sim.SimProcess;
-import aloof.storage.load.BankClient;
 import aloof.storage.load.Load;
 import aloof.storage.replica.SimBank.Row;
 import com.google.protobuf.ByteString;
@@ -227,20 +225,8 @@ class LateCommandTest {
   void anExpiryCountsWhatItRemovesAmidAStreamOfLoads() {
     SimBank bank = new SimBank(6, 4, SCHEMA);
     AtomicInteger next = new AtomicInteger();
-    for (int i = 0; i < 8; i++) {
-      SimProcess loader = bank.sim.process("loader-" + i);
-      BankClient client = bank.client(loader);
-      loader.start(
-          "stream",
-          () -> {
-            while (next.get() < 1_000_000) {
-              bank.load(
-                  client,
-                  bank.batch(
-                      Map.of(bank.id(next.getAndIncrement()), new Row(List.of(1.0, 1.0), 1))));
-            }
-          });
-    }
+    Row old = new Row(List.of(1.0, 1.0), 1);
+    bank.stream(() -> bank.batch(Map.of(bank.id(next.getAndIncrement()), old)));
     long last = 0;
     for (int round = 0; round < 5; round++) {
       bank.sim.runFor(Duration.ofMillis(500));
@@ -252,8 +238,14 @@ class LateCommandTest {
   }
 
   private static Load feed(SimBank bank, String key) {
-    Load load = bank.client.load(key);
+    Load load = poll(bank, key);
     load.add(bank.batch(bank.rows(0, 1, 1)));
+    return load;
+  }
+
+  /** A feed's load that finds no row. */
+  private static Load poll(SimBank bank, String key) {
+    Load load = bank.client.load(key);
     load.require(bank.client.readNote("watermark"));
     load.note("watermark", ByteString.copyFromUtf8(key));
     return load;
@@ -263,12 +255,16 @@ class LateCommandTest {
   void aLoadFailsIfAnotherOrAnUndoHasMovedItsWatermark() {
     SimBank bank = new SimBank(7, 1, SCHEMA);
     Load slow = feed(bank, "slow");
+    Load slowPoll = poll(bank, "slow poll");
     feed(bank, "one").commit();
     assertThrows(Unavailable.class, slow::commit);
+    assertThrows(Unavailable.class, slowPoll::commit);
     feed(bank, "two").commit();
     Load third = feed(bank, "three");
+    Load thirdPoll = poll(bank, "third poll");
     bank.client.undo("two");
     assertThrows(Unavailable.class, third::commit);
+    assertThrows(Unavailable.class, thirdPoll::commit);
     assertEquals(Optional.of(ByteString.copyFromUtf8("one")), bank.client.note("watermark"));
     assertEquals(List.of(), bank.client.openLoads());
     feed(bank, "three").commit();

@@ -8,7 +8,6 @@ import aloof.model.Schema;
 import aloof.model.Unavailable;
 import aloof.proto.LoadReceipt;
 import aloof.proto.RequestArrival;
-import aloof.sim.SimProcess;
 import aloof.storage.load.BankClient;
 import aloof.storage.load.Load;
 import aloof.storage.replica.SimBank.Row;
@@ -17,7 +16,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
@@ -160,23 +158,11 @@ class RivalsTest {
   @Test
   void aRequestGetsThroughAStreamOfLoadsOfOtherIds() {
     var next = new AtomicInteger(1000);
-    var done = new AtomicBoolean();
-    for (int i = 0; i < 8; i++) {
-      SimProcess loader = bank.sim.process("loader-" + i);
-      BankClient client = bank.client(loader);
-      loader.start(
-          "stream",
-          () -> {
-            while (!done.get()) {
-              bank.load(client, bank.zeros(next.getAndIncrement(), 1));
-            }
-          });
-    }
+    bank.stream(() -> bank.zeros(next.getAndIncrement(), 1));
     for (int round = 0; round < 3; round++) {
       BankClient late = request();
       bank.sim.runFor(Duration.ofMillis(500));
       assertEquals(100, bank.load(late, "upload " + round, bank.rows(0, 100, round)).getRows());
     }
-    done.set(true);
   }
 }

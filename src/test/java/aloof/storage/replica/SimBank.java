@@ -38,8 +38,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /** One simulated bank of production nodes. A node's address is its name. */
 final class SimBank {
@@ -262,6 +264,15 @@ final class SimBank {
   /** Rows of zeros with these ids, for a schema of integer ids. */
   Batch zeros(int from, int rows) {
     return Batch.of(LongStream.range(from, from + rows).toArray(), new float[schema.size() * rows]);
+  }
+
+  /** Has eight loaders store one batch after another, for as long as the test runs. */
+  void stream(Supplier<Batch> next) {
+    for (int i = 0; i < 8; i++) {
+      SimProcess loader = sim.process("loader-" + i);
+      BankClient from = client(loader);
+      loader.start("stream", () -> Stream.generate(next).forEach(rows -> load(from, rows)));
+    }
   }
 
   LoadReceipt load(BankClient from, Batch rows) {

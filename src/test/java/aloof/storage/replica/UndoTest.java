@@ -470,17 +470,7 @@ class UndoTest {
     SimBank bank = new SimBank(5, 4, SCHEMA);
     bank.load(bank.client, "key", bank.rows(-100, 0, 1));
     AtomicInteger next = new AtomicInteger();
-    for (int i = 0; i < 8; i++) {
-      SimProcess loader = bank.sim.process("loader-" + i);
-      BankClient client = bank.client(loader);
-      loader.start(
-          "stream",
-          () -> {
-            while (next.get() < 1_000_000) {
-              bank.load(client, bank.zeros(next.getAndAdd(25), 25));
-            }
-          });
-    }
+    bank.stream(() -> bank.zeros(next.getAndAdd(25), 25));
     bank.sim.runFor(Duration.ofSeconds(1));
     assertEquals(100, bank.client.undo("key").receipt().getRemoved());
     for (int count = 0; count < 10; count++) {

@@ -5,24 +5,19 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import aloof.proto.AccountsCommand;
 import aloof.proto.HttpsConfig;
-import aloof.raft.BulkFiles;
-import aloof.raft.MemoryFiles;
-import aloof.raft.ReplicatedLog;
-import aloof.raft.StateMachine;
+import aloof.raft.MemoryLog;
 import aloof.sim.SimProcess;
 import aloof.sim.Simulation;
 import aloof.web.state.Tokens;
 import aloof.web.state.WebState;
-import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 /** A gateway whose clock differs from that of the other two. */
-class AuthenticatorTest implements ReplicatedLog {
+class AuthenticatorTest {
   private final Simulation simulation = new Simulation(1);
   private final SimProcess gateway = simulation.process("gateway");
   private Duration ownLead = Duration.ZERO;
@@ -32,7 +27,9 @@ class AuthenticatorTest implements ReplicatedLog {
   }
 
   private boolean honorsATokenWith(Duration left) {
-    WebState state = new WebState(this, gateway, HttpsConfig.getDefaultInstance());
+    MemoryLog log = new MemoryLog();
+    log.peerClocks = () -> Map.of(1, trueTime(), 2, trueTime());
+    WebState state = new WebState(log, gateway, HttpsConfig.getDefaultInstance());
     gateway.start("clocks", state::compareClocksForever);
     simulation.runFor(Duration.ofSeconds(1));
     String secret = Tokens.generate();
@@ -55,36 +52,5 @@ class AuthenticatorTest implements ReplicatedLog {
   void aSlowClockRevivesNone() {
     ownLead = Duration.ofHours(-20);
     assertFalse(honorsATokenWith(Duration.ofHours(-1)));
-  }
-
-  @Override
-  public Map<Integer, Instant> peerClocks(Duration timeout) {
-    return Map.of(1, trueTime(), 2, trueTime());
-  }
-
-  @Override
-  public void register(StateMachine machine) {}
-
-  @Override
-  public BulkFiles files(String machine) {
-    return new MemoryFiles();
-  }
-
-  @Override
-  public ByteString submit(StateMachine machine, int level, ByteString command, Duration timeout) {
-    throw new UnsupportedOperationException();
-  }
-
-  @Override
-  public void catchUp(Duration timeout) {}
-
-  @Override
-  public long leaderTerm() {
-    return 0;
-  }
-
-  @Override
-  public Optional<String> leader() {
-    return Optional.empty();
   }
 }

@@ -4,26 +4,26 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import aloof.model.Unavailable;
-import aloof.raft.BulkFiles;
-import aloof.raft.MemoryFiles;
-import aloof.raft.ReplicatedLog;
-import aloof.raft.StateMachine;
+import aloof.raft.MemoryLog;
 import aloof.sim.SimProcess;
 import aloof.sim.Simulation;
-import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** On simulated time, so the waits are exact. */
-class FreshnessTest implements ReplicatedLog {
+class FreshnessTest extends MemoryLog {
   private final Simulation simulation = new Simulation(1);
   private final SimProcess member = simulation.process("member");
   private final Freshness freshness = new Freshness(this, member);
-  private Duration roundTrip = Duration.ofMillis(5);
   private boolean cutOff;
   private int catchUps;
+
+  FreshnessTest() {
+    leads = false;
+    roundTrip = Duration.ofMillis(5);
+  }
 
   /** How long the request waited, or empty if it was refused. */
   private Optional<Duration> ask(Runnable request) {
@@ -105,28 +105,5 @@ class FreshnessTest implements ReplicatedLog {
     if (fails) {
       throw new Unavailable("No leader.");
     }
-  }
-
-  @Override
-  public void register(StateMachine machine) {}
-
-  @Override
-  public BulkFiles files(String machine) {
-    return new MemoryFiles();
-  }
-
-  @Override
-  public ByteString submit(StateMachine machine, int level, ByteString command, Duration timeout) {
-    throw new UnsupportedOperationException();
-  }
-
-  @Override
-  public long leaderTerm() {
-    return 0;
-  }
-
-  @Override
-  public Optional<String> leader() {
-    return Optional.empty();
   }
 }
