@@ -100,14 +100,25 @@ A checker, a model that wrote none of these, read every removed or altered line 
 | `SolverNightsTest`, and `CoordinatorTest` and `LinkMeterTest` on a run's bytes | Only new lines | As they were |
 | [The script](scripts-after-take-over.md) `operator-snapshot-number-used-twice` | It runs `schedule --resume` before a bank cuts | Follows |
 
-## Not yet checked
+## The changes after those
 
-| Test | Change |
-|---|---|
-| `UpgradeTest.theBackupsOfAnEarlierReleaseAreRestoredAndContinued` | The backups of 0.2.0 now need `--take-over` and `accept-loss` too, and both releases' banks must be `BEHIND` before that. The old case had a restored bank pass for whole at a restored ledger, which is [a bug](bugs/restored-unmet-bank-passes-for-whole.md): neither knows what was acknowledged after the backups. The changelog has both steps, and the answers are compared as before |
-| The simulation's `Disasters.strikeInStorm` | A bank that is cut off often goes back to the start of that cut |
-| The simulation's `BorderWatch` | A record that leaves again after its bank's loss is one record without a verdict, not two |
-| `SimRaft.backUp` | A backup has every applied command, also if all members have just restarted. Seed 450 had listed a piece that was compacted away |
-| The history check's `ByteRules` and `RunMeter`, and `CheckerTest` on bytes | Replication is read on the leader's lines only, with a client that asks the leader directly. Heartbeats outside the run and one slow follower are excused, and a run that meets an election is metered anew. A new rule wants every byte that moved during the run. The limits, the workload and the seed are the same. The old rule [counted traffic that is no run's](bugs/bytes-check-counts-others-traffic.md). The new one finds a smaller shortfall |
-| The simulation's `Books` and `BorderWatch` | They no longer read a restore of the ledger as one of its commands |
-| `KeepRuleTest.aChangeThatAnEarlierReleaseMadeIsAMark`, and `PlantedBugs` | The first is no longer expected to fail, and has more assertions. One pattern of the second follows a moved method |
+A checker, a model that wrote none of these, read every removed or altered line of the tests from fec0d70 to 2b49e051. It ran the old forms of `NodeSolverTest` and `CsvTest`.
+Three tests had lost a case, and have it back. `RunFaultsTest`, `JudgingPageTest`, `ConsentTest` and the simulation's `Loader` are as the first checker saw them, and `ForecastTest` has only a new test.
+
+| Test | Change | Ruling |
+|---|---|---|
+| The feeds of `LateCommandTest` and `UndoTest` | Each load has a row | [Follows](bugs/users-idle-load-outlasts-undo.md), but lost the load without rows that another overtakes. That is back, and still fails. One without rows no longer stops a load that it overtakes, and the manual says so |
+| `NodeSolverTest.climb` | Runs that are set aside climb another shard | With cause: on the same shard the last run now fits. That lost the case of one shard, which `alsoOnTheSchedulesOwnShard` restores |
+| `CsvTest.aMendedRejectKeepsAnId…` | The id `'-x` needs `--verbatim-ids` | [Follows](bugs/files-export-still-deletes-in-part.md), but lost the mended file without the option. That is refused, which the test now pins. The changelog had said that it loads |
+| `UpgradeTest` | The backups of 0.2.0 need `--take-over` and `accept-loss` too, and the bank must be `BEHIND` | Follows, and stricter. The old case expected [a bug](bugs/restored-unmet-bank-passes-for-whole.md), and the answers are compared as before |
+| The history check's `ByteRules`, `RunMeter`, `LocalTrial` and `CheckerTest` | Replication is read on the leader's lines. Heartbeats outside the run and one slow follower are excused, and a run that meets an election is metered anew | The old rule [was wrong](bugs/bytes-check-counts-others-traffic.md). Each excuse is a measured amount, the banks' limits are the same, and what moved during the run now has no excuse. A report may pass the relays' count by what the slower follower has yet to get |
+| The history check's `AllowedFields` | `behind` and `rule` may leave a bank | Rightly changed: `docs/privacy.md` lists them |
+| The simulation's `Disasters` | A bank that is cut off often goes back to the start of that cut | Stricter. Seven of ten still go back to an older image |
+| `BorderWatch` | A record that leaves again after its bank's loss is one record without a verdict | As strict: it gets one verdict. `LimitWatch` still sees both times |
+| `BorderWatch` and `Books` | They don't read a restore of the ledger as one of its commands | As strict |
+| `SimRaft.backUp` | A backup has every applied command, also just after restarts | The old model was wrong: seed 450 listed a piece that was compacted away |
+| `MishapsPageTest.anUnconfirmedVerdictIsSentAgain…` | A note that was left with Esc stays a draft | Follows the manual, where Enter saves. Stricter: it also checks the draft. Another test only got a record of its own |
+| `SetupTest`, `SeatsTest` | A place replaces the map of moves | As strict: the same addresses, and no part of the config may name the old host |
+| `MemoryConsortium` | A rerun doesn't replace its first run as the precedent | Follows the ledger. Its new switches are off in the old tests |
+| `KeepRuleTest`, `IdsTest`, `LoadingTest`, `PostgresTest` | No longer expected to fail, or more cases | Stricter |
+| `PlantedBugs`, `TestLedger`, `ForgottenLoadsTest`, `CoveredRecordsTest`, `LeasePropertiesTest`, `WatermarkCases`, `SolverNightsTest` | A moved method, shared set-up and new tests | As strict: no assertion changed |

@@ -258,9 +258,11 @@ class CsvTest {
     // One with an apostrophe of its own looks like an export of the first.
     ReadOptions verbatim = options("verbatimIds", "");
     Scanned.of(TEXT, file("id,a,b\n-x,BAD,1\n'-x,BAD,1\n\"y \",BAD,1\n"), verbatim, rejects);
+    Path mended = file(Files.readString(rejects).replace("BAD", "2"));
     assertEquals(
         List.of("-x:[2.0, 1.0]", "'-x:[2.0, 1.0]", "y :[2.0, 1.0]"),
-        Scanned.of(TEXT, file(Files.readString(rejects).replace("BAD", "2")), verbatim).rows);
+        Scanned.of(TEXT, mended, verbatim).rows);
+    assertRefused("--verbatim-ids", () -> Scanned.of(TEXT, mended));
   }
 
   @Test

@@ -399,6 +399,25 @@ class PostgresTest extends ServerCases {
     }
   }
 
+  private void assertNoRowIsNewAfterAChangeOfType(String before, String after) {
+    query = "SELECT 3 AS id, 5 AS mark, " + before + " AS a, 2 AS b";
+    var _ = night();
+    query = "SELECT 3 AS id, 5 AS mark, " + after + " AS a, 2 AS b";
+    assertEquals(List.of(), night());
+  }
+
+  @Test
+  @KnownBug("feeds-other-type-revives-newest-rows")
+  void aBooleanThatHasBecomeANumberMakesNoRowNew() {
+    assertNoRowIsNewAfterAChangeOfType("true", "true::int");
+  }
+
+  @Test
+  @KnownBug("feeds-other-type-revives-newest-rows")
+  void aRealThatHasBecomeADecimalMakesNoRowNew() {
+    assertNoRowIsNewAfterAChangeOfType("0.1::real", "0.1::real::numeric");
+  }
+
   @Test
   void aRoleNeedsNoRightsToTheTablesUnderAView() throws SQLException {
     database.execute(

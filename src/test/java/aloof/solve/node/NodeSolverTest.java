@@ -74,6 +74,9 @@ class NodeSolverTest {
           0,
           watched);
 
+  /** On the schedule's shard, the neighbors that its run keeps make the others smaller. */
+  private int asideShard = 1;
+
   private static LiveRows rows(String name) {
     return new LiveRows(
         MemoryRows.of(
@@ -112,8 +115,8 @@ class NodeSolverTest {
   /** Each run holds a ladder and open records for the whole shard. */
   private void climb(long run, boolean aside) {
     var climb = ShardClimb.newBuilder().setSections(1).setBeam(RECORDS);
-    // On one shard, the neighbors that a scheduled run keeps would make the others smaller.
-    ShardRequest.Builder request = request(run).addPartitions(aside ? 1 : 0).setClimb(climb);
+    ShardRequest.Builder request =
+        request(run).addPartitions(aside ? asideShard : 0).setClimb(climb);
     request.getQuestionBuilder().setMethod(Question.Method.LADDER).setAside(aside);
     var _ = node.handle(request.build());
   }
@@ -136,6 +139,15 @@ class NodeSolverTest {
     climbUntilRefused(true);
     climb(65, false);
     assertThrows(Refusal.class, () -> climb(1, true));
+  }
+
+  @Test
+  void alsoOnTheSchedulesOwnShard() {
+    asideShard = 0;
+    climbUntilRefused(true);
+    climb(65, false);
+    climbUntilRefused(true);
+    climb(66, false);
   }
 
   @ParameterizedTest
