@@ -107,7 +107,7 @@ Three tests had lost a case, and have it back. `RunFaultsTest`, `JudgingPageTest
 
 | Test | Change | Ruling |
 |---|---|---|
-| The feeds of `LateCommandTest` and `UndoTest` | Each load has a row | [Follows](bugs/users-idle-load-outlasts-undo.md), but lost the load without rows that another overtakes. That is back, and still fails. One without rows no longer stops a load that it overtakes, and the manual says so |
+| The feeds of `LateCommandTest` and `UndoTest` | Each load has a row | [Follows](bugs/users-idle-load-outlasts-undo.md), but lost the load without rows that another overtakes. That case is back. One without rows no longer stops a load that it overtakes, and the manual says so |
 | `NodeSolverTest.climb` | Runs that are set aside climb another shard | With cause: on the same shard the last run now fits. That lost the case of one shard, which `alsoOnTheSchedulesOwnShard` restores |
 | `CsvTest.aMendedRejectKeepsAnId…` | The id `'-x` needs `--verbatim-ids` | [Follows](bugs/files-export-still-deletes-in-part.md), but lost the mended file without the option. That is refused, which the test now pins. The changelog had said that it loads |
 | `UpgradeTest` | The backups of 0.2.0 need `--take-over` and `accept-loss` too, and the bank must be `BEHIND` | Follows, and stricter. The old case expected [a bug](bugs/restored-unmet-bank-passes-for-whole.md), and the answers are compared as before |

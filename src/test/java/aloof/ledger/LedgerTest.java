@@ -405,6 +405,16 @@ class LedgerTest {
     assertTrue(copy.standing(ledger.run(one)).isPresent());
   }
 
+  private NightlySchedule setSchedule(NightlySchedule.Builder schedule) {
+    NightlySchedule planned =
+        Nightly.planned(
+            schedule.build(), NightlySchedule.getDefaultInstance(), ledger.history(), 0);
+    apply(
+        LeaderTerm.command()
+            .setSettings(ChangeSettings.newBuilder().setKey("s").setSchedule(planned)));
+    return planned;
+  }
+
   @Test
   void aRollingQuestionKeepsItsListsFromNightToNightAndInTheArchive() {
     var asked = StandingQuestion.newBuilder().setTop(2).setNeighbors(3);
@@ -416,12 +426,7 @@ class LedgerTest {
             .setQuestion(Question.newBuilder().setTop(2).setNeighbors(3))
             .addQuestions(asked.setName("full"))
             .addQuestions(asked.setName("yesterday").setDays(1));
-    NightlySchedule planned =
-        Nightly.planned(
-            schedule.build(), NightlySchedule.getDefaultInstance(), ledger.history(), 0);
-    apply(
-        LeaderTerm.command()
-            .setSettings(ChangeSettings.newBuilder().setKey("s").setSchedule(planned)));
+    NightlySchedule planned = setSchedule(schedule);
     LedgerCommand.Fire outdated = Nightly.next(planned.toBuilder().removeQuestions(1).build());
     apply(LeaderTerm.command().setNow(outdated.getDueAt()).setFire(outdated));
     assertEquals(List.of(), ledger.history().runs(1));
@@ -458,12 +463,7 @@ class LedgerTest {
             .setZone("UTC")
             .setDeadlineMillis(1000)
             .setQuestion(Question.newBuilder().setTop(2).setNeighbors(3));
-    NightlySchedule planned =
-        Nightly.planned(
-            schedule.build(), NightlySchedule.getDefaultInstance(), ledger.history(), 0);
-    apply(
-        LeaderTerm.command()
-            .setSettings(ChangeSettings.newBuilder().setKey("s").setSchedule(planned)));
+    NightlySchedule planned = setSchedule(schedule);
     LedgerCommand.Fire fire = Nightly.next(planned);
     for (String bank : List.of("a", "b")) {
       var report = LedgerCommand.Report.newBuilder().setBank(bank).setVersion(1);
