@@ -122,3 +122,13 @@ Three tests had lost a case, and have it back. `RunFaultsTest`, `JudgingPageTest
 | `MemoryConsortium` | A rerun doesn't replace its first run as the precedent | Follows the ledger. Its new switches are off in the old tests |
 | `KeepRuleTest`, `IdsTest`, `LoadingTest`, `PostgresTest` | No longer expected to fail, or more cases | Stricter |
 | `PlantedBugs`, `TestLedger`, `ForgottenLoadsTest`, `CoveredRecordsTest`, `LeasePropertiesTest`, `WatermarkCases`, `SolverNightsTest` | A moved method, shared set-up and new tests | As strict: no assertion changed |
+| Test | Change |
+|---|---|
+| `UpgradeTest.theBackupsOfAnEarlierReleaseAreRestoredAndContinued` | The backups of 0.2.0 now need `--take-over` and `accept-loss` too, and both releases' banks must be `BEHIND` before that. The old case had a restored bank pass for whole at a restored ledger, which is [a bug](bugs/restored-unmet-bank-passes-for-whole.md): neither knows what was acknowledged after the backups. The changelog has both steps, and the answers are compared as before |
+| The simulation's `Disasters.strikeInStorm` | A bank that is cut off often goes back to the start of that cut |
+| The simulation's `BorderWatch` | A record that leaves again after its bank's loss is one record without a verdict, not two |
+| `SimRaft.backUp` | A backup has every applied command, also if all members have just restarted. Seed 450 had listed a piece that was compacted away |
+| The history check's `ByteRules` and `RunMeter`, and `CheckerTest` on bytes | Replication is read on the leader's lines only, with a client that asks the leader directly. Heartbeats outside the run and one slow follower are excused, and a run that meets an election is metered anew. A new rule wants every byte that moved during the run. The limits, the workload and the seed are the same. The old rule [counted traffic that is no run's](bugs/bytes-check-counts-others-traffic.md). The new one finds a smaller shortfall |
+| The simulation's `Books` and `BorderWatch` | They no longer read a restore of the ledger as one of its commands |
+| `KeepRuleTest.aChangeThatAnEarlierReleaseMadeIsAMark`, and `PlantedBugs` | The first is no longer expected to fail, and has more assertions. One pattern of the second follows a moved method |
+| `IndexedClusterTest.aNodeWhoseIndexExceedsItsHeapWorksFromDisk` | Before the kill it waits for the manifest of the run's index, not for any manifest, which [was there from the start](bugs/tests-index-killed-before-its-manifest.md). Its workload and assertions are the same |

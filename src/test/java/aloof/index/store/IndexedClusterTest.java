@@ -1,5 +1,6 @@
 package aloof.index.store;
 
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -8,6 +9,7 @@ import aloof.testing.Aloof;
 import aloof.testing.Eventually;
 import aloof.testing.Result;
 import aloof.testing.TestCluster;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -24,9 +26,19 @@ class IndexedClusterTest {
   private static final String NODE = "bank-01-node-01";
 
   private static List<String> files(TestCluster cluster, String suffix) {
-    return Stream.of(cluster.dataDir(NODE).resolve("index").toFile().list())
+    return Stream.of(folder(cluster).toFile().list())
         .filter(name -> name.endsWith(suffix))
         .toList();
+  }
+
+  private static Path folder(TestCluster cluster) {
+    return cluster.dataDir(NODE).resolve("index");
+  }
+
+  private static boolean isSettled(TestCluster cluster) {
+    return IndexFiles.areSettled(
+        files(cluster, ""),
+        name -> assertDoesNotThrow(() -> Files.readAllBytes(folder(cluster).resolve(name))));
   }
 
   private static void load(TestCluster cluster, int records, String... more) {
@@ -59,9 +71,7 @@ class IndexedClusterTest {
       long pid = cluster.pid(NODE);
       load(cluster, 5_000_000);
       String cold = digest(cluster.run("run", "--top=100", "--cold", "--json", "--deadline=10m"));
-      Eventually.holds("a stored index", () -> !files(cluster, ".neighbors").isEmpty());
-      // It is written last, and a kill before it leaves no stored index.
-      Eventually.holds("its manifest", () -> !files(cluster, ".index").isEmpty());
+      Eventually.holds("the run's index, stored", () -> isSettled(cluster));
       assertEquals(pid, cluster.pid(NODE));
       Set<String> stored = Set.copyOf(files(cluster, ".blocks"));
       cluster.kill(NODE);

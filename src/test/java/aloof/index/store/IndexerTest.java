@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import aloof.index.search.Index;
+import aloof.model.LiveRows;
 import aloof.model.Schema;
 import aloof.model.Unavailable;
 import aloof.proto.Hint;
@@ -454,6 +455,35 @@ class IndexerTest {
       assertEquals(3, disk.names().size(), disk.names()::toString);
     }
     assertTrue(step > 20, step + " steps");
+  }
+
+  /** Until the manifest is replaced, a kill leaves the index of the node that had no records. */
+  @Test
+  void aFirstIndexOutlastsAKillOnceItsManifestNamesItsNeighbors() {
+    List<LiveRows> loaded = List.copyOf(node.pieces);
+    heap = TIGHT;
+    int beforeManifest = 0;
+    boolean settled = false;
+    for (int steps = 1; !settled; steps++) {
+      process.crash();
+      disk.restore(Map.of());
+      restart();
+      node.pieces.clear();
+      idle(3);
+      node.pieces.addAll(loaded);
+      run();
+      stepsToLive = steps;
+      idle(3);
+      assertTrue(process.crashed());
+      settled = IndexFiles.areSettled(disk.names(), name -> disk.image().get(name).toByteArray());
+      boolean neighbors = disk.names().stream().anyMatch(name -> name.endsWith(".neighbors"));
+      beforeManifest += neighbors && !settled ? 1 : 0;
+      restart();
+      assertEquals(settled ? 0 : RECORDS, run());
+      idle(3);
+      assertEquals(3, disk.names().size(), disk.names()::toString);
+    }
+    assertTrue(beforeManifest > 0);
   }
 
   /** A power loss may keep a rename, yet drop the names that were made before it. */
