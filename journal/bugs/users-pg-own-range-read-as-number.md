@@ -6,9 +6,9 @@
 
 **Cause.** [The refusal](clients-pg-point-read-as-number.md) went by six names.
 
-**Fix.** It takes in any type whose name ends in `range`, and `int2vector`, `oidvector` and `cube`. **Open:** a range under another name.
-A list of the allowed types would refuse extensions' numbers and lists that 0.3.0 loaded.
+**Fix.** The loader asks the server whether a column that it reads is a range (`Session.isRange`). `int2vector`, `oidvector` and `cube` join the names.
+A first fix took any type whose name ends in `range`, and missed the others. A list of the allowed types would refuse extensions' numbers and lists that 0.3.0 loaded.
 
-**Test.** `PostgresTest.norIsARangeOfTheUsersOwn`, written with the fix.
+**Test.** `PostgresTest.norIsARangeOfTheUsersOwn` and `whateverItsTypeIsCalled` fail without the fix. An array of ranges was already refused, which `norAreTheItemsOfAnArrayOfRanges` keeps.
 
-**Cost.** Such a type is no `--list-column` either.
+**Cost.** A range is no `--list-column` either. Each column of a type that the driver doesn't know takes one query that reads no row.

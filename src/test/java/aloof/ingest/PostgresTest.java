@@ -375,6 +375,24 @@ class PostgresTest extends ServerCases {
   }
 
   @Test
+  void whateverItsTypeIsCalled() throws SQLException {
+    database.execute("CREATE SCHEMA own");
+    database.execute("CREATE TYPE own.\"Span\" AS RANGE (subtype = float8)");
+    database.execute("CREATE DOMAIN band AS own.\"Span\"");
+    aValueOfSeveralPartsIsNoNumber("'(1,5)'::own.\"Span\"");
+    aValueOfSeveralPartsIsNoNumber("'(1,5)'::band");
+    query = "SELECT 3 AS id, 5 AS mark, '1'::jsonb AS a, 2 AS b, '(1,5)'::band AS unread";
+    assertEquals(List.of(3), night());
+  }
+
+  @Test
+  void norAreTheItemsOfAnArrayOfRanges() {
+    String row = "SELECT 3 AS id, '{\"(1,5)\", \"(2,5)\"}'::numrange[] AS v";
+    var list = options("listColumn", "v");
+    assertRefused("number", () -> TestDatabase.read(TestDatabase.at(database.url()), row, AB, list));
+  }
+
+  @Test
   void aMendedRejectsFileNeedsNoUnitForItsTimes(@TempDir Path folder) throws IOException {
     String row = "SELECT 1 AS id, 2 AS a, 'BAD' AS b, 1800000000 AS at";
     Path rejects = folder.resolve("rejects.csv");

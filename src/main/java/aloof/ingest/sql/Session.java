@@ -10,6 +10,7 @@ import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
 import java.sql.SQLFeatureNotSupportedException;
 import java.sql.Statement;
+import java.sql.Types;
 import java.time.Duration;
 import java.time.LocalDate;
 import java.time.format.DateTimeFormatter;
@@ -114,6 +115,18 @@ final class Session implements AutoCloseable {
 
   List<SqlColumn> columns() {
     return columns;
+  }
+
+  /** Anyone can add a range type to PostgreSQL, and its driver tells only a type's name. */
+  boolean isRange(SqlColumn column) throws SQLException {
+    if (dialect != Dialect.POSTGRESQL || column.type() != Types.OTHER) {
+      return false;
+    }
+    String sql =
+        "SELECT 1 FROM pg_catalog.pg_type WHERE typcategory = 'R' AND oid = pg_typeof((SELECT %s %s))";
+    try (ResultSet range = run(sql.formatted(column.quoted(), noRows()))) {
+      return range.next();
+    }
   }
 
   /** The FROM and WHERE clauses for the source's rows that meet a condition. */

@@ -54,10 +54,7 @@ record SqlColumn(String name, String quoted, int type, String conversion, boolea
       case "point", "tid", "record", "inet", "cidr", "int2vector", "oidvector", "cube" ->
           surely ? as(Types.STRUCT, "%s", false) : this;
       case "_money" -> as(Types.ARRAY, "%s::numeric[]", false);
-      default ->
-          surely && type == Types.OTHER && typeName.matches(".*range\"?")
-              ? as(Types.STRUCT, "%s", false)
-              : this;
+      default -> this;
     };
   }
 

@@ -73,7 +73,9 @@ public final class SqlTable implements Table {
 
   private Stream<RowBlock> query(SortedSet<Integer> all) throws SQLException {
     List<SqlColumn> columns = session.columns();
-    all.stream().map(columns::get).forEach(this::requireOneValue);
+    for (int at : all) {
+      requireOneValue(columns.get(at));
+    }
     int mark =
         watermark == null
             ? ColumnMap.NONE
@@ -105,9 +107,9 @@ public final class SqlTable implements Table {
   }
 
   /** An id may be any text. */
-  private void requireOneValue(SqlColumn column) {
-    if (column.type() == Types.STRUCT
-        && !ColumnMap.key(column.name()).equals(ColumnMap.key(idColumn))) {
+  private void requireOneValue(SqlColumn column) throws SQLException {
+    if (!ColumnMap.key(column.name()).equals(ColumnMap.key(idColumn))
+        && (column.type() == Types.STRUCT || session.isRange(column))) {
       throw new Refusal(
           "The column '%s' holds points, addresses, ranges or records; select numbers from it."
               .formatted(column.name()));
