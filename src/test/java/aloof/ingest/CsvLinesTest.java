@@ -4,6 +4,7 @@ import static aloof.ingest.Scanned.AB;
 import static aloof.ingest.Scanned.TEXT;
 import static aloof.ingest.Scanned.assertRefused;
 import static aloof.ingest.Scanned.options;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import aloof.ingest.table.Listener;
@@ -280,10 +281,33 @@ class CsvLinesTest {
     assertRefused("a quote opens", () -> ids(TEXT, "id,reason\nA1,\"Joe\nAB 1,Pipe 5\"\n"));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"id,a,b,note", "id,a,b,note,"})
+  void norWithASeparatorAtTheEndOfEachRow(String header) throws IOException {
+    String text = header + "\n1,2,3,\"Joe\n%s\",\n2,4,5,x,\n";
+    for (Schema schema : List.of(AB, TEXT)) {
+      assertEquals(
+          RECORDS, withRejects(schema, text.formatted("Paid 1,200 then 2,500 then 3,100")));
+      for (String row : List.of("AB 1,6,7,x", "AB 1,not known,7,x", "3,not known,not known,x")) {
+        assertRefused("a quote opens", () -> withRejects(schema, text.formatted(row)));
+      }
+    }
+  }
+
+  /** It has the form of the last case of {@link #aLineWithWordsWhereAllNumbersBelongIsNoRow}. */
+  @Test
+  @KnownBug("files-sound-csv-refused")
+  void aDeletionOfTextIdsLoadsWithAnAmountInItsNote() {
+    String text = "id,reason\nA1,\"Chargeback\nrefunded 1,200 EUR\"\n";
+    assertEquals(1, assertDoesNotThrow(() -> ids(TEXT, text)).size());
+  }
+
   @Test
   void aWrappedListLoads() throws IOException {
-    Path file = file("id,v\n1,\"[\n 2, 3]\"\n2,\"{4,\n5}\"\n");
-    assertEquals(RECORDS, Scanned.of(AB, file, options("listColumn", "v")).rows);
+    for (String items : List.of(" 2, 3", "2,3")) {
+      Path file = file("id,v\n1,\"[\n" + items + "]\"\n2,\"{4,\n5}\"\n");
+      assertEquals(RECORDS, Scanned.of(AB, file, options("listColumn", "v")).rows);
+    }
   }
 
   @Test

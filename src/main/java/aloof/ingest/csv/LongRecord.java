@@ -29,7 +29,19 @@ record LongRecord(List<String> lines, List<String> fields, char separator) {
   /** The first line may be the header, whose names are often several words. */
   private boolean mayBeRow(int line, CsvColumns columns) {
     List<String> cells = cells(lines.get(line));
-    return cells.size() >= columns.named && (line == 0 || !columns.isSentence(cells));
+    int padding = line == lines.size() - 1 ? trailingSeparators(columns) : 0;
+    return cells.size() >= columns.named
+        && (line == 0
+            || !columns.isSentence(
+                cells.subList(0, Math.max(columns.named, cells.size() - padding))));
+  }
+
+  /** Those after the last named column, which move no cell to the right. */
+  private int trailingSeparators(CsvColumns columns) {
+    return (int)
+        fields.stream().skip(columns.named).toList().reversed().stream()
+            .takeWhile(String::isEmpty)
+            .count();
   }
 
   /** As a list or JSON is. Two stray quotes don't come with a pair of brackets. */
