@@ -297,7 +297,7 @@ public final class Bank implements Machines {
     return switch (command.getKindCase()) {
       case BEGIN_COMPACTIONS, SWAPS, END_UNDO, SKIP_TO, SCHEMA, BEGIN_RESTORE, FOUND ->
           FeatureLevel.SECOND;
-      case COMMIT, EXPIRE, KEEP_MILLIS, RETIRE_MACHINE, READMIT_MACHINE, AGES, NEW_HISTORY ->
+      case BEGIN, COMMIT, EXPIRE, KEEP_MILLIS, RETIRE_MACHINE, READMIT_MACHINE, AGES, NEW_HISTORY ->
           FeatureLevel.FOURTH;
       default -> FeatureLevel.FIRST;
     };

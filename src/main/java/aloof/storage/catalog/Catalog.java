@@ -79,7 +79,7 @@ public final class Catalog implements StateMachine {
     long now = command.getTimeMillis();
     switch (command.getKindCase()) {
       case FOUND -> found(command.getFound(), next);
-      case BEGIN -> begin(command.getBegin(), now, next, result);
+      case BEGIN -> begin(command, now, next, result);
       case BEGIN_COMPACTION ->
           result.setTicket(
               beginCompaction(
@@ -144,7 +144,8 @@ public final class Catalog implements StateMachine {
     }
   }
 
-  private void begin(String key, long now, CatalogHead.Builder next, CatalogResult.Builder result) {
+  private void begin(CatalogCommand command, long now, CatalogHead.Builder next, CatalogResult.Builder result) {
+    String key = command.getBegin();
     if (key.isEmpty() || key.length() > 200) {
       throw new Refusal("A load's key has 1 to 200 characters.");
     }
@@ -154,7 +155,9 @@ public final class Catalog implements StateMachine {
     }
     Optional<LoadReceipt> receipt = loads.receipt(key);
     if (receipt.isPresent()) {
-      loads.repeated(receipt.get(), next.getRevision());
+      if (command.getNotesRepeat()) {
+        loads.repeated(receipt.get(), next.getRevision());
+      }
       result.setReceipt(receipt.get());
       return;
     }
@@ -164,7 +167,8 @@ public final class Catalog implements StateMachine {
     close(number, next);
     next.setLastTicket(Math.max(number, head.getLastTicket()))
         .addOpenTickets(
-            WriteTicket.newBuilder().setNumber(number).setKey(key).setExpiresMillis(expires));
+            WriteTicket.newBuilder().setNumber(number).setKey(key).setExpiresMillis(expires)
+.setRepeatedRevision(open.isPresent() && command.getNotesRepeat() ? next.getRevision() : 0));
     result.setTicket(number).setResumed(open.isPresent());
   }
 
@@ -189,7 +193,7 @@ public final class Catalog implements StateMachine {
       return;
     }
     CatalogCommand.Written written = commit.getWritten();
-    requireOpen(written, claim.getKey());
+    WriteTicket ticket = requireOpen(written, claim.getKey());
     // Compaction may have erased what an undo was to restore, even while it was being made.
     if (claim.getUndoes() > 0 && claim.getUndoes() < undoableFrom(head)) {
       throw tooLateToUndo();
@@ -216,6 +220,10 @@ public final class Catalog implements StateMachine {
             .setTimeMillis(now)
             .setBegunRevision(begun));
     loads.add(result.getReceipt(), commit, undoableFrom(next));
+    // A repeat that is still under way will get this receipt too.
+    if (ticket.getRepeatedRevision() > 0) {
+      loads.repeated(result.getReceipt(), ticket.getRepeatedRevision());
+    }
   }
 
   /**
@@ -267,11 +275,11 @@ public final class Catalog implements StateMachine {
         : ticket.getPartitionsList();
   }
 
-  private void requireOpen(CatalogCommand.Written written, String key) {
-    if (ticket(t -> t.getNumber() == written.getTicket() && t.getKey().equals(key)).isEmpty()) {
-      throw new Refusal("The load was aborted and stored nothing. Start it again.");
-    }
+  private WriteTicket requireOpen(CatalogCommand.Written written, String key) {
+    WriteTicket open = ticket(t -> t.getNumber() == written.getTicket() && t.getKey().equals(key))
+      .orElseThrow(() -> new Refusal("The load was aborted and stored nothing. Start it again."));
     partitions.check(written);
+    return open;
   }
 
   private Optional<WriteTicket> ticket(Predicate<WriteTicket> wanted) {

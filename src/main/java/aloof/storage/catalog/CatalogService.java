@@ -123,7 +123,7 @@ public final class CatalogService {
       awaitHold(
           command.hasCommit() ? command.getCommit().getWritten().getTicket() : command.getTicket());
     }
-    CatalogCommand.Builder signed = command.toBuilder();
+    CatalogCommand.Builder signed = command.toBuilder().setNotesRepeat(command.hasBegin());
     if (command.hasCommit() && caller.role() != Role.GATEWAY) {
       signed.getCommitBuilder().getReceiptBuilder().setBy(caller.name());
     }

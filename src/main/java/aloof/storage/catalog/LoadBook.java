@@ -31,18 +31,28 @@ final class LoadBook {
   /** Each note's versions, newest first. */
   private final Map<String, List<LoadNote>> notes = new TreeMap<>();
 
-  /** By a load's position, the revision at which it was last repeated. */
-  private final Map<Long, Long> repeats = new TreeMap<>();
+  /** By a load's position, the revision at which it or an undo in its chain was last repeated. */
+  private final NavigableMap<Long, Long> repeats = new TreeMap<>();
 
-  /** Not for a load from before 0.4.0, since only some members replay its earlier repeats. */
-  void repeated(LoadReceipt load, long revision) {
-    if (load.getBegunRevision() > 0) {
-      repeats.put(load.getPosition(), revision);
-    }
+  void repeated(LoadReceipt change, long revision) {
+    repeats.merge(root(change.getPosition()), revision, Math::max);
   }
 
+  /** Each undo in a chain reverses what a repeat of any link has acknowledged. */
   long lastRepeat(long position) {
-    return repeats.getOrDefault(position, 0L);
+    return repeats.getOrDefault(root(position), 0L);
+  }
+
+  private long root(long position) {
+    long root = position;
+    for (long link = position; link > 0; link = undoneBy(link)) {
+      root = link;
+    }
+    return root;
+  }
+
+  private long undoneBy(long position) {
+    return byPosition.getOrDefault(position, LoadReceipt.getDefaultInstance()).getUndoes();
   }
 
   Optional<LoadReceipt> receipt(String key) {
@@ -99,7 +109,7 @@ final class LoadBook {
     boolean undone = true;
     for (long load = receipt.getUndoes(); load > 0; undone = !undone) {
       markNotes(load, undone);
-      load = byPosition.getOrDefault(load, LoadReceipt.getDefaultInstance()).getUndoes();
+      load = undoneBy(load);
     }
     for (LoadNote note : commit.getNotesList()) {
       List<LoadNote> versions = notes.computeIfAbsent(note.getName(), _ -> new ArrayList<>());
@@ -119,10 +129,10 @@ final class LoadBook {
       }
     }
     remember(receipt);
-    repeats.keySet().removeIf(position -> position < undoableFrom);
     while (byKey.size() > KEPT_RECEIPTS && byPosition.firstKey() < undoableFrom) {
       byKey.remove(Objects.requireNonNull(byPosition.pollFirstEntry()).getValue().getKey());
     }
+    repeats.headMap(byPosition.firstKey()).clear();
   }
 
   /** The oldest can stand again unless a newer one stands for good. */

@@ -179,6 +179,16 @@ public final class BankClient {
       throw new Refusal("The keep rule is not undone. Set it again with aloof expire.");
     }
     UndoChains chains = UndoChains.read(peers);
+    Optional<LoadReceipt> first = chains.standingUndo(load.getPosition());
+    if (first.isPresent()) {
+      // The catalog must know of the repeat, or a put-back that was given up could overrule it.
+      command(CatalogCommand.newBuilder().setBegin(first.get().getKey()));
+      chains = UndoChains.read(peers);
+    }
+    return undo(load, chains);
+  }
+
+  private Undone undo(LoadReceipt load, UndoChains chains) {
     return chains
         .standingUndo(load.getPosition())
         .map(undo -> new Undone(undo, true))

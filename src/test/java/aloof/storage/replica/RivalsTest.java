@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import aloof.model.Schema;
 import aloof.model.Unavailable;
+import aloof.proto.CatalogCommand;
 import aloof.proto.LoadReceipt;
 import aloof.proto.RequestArrival;
 import aloof.storage.load.BankClient;
@@ -14,6 +15,7 @@ import aloof.storage.replica.SimBank.Row;
 import aloof.testing.KnownBug;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -145,6 +147,55 @@ class RivalsTest {
     bank.assertHolds(bank.rows(0, 9, 2));
     request().undo("day");
     bank.assertHolds(Map.of());
+  }
+
+  @Test
+  void norARepeatedLoadThatAnEarlierReleaseStored() {
+    bank.steps.withhold = CatalogCommand::hasCommit;
+    assertThrows(Unavailable.class, () -> bank.load(bank.client, "day", bank.rows(0, 9, 2)));
+    bank.steps.withhold = _ -> false;
+    CatalogCommand.Builder old = bank.steps.withheld.getFirst().toBuilder();
+    old.getCommitBuilder().clearBegunRevision().clearSeenRevision();
+    bank.steps.withheld.addFirst(old.build());
+    bank.deliverLate();
+    BankClient late = request();
+    assertEquals(0, bank.load(bank.client, "day", bank.rows(0, 9, 2)).getBegunRevision());
+    assertThrows(Unavailable.class, () -> late.undo("day"));
+    bank.assertHolds(bank.rows(0, 9, 2));
+  }
+
+  @Test
+  void norOneWhoseFirstAttemptCommittedDuringTheRepeat() {
+    Load first = bank.client.load("day");
+    first.add(bank.batch(bank.rows(0, 9, 2)));
+    BankClient late = request();
+    Load repeat = bank.client.load("day");
+    repeat.add(bank.batch(bank.rows(0, 9, 2)));
+    assertEquals(first.commit(), repeat.commit());
+    assertThrows(Unavailable.class, () -> late.undo("day"));
+    bank.assertHolds(bank.rows(0, 9, 2));
+  }
+
+  /** Each key but the first names the undo of the one before. */
+  @ParameterizedTest
+  @CsvSource({"1,0,1", "2,1,0", "2,1,2", "2,0,2", "3,2,1", "3,0,3"})
+  void anUndoDoesNotOverruleARepeatOfAnyLinkInItsChain(int undos, int repeated, int givenUp) {
+    List<String> keys = new ArrayList<>(List.of("day"));
+    bank.load(bank.client, "day", bank.rows(0, 9, 2));
+    for (int i = 0; i < undos; i++) {
+      keys.add(bank.client.undo(keys.getLast()).receipt().getKey());
+    }
+    BankClient late = request();
+    boolean stored = undos % 2 == 0;
+    if (stored && repeated == 0) {
+      bank.load(bank.client, "day", bank.rows(0, 9, 2));
+    } else {
+      assertTrue(request().undo(keys.get(repeated)).repeated());
+    }
+    assertThrows(Unavailable.class, () -> late.undo(keys.get(givenUp)));
+    bank.assertHolds(stored ? bank.rows(0, 9, 2) : Map.of());
+    request().undo(keys.get(givenUp));
+    bank.assertHolds(stored ? Map.of() : bank.rows(0, 9, 2));
   }
 
   @Test
