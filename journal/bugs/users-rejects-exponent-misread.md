@@ -8,6 +8,6 @@
 
 **Fix.** A mark right before three digits and an exponent is a decimal one, in any source. Counts are written as times in UTC.
 
-**Test.** `MendedRejectsTest.valuesWithAnExponentNeedNoDecimalOption` fails without the fix. `PostgresTest.aMendedRejectsFileNeedsNoUnitForItsTimes` came with it.
+**Test.** `MendedRejectsTest.valuesWithAnExponentNeedNoDecimalOption` and `PostgresTest.aMendedRejectsFileNeedsNoUnitForItsTimes` fail without the fix.
 
 **Cost.** `1,234E5` among decimal points is a bad row.

@@ -8,6 +8,6 @@
 
 **Fix.** An undo does so too, from the very history which showed that its note was not erased.
 
-**Test.** `MishapsPageTest.anOlderErasureDoesNotStopTheUndoOfHerRemoval`, written with the fix.
+**Test.** `MishapsPageTest.anOlderErasureDoesNotStopTheUndoOfHerRemoval`, which fails without the fix.
 
-**Cost.** None. A verdict that is typed while the record's history can't be read may still take an old erasure for a new one. The page keeps its draft and asks her to save it.
+**Cost.** None. A verdict that is typed while the record's history can't be read may [still take an old erasure for a new one](users-unread-history-makes-erasure-new.md).

@@ -8,6 +8,6 @@
 
 **Fix.** The same.
 
-**Test.** `MishapsPageTest.aDraftNoteOutlastsTheUndoOfAnUnconfirmedRemoval`, written after the fix.
+**Test.** `MishapsPageTest.aDraftNoteOutlastsTheUndoOfAnUnconfirmedRemoval`, which fails without the fix.
 
 **Cost.** None.

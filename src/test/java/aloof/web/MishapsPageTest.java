@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 
 import aloof.testing.Eventually;
+import aloof.testing.KnownBug;
 import aloof.testing.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -527,6 +528,25 @@ class MishapsPageTest {
     assertFalse(history(90).toString().contains("private"));
     browser.click("#save");
     becomes(90, "fraud", "private");
+  }
+
+  @Test
+  @KnownBug("users-unread-history-makes-erasure-new")
+  void norIsItRefusedForAnOldErasureThatThePageCouldNotRead() {
+    String verdict = "/v1/verdicts" + Http.id(ids.get(95));
+    ana.send("PUT", verdict, Map.of("verdict", "fraud", "note", "private")).ok();
+    ana.send("DELETE", verdict, "").ok();
+    browser.block(CHANGES, "*/verdicts/record*");
+    open(95);
+    browser.press("n", "anew", Keys.ENTER, "f");
+    browser.shows("#verdict", "Not confirmed");
+    browser.block();
+    Eventually.holds(
+        "an answer",
+        () ->
+            !browser.texts("#saved").isEmpty()
+                || browser.texts("#verdict").toString().contains("Not saved"));
+    assertEquals("anew", history(95).at("/verdict/note").asString(""));
   }
 
   @Test
