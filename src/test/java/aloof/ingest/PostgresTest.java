@@ -389,7 +389,8 @@ class PostgresTest extends ServerCases {
   void norAreTheItemsOfAnArrayOfRanges() {
     String row = "SELECT 3 AS id, '{\"(1,5)\", \"(2,5)\"}'::numrange[] AS v";
     var list = options("listColumn", "v");
-    assertRefused("number", () -> TestDatabase.read(TestDatabase.at(database.url()), row, AB, list));
+    assertRefused(
+        "number", () -> TestDatabase.read(TestDatabase.at(database.url()), row, AB, list));
   }
 
   @Test

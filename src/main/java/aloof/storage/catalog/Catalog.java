@@ -144,7 +144,8 @@ public final class Catalog implements StateMachine {
     }
   }
 
-  private void begin(CatalogCommand command, long now, CatalogHead.Builder next, CatalogResult.Builder result) {
+  private void begin(
+      CatalogCommand command, long now, CatalogHead.Builder next, CatalogResult.Builder result) {
     String key = command.getBegin();
     if (key.isEmpty() || key.length() > 200) {
       throw new Refusal("A load's key has 1 to 200 characters.");
@@ -167,8 +168,12 @@ public final class Catalog implements StateMachine {
     close(number, next);
     next.setLastTicket(Math.max(number, head.getLastTicket()))
         .addOpenTickets(
-            WriteTicket.newBuilder().setNumber(number).setKey(key).setExpiresMillis(expires)
-.setRepeatedRevision(open.isPresent() && command.getNotesRepeat() ? next.getRevision() : 0));
+            WriteTicket.newBuilder()
+                .setNumber(number)
+                .setKey(key)
+                .setExpiresMillis(expires)
+                .setRepeatedRevision(
+                    open.isPresent() && command.getNotesRepeat() ? next.getRevision() : 0));
     result.setTicket(number).setResumed(open.isPresent());
   }
 
@@ -276,8 +281,10 @@ public final class Catalog implements StateMachine {
   }
 
   private WriteTicket requireOpen(CatalogCommand.Written written, String key) {
-    WriteTicket open = ticket(t -> t.getNumber() == written.getTicket() && t.getKey().equals(key))
-      .orElseThrow(() -> new Refusal("The load was aborted and stored nothing. Start it again."));
+    WriteTicket open =
+        ticket(t -> t.getNumber() == written.getTicket() && t.getKey().equals(key))
+            .orElseThrow(
+                () -> new Refusal("The load was aborted and stored nothing. Start it again."));
     partitions.check(written);
     return open;
   }
