@@ -122,9 +122,9 @@ final class Session implements AutoCloseable {
     if (dialect != Dialect.POSTGRESQL || column.type() != Types.OTHER) {
       return false;
     }
-    String sql =
-        "SELECT 1 FROM pg_catalog.pg_type WHERE typcategory = 'R' AND oid = pg_typeof((SELECT %s %s))";
-    try (ResultSet range = run(sql.formatted(column.quoted(), noRows()))) {
+    String type = "pg_typeof((SELECT " + column.quoted() + " " + noRows() + "))";
+    try (ResultSet range =
+        run("SELECT 1 FROM pg_catalog.pg_type WHERE typcategory = 'R' AND oid = " + type)) {
       return range.next();
     }
   }
