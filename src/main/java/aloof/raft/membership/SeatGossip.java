@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
-import java.util.function.Predicate;
 
 /** Spreads a group's newest seating among the processes and commands of its site. */
 public final class SeatGossip {
@@ -67,20 +66,9 @@ public final class SeatGossip {
         addresses.stream().map(this::exchange).toArray(CompletableFuture<?>[]::new));
   }
 
-  /** Completes once an answer has left a seating that is enough, or with false when none has. */
-  public CompletableFuture<Boolean> exchangeUntil(
-      Collection<String> addresses, Predicate<Seating> enough) {
-    CompletableFuture<Boolean> any = new CompletableFuture<>();
-    CompletableFuture<?>[] asked =
-        addresses.stream()
-            .map(this::exchange)
-            .map(
-                asking ->
-                    asking.thenApply(
-                        answered -> answered && enough.test(seats.current()) && any.complete(true)))
-            .toArray(CompletableFuture<?>[]::new);
-    var _ = CompletableFuture.allOf(asked).thenRun(() -> any.complete(false));
-    return any;
+  /** What one process knows, for a command, which has nothing to tell. */
+  public static CompletableFuture<Seating> ask(Network network, String address) {
+    return network.call(address, EXCHANGE, Seating.getDefaultInstance(), TIMEOUT);
   }
 
   /**

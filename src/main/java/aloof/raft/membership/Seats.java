@@ -59,9 +59,9 @@ public final class Seats {
         : Seating.getDefaultInstance();
   }
 
-  /** The same, for another process of the site. */
+  /** For the site's other processes, and for commands, which also want the configured members. */
   Seating told() {
-    return committed().toBuilder().setPlace(place.id()).build();
+    return current.toBuilder().setPlace(place.id()).build();
   }
 
   /** A copy of the site on other machines has the same founding, but hands its own seats over. */

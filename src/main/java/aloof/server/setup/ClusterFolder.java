@@ -132,7 +132,7 @@ public final class ClusterFolder implements AutoCloseable {
     return finder(site).ask();
   }
 
-  /** The gateways' addresses, for a caller that lives long and tries again. It never blocks. */
+  /** The gateways' addresses, for a caller that lives long and tries again. */
   public Supplier<List<String>> followGateways(String bank) {
     return finder(layout.backup(bank).exist() ? bank : known(bank))::follow;
   }
@@ -329,7 +329,8 @@ public final class ClusterFolder implements AutoCloseable {
                     .toList(),
                 new SeatingFile(layout.seating(site)),
                 () -> holds(site) ? network(site) : backup(site),
-                scheduler));
+                scheduler,
+                System.err::println));
   }
 
   /** Refuses a bank for which this folder has no key. */

@@ -11,13 +11,24 @@ import aloof.rpc.Network;
 import aloof.task.Scheduler;
 import java.time.Duration;
 import java.util.Collection;
-import java.util.LinkedHashSet;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
-/** Finds, for a command, the processes that hold the seats of a site's Raft group today. */
+/**
+ * Finds, for a command, the processes that hold the seats of a site's Raft group today.
+ *
+ * <p>A drill may run on any host that the site has left, and would acknowledge loads. So a folder
+ * stays with the copy that it remembers. It goes over to another only if that answers at a
+ * remembered member's address, and its own copy nowhere.
+ */
 public final class MemberFinder {
   private static final Duration WAIT = Duration.ofSeconds(2);
 
@@ -25,27 +36,35 @@ public final class MemberFinder {
   private final SeatingFile memo;
   private final Supplier<Network> network;
   private final Scheduler scheduler;
-  private volatile Seats seats;
+  private final Consumer<String> notices;
 
-  /** Guarded by this. */
+  // Guarded by this.
+  private Seating remembered;
+  private Seating current;
+  private boolean unsaved;
+  private boolean asked;
+  private boolean warned;
   private long nextLook;
 
   /**
    * @param processes those of the site that the folder lists
-   * @param memo leads to a site whose listed processes have all gone. It only says whom to ask,
-   *     since the site may have been founded anew
+   * @param memo the seating that the folder's commands last found
    */
   MemberFinder(
       List<ProcessEntry> processes,
       SeatingFile memo,
       Supplier<Network> network,
-      Scheduler scheduler) {
+      Scheduler scheduler,
+      Consumer<String> notices) {
     this.processes = processes;
     this.memo = memo;
     this.network = network;
     this.scheduler = scheduler;
-    seats = new Seats(founders(processes));
-    nextLook = scheduler.nanos();
+    this.notices = notices;
+    Seating stored = memo.read();
+    remembered = stored.getHoldersCount() > 0 ? stored : new Seats(founders(processes)).current();
+    current = remembered;
+    nextLook = scheduler.nanos() + WAIT.toNanos();
   }
 
   /** The members that a site began with. */
@@ -57,12 +76,15 @@ public final class MemberFinder {
   }
 
   /** Without asking anyone. */
-  List<String> known() {
-    return seats.addresses();
+  synchronized List<String> known() {
+    return Seats.addresses(current);
   }
 
-  /** The same, but it asks in the background now and then. */
+  /** The same, but it asks before the first call, and then in the background now and then. */
   List<String> follow() {
+    if (!hasAsked()) {
+      return Seats.addresses(ask());
+    }
     if (due()) {
       scheduler.start("find members", this::ask);
     }
@@ -71,55 +93,54 @@ public final class MemberFinder {
 
   /** Asks the site. If nobody answers soon, it returns what was known. */
   Seating ask() {
-    Seating remembered = memo.read();
-    Set<String> asked = new LinkedHashSet<>(known());
-    asked.addAll(Seats.addresses(remembered));
-    if (!answers(asked, remembered)) {
-      answers(processes.stream().map(ProcessEntry::getAddress).toList(), remembered);
-    }
-    if (isRefoundedElsewhere(remembered)) {
-      seats =
-          new Seats(
-              remembered.getHoldersList().stream()
-                  .map(holder -> new Member(holder.getName(), holder.getAddress()))
-                  .toList());
-    }
-    Seating found = seats.current();
-    boolean refounded = found.getFounding() != 0 && remembered.getVersion() > 0;
-    if ((found.getVersion() > 0 || refounded) && !found.equals(remembered)) {
-      memo.write(found);
-    }
-    return found;
-  }
-
-  /**
-   * Whether the ledger was founded anew where its coordinators had moved to, so that no seating
-   * leads there any more. A bank is different: a node that answers need not be a member.
-   */
-  private boolean isRefoundedElsewhere(Seating remembered) {
-    // Any answer counts, since an emptied ledger has no founding until it is restored.
-    Seating any = Seating.getDefaultInstance();
-    return seats.current().getVersion() == 0
-        && processes.stream().allMatch(entry -> entry.getBank().isEmpty())
-        && !known().containsAll(Seats.addresses(remembered))
-        && answers(Seats.addresses(remembered), any)
-        && !answers(known(), any);
-  }
-
-  /** A replaced member with an empty disk knows less than the folder, and is no answer. */
-  private boolean answers(Collection<String> addresses, Seating remembered) {
+    Search search = new Search(recall());
     try {
-      CompletableFuture<Boolean> any =
-          new SeatGossip(seats, network.get())
-              .exchangeUntil(
-                  addresses,
-                  found ->
-                      found.getFounding() != 0 || found.getVersion() >= remembered.getVersion());
-      return scheduler.await(any, WAIT) && scheduler.join(any);
+      search.run();
     } catch (Refusal _) {
       // The folder's key is unusable, which any call that matters will report.
-      return false;
     }
+    return result();
+  }
+
+  /** Another command of the folder may have followed the site further. */
+  private synchronized Seating recall() {
+    advance(memo.read());
+    return remembered;
+  }
+
+  private synchronized void advance(Seating told) {
+    if (continues(told, remembered)) {
+      remember(told.getVersion() > remembered.getVersion() ? told : remembered);
+    }
+  }
+
+  private synchronized void remember(Seating told) {
+    current = told.toBuilder().clearHearsay().build();
+    unsaved |= !current.equals(remembered);
+    remembered = current;
+  }
+
+  private synchronized void useForNow(Seating told) {
+    current = told;
+  }
+
+  private synchronized Seating result() {
+    asked = true;
+    unsaved = unsaved && !memo.write(remembered);
+    return current;
+  }
+
+  private synchronized void warn(String address) {
+    if (!warned) {
+      warned = true;
+      notices.accept(
+          "The site is silent at %s, and another copy of it answers at %s. Unless that is a drill, delete %s and try again."
+              .formatted(String.join(", ", known()), address, memo.path()));
+    }
+  }
+
+  private synchronized boolean hasAsked() {
+    return asked;
   }
 
   private synchronized boolean due() {
@@ -128,5 +149,111 @@ public final class MemberFinder {
       nextLook = scheduler.nanos() + WAIT.toNanos();
     }
     return due;
+  }
+
+  /** A copy of a site's data folders has its founding, but another place. */
+  private static boolean continues(Seating told, Seating known) {
+    return known.getFounding() != 0
+        && told.getFounding() == known.getFounding()
+        && told.getPlace() == known.getPlace()
+        && told.getVersion() >= known.getVersion();
+  }
+
+  /** One round of questions, which asks each address once. */
+  private final class Search {
+    private final Seating from;
+    private final List<String> members;
+    private final Map<String, CompletableFuture<?>> questions = new HashMap<>();
+    private final Map<String, Seating> answers = new ConcurrentSkipListMap<>();
+    private final CompletableFuture<Void> found = new CompletableFuture<>();
+    private final CompletableFuture<Void> agreed = new CompletableFuture<>();
+
+    Search(Seating from) {
+      this.from = from;
+      members = Seats.addresses(from);
+    }
+
+    void run() {
+      boolean founded = from.getFounding() != 0;
+      askAlso(members);
+      if (!found.isDone() && (founded || answers.isEmpty())) {
+        askAlso(processes.stream().map(ProcessEntry::getAddress).toList());
+      }
+      Optional<Seating> other = found.isDone() ? Optional.empty() : likeliest(founded);
+      if (founded) {
+        other.ifPresent(copy -> askAlso(Seats.addresses(copy)));
+      }
+      if (found.isDone()) {
+        return;
+      }
+      other.ifPresentOrElse(copy -> goOver(copy, founded), this::warnOfStranger);
+    }
+
+    /** Blank disks, or a lone old one, say too little for the folder to forget what it knew. */
+    private void goOver(Seating copy, boolean founded) {
+      if (copy.getFounding() == 0
+          ? !founded && copy.getVersion() > from.getVersion()
+          : !founded || mostAnswerLike(copy, Seats.addresses(copy))) {
+        remember(copy);
+      } else {
+        useForNow(copy);
+      }
+    }
+
+    private void warnOfStranger() {
+      answers.entrySet().stream()
+          .filter(answer -> !Seats.addresses(answer.getValue()).equals(members))
+          .findFirst()
+          .ifPresent(answer -> warn(answer.getKey()));
+    }
+
+    private Optional<Seating> likeliest(boolean onlyOfMembers) {
+      Map<String, Seating> heard = new TreeMap<>(answers);
+      if (onlyOfMembers) {
+        heard.keySet().retainAll(members);
+      }
+      return heard.values().stream()
+          .max(
+              Comparator.comparing((Seating told) -> told.getFounding() != 0)
+                  .thenComparingLong(told -> answersLike(told, heard.keySet()))
+                  .thenComparingLong(Seating::getVersion));
+    }
+
+    private boolean mostAnswerLike(Seating told, List<String> addresses) {
+      return 2 * answersLike(told, addresses) > addresses.size();
+    }
+
+    private long answersLike(Seating told, Collection<String> addresses) {
+      return addresses.stream()
+          .map(answers::get)
+          .filter(answer -> answer != null && answer.getFounding() == told.getFounding())
+          .count();
+    }
+
+    private void askAlso(List<String> addresses) {
+      var all =
+          addresses.stream()
+              .map(address -> questions.computeIfAbsent(address, this::question))
+              .toArray(CompletableFuture<?>[]::new);
+      scheduler.await(CompletableFuture.anyOf(found, agreed, CompletableFuture.allOf(all)), WAIT);
+    }
+
+    private CompletableFuture<?> question(String address) {
+      return SeatGossip.ask(network.get(), address)
+          .thenAccept(told -> hear(address, told))
+          .exceptionally(_ -> null);
+    }
+
+    private void hear(String address, Seating told) {
+      answers.put(address, told);
+      // A machine without a seat repeats the last seating also after its site was emptied.
+      if (continues(told, from)
+          && (members.contains(address) || told.getVersion() > from.getVersion())) {
+        advance(told);
+        found.complete(null);
+      } else if (from.getFounding() == 0 && mostAnswerLike(told, members)) {
+        agreed.complete(null);
+      }
+    }
   }
 }

@@ -1,6 +1,7 @@
 package aloof.server.setup;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import aloof.model.Unavailable;
 import aloof.proto.ProcessEntry;
@@ -13,48 +14,133 @@ import aloof.task.ThreadScheduler;
 import com.google.protobuf.Message;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-class MemberFinderTest {
+/** A folder whose config names a, b and c. */
+class MemberFinderTest implements Network {
+  private static final Seating FIRST = seating(1, 0, "a", "b", "c");
+  private static final Seating MOVED = seating(1, 3, "x", "y", "z");
+  private static final Seating DRILL = seating(2, 0, "a", "b", "c");
+
+  private final Map<String, Seating> running = new ConcurrentHashMap<>();
+  private final List<String> notices = new ArrayList<>();
+
   @TempDir Path dir;
 
-  /** A ledger of one coordinator, the only process that answers. */
-  private record Ledger(String at, long founding, long version) implements Network {
-    @Override
-    @SuppressWarnings("unchecked") // The finder only exchanges seatings.
-    public <Q extends Message, R extends Message> CompletableFuture<R> call(
-        String address, Method<Q, R> method, Q request, Duration timeout) {
-      var seating = Seating.newBuilder().setFounding(founding).setVersion(version);
-      seating.addHoldersBuilder().setName("coordinator-1").setAddress(at);
-      return address.equals(at)
-          ? CompletableFuture.completedFuture((R) seating.build())
-          : CompletableFuture.failedFuture(new Unavailable("No answer."));
+  private static Seating seating(long founding, long version, String... addresses) {
+    var seating = Seating.newBuilder().setFounding(founding).setVersion(version);
+    for (String address : addresses) {
+      String name = "coordinator-" + (seating.getHoldersCount() + 1);
+      seating.addHoldersBuilder().setName(name).setAddress(address);
+    }
+    return seating.build();
+  }
+
+  @Override
+  @SuppressWarnings("unchecked") // The finder only asks for seatings.
+  public <Q extends Message, R extends Message> CompletableFuture<R> call(
+      String address, Method<Q, R> method, Q request, Duration timeout) {
+    return running.containsKey(address)
+        ? CompletableFuture.completedFuture((R) running.get(address))
+        : CompletableFuture.failedFuture(new Unavailable("No answer."));
+  }
+
+  private SeatingFile memo() {
+    return new SeatingFile(dir.resolve("seating"));
+  }
+
+  private void runOnly(Seating... sites) {
+    running.clear();
+    for (Seating site : sites) {
+      Seats.addresses(site).forEach(address -> running.put(address, site));
     }
   }
 
-  /** As one command of a folder whose config names old:1. */
-  private void assertFinds(Ledger ledger) {
-    var listed = ProcessEntry.newBuilder().setName("coordinator-1").setAddress("old:1").build();
-    var memo = new SeatingFile(dir.resolve("seating"));
+  private List<String> command(Function<MemberFinder, List<String>> use) {
+    List<ProcessEntry> listed = ClusterFolder.members("", FIRST);
     try (ThreadScheduler scheduler = new ThreadScheduler()) {
-      var finder = new MemberFinder(List.of(listed), memo, () -> ledger, scheduler);
-      assertEquals(List.of(ledger.at()), Seats.addresses(finder.ask()));
-      assertEquals(List.of(ledger.at()), Seats.addresses(finder.ask()));
+      return use.apply(new MemberFinder(listed, memo(), () -> this, scheduler, notices::add));
     }
+  }
+
+  private void assertFinds(Seating site) {
+    assertEquals(Seats.addresses(site), command(MemberFinder::follow));
+    assertEquals(Seats.addresses(site), command(finder -> Seats.addresses(finder.ask())));
   }
 
   @Test
   void aFolderFindsALedgerThatIsFoundedAnewAfterAMove() {
-    var moved = Seating.newBuilder().setFounding(1).setVersion(3);
-    moved.addHoldersBuilder().setName("coordinator-1").setAddress("new:1");
-    new SeatingFile(dir.resolve("seating")).write(moved.build());
-    assertFinds(new Ledger("new:1", 1, 3));
-    assertFinds(new Ledger("new:1", 0, 0));
-    assertFinds(new Ledger("new:1", 2, 0));
-    assertFinds(new Ledger("new:1", 2, 0));
-    assertFinds(new Ledger("old:1", 3, 0));
+    memo().write(MOVED);
+    for (Seating site : List.of(MOVED, seating(0, 0, "x", "y", "z"), seating(2, 0, "x", "y", "z"))) {
+      runOnly(site);
+      assertFinds(site);
+    }
+    assertEquals(2, memo().read().getFounding());
+  }
+
+  @Test
+  void aDrillOnTheFirstHostsIsNotTakenForTheSite() {
+    memo().write(MOVED);
+    runOnly(MOVED, DRILL);
+    assertFinds(MOVED);
+    assertEquals(List.of(), notices);
+  }
+
+  @Test
+  void norIsOneOnHostsThatTheSiteHasLeftSinceTheLastCommand() {
+    runOnly(FIRST);
+    assertFinds(FIRST);
+    Seating site = seating(1, 2, "x", "y", "c");
+    runOnly(site, seating(2, 0, "a", "b", "d"));
+    assertFinds(site);
+  }
+
+  @Test
+  void anotherCopyStandsInForASilentSiteOnlyOnceTheUserHasSaidSo() {
+    Seating ofFolders = seating(1, 4, "a", "b", "c").toBuilder().setPlace(7).build();
+    for (Seating copy : List.of(DRILL, seating(0, 0, "a", "b", "c"), ofFolders)) {
+      memo().write(MOVED);
+      runOnly(copy);
+      assertFinds(MOVED);
+      assertTrue(notices.removeLast().contains("delete " + memo().path()));
+      notices.clear();
+      assertTrue(memo().path().toFile().delete());
+      assertFinds(copy);
+    }
+  }
+
+  @Test
+  void aListedProcessLeadsToTheSuccessorsOfSilentMembers() {
+    memo().write(MOVED);
+    Seating site = seating(1, 6, "c", "v", "w");
+    runOnly(site, seating(2, 0, "a", "b", "d"));
+    assertFinds(site);
+  }
+
+  @Test
+  void aRestoredSiteIsWhereItsOwnConfigsSay() {
+    memo().write(seating(1, 2, "x", "y", "c"));
+    Seating restored = seating(2, 0, "x", "y", "c");
+    runOnly(restored);
+    assertFinds(restored);
+    running.remove("c");
+    assertFinds(restored);
+  }
+
+  @Test
+  void oneOldOrEmptyDiskDoesNotMakeTheFolderForgetItsSite() {
+    memo().write(MOVED);
+    for (long founding : List.of(0, 9)) {
+      running.put("z", seating(founding, 0, "a", "b", "z"));
+      command(MemberFinder::follow);
+      assertEquals(MOVED, memo().read());
+    }
   }
 }
