@@ -78,7 +78,8 @@ class MemberFinderTest implements Network {
   @Test
   void aFolderFindsALedgerThatIsFoundedAnewAfterAMove() {
     memo().write(MOVED);
-    for (Seating site : List.of(MOVED, seating(0, 0, "x", "y", "z"), seating(2, 0, "x", "y", "z"))) {
+    for (Seating site :
+        List.of(MOVED, seating(0, 0, "x", "y", "z"), seating(2, 0, "x", "y", "z"))) {
       runOnly(site);
       assertFinds(site);
     }
