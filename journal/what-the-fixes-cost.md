@@ -20,6 +20,21 @@ The bytes now include the commit and the banks' copies of the list.
 The benchmark's loader doesn't wait for the ledger's confirmation, as the commands do, so that cost is not in these times.
 Runs near a cap, which now go in rounds, were not timed either.
 
+## Again, near the end of the round
+
+The same with seed 730419, and 4e689c29, which has the bound on a node's working memory. The digests were equal again.
+
+| Step | 0.3.0 | 4e689c29 | Medians' ratio |
+|---|---|---|---|
+| First load | 39.2, 25.8, 25.5 | 28.2, 28.1, 26.8 | 1.09 |
+| First cold run | 6.31, 6.76, 6.30 | 7.17, 7.08, 6.35 | 1.12 |
+| Second cold run | 3.70, 3.29, 3.21 | 3.74, 3.63, 3.29 | 1.10 |
+| A night: load, deletion and run | 1.60, 1.55, 1.45 | 1.60, 1.69, 1.62 | 1.05 |
+| That run's new records | 50, 21, 25 | 34, 31, 56 | 1.4 |
+| That run's MB between sites | 7.74, 7.77, 7.73 | 8.13, 8.07, 8.11 | 1.05 |
+
+The first cold run and the night now lie outside 0.3.0's range. So the round's fixes cost about a tenth of a cold run, and a twentieth of a night.
+
 ## Why that night let out more new records
 
 It is no regression. A record is new if no earlier run let it out, so a night's count depends on how many needless records the two cold runs before it happened to send.
