@@ -6,7 +6,7 @@
 
 **Cause.** The watermark is that of the newest load which stands, and a poll without rows had stored a copy of the undone one's.
 
-**Fix.** The watermark of a load without rows [takes the place of the last](users-idle-load-outlasts-undo.md). A later load with rows still keeps its own, so undo a feed's loads newest first.
+**Fix.** The watermark of a load without rows [is undone with the last](users-idle-load-outlasts-undo.md). A later load with rows still keeps its own, so undo a feed's loads newest first.
 
 **Test.** `LoadingTest.anEmptyPollDoesNotKeepAnUndoneLoadsWatermark`, which fails without the fix.
 

@@ -6,10 +6,10 @@
 
 **Cause.** [The first fix](clients-undo-after-empty-poll.md) stored no watermark that equalled the last. But its hashes are in the database's order, and a purge changes them.
 
-**Fix.** Nothing is compared. In the catalog, the watermark of a load that took and rejected no row replaces the standing one's value, and so is undone with that load.
+**Fix.** Nothing is compared. In the catalog, the watermark of a load that took no row is undone with the standing one.
 Storing none would forget a wider `--overlap`, or that older rows are now the newest.
 
 **Test.** `LoadingTest.anEmptyPollDoesNotKeepAnUndoneLoadsWatermark`, whose purge fails without the fix.
 The feeds of `UndoTest` and `LateCommandTest` now load a row each time, since only such loads leave a version.
 
-**Cost.** Undoing a load of no rows doesn't change the watermark, not even after `--from-start`.
+**Cost.** Two new bugs: it [overwrote the standing one](conn-undo-of-empty-load-keeps-watermark.md), and [missed polls that rejected a row](conn-idle-poll-with-null-watermark-defeats-undo.md).

@@ -181,10 +181,7 @@ public final class StoreCommands {
 
     /** A repeat, as after "not confirmed", must give the key that brings the records back. */
     private void expire(BankClient client, Instant time) {
-      Optional<LoadReceipt> same =
-          client.loads(1).stream()
-              .filter(last -> last.getExpiry() && last.getSource().equals("before " + time))
-              .findFirst();
+      Optional<LoadReceipt> same = client.repeatExpiry(time);
       LoadReceipt receipt = same.orElseGet(() -> client.expire(time));
       confirm(receipt);
       System.out.println(

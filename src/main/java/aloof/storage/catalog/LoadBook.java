@@ -5,7 +5,6 @@ import aloof.proto.LoadNote;
 import aloof.proto.LoadReceipt;
 import aloof.proto.RequestArrival;
 import aloof.proto.SavedCatalog;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -20,16 +19,9 @@ final class LoadBook {
   /** More are kept while they can be undone. */
   private static final int KEPT_RECEIPTS = 50_000;
 
-  private static final int KEPT_NOTE_VERSIONS = 16;
-
-  /** A feed's note keeps more versions while an undo can bring them back, up to this size. */
-  private static final long FEED_NOTE_BYTES = 4 << 20;
-
   private final Map<String, LoadReceipt> byKey = new HashMap<>();
   private final NavigableMap<Long, LoadReceipt> byPosition = new TreeMap<>();
-
-  /** Each note's versions, newest first. */
-  private final Map<String, List<LoadNote>> notes = new TreeMap<>();
+  private final Map<String, NoteVersions> notes = new TreeMap<>();
 
   /** By a load's position, the revision at which it or an undo in its chain was last repeated. */
   private final NavigableMap<Long, Long> repeats = new TreeMap<>();
@@ -87,11 +79,7 @@ final class LoadBook {
 
   /** That of the newest load which stands, so that a query's watermark goes back with its rows. */
   LoadNote note(String name) {
-    List<LoadNote> versions = notes.getOrDefault(name, List.of());
-    return versions.stream()
-        .filter(note -> !note.getUndone())
-        .findFirst()
-        .orElse(LoadNote.newBuilder().setForgotten(versions.size() >= KEPT_NOTE_VERSIONS).build());
+    return notes.getOrDefault(name, new NoteVersions()).standing();
   }
 
   /** Whether {@link #note} still gives the one that a loader has read. */
@@ -112,21 +100,11 @@ final class LoadBook {
       load = undoneBy(load);
     }
     for (LoadNote note : commit.getNotesList()) {
-      List<LoadNote> versions = notes.computeIfAbsent(note.getName(), _ -> new ArrayList<>());
       boolean ofFeed =
           commit.getIfNotesList().stream().anyMatch(read -> read.getName().equals(note.getName()));
-      int standing = versions.indexOf(note(note.getName()));
-      if (ofFeed && standing >= 0 && receipt.getRows() + receipt.getRejected() == 0) {
-        // It tells only of rows that earlier loads took, so it must go with their undo.
-        versions.set(
-            standing, versions.get(standing).toBuilder().setValue(note.getValue()).build());
-      } else {
-        versions.addFirst(note.toBuilder().setPosition(receipt.getPosition()).build());
-      }
-      while (versions.size() > KEPT_NOTE_VERSIONS
-          && !(ofFeed && needsAll(versions, undoableFrom))) {
-        versions.removeLast();
-      }
+      LoadNote version = note.toBuilder().clearIdle().setPosition(receipt.getPosition()).build();
+      notes.computeIfAbsent(note.getName(), _ -> new NoteVersions())
+          .add(version, ofFeed, receipt.getRows() > 0, undoableFrom);
     }
     remember(receipt);
     while (byKey.size() > KEPT_RECEIPTS && byPosition.firstKey() < undoableFrom) {
@@ -135,18 +113,8 @@ final class LoadBook {
     repeats.headMap(byPosition.firstKey()).clear();
   }
 
-  /** The oldest can stand again unless a newer one stands for good. */
-  private static boolean needsAll(List<LoadNote> versions, long undoableFrom) {
-    return versions.stream().mapToLong(LoadNote::getSerializedSize).sum() <= FEED_NOTE_BYTES
-        && versions.subList(0, versions.size() - 1).stream()
-            .allMatch(note -> note.getUndone() || note.getPosition() >= undoableFrom);
-  }
-
   private void markNotes(long load, boolean undone) {
-    for (List<LoadNote> versions : notes.values()) {
-      versions.replaceAll(
-          note -> note.getPosition() == load ? note.toBuilder().setUndone(undone).build() : note);
-    }
+    notes.values().forEach(versions -> versions.mark(load, undone));
   }
 
   private void remember(LoadReceipt receipt) {
@@ -156,10 +124,7 @@ final class LoadBook {
 
   void save(SavedCatalog.Builder saved) {
     saved.addAllReceipts(byPosition.values()).putAllRepeats(repeats);
-    for (List<LoadNote> versions : notes.values()) {
-      saved.addNotes(
-          versions.getFirst().toBuilder().addAllEarlier(versions.subList(1, versions.size())));
-    }
+    notes.values().forEach(versions -> saved.addNotes(versions.save()));
   }
 
   void restore(SavedCatalog saved) {
@@ -169,14 +134,6 @@ final class LoadBook {
     repeats.clear();
     repeats.putAll(saved.getRepeatsMap());
     notes.clear();
-    for (LoadNote note : saved.getNotesList()) {
-      List<LoadNote> versions = new ArrayList<>(note.getEarlierList());
-      versions.addFirst(note.toBuilder().clearEarlier().clearPrevious().build());
-      if (note.hasPrevious()) {
-        versions.add(
-            LoadNote.newBuilder().setName(note.getName()).setValue(note.getPrevious()).build());
-      }
-      notes.put(note.getName(), versions);
-    }
+    saved.getNotesList().forEach(note -> notes.put(note.getName(), NoteVersions.restore(note)));
   }
 }

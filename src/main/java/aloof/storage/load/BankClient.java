@@ -181,11 +181,15 @@ public final class BankClient {
     UndoChains chains = UndoChains.read(peers);
     Optional<LoadReceipt> first = chains.standingUndo(load.getPosition());
     if (first.isPresent()) {
-      // The catalog must know of the repeat, or a put-back that was given up could overrule it.
-      command(CatalogCommand.newBuilder().setBegin(first.get().getKey()));
+      noteRepeat(first.get());
       chains = UndoChains.read(peers);
     }
     return undo(load, chains);
+  }
+
+  /** Keeps an undo that was given up from overruling it. One may have got in first: look again. */
+  private void noteRepeat(LoadReceipt change) {
+    command(CatalogCommand.newBuilder().setBegin(change.getKey()));
   }
 
   private Undone undo(LoadReceipt load, UndoChains chains) {
@@ -254,6 +258,16 @@ public final class BankClient {
   /** Removes the stored rows with an earlier event time, under a key that can be undone. */
   public LoadReceipt expire(Instant before) {
     return Expiry.run(before, peers, scheduler);
+  }
+
+  /** The bank's last change, if it is this very expiry. It is then repeated, and changes nothing. */
+  public Optional<LoadReceipt> repeatExpiry(Instant before) {
+    Optional<LoadReceipt> same =
+        loads(1).stream()
+            .filter(last -> last.getExpiry() && last.getSource().equals("before " + before))
+            .findFirst();
+    same.ifPresent(this::noteRepeat);
+    return same.filter(last -> loads(1).contains(last));
   }
 
   /** From now on, each cut of a snapshot first expires rows older than this. Zero ends the rule. */

@@ -12,6 +12,7 @@ import aloof.proto.CatalogResult;
 import aloof.proto.HoldRequest;
 import aloof.proto.LoadReceipt;
 import aloof.proto.LoadsQuery;
+import aloof.proto.RequestArrival;
 import aloof.proto.RowExpiry;
 import aloof.proto.UndoReply;
 import aloof.proto.UndoRequest;
@@ -170,7 +171,9 @@ final class Undo {
               .setBegunRevision(begun.getRevision())
               .setLayoutEpoch(epoch)
               .setIfPosition(checkedAt.getPosition());
-      request.arrival().ifPresent(arrival -> commit.setUnrepeatedSince(arrival.getRevision()));
+      // A command's own process shows by each attempt that it has not given up.
+      commit.setUnrepeatedSince(
+          request.arrival().map(RequestArrival::getRevision).orElse(checkedAt.getRevision()));
       request.wanted().run();
       CatalogReply reply = command(CatalogCommand.newBuilder().setCommit(commit));
       if (!reply.getResult().getOvertaken()) {

@@ -136,6 +136,44 @@ class LateCommandTest {
     bank.assertHolds(bank.rows(0, 9, 2));
   }
 
+  @Test
+  void anUndoThatFailedDoesNotOverruleARepeatOfItsLoad() {
+    SimBank bank = new SimBank(4, 3, SCHEMA);
+    bank.load(bank.client, "day", bank.rows(0, 9, 2));
+    failOnTheWay(bank, CatalogCommand::hasCommit, () -> bank.client.undo("day"));
+    bank.load(bank.client, "day", bank.rows(0, 9, 2));
+    bank.deliverLate();
+    bank.assertHolds(bank.rows(0, 9, 2));
+  }
+
+  @Test
+  void norARepeatOfItsExpiry() {
+    SimBank bank = new SimBank(4, 3, SCHEMA);
+    bank.load(Map.of(bank.id(1), new Row(List.of(1.0, 1.0), 1)));
+    Instant before = Instant.ofEpochMilli(9);
+    LoadReceipt expiry = bank.client.expire(before);
+    failOnTheWay(bank, CatalogCommand::hasCommit, () -> bank.client.undo(expiry.getKey()));
+    assertEquals(Optional.of(expiry), bank.client.repeatExpiry(before));
+    bank.deliverLate();
+    bank.assertHolds(Map.of());
+  }
+
+  @Test
+  void butOneThatIsStillRunningGetsPastARepeat() {
+    SimBank bank = new SimBank(4, 3, SCHEMA);
+    bank.load(bank.client, "day", bank.rows(0, 9, 2));
+    var first = new AtomicBoolean(true);
+    bank.steps.withhold =
+        command -> {
+          if (command.hasCommit() && first.getAndSet(false)) {
+            bank.load(bank.client, "day", bank.rows(0, 9, 2));
+          }
+          return false;
+        };
+    bank.client.undo("day");
+    bank.assertHolds(Map.of());
+  }
+
   private static void failIf(boolean gone) {
     if (gone) {
       throw new Unavailable("The caller has gone.");
@@ -249,6 +287,63 @@ class LateCommandTest {
     load.require(bank.client.readNote("watermark"));
     load.note("watermark", ByteString.copyFromUtf8(key));
     return load;
+  }
+
+  private static String watermark(SimBank bank) {
+    return bank.client.note("watermark").map(ByteString::toStringUtf8).orElse("none");
+  }
+
+  @Test
+  void aPollsWatermarkGoesWithItsOwnUndoOrThatOfALoadUnderIt() {
+    SimBank bank = new SimBank(7, 1, SCHEMA);
+    feed(bank, "one").commit();
+    poll(bank, "first poll").commit();
+    poll(bank, "second poll").commit();
+    String undo = bank.client.undo("first poll").receipt().getKey();
+    assertEquals("one", watermark(bank));
+    bank.client.undo(undo);
+    assertEquals("second poll", watermark(bank));
+
+    feed(bank, "two").commit();
+    poll(bank, "third poll").commit();
+    undo = bank.client.undo("two").receipt().getKey();
+    assertEquals("second poll", watermark(bank));
+    poll(bank, "fourth poll").commit();
+    assertEquals("fourth poll", watermark(bank));
+    bank.client.undo(undo);
+    assertEquals("third poll", watermark(bank));
+  }
+
+  @Test
+  void alsoIfThePollRejectedARow() {
+    SimBank bank = new SimBank(7, 1, SCHEMA);
+    feed(bank, "one").commit();
+    feed(bank, "two").commit();
+    Load poll = poll(bank, "poll");
+    poll.describe(LoadReceipt.newBuilder().setRejected(1).build());
+    poll.commit();
+    bank.client.undo("two");
+    assertEquals("one", watermark(bank));
+  }
+
+  @Test
+  void noNumberOfPollsPushesALoadsWatermarkOut() {
+    SimBank bank = new SimBank(7, 1, SCHEMA);
+    for (String key : List.of("one", "two")) {
+      feed(bank, key).commit();
+      for (int i = 0; i < 80; i++) {
+        Load poll = poll(bank, key + " " + i);
+        poll.note("watermark", ByteString.copyFromUtf8(key + " " + i + " ".repeat(64_000)));
+        poll.commit();
+      }
+    }
+    bank.client.undo("two 79");
+    assertEquals("two 78", watermark(bank).strip());
+    bank.client.undo("two");
+    assertEquals("one 79", watermark(bank).strip());
+    bank.client.undo("one");
+    assertEquals("none", watermark(bank));
+    assertFalse(bank.client.readNote("watermark").forgotten());
   }
 
   @Test
