@@ -103,7 +103,8 @@ final class LoadBook {
       boolean ofFeed =
           commit.getIfNotesList().stream().anyMatch(read -> read.getName().equals(note.getName()));
       LoadNote version = note.toBuilder().clearIdle().setPosition(receipt.getPosition()).build();
-      notes.computeIfAbsent(note.getName(), _ -> new NoteVersions())
+      notes
+          .computeIfAbsent(note.getName(), _ -> new NoteVersions())
           .add(version, ofFeed, receipt.getRows() > 0, undoableFrom);
     }
     remember(receipt);

@@ -260,7 +260,9 @@ public final class BankClient {
     return Expiry.run(before, peers, scheduler);
   }
 
-  /** The bank's last change, if it is this very expiry. It is then repeated, and changes nothing. */
+  /**
+   * The bank's last change, if it is this very expiry. It is then repeated, and changes nothing.
+   */
   public Optional<LoadReceipt> repeatExpiry(Instant before) {
     Optional<LoadReceipt> same =
         loads(1).stream()
