@@ -87,7 +87,8 @@ final class NoteVersions {
     versions.add(first, version.toBuilder().setIdle(true).build());
     List<LoadNote> idle = versions.stream().filter(LoadNote::getIdle).toList();
     if (idle.size() > KEPT) {
-      fold(versions.indexOf(Collections.min(idle, Comparator.comparingLong(LoadNote::getPosition))));
+      fold(
+          versions.indexOf(Collections.min(idle, Comparator.comparingLong(LoadNote::getPosition))));
     }
   }
 
