@@ -2,7 +2,7 @@
 
 **Found by** the testers of connectors and of the record, both models.
 
-**Showed as** rows that went 25 s after a repeat of their load had exited with 0, once the dead command's link returned. A repeated `aloof expire --before` lost its effect in the same way.
+**Showed as** rows that went 25 s after a repeat of their load had exited with 0, once the dead command's link returned. A repeated `aloof expire --before` lost its effect in the same way, also to an undo over HTTP.
 
 **Cause.** Only an undo over HTTP [gave way to a repeat](users-late-undo-beats-repeated-upload.md). And a repeated expiry was answered from a read, so the catalog never heard of it.
 

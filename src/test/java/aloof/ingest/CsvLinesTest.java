@@ -255,6 +255,7 @@ class CsvLinesTest {
         "id,a,b,shop\n1, t, f, \"Joe\n2, t, f, Pipe 5\"\n",
         "id,shop,a,b\n1,\"Joe, Inc, Ltd,1,2\n2,Pipe 5\",3,4\n",
         "id,a,b,shop\n1,1,2,\"[old] Joe\n2,3,4,Pipe [5]\"\n",
+        "id,a,b,shop\n1,1,2,\"[Fwd: order\n2,3,4,plain\n3,5,6,size [5]]\"\n",
         "id,a,b,shop\n1,1,2,\"Joe\n2,not known,not known,Pipe 5\"\n",
         "id,a,b,shop\n1,1,2,\"Joe\nn/k,3,4,Pipe 5\"\n",
         "shop,id,a,b\n\"Joe,1,1,2\nPipe, of oak, or ash, size 5\",2,3,4\n",
@@ -302,9 +303,17 @@ class CsvLinesTest {
     assertEquals(1, assertDoesNotThrow(() -> ids(TEXT, text)).size());
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"2,\"\n3,\"", "2,\"\n3,\n4,\"", "2,\"Joe\n3,\""})
+  void dittoMarksHideNoIdOfADeletion(String rows) {
+    for (Schema schema : List.of(AB, TEXT)) {
+      assertRefused("a quote opens", () -> ids(schema, "id,reason\n1,closed\n" + rows + "\n"));
+    }
+  }
+
   @Test
   void aWrappedListLoads() throws IOException {
-    for (String items : List.of(" 2, 3", "2,3")) {
+    for (String items : List.of(" 2, 3", "2,3", "2e0,0.3E+1")) {
       Path file = file("id,v\n1,\"[\n" + items + "]\"\n2,\"{4,\n5}\"\n");
       assertEquals(RECORDS, Scanned.of(AB, file, options("listColumn", "v")).rows);
     }

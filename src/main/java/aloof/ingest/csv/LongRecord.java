@@ -4,6 +4,7 @@ import aloof.ingest.table.NumberText;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /**
@@ -18,6 +19,8 @@ record LongRecord(List<String> lines, List<String> fields, char separator) {
       "a quote opens a field that may run over whole rows. If it is a stray one, export the file with quoted fields. If the field is right, put its row's id in quotes too, or leave its column out";
 
   private static final CharMatcher LINE_END = CharMatcher.anyOf("\r\n");
+  private static final Pattern LETTERS_OF_VALUES =
+      Pattern.compile("(?i)null|true|false|nan|inf(inity)?|(?<=[\\d.])e");
 
   boolean mayBeRows(CsvColumns columns) {
     return IntStream.range(0, lines.size()).filter(line -> mayBeRow(line, columns)).count() > 1
@@ -44,7 +47,7 @@ record LongRecord(List<String> lines, List<String> fields, char separator) {
             .count();
   }
 
-  /** As a list or JSON is. Two stray quotes don't come with a pair of brackets. */
+  /** As a list or JSON is: one pair of brackets, and words only if it has doubled quotes too. */
   private static boolean isList(String field) {
     int depth = 0;
     int end = 0;
@@ -52,7 +55,9 @@ record LongRecord(List<String> lines, List<String> fields, char separator) {
       char c = field.charAt(end++);
       depth += c == '[' || c == '{' ? 1 : c == ']' || c == '}' ? -1 : 0;
     } while (depth > 0 && end < field.length());
-    return depth == 0 && end > 1 && end == field.length();
+    return depth == 0 && end > 1 && end == field.length()
+        && (field.contains("\"")
+            || LETTERS_OF_VALUES.matcher(field).replaceAll("").chars().noneMatch(Character::isLetter));
   }
 
   /** No export without quoting puts an id in quotes, or has a row that is only a quote. */
@@ -72,6 +77,8 @@ record LongRecord(List<String> lines, List<String> fields, char separator) {
   private boolean isProse(CsvColumns columns) {
     List<String> quoted = fields.stream().flatMap(String::lines).toList();
     long cells = quoted.stream().mapToLong(this::cellsAfterSeparators).sum();
+    // A closing quote right after a separator may be a cell, such as a ditto mark.
+    cells += fields.stream().filter(field -> field.endsWith(String.valueOf(separator))).count();
     return 2 * cells < columns.named - 1 && spacedSeparators(quoted) == spacedSeparators(lines);
   }
 
