@@ -55,9 +55,15 @@ record LongRecord(List<String> lines, List<String> fields, char separator) {
       char c = field.charAt(end++);
       depth += c == '[' || c == '{' ? 1 : c == ']' || c == '}' ? -1 : 0;
     } while (depth > 0 && end < field.length());
-    return depth == 0 && end > 1 && end == field.length()
+    return depth == 0
+        && end > 1
+        && end == field.length()
         && (field.contains("\"")
-            || LETTERS_OF_VALUES.matcher(field).replaceAll("").chars().noneMatch(Character::isLetter));
+            || LETTERS_OF_VALUES
+                .matcher(field)
+                .replaceAll("")
+                .chars()
+                .noneMatch(Character::isLetter));
   }
 
   /** No export without quoting puts an id in quotes, or has a row that is only a quote. */
