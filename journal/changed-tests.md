@@ -102,12 +102,12 @@ A checker, a model that wrote none of these, read every removed or altered line 
 
 ## The changes after those
 
-A checker, a model that wrote none of these, read every removed or altered line of the tests from fec0d70 to 2b49e051. It ran the old forms of `NodeSolverTest` and `CsvTest`.
+A checker, a model that wrote none of these, read every removed or altered line of the tests from fec0d70 to 9745cd63. It ran the old forms of `NodeSolverTest` and `CsvTest`.
 Three tests had lost a case, and have it back. `RunFaultsTest`, `JudgingPageTest`, `ConsentTest` and the simulation's `Loader` are as the first checker saw them, and `ForecastTest` has only a new test.
 
 | Test | Change | Ruling |
 |---|---|---|
-| The feeds of `LateCommandTest` and `UndoTest` | Each load has a row | [Follows](bugs/users-idle-load-outlasts-undo.md), but lost the load without rows that another overtakes. That case is back. One without rows no longer stops a load that it overtakes, and the manual says so |
+| The feeds of `LateCommandTest` and `UndoTest` | Each load has a row | [Follows](bugs/users-idle-load-outlasts-undo.md), but lost the loads without rows that overtake or are overtaken. Both cases are back |
 | `NodeSolverTest.climb` | Runs that are set aside climb another shard | With cause: on the same shard the last run now fits. That lost the case of one shard, which `alsoOnTheSchedulesOwnShard` restores |
 | `CsvTest.aMendedRejectKeepsAnId…` | The id `'-x` needs `--verbatim-ids` | [Follows](bugs/files-export-still-deletes-in-part.md), but lost the mended file without the option. That is refused, which the test now pins. The changelog had said that it loads |
 | `UpgradeTest` | The backups of 0.2.0 need `--take-over` and `accept-loss` too, and the bank must be `BEHIND` | Follows, and stricter. The old case expected [a bug](bugs/restored-unmet-bank-passes-for-whole.md), and the answers are compared as before |
@@ -122,13 +122,6 @@ Three tests had lost a case, and have it back. `RunFaultsTest`, `JudgingPageTest
 | `MemoryConsortium` | A rerun doesn't replace its first run as the precedent | Follows the ledger. Its new switches are off in the old tests |
 | `KeepRuleTest`, `IdsTest`, `LoadingTest`, `PostgresTest` | No longer expected to fail, or more cases | Stricter |
 | `PlantedBugs`, `TestLedger`, `ForgottenLoadsTest`, `CoveredRecordsTest`, `LeasePropertiesTest`, `WatermarkCases`, `SolverNightsTest` | A moved method, shared set-up and new tests | As strict: no assertion changed |
-| Test | Change |
-|---|---|
-| `UpgradeTest.theBackupsOfAnEarlierReleaseAreRestoredAndContinued` | The backups of 0.2.0 now need `--take-over` and `accept-loss` too, and both releases' banks must be `BEHIND` before that. The old case had a restored bank pass for whole at a restored ledger, which is [a bug](bugs/restored-unmet-bank-passes-for-whole.md): neither knows what was acknowledged after the backups. The changelog has both steps, and the answers are compared as before |
-| The simulation's `Disasters.strikeInStorm` | A bank that is cut off often goes back to the start of that cut |
-| The simulation's `BorderWatch` | A record that leaves again after its bank's loss is one record without a verdict, not two |
-| `SimRaft.backUp` | A backup has every applied command, also if all members have just restarted. Seed 450 had listed a piece that was compacted away |
-| The history check's `ByteRules` and `RunMeter`, and `CheckerTest` on bytes | Replication is read on the leader's lines only, with a client that asks the leader directly. Heartbeats outside the run and one slow follower are excused, and a run that meets an election is metered anew. A new rule wants every byte that moved during the run. The limits, the workload and the seed are the same. The old rule [counted traffic that is no run's](bugs/bytes-check-counts-others-traffic.md). The new one finds a smaller shortfall |
-| The simulation's `Books` and `BorderWatch` | They no longer read a restore of the ledger as one of its commands |
-| `KeepRuleTest.aChangeThatAnEarlierReleaseMadeIsAMark`, and `PlantedBugs` | The first is no longer expected to fail, and has more assertions. One pattern of the second follows a moved method |
-| `IndexedClusterTest.aNodeWhoseIndexExceedsItsHeapWorksFromDisk` | Before the kill it waits for the manifest of the run's index, not for any manifest, which [was there from the start](bugs/tests-index-killed-before-its-manifest.md). Its workload and assertions are the same |
+| `IndexedClusterTest` | Before the kill it waits for the manifest of the run's index, not for any | As strict, with the same workload and assertions. The old wait [could end too soon](bugs/tests-index-killed-before-its-manifest.md), as `IndexerTest` shows |
+| `MemberFinderTest` | A folder follows a ledger that is founded anew on its first hosts only once its file is deleted | The old case was wrong: [a drill looks the same](bugs/ops-feed-loads-into-drill-on-old-hosts.md). The changelog has the step, and the other cases are kept |
+| `CsvLinesTest`, and three cases of `SetupTest` | One more list, and no longer expected to fail | Stricter |

@@ -364,6 +364,9 @@ class LateCommandTest {
     assertEquals(List.of(), bank.client.openLoads());
     feed(bank, "three").commit();
     assertEquals(Optional.of(ByteString.copyFromUtf8("three")), bank.client.note("watermark"));
+    Load fourth = feed(bank, "four");
+    poll(bank, "quick poll").commit();
+    assertThrows(Unavailable.class, fourth::commit);
   }
 
   @ParameterizedTest
