@@ -18,5 +18,6 @@ The last row can't be decided: a site that was restored on its first hosts says 
 For the same reason a folder is not guarded if it has never been used, or if no member that it remembers is left and a drill has one's host.
 
 **Test** `MemberFinderTest`, whose cases of a drill failed before the fix. Its old case of a ledger that is founded anew on its first hosts now needs the file deleted.
+`norByAFolderThatHasNeverBeenUsed` is expected to fail: such a folder knows no address of the site, and the drill has its keys.
 
 **Cost** One round trip before a command's first call, and up to 4 s if the site is silent. One more step for each folder after a restore on none of the last members' hosts, unless `aloof setup` has rewritten its addresses.

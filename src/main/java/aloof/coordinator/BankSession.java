@@ -64,6 +64,9 @@ final class BankSession {
     /** What the bank's copy of the history is known to hold. */
     volatile long revision;
 
+    /** The history's revision at the welcome. */
+    private long welcomed;
+
     volatile @Nullable BrokenInvariant broken;
 
     Session(Link<ToBank> link, LinkHello hello, LinkMeter meter, LeaderTerm lead) {
@@ -118,11 +121,12 @@ final class BankSession {
       }
       meter.follow(lead.history);
       meter.count(next.link);
+      next.welcomed = lead.history.revision();
       next.link.send(
           ToBank.newBuilder()
               .setWelcome(next.progress.welcome())
               .setOwnNotes(ownNotes)
-              .setRevision(lead.history.revision())
+              .setRevision(next.welcomed)
               .build());
       session = next;
     }
@@ -294,6 +298,12 @@ final class BankSession {
 
   boolean isLinked() {
     return open() != null;
+  }
+
+  /** A copy that has waited refuses its staff until it has the history that it was welcomed with. */
+  synchronized boolean isStillClosed() {
+    Session open = open();
+    return open != null && open.hello.getWaiting() && open.revision < open.welcomed;
   }
 
   /** Whether the bank is linked and its copy of the history lacks this revision. */

@@ -45,7 +45,7 @@ final class Leader {
 
   List<String> unreachable() {
     return lines(lead.ledger.members().names()).stream()
-        .filter(line -> !line.isLinked())
+        .filter(line -> !line.isLinked() || line.isStillClosed())
         .map(BankSession::bank)
         .toList();
   }

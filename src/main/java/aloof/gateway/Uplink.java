@@ -303,6 +303,14 @@ final class Uplink {
       }
     }
 
+    /** The reply ends a take-over, after which a load must not meet a final refusal. */
+    private void beforeSynced() {
+      report();
+      if (self.getWaiting() && equals(current)) {
+        admit();
+      }
+    }
+
     private void confirm(long call) {
       try {
         log.catchUp(Incarnation.CONFIRM_WAIT);
@@ -415,7 +423,7 @@ final class Uplink {
         changed.fire();
       } else if (message.hasSync() || message.hasSolve()) {
         accounts.note(message);
-        scheduler.start("answer the coordinator", () -> host.answer(message, egress, this::report));
+        scheduler.start("answer the coordinator", () -> host.answer(message, egress, this::beforeSynced));
 
       } else if (message.hasTrust()) {
         revocations().receive(message.getTrust());

@@ -78,7 +78,7 @@ final class Disasters {
       putBack(SiteImage.EMPTY, false);
       trial.world.network.heal();
       trial.nemesis.mend();
-      restoreEmptied(earlier > 0 ? images.get(earlier) : now);
+      restoreEmptied(earlier > 0 ? images.get(earlier) : now, this::takeOver);
       release.run();
       started(copyOf(now, "old machines returned"));
       firstLive = images.size();
@@ -131,11 +131,19 @@ final class Disasters {
 
   /** Empties the bank and restores it, and returns once it is the live incarnation. */
   void restore(SiteImage image) {
-    putBack(SiteImage.EMPTY, false);
-    restoreEmptied(image);
+    restore(image, this::takeOver);
   }
 
-  private void restoreEmptied(SiteImage image) {
+  void restore(SiteImage image, Runnable takeOver) {
+    putBack(SiteImage.EMPTY, false);
+    restoreEmptied(image, takeOver);
+  }
+
+  private void takeOver() {
+    trial.analyst.membership.takeOver(site);
+  }
+
+  private void restoreEmptied(SiteImage image, Runnable takeOver) {
     sim.mark("bank restored");
     // The emptied machines may have stood in for the bank by then.
     sim.runFor(sim.millis(5000, 20_000));
@@ -144,7 +152,7 @@ final class Disasters {
     restoreOn(site, image);
     awaitTurnedAway(site);
     trial.finish(
-        "the takeover", List.of(trial.fork(() -> trial.analyst.membership.takeOver(site))));
+        "the takeover", List.of(trial.fork(takeOver)));
     trial.expect("the restored bank to answer", () -> closed(site) == 0);
     sim.runFor(Duration.ofSeconds(5));
     site.closed = false;

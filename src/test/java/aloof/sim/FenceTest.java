@@ -156,6 +156,20 @@ class FenceTest {
   }
 
   @Test
+  void aTakeOverEndsOnlyOnceTheCopyAnswers() {
+    Site copy = line.bank();
+    disasters.restore(
+        disasters.takeImage(),
+        () -> {
+          copy.group.delayReads(Duration.ofSeconds(1));
+          line.trial.analyst.client().takeOver(copy.name);
+          line.sim.check(
+              copy.gateways.values().stream().anyMatch(gateway -> gateway.closed().isEmpty()),
+              "The copy would still refuse a load");
+        });
+  }
+
+  @Test
   void aRestoredDrillOfABankThatHasYetToLinkWaits() {
     Trial joining = new Trial(new Simulation(1), line.world.plan);
     Site bank = joining.world.sites.getFirst();

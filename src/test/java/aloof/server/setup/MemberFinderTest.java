@@ -12,6 +12,7 @@ import aloof.rpc.Method;
 import aloof.rpc.Network;
 import aloof.task.ThreadScheduler;
 import com.google.protobuf.Message;
+import aloof.testing.KnownBug;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -92,6 +93,13 @@ class MemberFinderTest implements Network {
     runOnly(MOVED, DRILL);
     assertFinds(MOVED);
     assertEquals(List.of(), notices);
+  }
+
+  @Test
+  @KnownBug("ops-feed-loads-into-drill-on-old-hosts")
+  void norByAFolderThatHasNeverBeenUsed() {
+    runOnly(MOVED, DRILL);
+    assertFinds(MOVED);
   }
 
   @Test
