@@ -300,7 +300,9 @@ final class BankSession {
     return open() != null;
   }
 
-  /** A copy that has waited refuses its staff until it has the history that it was welcomed with. */
+  /**
+   * A copy that has waited refuses its staff until it has the history that it was welcomed with.
+   */
   synchronized boolean isStillClosed() {
     Session open = open();
     return open != null && open.hello.getWaiting() && open.revision < open.welcomed;

@@ -423,7 +423,8 @@ final class Uplink {
         changed.fire();
       } else if (message.hasSync() || message.hasSolve()) {
         accounts.note(message);
-        scheduler.start("answer the coordinator", () -> host.answer(message, egress, this::beforeSynced));
+        scheduler.start(
+            "answer the coordinator", () -> host.answer(message, egress, this::beforeSynced));
 
       } else if (message.hasTrust()) {
         revocations().receive(message.getTrust());

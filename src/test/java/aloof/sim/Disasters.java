@@ -151,8 +151,7 @@ final class Disasters {
     site.closed = true;
     restoreOn(site, image);
     awaitTurnedAway(site);
-    trial.finish(
-        "the takeover", List.of(trial.fork(takeOver)));
+    trial.finish("the takeover", List.of(trial.fork(takeOver)));
     trial.expect("the restored bank to answer", () -> closed(site) == 0);
     sim.runFor(Duration.ofSeconds(5));
     site.closed = false;
