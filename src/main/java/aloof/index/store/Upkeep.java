@@ -169,6 +169,10 @@ final class Upkeep {
       return;
     }
     Shard shard = newest.get();
+    // A node that has just started may ask a member that is behind, even one that knows no load.
+    if (!rebuild && kept != null && shard.position() < kept.position()) {
+      return;
+    }
     refreshed = shard;
     try (IndexStore.Space space = store.workspace(HEAP_PARTS)) {
       if (kept != null && !rebuild) {

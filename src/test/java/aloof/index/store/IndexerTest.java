@@ -2,6 +2,7 @@ package aloof.index.store;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -289,6 +290,20 @@ class IndexerTest {
     assertEquals(0, run());
   }
 
+  /** A member that is still replaying its log answers a node that has just started. */
+  @Test
+  void soDoesACatalogThatIsBehind() {
+    run();
+    idle(3);
+    Map<String, ByteString> stored = Map.copyOf(disk.image());
+    restart();
+    node.behind = new Shard(TestNode.SHARD, 0, List.of(), node.schema);
+    idle(3);
+    assertEquals(stored.keySet(), disk.image().keySet());
+    node.behind = null;
+    assertEquals(0, run());
+  }
+
   @Test
   void soDoesExplainingAListOfTheLastSchemaThoughNothingWasLoadedSince() {
     Shard old = node.shard();
@@ -296,6 +311,16 @@ class IndexerTest {
     run();
     perform(() -> indexer.store().open(old, 0, false));
     assertEquals(0, run());
+  }
+
+  @Test
+  void theIndexOfALostHistoryIsReplacedThoughItsPositionIsHigher() {
+    idle(3);
+    String blocks = file(".blocks");
+    node.pieces.removeLast();
+    node.behind = new Shard(TestNode.SHARD, 1, List.copyOf(node.pieces), node.schema);
+    idle(310);
+    assertNotEquals(blocks, file(".blocks"));
   }
 
   @Test

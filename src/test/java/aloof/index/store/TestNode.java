@@ -36,6 +36,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /** One partition of drifting records in memory, whose reads are counted. */
 final class TestNode implements IndexedNode {
@@ -46,6 +47,9 @@ final class TestNode implements IndexedNode {
   Schema schema = Generator.SCHEMA;
   Duration sinceRun = Duration.ofDays(1);
   boolean loading;
+
+  /** What the background takes for the newest records instead. */
+  @Nullable Shard behind;
 
   /** Rows read in bulk, which only indexing does. */
   final AtomicLong indexed = new AtomicLong();
@@ -179,12 +183,12 @@ final class TestNode implements IndexedNode {
 
   @Override
   public long revision(List<Integer> partitions) {
-    return position;
+    return behind == null ? position : behind.position();
   }
 
   @Override
   public Optional<Shard> newest(List<Integer> partitions) {
-    return Optional.of(shard());
+    return Optional.of(behind == null ? shard() : behind);
   }
 
   @Override
