@@ -65,6 +65,18 @@ class MariaDbTest extends ServerCases {
     assertTrue(message.contains("cut or altered") && !message.contains("secret"), message);
   }
 
+  @Test
+  void alsoIfTheServerListsNoWarnings() throws SQLException {
+    database.execute("SET GLOBAL max_error_count = 0");
+    try {
+      aResultThatTheServerWarnsAboutIsRefused(
+          "SELECT 1 AS id, CAST(concat('12', 'secret') AS SIGNED) AS a, 2 AS b");
+      assertEquals(1, inBerlin("SELECT 1 AS id, 2 AS a, 3 AS b", AB, options()).rows.size());
+    } finally {
+      database.execute("SET GLOBAL max_error_count = DEFAULT");
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"disable", "trust"})
   void aHostsOwnTlsModeIsRefusedBeforeTheLogin(String mode) throws IOException {

@@ -193,16 +193,23 @@ final class Session implements AutoCloseable {
     if (dialect != Dialect.MYSQL) {
       return;
     }
-    try (Statement statement = connection.createStatement();
-        ResultSet warnings = statement.executeQuery("SHOW WARNINGS")) {
-      while (warnings.next()) {
+    try (Statement statement = connection.createStatement()) {
+      long listed = 0;
+      for (ResultSet warnings = statement.executeQuery("SHOW WARNINGS"); warnings.next(); listed++) {
         if (!warnings.getString(1).equals("Note") && !HARMLESS.contains(warnings.getInt(2))) {
-          // As an error in the data, so that a value in it is left out.
-          throw new SQLException(
-              "it warns that the result may be cut or altered: " + warnings.getString(3), "22000");
+          throw warning(warnings.getString(3));
         }
       }
+      ResultSet count = statement.executeQuery("SHOW COUNT(*) WARNINGS");
+      if (count.next() && count.getLong(1) > listed) {
+        throw warning("raise max_error_count to see why");
+      }
     }
+  }
+
+  /** As an error in the data, so that a value in it is left out. */
+  private static SQLException warning(String text) {
+    return new SQLException("it warns that the result may be cut or altered: " + text, "22000");
   }
 
   @Override
