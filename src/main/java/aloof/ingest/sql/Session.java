@@ -195,7 +195,9 @@ final class Session implements AutoCloseable {
     }
     try (Statement statement = connection.createStatement()) {
       long listed = 0;
-      for (ResultSet warnings = statement.executeQuery("SHOW WARNINGS"); warnings.next(); listed++) {
+      for (ResultSet warnings = statement.executeQuery("SHOW WARNINGS");
+          warnings.next();
+          listed++) {
         if (!warnings.getString(1).equals("Note") && !HARMLESS.contains(warnings.getInt(2))) {
           throw warning(warnings.getString(3));
         }
