@@ -40,6 +40,9 @@ import java.util.stream.Stream;
 public final class Members {
   private static final int SETTLED_MARKS_KEPT = 32;
 
+  /** In place of the awaited copy, where only the operator can end the doubt. */
+  private static final long NOBODY = Long.MIN_VALUE;
+
   private volatile ImmutableSortedMap<String, BankRecord> byName = ImmutableSortedMap.of();
 
   /** The present members, in name order. */
@@ -88,6 +91,10 @@ public final class Members {
       next.setSchema(report.getSchema());
     }
     marks(before).filter(report.getLackingList()::contains).forEach(next::addLost);
+    if (next.getLostCount() > 0) {
+      // Its keep rule may be an older one at the same position, which a whole copy would lack.
+      next.getMarkBuilder().clearRule();
+    }
     Safeguards reported = report.getSafeguards();
     Safeguards.Builder kept = next.getSafeguardsBuilder();
     // Under the same key, the bank may hold a stricter policy that it made of this one.
@@ -124,13 +131,14 @@ public final class Members {
     BankProgress.Builder next = after(before, report.getReport()).toBuilder();
     if (report.getIncarnation() != 0) {
       next.getIncarnationsBuilder().setLinked(report.getIncarnation());
-      if (isAwaited(before.getIncarnations(), report)) {
-        // One that was behind can't name the marks that it lacked, so another is awaited.
-        if (report.getWasBehind()) {
-          next.getIncarnationsBuilder().setAwaited(0);
-        } else {
-          next.getIncarnationsBuilder().clearAwaited();
-        }
+      boolean awaited = isAwaited(before.getIncarnations(), report);
+      if (report.getWasBehind()
+          && before.getIncarnations().hasAwaited()
+          && (awaited || report.getKnewLostLedger())) {
+        // It can't name the marks that it lacked, so no copy can show that it has them.
+        next.getIncarnationsBuilder().setAwaited(NOBODY);
+      } else if (awaited) {
+        next.getIncarnationsBuilder().clearAwaited();
       }
       if (report.getRestored() || !isBehind(next.build())) {
         makeLive(next, report.getIncarnation());

@@ -10,6 +10,7 @@ import aloof.proto.BankProgress;
 import aloof.proto.ChangeSettings;
 import aloof.proto.LedgerCommand;
 import aloof.proto.TakeOver;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -27,16 +28,18 @@ class ForgottenLoadsTest {
   }
 
   private void report(String bank, long copy, long position, boolean knewLostLedger) {
-    long version = progress(bank).getVersion();
-    var report =
-        LedgerCommand.Report.newBuilder()
-            .setBank(bank)
-            .setAfter(version)
-            .setVersion(version + 1)
-            .setIncarnation(copy)
-            .setRestored(copy == RESTORED)
-            .setKnewLostLedger(knewLostLedger);
+    report(bank, from(copy, position).setKnewLostLedger(knewLostLedger));
+  }
+
+  private static LedgerCommand.Report.Builder from(long copy, long position) {
+    var report = LedgerCommand.Report.newBuilder().setIncarnation(copy).setRestored(copy == RESTORED);
     report.getReportBuilder().getMarkBuilder().setPosition(position).setStamp(position);
+    return report;
+  }
+
+  private void report(String bank, LedgerCommand.Report.Builder report) {
+    long version = progress(bank).getVersion();
+    report.setBank(bank).setAfter(version).setVersion(version + 1);
     test.apply(LeaderTerm.command().setReport(report));
   }
 
@@ -108,6 +111,32 @@ class ForgottenLoadsTest {
     assertTrue(Members.awaitsWordOnRestores(progress("c")));
     report("c", LIVE, 5, true);
     assertFalse(isBehind("c"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {LIVE, EMPTIED})
+  void oldFoldersDoNotEndALossThatTheLostLedgerKnewOf(long told) {
+    report("a", LIVE, 5, false);
+    restoreLedger();
+    report("a", from(told, 0).setKnewLostLedger(true).setWasBehind(true));
+    report("a", EMPTIED, 0, false);
+    report("a", LIVE, 5, true);
+    assertTrue(isBehind("a"));
+    test.change(ChangeSettings.newBuilder().setAcceptLoss("a"));
+    assertFalse(isBehind("a"));
+  }
+
+  @Test
+  void theKeepRuleOfACopyThatIsBehindIsNotAskedOfTheNext() {
+    for (long rule : List.of(90L, 10L, 90L)) {
+      var report = from(LIVE, 5);
+      report.getReportBuilder().getMarkBuilder().setRule(rule);
+      Members.marks(progress("a"))
+          .filter(mark -> mark.getRule() != 0 && mark.getRule() != rule)
+          .forEach(report.getReportBuilder()::addLacking);
+      report("a", report);
+      assertEquals(rule == 10, isBehind("a"));
+    }
   }
 
   @Test
