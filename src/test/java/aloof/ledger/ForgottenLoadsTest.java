@@ -32,7 +32,8 @@ class ForgottenLoadsTest {
   }
 
   private static LedgerCommand.Report.Builder from(long copy, long position) {
-    var report = LedgerCommand.Report.newBuilder().setIncarnation(copy).setRestored(copy == RESTORED);
+    var report =
+        LedgerCommand.Report.newBuilder().setIncarnation(copy).setRestored(copy == RESTORED);
     report.getReportBuilder().getMarkBuilder().setPosition(position).setStamp(position);
     return report;
   }
