@@ -8,6 +8,6 @@
 
 **Fix.** It also asks for their number, and refuses if one is not listed. That changes no setting, for which a user might lack the right.
 
-**Test.** `MariaDbTest.alsoIfTheServerListsNoWarnings`, which fails without the fix. It was not run on MySQL.
+**Test.** `MariaDbTest.alsoIfTheServerListsNoWarnings`, which fails without the fix. A plain load, a feed and a cast that truncates were also run once on MySQL 9.6.
 
 **Cost.** One more round trip a statement. A harmless warning that the server doesn't list refuses the load too.

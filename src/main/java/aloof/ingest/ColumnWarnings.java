@@ -24,6 +24,7 @@ final class ColumnWarnings {
   private long changedIds;
   private boolean guardedIds;
   private String lastId = "";
+  private String lastGoodId = "";
   private long untimed;
   private long atEpoch;
   private boolean instants;
@@ -33,6 +34,11 @@ final class ColumnWarnings {
     changedIds += Ids.looksChanged(id) ? 1 : 0;
     guardedIds |= SpreadsheetGuard.isGuarded(id);
     lastId = id;
+  }
+
+  /** The row of the last id was not rejected, as a footer under the totals is. */
+  void acceptRow() {
+    lastGoodId = lastId;
   }
 
   void addTime(@Nullable Object cell, long millis) {
@@ -53,6 +59,7 @@ final class ColumnWarnings {
     changedIds += later.changedIds;
     guardedIds |= later.guardedIds;
     lastId = later.textIds > 0 ? later.lastId : lastId;
+    lastGoodId = later.lastGoodId.isEmpty() ? lastGoodId : later.lastGoodId;
     untimed += later.untimed;
     atEpoch += later.atEpoch;
     instants |= later.instants;
@@ -79,7 +86,7 @@ final class ColumnWarnings {
               + ": an id has an apostrophe in front, as in an export for spreadsheets. Remove those or export plain CSV, or give --verbatim-ids if they are right.");
     }
     // With text ids, a spreadsheet's line of sums passes for a record, and would lead the list.
-    if (TOTALS.matcher(lastId).matches()) {
+    if (TOTALS.matcher(lastId).matches() || TOTALS.matcher(lastGoodId).matches()) {
       throw new Refusal(
           table
               + " ends in a line of totals. Remove it, or give --verbatim-ids if it is a record.");

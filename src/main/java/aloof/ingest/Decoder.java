@@ -213,6 +213,7 @@ final class Decoder {
       if (!allSafe(at)) {
         readWithCare(row, at);
       }
+      columnWarnings.acceptRow();
       return true;
     } catch (BadCell bad) {
       String subject = item > 0 ? "item " + item + " " : "the value ";

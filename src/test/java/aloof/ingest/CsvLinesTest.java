@@ -107,6 +107,12 @@ class CsvLinesTest {
     assertRefused("line 3: a second header", () -> withRejects(TEXT, text));
   }
 
+  @Test
+  @KnownBug("conn-renamed-second-header-is-a-bad-row")
+  void orByNoneOfThem() {
+    assertRefused("a second header", () -> withRejects(AB, "id,a,b\n1,2,3\nkey,y,x\n2,5,4\n"));
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {

@@ -18,6 +18,7 @@ import aloof.model.Schema;
 import com.google.common.primitives.Bytes;
 import io.airlift.compress.zstd.ZstdOutputStream;
 import java.io.ByteArrayOutputStream;
+import aloof.testing.KnownBug;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.math.BigDecimal;
@@ -219,6 +220,20 @@ class CsvTest {
     Path file = file("id,a,b\nx,1,2\nTotal,1,2\n");
     assertRefused("line of totals", () -> Scanned.of(TEXT, file));
     assertEquals(2, Scanned.of(TEXT, file, options("verbatimIds", "")).rows.size());
+  }
+
+  @Test
+  void norIfARejectedFooterFollowsIt() throws IOException {
+    Path file = file("id,a,b\nx,1,2\nTotal,1,2\nPrinted on Monday,,\n");
+    Path rejects = file.resolveSibling("rejects.csv");
+    assertRefused("line of totals", () -> Scanned.of(TEXT, file, options(), rejects));
+  }
+
+  @Test
+  @KnownBug("conn-footer-lets-totals-load")
+  void norIfAGoodRowDoes() throws IOException {
+    Path file = file("id,a,b\nx,1,2\ny,3,4\nTotal,4,6\nAverage,2,3\n");
+    assertRefused("line of totals", () -> Scanned.of(TEXT, file));
   }
 
   @Test
