@@ -38,14 +38,10 @@ final class ProcessList {
     return append(cluster, freeName(cluster, machine.bank(), _ -> false), machine, member);
   }
 
-  /**
-   * For a running bank. Its catalog may know a machine that the folder has forgotten, and has only
-   * the key of, as retired or as moved. So that name is not given out again.
-   */
+  /** For a bank that has its group, under a name that has not been used. */
   static ProcessEntry appendJoiner(
-      ClusterConfig.Builder cluster, Machine machine, FolderPaths layout) {
-    String name = freeName(cluster, machine.bank(), used -> layout.process(used).exist());
-    return append(cluster, name, machine, false);
+      ClusterConfig.Builder cluster, Machine machine, Predicate<String> used) {
+    return append(cluster, freeName(cluster, machine.bank(), used), machine, false);
   }
 
   static ProcessEntry append(

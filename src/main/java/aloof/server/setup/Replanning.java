@@ -6,29 +6,27 @@ import static aloof.server.setup.ProcessList.peers;
 import aloof.model.Refusal;
 import aloof.proto.ClusterConfig;
 import aloof.proto.PeerAddress;
-import aloof.proto.ProcessConfig;
 import aloof.proto.ProcessEntry;
-import aloof.server.process.Configs;
 import aloof.server.setup.ConsortiumPlan.Machine;
-import java.nio.file.Files;
+import com.google.common.hash.Hashing;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 
 /** What a new hosts file means for a folder. A site's lines stand for its machines in order. */
 final class Replanning {
-  private final FolderPaths layout;
+  private final KeyIssuer keys;
   private final ClusterConfig before;
   private final ConsortiumPlan plan;
   private final List<String> sites;
   private final Set<String> elsewhere = new HashSet<>();
 
-  Replanning(FolderPaths layout, ClusterConfig before, ConsortiumPlan plan) {
+  Replanning(KeyIssuer keys, ClusterConfig before, ConsortiumPlan plan) {
     var _ = ProcessList.describe(plan);
-    this.layout = layout;
+    this.keys = keys;
     this.before = before;
     this.plan = plan;
     sites = plan.machines().stream().map(Machine::bank).distinct().toList();
@@ -41,22 +39,33 @@ final class Replanning {
   }
 
   /**
-   * A running site moves one machine at a time. A line that stays proves nothing, since it may be a
-   * dead machine's.
+   * A running site moves one machine at a time, and keeps another that it has not given up. More
+   * lines that stay prove nothing, since they may be dead machines'.
    */
   private boolean leaves(String site) {
-    int moved = moved(site).size();
-    int kept = Math.min(lines(site).size(), peers(before, site).size()) - moved;
-    return moved > Math.min(1, kept);
+    List<String> givenUp = keys.revoked();
+    List<String> listed = addresses(site);
+    return moved(site).size() > 1
+        || (!peers(before, site).isEmpty()
+            && peers(before, site).stream()
+                .filter(peer -> !givenUp.contains(peer.getName()))
+                .noneMatch(peer -> listed.contains(peer.getAddress())));
   }
 
-  /** A bank that a move has left with a small group gets three members back with further lines. */
+  /** A site that a move has left with a small group gets three members back with further lines. */
   private boolean outgrowsItsSpare(String site) {
-    return !site.isEmpty()
+    return before.containsPlaces(site)
         && lines(site).size() > peers(before, site).size()
-        && firstConfig(site)
-            .filter(config -> config.getPlace() != 0 && config.getMembersCount() < GATEWAYS)
-            .isPresent();
+        && members(site) < GATEWAYS;
+  }
+
+  /**
+   * The old place goes into it, since the site may have been on these hosts before. That is taken
+   * from the file that is written last, so a repeat after a failure gives the same.
+   */
+  private long newPlace(String site) {
+    String move = before.getPlacesOrDefault(site, 0) + " " + String.join(" ", addresses(site));
+    return Hashing.sha256().hashString(move, StandardCharsets.UTF_8).asLong();
   }
 
   /**
@@ -65,6 +74,7 @@ final class Replanning {
    */
   ClusterConfig cluster() {
     var cluster = before.toBuilder().clearProcesses().setSchema(plan.schema().toMessage());
+    elsewhere.forEach(site -> cluster.putPlaces(site, newPlace(site)));
     for (ProcessEntry entry : before.getProcessesList()) {
       String site = entry.getBank();
       int line = peers(cluster, site).size();
@@ -87,7 +97,7 @@ final class Replanning {
               ProcessList.append(cluster, further).getName()
                   + " can't be added: only a bank that is set up here can grow.");
         } else {
-          ProcessList.appendJoiner(cluster, further, layout);
+          ProcessList.appendJoiner(cluster, further, _ -> false);
         }
       }
     }
@@ -96,32 +106,39 @@ final class Replanning {
 
   /** For the sites whose configs are in the folder. */
   List<String> advice() {
-    List<String> advice = new ArrayList<>();
-    for (String site : sites) {
-      firstConfig(site).ifPresent(config -> advise(site, config.getMembersCount(), advice));
-    }
-    return advice;
+    return sites.stream()
+        .filter(keys::holds)
+        .flatMap(
+            site ->
+                isElsewhere(site)
+                    ? adviceOnLeaving(site).stream()
+                    : moved(site).stream().map(name -> adviceOnMoving(site, name)))
+        .toList();
   }
 
-  private void advise(String site, int members, List<String> advice) {
-    if (!isElsewhere(site)) {
-      moved(site)
-          .forEach(
-              name ->
-                  advice.add(
-                      name
-                          + " moves within its running site. Stop its old host, and start it before you restart the others."));
-      return;
-    }
-    String subject = site.isEmpty() ? "The ledger" : "Bank " + site;
+  private static String adviceOnMoving(String site, String name) {
+    return site.isEmpty()
+        ? name
+            + " has a new host. Unless the ledger is to be restored, run aloof coordinators --move before you start it."
+        : name
+            + " moves within its running site. Stop its old host, and start it before you restart the others.";
+  }
+
+  private List<String> adviceOnLeaving(String site) {
+    List<String> advice = new ArrayList<>();
     advice.add(
-        subject + " is now at another place. Start all its machines with their new configs.");
+        (site.isEmpty() ? "The ledger" : "Bank " + site)
+            + " is now at another place. Stop its old hosts first, unless this is a drill. Then start all its machines with their new configs.");
     int seats = Math.min(GATEWAYS, lines(site).size());
-    if (seats != members) {
+    if (seats != members(site)) {
       advice.add(
           "Its Raft group goes from %d to %d members, so start them empty, and restore a backup."
-              .formatted(members, seats));
+              .formatted(members(site), seats));
     }
+    if (site.isEmpty()) {
+      advice.add("Each bank that is to follow it repeats aloof setup site with the new hosts.");
+    }
+    return advice;
   }
 
   /** The names of those whose lines have an address that is new to the site. */
@@ -139,11 +156,15 @@ final class Replanning {
     return plan.machines().stream().filter(machine -> machine.bank().equals(site)).toList();
   }
 
-  private Optional<ProcessConfig> firstConfig(String site) {
-    return peers(before, site).stream()
-        .findFirst()
-        .map(first -> layout.config(first.getName()))
-        .filter(Files::exists)
-        .map(file -> Configs.read(file, ProcessConfig.getDefaultInstance()));
+  private List<String> addresses(String site) {
+    return lines(site).stream().map(Machine::address).toList();
+  }
+
+  private int members(String site) {
+    return MemberFinder.founders(
+            before.getProcessesList().stream()
+                .filter(entry -> entry.getBank().equals(site))
+                .toList())
+        .size();
   }
 }

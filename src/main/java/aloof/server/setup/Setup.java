@@ -19,11 +19,8 @@ import aloof.server.process.Configs;
 import aloof.server.setup.ConsortiumPlan.Machine;
 import aloof.server.setup.FolderPaths.KeyFiles;
 import aloof.web.state.Tokens;
-import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
-import com.google.common.hash.Hashing;
 import com.google.common.net.HostAndPort;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;
@@ -70,7 +67,7 @@ public final class Setup {
   /** What the operator must know about the moves that {@link #write} would make. */
   public List<String> advice(ConsortiumPlan plan) {
     return Files.exists(layout.cluster())
-        ? new Replanning(layout, ClusterFolder.readConfig(layout), plan).advice()
+        ? new Replanning(keys, ClusterFolder.readConfig(layout), plan).advice()
         : List.of();
   }
 
@@ -100,7 +97,9 @@ public final class Setup {
     if (machine.bank().isEmpty() || peers.isEmpty() || !keys.holds(machine.bank())) {
       throw new Refusal(layout.dir() + " holds no authority of a bank '" + machine.bank() + "'.");
     }
-    ProcessEntry entry = ProcessList.appendJoiner(cluster, machine, layout);
+    // The catalog may know a machine that the folder has forgotten as retired or as moved.
+    ProcessEntry entry =
+        ProcessList.appendJoiner(cluster, machine, name -> layout.process(name).exist());
     writeJoiner(entry, cluster.build());
     Configs.write(layout.cluster(), cluster.build());
     return entry;
@@ -170,7 +169,7 @@ public final class Setup {
   /** Machines keep their names and roles, and take their addresses from the plan in its order. */
   private List<ProcessEntry> update(ConsortiumPlan plan, List<Path> trusted) {
     ClusterConfig before = ClusterFolder.readConfig(layout);
-    Replanning change = new Replanning(layout, before, plan);
+    Replanning change = new Replanning(keys, before, plan);
     ClusterConfig cluster = change.cluster();
     List<String> banks = writeAuthorities(plan, trusted);
     equipStandbys(_ -> true);
@@ -217,13 +216,11 @@ public final class Setup {
 
   /**
    * The data folders may come along, and any machine may hold a seat in them, so the config names
-   * all. The old place goes into the new one, since the site may have been on these hosts before.
+   * all.
    */
   private static void relocate(ProcessConfig.Builder config, ClusterConfig cluster, String site) {
     List<PeerAddress> all = peers(cluster, site);
-    String addresses = String.join(" ", Lists.transform(all, PeerAddress::getAddress));
-    String move = config.getPlace() + " " + addresses;
-    config.setPlace(Hashing.sha256().hashString(move, StandardCharsets.UTF_8).asLong());
+    config.setPlace(cluster.getPlacesOrThrow(site));
     int seats = Math.min(GATEWAYS, all.size());
     boolean regrown = config.getMembersCount() < seats;
     config.clearMembers().addAllMembers(all.subList(0, seats));

@@ -88,6 +88,16 @@ class SetupTest {
     return Credentials.load(files.certificate(), files.key(), layout.authorities());
   }
 
+  private static void revoke(FolderPaths layout, String name) {
+    var revocation =
+        Revocation.newBuilder()
+            .setName(name)
+            .setSerial(Authority.serialOf(credentials(layout, name).certificate()));
+    TrustNote note = TrustNote.newBuilder().addRevoked(revocation).build();
+    TrustKeeper.store(
+        layout.revocations("north"), List.of(new KeyIssuer(layout).authority("north").sign(note)));
+  }
+
   private static void refused(String reason, Executable action) {
     String message = assertThrows(Refusal.class, action).getMessage();
     assertTrue(message.contains(reason), message);
@@ -246,6 +256,53 @@ class SetupTest {
   }
 
   @Test
+  void aDrillOnAHostThatWasGivenUpAndANewOneIsAtAnotherPlace() throws IOException {
+    FolderPaths layout = trial();
+    revoke(layout, "north-node-01");
+    String two = HOSTS.replaceAll("n[34] north\n", "").replace("n2 ", "drill ");
+    new Setup(layout.dir()).write(plan(two), List.of());
+    assertNotEquals(0, place(layout));
+  }
+
+  @Test
+  void aMoveThatIsRepeatedAfterAFailureEndsAtOnePlace() throws IOException {
+    FolderPaths layout = trial();
+    Path last = layout.config("north-node-04");
+    String sound = Files.readString(last);
+    Files.writeString(last, sound + "typo\n");
+    assertThrows(Refusal.class, () -> move(layout, HOSTS, "new"));
+    Files.writeString(last, sound);
+    move(layout, HOSTS, "new");
+    assertEquals(place(layout), config(layout, "north-node-04").getPlace());
+  }
+
+  @Test
+  void aLineThatAMoveLackedAtFirstGetsItsNameBack() throws IOException {
+    FolderPaths layout = trial();
+    move(layout, HOSTS.replace("n4 north\n", ""), "new");
+    move(layout, HOSTS, "new");
+    assertTrue(Files.exists(layout.config("north-node-04")));
+  }
+
+  @Test
+  void aLedgerGetsThreeCoordinatorsBackOnItsSpareAndTwoMore() throws IOException {
+    FolderPaths layout = trial();
+    Setup setup = new Setup(layout.dir());
+    setup.write(plan("hub coordinator\nn1 north\n"), List.of());
+    ConsortiumPlan three = plan(HOSTS.replace("c1 ", "hub "));
+    String advice = String.join(" ", setup.advice(three));
+    assertTrue(advice.contains("Stop its old hosts") && advice.contains("Each bank"), advice);
+    setup.write(three, List.of());
+    assertEquals(3, config(layout, "coordinator-1").getMembersCount());
+  }
+
+  @Test
+  void aRunningLedgerIsToldToMoveItsCoordinatorByCommand() throws IOException {
+    List<String> advice = new Setup(trial().dir()).advice(plan(HOSTS.replace("c1 ", "c4 ")));
+    assertTrue(advice.getFirst().contains("aloof coordinators --move"), advice::toString);
+  }
+
+  @Test
   void anAddedMachineDoesNotGetAForgottenOnesName() throws IOException {
     FolderPaths layout = trial();
     move(layout, HOSTS.replace("n4 north\n", ""), "new");
@@ -394,14 +451,7 @@ class SetupTest {
     FolderPaths layout = trial();
     String name = "north-node-04";
     KeyIssuer keys = new KeyIssuer(layout);
-    var revocation =
-        Revocation.newBuilder()
-            .setName(name)
-            .setSerial(Authority.serialOf(credentials(layout, name).certificate()));
-    TrustKeeper.store(
-        layout.revocations("north"),
-        List.of(
-            keys.authority("north").sign(TrustNote.newBuilder().addRevoked(revocation).build())));
+    revoke(layout, name);
     List<Path> files = List.of(layout.process(name).key(), layout.https(name).key());
     List<String> before = read(files);
 
