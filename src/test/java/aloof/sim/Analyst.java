@@ -340,7 +340,7 @@ final class Analyst {
                   || lacksItsRecord(run)
                   || membership.explains(run.getReason())
                   || tooFew(question);
-          case INCOMPLETE -> late(run) || capped(run) || membership.explains(run);
+          case INCOMPLETE -> late(run) || capped(run) || lostItsLog(run) || membership.explains(run);
           default -> false;
         };
     sim.check(justified, "A run ended without cause: %s", run);
@@ -366,6 +366,15 @@ final class Analyst {
     long ended = run.getEndedAt() < run.getRequestedAt() ? Long.MAX_VALUE : run.getEndedAt();
     long now = Math.min(ended, process.now().toEpochMilli());
     return now + doubt >= run.getDeadline();
+  }
+
+  /** A bank that was put back may have all its loads, and lack only what it has logged since. */
+  private boolean lostItsLog(RunRecord run) {
+    return world.sites.stream()
+        .anyMatch(
+            site ->
+                referee.books(site).losses > 0
+                    && run.getReason().startsWith(site.name + " has lost its log"));
   }
 
   private boolean capped(RunRecord run) {
