@@ -340,7 +340,8 @@ final class Analyst {
                   || lacksItsRecord(run)
                   || membership.explains(run.getReason())
                   || tooFew(question);
-          case INCOMPLETE -> late(run) || capped(run) || lostItsLog(run) || membership.explains(run);
+          case INCOMPLETE ->
+              late(run) || capped(run) || lostItsLog(run) || membership.explains(run);
           default -> false;
         };
     sim.check(justified, "A run ended without cause: %s", run);
