@@ -2,8 +2,10 @@ package aloof.coordinator;
 
 import aloof.ledger.History;
 import aloof.ledger.Ledger;
+import aloof.ledger.RunResult;
 import aloof.proto.Question;
 import aloof.proto.RunRecord;
+import aloof.proto.SnapshotRecord;
 import aloof.proto.TimeWindow;
 import aloof.solve.coordinator.RunKeeper.Precedent;
 import java.time.Duration;
@@ -19,6 +21,9 @@ final class Precedents {
 
   /** Windows whose lengths differ by less than this share hold about as many records. */
   private static final double ALIKE = 0.1;
+
+  /** The list of a window with fewer records for each of its places ends among ordinary ones. */
+  private static final long THIN = 16;
 
   private Precedents() {}
 
@@ -47,7 +52,38 @@ final class Precedents {
                     ? history.newestRun(since, like.and(Precedents::isScheduled))
                     : Optional.empty())
         .or(() -> history.newestRun(since, like))
-        .map(earlier -> new Precedent(earlier.getQuestion(), history.list(earlier)));
+        .map(
+            earlier ->
+                new Precedent(
+                    earlier.getQuestion(),
+                    misleads(earlier, run, history) ? List.of() : history.list(earlier)));
+  }
+
+  /**
+   * Whether a list may end far under the run's cut-off. The banks would then take on so many
+   * records at once that a node may refuse the run, which would leave that list to the next too.
+   */
+  private static boolean misleads(RunRecord earlier, RunRecord run, History history) {
+    Question old = earlier.getQuestion();
+    Question now = run.getQuestion();
+    if (Precedent.isRepeated(old, now)) {
+      return false;
+    }
+    boolean thin = old.hasWindow() && RunResult.recordsInWindow(earlier) < THIN * old.getTop();
+    Predicate<RunRecord> refused =
+        later ->
+            later.getStatus() == RunRecord.Status.REFUSED
+                && later.getQuestion().getRun() > old.getRun()
+                && alike(later.getQuestion(), now)
+                && later.getStanding().getName().equals(run.getStanding().getName())
+                && later.getRequestedBy().equals(run.getRequestedBy());
+    return thin
+        || !schema(old, history).equals(schema(now, history))
+        || history.newestRun(earlier.getRequestedAt(), refused).isPresent();
+  }
+
+  private static Optional<Integer> schema(Question question, History history) {
+    return history.snapshot(question.getSnapshot()).map(SnapshotRecord::getSchemaVersion);
   }
 
   private static boolean isScheduled(RunRecord run) {

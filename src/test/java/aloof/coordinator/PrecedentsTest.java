@@ -31,6 +31,46 @@ class PrecedentsTest {
     assertEquals(last, Precedents.find(night, test.history).orElseThrow().question().getRun());
   }
 
+  private static int entries(TestLedger test, long run) {
+    return Precedents.find(test.ledger.run(run), test.history).orElseThrow().list().size();
+  }
+
+  @Test
+  void aListOfAnotherSchemaGivesNoFloor() {
+    TestLedger test = new TestLedger();
+    test.commit(test.night(top(2)));
+    test.rescale();
+    long night = test.night(top(2));
+    assertEquals(0, entries(test, night));
+    test.commit(night);
+    assertEquals(2, entries(test, test.night(top(2))));
+  }
+
+  @Test
+  void aListOfAThinWindowGivesAFloorOnlyToItsRepeat() {
+    TestLedger test = new TestLedger();
+    var question = top(1000);
+    question.getWindowBuilder().setSince(1).setUntil(2);
+    long first = test.commit(test.start(Ledger.OPERATOR, question));
+    assertEquals(0, entries(test, test.start(Ledger.OPERATOR, question)));
+    question.setSnapshot(test.ledger.run(first).getQuestion().getSnapshot());
+    assertEquals(1000, entries(test, test.start(Ledger.OPERATOR, question)));
+  }
+
+  @Test
+  void aNightDoesWithoutTheFloorOnWhichTheLastWasRefused() {
+    TestLedger test = new TestLedger();
+    test.commit(test.night(top(2)));
+    test.end(test.start(Ledger.OPERATOR, top(2)), RunRecord.Status.REFUSED);
+    long refused = test.night(top(2));
+    assertEquals(2, entries(test, refused));
+    test.end(refused, RunRecord.Status.REFUSED);
+    long next = test.night(top(2));
+    assertEquals(0, entries(test, next));
+    test.commit(next);
+    assertEquals(2, entries(test, test.night(top(2))));
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {-1, 1})
   void aLaterRerunOfAWindowWithNoEndFollowsTheFirstRun(long hoursToItsStart) {

@@ -78,6 +78,17 @@ public final class TestLedger {
     change(ChangeSettings.newBuilder().setAdmit(AdmitBank.newBuilder().setName(bank)));
   }
 
+  /** Puts a second version of the schema in force. */
+  public void rescale() {
+    var schema = Schema.numbered(1, false).toMessage().toBuilder().setScales(0, 0.5);
+    change(ChangeSettings.newBuilder().setSchema(schema));
+    for (String bank : List.of("a", "b")) {
+      var report = LedgerCommand.Report.newBuilder().setBank(bank);
+      report.getReportBuilder().getSchemaBuilder().setVersion(2).setReady(true);
+      apply(LeaderTerm.command().setReport(report));
+    }
+  }
+
   public static Question.Builder top(int top) {
     return Question.newBuilder().setTop(top).setNeighbors(50);
   }

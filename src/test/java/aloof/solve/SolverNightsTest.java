@@ -1,5 +1,6 @@
 package aloof.solve;
 
+import static aloof.solve.Orders.inOrders;
 import static aloof.solve.Orders.inSeveralOrders;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -146,6 +147,26 @@ class SolverNightsTest {
     assertTrue(
         next.disclosed() <= 1.02 * first.disclosed(),
         next.disclosed() + " after " + first.disclosed());
+  }
+
+  @Test
+  @KnownBug("admin-low-floor-loses-every-night")
+  void aNightDoesWithoutAFloorFromFarFewerRecords() {
+    inOrders(
+        1,
+        threads -> {
+          var consortium = consortium("cards", 200, 2, 2, threads);
+          var question = Question.newBuilder().setTop(200).setNeighbors(K);
+          var _ = consortium.run(question);
+          consortium.data.forEach(bank -> bank.forEach(List::clear));
+          consortium.generate(new Generator(Workload.named("cards"), 9, 100_000, 2, false));
+          consortium.nodeBytes.reset();
+          var _ = consortium.run(question);
+          long warm = consortium.nodeBytes.sumThenReset();
+          var _ = consortium.run(question.setCold(true));
+          long cold = consortium.nodeBytes.sum();
+          assertTrue(warm < 1.5 * cold, warm + " bytes within the banks, and cold " + cold);
+        });
   }
 
   @Test

@@ -26,7 +26,7 @@ public interface RunKeeper {
     return 0;
   }
 
-  /** A committed run of a like question. */
+  /** A committed run of a like question. Its list is left out if it is no guide to the cut-off. */
   record Precedent(Question question, List<Entry> list) {
     /** Whether a like question is the same one, on the same snapshot. */
     public static boolean isRepeated(Question earlier, Question now) {
