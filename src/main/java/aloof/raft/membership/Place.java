@@ -14,7 +14,7 @@ public record Place(long id, Map<String, String> addresses) {
   static final Place UNKNOWN = new Place(0, Map.of());
 
   /** In a domain that never resolves. */
-  private static final String NOWHERE = "gone.invalid:1";
+  public static final String NOWHERE = "gone.invalid:1";
 
   boolean isApartFrom(long other) {
     return !equals(UNKNOWN) && id != other;

@@ -79,9 +79,13 @@ public final class Seats {
 
   /** A copy of a member at another address has no seat, unless its own config says so. */
   public static Optional<SeatHolder> heldBy(Member process, Seating known) {
+    return named(process.name(), known)
+        .filter(holder -> known.getVersion() == 0 || holder.getAddress().equals(process.address()));
+  }
+
+  public static Optional<SeatHolder> named(String name, Seating known) {
     return known.getHoldersList().stream()
-        .filter(holder -> holder.getName().equals(process.name()))
-        .filter(holder -> known.getVersion() == 0 || holder.getAddress().equals(process.address()))
+        .filter(holder -> holder.getName().equals(name))
         .findFirst();
   }
 

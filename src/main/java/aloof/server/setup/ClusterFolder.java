@@ -327,6 +327,7 @@ public final class ClusterFolder implements AutoCloseable {
                 config.getProcessesList().stream()
                     .filter(entry -> entry.getBank().equals(site))
                     .toList(),
+                config.getPlacesOrDefault(site, 0),
                 new SeatingFile(layout.seating(site)),
                 () -> holds(site) ? network(site) : backup(site),
                 scheduler,

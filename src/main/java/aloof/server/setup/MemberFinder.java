@@ -4,6 +4,7 @@ import aloof.model.Refusal;
 import aloof.proto.ProcessEntry;
 import aloof.proto.Seating;
 import aloof.raft.membership.Member;
+import aloof.raft.membership.Place;
 import aloof.raft.membership.SeatGossip;
 import aloof.raft.membership.SeatingFile;
 import aloof.raft.membership.Seats;
@@ -16,7 +17,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
@@ -27,18 +30,21 @@ import java.util.function.Supplier;
  *
  * <p>A drill may run on any host that the site has left, and would acknowledge loads. So a folder
  * stays with the copy that it remembers. It goes over to another only if that answers at a
- * remembered member's address, and its own copy nowhere.
+ * remembered member's address, and its own copy nowhere. It never calls a copy at another {@link
+ * Place} than the one that it was written for.
  */
 public final class MemberFinder {
   private static final Duration WAIT = Duration.ofSeconds(2);
 
   private final List<ProcessEntry> processes;
+  private final long place;
   private final SeatingFile memo;
   private final Supplier<Network> network;
   private final Scheduler scheduler;
   private final Consumer<String> notices;
 
   // Guarded by this.
+  private final Set<String> atOtherPlaces = new TreeSet<>();
   private Seating remembered;
   private Seating current;
   private boolean unsaved;
@@ -52,17 +58,19 @@ public final class MemberFinder {
    */
   MemberFinder(
       List<ProcessEntry> processes,
+      long place,
       SeatingFile memo,
       Supplier<Network> network,
       Scheduler scheduler,
       Consumer<String> notices) {
     this.processes = processes;
+    this.place = place;
     this.memo = memo;
     this.network = network;
     this.scheduler = scheduler;
     this.notices = notices;
     Seating stored = memo.read();
-    remembered = stored.getHoldersCount() > 0 ? stored : new Seats(founders(processes)).current();
+    remembered = stored.getHoldersCount() > 0 && stored.getPlace() == place ? stored : new Seats(founders(processes)).current();
     current = remembered;
     nextLook = scheduler.nanos() + WAIT.toNanos();
   }
@@ -77,7 +85,24 @@ public final class MemberFinder {
 
   /** Without asking anyone. */
   synchronized List<String> known() {
-    return Seats.addresses(current);
+    return Seats.addresses(callable());
+  }
+
+  private synchronized Seating callable() {
+    Seating.Builder seating = current.toBuilder();
+    seating.getHoldersBuilderList().stream()
+        .filter(holder -> atOtherPlaces.contains(holder.getAddress()))
+        .forEach(holder -> holder.setAddress(Place.NOWHERE));
+    return seating.build();
+  }
+
+  private synchronized boolean isAtOwnPlace(String address, Seating told) {
+    if (told.getPlace() == place) {
+      atOtherPlaces.remove(address);
+      return true;
+    }
+    atOtherPlaces.add(address);
+    return false;
   }
 
   /** The same, but it asks before the first call, and then in the background now and then. */
@@ -104,13 +129,17 @@ public final class MemberFinder {
 
   /** Another command of the folder may have followed the site further. */
   private synchronized Seating recall() {
-    advance(memo.read());
+    Seating stored = memo.read();
+    if (stored.getPlace() == place && stored.getVersion() > remembered.getVersion()) {
+      advance(stored);
+    }
     return remembered;
   }
 
   private synchronized void advance(Seating told) {
+    // At the same version too: until a seat is handed over, the members' configs say where it is.
     if (continues(told, remembered)) {
-      remember(told.getVersion() > remembered.getVersion() ? told : remembered);
+      remember(told);
     }
   }
 
@@ -127,16 +156,22 @@ public final class MemberFinder {
   private synchronized Seating result() {
     asked = true;
     unsaved = unsaved && !memo.write(remembered);
-    return current;
+    return callable();
   }
 
-  private synchronized void warn(String address) {
-    if (!warned) {
-      warned = true;
-      notices.accept(
-          "The site is silent at %s, and another copy of it answers at %s. Unless that is a drill, delete %s and try again."
-              .formatted(String.join(", ", known()), address, memo.path()));
+  private synchronized void warn(Optional<String> stranger) {
+    if (warned || (stranger.isEmpty() && atOtherPlaces.isEmpty())) {
+      return;
     }
+    warned = true;
+    notices.accept(
+        "The site is silent at %s, and another copy of it answers at %s. Unless that is a drill, %s and try again."
+            .formatted(
+                String.join(", ", Seats.addresses(current)),
+                stranger.orElseGet(() -> String.join(", ", atOtherPlaces)),
+                stranger.isPresent()
+                    ? "delete " + memo.path()
+                    : "have this folder written anew with aloof setup key or setup site,"));
   }
 
   private synchronized boolean hasAsked() {
@@ -151,11 +186,9 @@ public final class MemberFinder {
     return due;
   }
 
-  /** A copy of a site's data folders has its founding, but another place. */
   private static boolean continues(Seating told, Seating known) {
     return known.getFounding() != 0
         && told.getFounding() == known.getFounding()
-        && told.getPlace() == known.getPlace()
         && told.getVersion() >= known.getVersion();
   }
 
@@ -201,10 +234,11 @@ public final class MemberFinder {
     }
 
     private void warnOfStranger() {
-      answers.entrySet().stream()
-          .filter(answer -> !Seats.addresses(answer.getValue()).equals(members))
-          .findFirst()
-          .ifPresent(answer -> warn(answer.getKey()));
+      warn(
+          answers.entrySet().stream()
+              .filter(answer -> !Seats.addresses(answer.getValue()).equals(members))
+              .map(Map.Entry::getKey)
+              .findFirst());
     }
 
     private Optional<Seating> likeliest(boolean onlyOfMembers) {
@@ -245,6 +279,9 @@ public final class MemberFinder {
     }
 
     private void hear(String address, Seating told) {
+      if (!isAtOwnPlace(address, told)) {
+        return;
+      }
       answers.put(address, told);
       // A machine without a seat repeats the last seating also after its site was emptied.
       if (continues(told, from)

@@ -2,6 +2,7 @@ package aloof.server.succession;
 
 import aloof.proto.SeatHolder;
 import aloof.proto.Seating;
+import aloof.raft.membership.Seats;
 import aloof.server.monitoring.Metrics;
 import aloof.server.monitoring.Readiness;
 import aloof.server.process.ProcessContext;
@@ -58,9 +59,15 @@ public final class SeatKeeper {
     return seated != null;
   }
 
+  /** Until a moved member has its seat, the group can't spare another for a restart. */
   public Optional<String> lacking() {
-    return seated()
-        .flatMap(now -> Readiness.lackingOf(context, now.seat().log).or(now.duties().lacking()));
+    Seating seating = context.seats.current();
+    Optional<Seated> now = seated();
+    if (now.isEmpty()) {
+      return Seats.named(context.self.name(), seating)
+          .map(holder -> "It has yet to take its seat, which is at " + holder.getAddress() + ".");
+    }
+    return Readiness.lackingOf(context, now.get().seat().log).or(now.get().duties().lacking());
   }
 
   public void addTo(Metrics metrics) {

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import aloof.model.Unavailable;
 import aloof.proto.ProcessEntry;
 import aloof.proto.Seating;
+import aloof.raft.membership.Place;
 import aloof.raft.membership.SeatingFile;
 import aloof.raft.membership.Seats;
 import aloof.rpc.Method;
@@ -32,6 +33,8 @@ class MemberFinderTest implements Network {
 
   private final Map<String, Seating> running = new ConcurrentHashMap<>();
   private final List<String> notices = new ArrayList<>();
+
+  private long place;
 
   @TempDir Path dir;
 
@@ -67,7 +70,7 @@ class MemberFinderTest implements Network {
   private List<String> command(Function<MemberFinder, List<String>> use) {
     List<ProcessEntry> listed = ClusterFolder.members("", FIRST);
     try (ThreadScheduler scheduler = new ThreadScheduler()) {
-      return use.apply(new MemberFinder(listed, memo(), () -> this, scheduler, notices::add));
+      return use.apply(new MemberFinder(listed, place, memo(), () -> this, scheduler, notices::add));
     }
   }
 
@@ -113,8 +116,7 @@ class MemberFinderTest implements Network {
 
   @Test
   void anotherCopyStandsInForASilentSiteOnlyOnceTheUserHasSaidSo() {
-    Seating ofFolders = seating(1, 4, "a", "b", "c").toBuilder().setPlace(7).build();
-    for (Seating copy : List.of(DRILL, seating(0, 0, "a", "b", "c"), ofFolders)) {
+    for (Seating copy : List.of(DRILL, seating(0, 0, "a", "b", "c"))) {
       memo().write(MOVED);
       runOnly(copy);
       assertFinds(MOVED);
@@ -123,6 +125,43 @@ class MemberFinderTest implements Network {
       assertTrue(memo().path().toFile().delete());
       assertFinds(copy);
     }
+  }
+
+  private static Seating elsewhere(Seating copy) {
+    return copy.toBuilder().setPlace(7).build();
+  }
+
+  @Test
+  void oneAtAnotherPlaceOnlyOnceTheFolderIsWrittenForIt() {
+    Seating site = seating(1, 1, "a", "y", "z");
+    for (long founding : List.of(1, 2)) {
+      Seating copy = elsewhere(seating(founding, 4, "a", "v", "w"));
+      place = 0;
+      memo().write(site);
+      runOnly(copy);
+      assertEquals(List.of(Place.NOWHERE, "y", "z"), command(MemberFinder::follow));
+      assertTrue(notices.removeLast().contains("aloof setup key"));
+      assertEquals(site, memo().read());
+      place = 7;
+      assertTrue(memo().path().toFile().delete());
+      assertFinds(copy);
+    }
+  }
+
+  @Test
+  void aNewFolderIsNotOutvotedByADrillOnMostOfItsHosts() {
+    Seating site = seating(1, 2, "x", "y", "c");
+    runOnly(site, elsewhere(seating(2, 0, "a", "b", "d")));
+    assertFinds(site);
+  }
+
+  @Test
+  void aMemberIsFollowedToAHostThatOnlyTheConfigsName() {
+    memo().write(FIRST);
+    Seating site = seating(1, 0, "x", "b", "c");
+    runOnly(site);
+    assertFinds(site);
+    assertEquals(site, memo().read());
   }
 
   @Test
