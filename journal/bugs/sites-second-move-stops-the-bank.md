@@ -8,6 +8,6 @@
 
 **Fix** A node whose name holds a seat is ready only once it has taken it.
 
-**Test** `TEST`
+**Test** `ReadinessTest`, which came with the method that it tests. Only the tester's script was seen to fail.
 
 **Cost** None.

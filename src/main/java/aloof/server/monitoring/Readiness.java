@@ -5,6 +5,8 @@ import aloof.model.Unavailable;
 import aloof.proto.MachineHealth;
 import aloof.proto.MemberReport;
 import aloof.proto.ProcessEntry;
+import aloof.proto.Seating;
+import aloof.raft.membership.Seats;
 import aloof.raft.ratis.RatisLog;
 import aloof.rpc.Endpoint;
 import aloof.rpc.Method;
@@ -74,6 +76,12 @@ public final class Readiness {
         log.leaderTerm() != 0
             || log.leader().filter(n -> !n.equals(log.health().name())).isPresent();
     return led ? Optional.empty() : Optional.of("Its Raft group has no leader.");
+  }
+
+  /** Until a moved member has taken its seat, its group can't spare another for a restart. */
+  public static Optional<String> lackingSeat(String unseated, Seating seating) {
+    return Seats.named(unseated, seating)
+        .map(holder -> "It has yet to take its seat, which is at " + holder.getAddress() + ".");
   }
 
   /**

@@ -2,7 +2,6 @@ package aloof.server.succession;
 
 import aloof.proto.SeatHolder;
 import aloof.proto.Seating;
-import aloof.raft.membership.Seats;
 import aloof.server.monitoring.Metrics;
 import aloof.server.monitoring.Readiness;
 import aloof.server.process.ProcessContext;
@@ -59,15 +58,10 @@ public final class SeatKeeper {
     return seated != null;
   }
 
-  /** Until a moved member has its seat, the group can't spare another for a restart. */
   public Optional<String> lacking() {
-    Seating seating = context.seats.current();
-    Optional<Seated> now = seated();
-    if (now.isEmpty()) {
-      return Seats.named(context.self.name(), seating)
-          .map(holder -> "It has yet to take its seat, which is at " + holder.getAddress() + ".");
-    }
-    return Readiness.lackingOf(context, now.get().seat().log).or(now.get().duties().lacking());
+    return seated()
+        .map(now -> Readiness.lackingOf(context, now.seat().log).or(now.duties().lacking()))
+        .orElseGet(() -> Readiness.lackingSeat(context.self.name(), context.seats.current()));
   }
 
   public void addTo(Metrics metrics) {
