@@ -70,7 +70,10 @@ public final class MemberFinder {
     this.scheduler = scheduler;
     this.notices = notices;
     Seating stored = memo.read();
-    remembered = stored.getHoldersCount() > 0 && stored.getPlace() == place ? stored : new Seats(founders(processes)).current();
+    remembered =
+        stored.getHoldersCount() > 0 && stored.getPlace() == place
+            ? stored
+            : new Seats(founders(processes)).current();
     current = remembered;
     nextLook = scheduler.nanos() + WAIT.toNanos();
   }

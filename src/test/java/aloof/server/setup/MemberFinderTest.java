@@ -70,7 +70,8 @@ class MemberFinderTest implements Network {
   private List<String> command(Function<MemberFinder, List<String>> use) {
     List<ProcessEntry> listed = ClusterFolder.members("", FIRST);
     try (ThreadScheduler scheduler = new ThreadScheduler()) {
-      return use.apply(new MemberFinder(listed, place, memo(), () -> this, scheduler, notices::add));
+      return use.apply(
+          new MemberFinder(listed, place, memo(), () -> this, scheduler, notices::add));
     }
   }
 
