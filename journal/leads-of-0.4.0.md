@@ -24,5 +24,25 @@ Reviewers of 0.3.0, all models, had read these in the code or seen them once. A 
 | A top of 100,000 with 1,000 neighbors | It held, on three banks of 50,000 records with 4 features. An independent program gave the same list, bit for bit |
 | Members that join and leave around a restore | Fixed: [a bank that passed for whole](bugs/restored-unmet-bank-passes-for-whole.md), and [a snapshot without a member](bugs/tools-snapshot-in-hold-lacks-member.md) |
 | A bank that is added during a restored ledger's hold can't make it skip ahead | [Fixed](bugs/leads-bank-added-in-hold-shuts-ledger-out.md) |
-| Restores of large banks | Not tried |
+| Restores of large banks | It held with 1.5 million records on five nodes, also with a node wiped on the way. Nothing larger was tried |
 | Typing through an input method while keys wait | Not tried |
+
+## Leads that its testers left
+
+None of these was tried. Each was read in the code or seen once.
+
+| Lead |
+|---|
+| A rerun of an older night, or a short make-up, takes the night's turn. Two questions share one window |
+| A run's replication bytes were 200 to 320 KB short after a leader's restart |
+| A gateway loses its `seating` file in a move, or an emptied one starts under a wrong line of the hosts file |
+| A schedule of five or more questions ages its own stored neighbors |
+| A node with a slow disk holds up an undo |
+| Lines that `aloof setup site` appends take forgotten names, which the catalog may hold as retired or as moved more often |
+| A drill's folder that 0.3.0 made has production's place |
+| A stale folder learns a drill's revocations, and passes them on |
+| `aloof banks --take-over` prints `linked` for a bank that is behind a moment later |
+| A full region under a floor that is far too low spends the cap |
+| A feed that 0.3.0 began takes a newest row again after a change from `real` to `text` |
+| Ditto marks after a space hide an id in a deletion. A last id of `Subtotal` passes for a record |
+| The page blames a colleague if a verdict gets 409 and the history then can't be read |
