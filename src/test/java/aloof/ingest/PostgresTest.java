@@ -385,6 +385,14 @@ class PostgresTest extends ServerCases {
     assertEquals(List.of(3), night());
   }
 
+  /** An enum stands in for the extension, which a server may lack. */
+  @Test
+  void norIsACubeOffTheSearchPath() throws SQLException {
+    database.execute("CREATE SCHEMA ext");
+    database.execute("CREATE TYPE ext.cube AS ENUM ('(3)')");
+    aValueOfSeveralPartsIsNoNumber("'(3)'::ext.cube");
+  }
+
   @Test
   void norAreTheItemsOfAnArrayOfRanges() {
     String row = "SELECT 3 AS id, '{\"(1,5)\", \"(2,5)\"}'::numrange[] AS v";

@@ -36,18 +36,23 @@ final class KeptFiles {
   private KeptFiles() {}
 
   static void keep(Path folder, WatermarkNote note) {
-    String names =
+    keep(
+        folder,
+        note.getGeneration(),
         Stream.concat(Stream.of(note.getOpen()), note.getRangesList().stream().map(Range::getKeys))
             .filter(set -> !HashFiles.isListed(set))
-            .map(HashFiles::name)
-            .collect(Collectors.joining("\n"));
+            .map(HashFiles::name));
+  }
+
+  private static void keep(Path folder, long generation, Stream<String> files) {
+    String names = files.collect(Collectors.joining("\n"));
     if (names.isEmpty()) {
       return;
     }
     try {
       FileSync.replace(
           folder.resolve(
-              "note-" + note.getGeneration() + "-" + Integer.toHexString(names.hashCode())),
+              "note-" + generation + "-" + Integer.toHexString(names.hashCode())),
           names.getBytes(ISO_8859_1));
     } catch (IOException e) {
       throw FileErrors.unwritable(folder, e);
@@ -62,6 +67,14 @@ final class KeptFiles {
     }
     try (Stream<Path> listing = Files.list(folder)) {
       List<Path> files = listing.toList();
+      if (committed.getGeneration() == 0) {
+        // Before 0.4.0 notes had no lists, so an undo may need any of these.
+        keep(
+            folder,
+            0,
+            files.stream().map(KeptFiles::name).filter(LIST.asMatchPredicate().negate()).sorted());
+        return;
+      }
       Set<String> kept = new HashSet<>();
       for (Path file : files) {
         Matcher list = LIST.matcher(name(file));

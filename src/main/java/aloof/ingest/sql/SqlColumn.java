@@ -45,7 +45,8 @@ record SqlColumn(String name, String quoted, int type, String conversion, boolea
   }
 
   private SqlColumn inPostgres(String typeName, boolean surely) {
-    return switch (typeName) {
+    // The driver names the schema of a type that is off the search path.
+    return switch (typeName.endsWith(".\"cube\"") ? "cube" : typeName) {
       // The driver gives both kinds of timestamp one type code.
       case "timestamptz" -> as(Types.TIMESTAMP_WITH_TIMEZONE, "%s", false);
       case "money" -> surely ? as(Types.NUMERIC, "%s::numeric", false) : this;

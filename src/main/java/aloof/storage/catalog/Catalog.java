@@ -158,6 +158,10 @@ public final class Catalog implements StateMachine {
     if (receipt.isPresent()) {
       if (command.getNotesRepeat()) {
         loads.repeated(receipt.get(), next.getRevision());
+        // Like a new expiry, it says that no old record is left, so no failed load may bring one.
+        if (receipt.get().getExpiry()) {
+          next.setNewestBegun(next.getRevision());
+        }
       }
       result.setReceipt(receipt.get());
       return;

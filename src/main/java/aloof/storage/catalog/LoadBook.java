@@ -96,6 +96,10 @@ final class LoadBook {
     // Undoing an undo puts its load back, and so on down the chain.
     boolean undone = true;
     for (long load = receipt.getUndoes(); load > 0; undone = !undone) {
+      // An undo of an earlier release has no such condition, and keeps its meaning on replay.
+      if (undone && commit.hasUnrepeatedSince()) {
+        undoOldPolls(load);
+      }
       markNotes(load, undone);
       load = undoneBy(load);
     }
@@ -112,6 +116,15 @@ final class LoadBook {
       byKey.remove(Objects.requireNonNull(byPosition.pollFirstEntry()).getValue().getKey());
     }
     repeats.headMap(byPosition.firstKey()).clear();
+  }
+
+  private void undoOldPolls(long load) {
+    notes.values().forEach(versions -> versions.undoOldPolls(load, this::tookNoRow));
+  }
+
+  private boolean tookNoRow(long position) {
+    LoadReceipt load = byPosition.get(position);
+    return load != null && load.getRows() == 0;
   }
 
   private void markNotes(long load, boolean undone) {

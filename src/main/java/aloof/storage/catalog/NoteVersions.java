@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.LongPredicate;
 
 /**
  * One note's versions, so that an undo can go back to an earlier one. A feed's load without rows
@@ -63,10 +64,27 @@ final class NoteVersions {
         note -> note.getPosition() == position ? note.toBuilder().setUndone(undone).build() : note);
   }
 
+  /** Before 0.4.0, a poll's version wasn't idle, and so didn't fall with the one under it. */
+  void undoOldPolls(long undone, LongPredicate tookNoRow) {
+    int under = versions.stream().map(LoadNote::getPosition).toList().indexOf(undone);
+    for (int at = under - 1; at >= 0; at--) {
+      LoadNote version = versions.get(at);
+      if (!version.getIdle() && !version.getUndone()) {
+        if (!tookNoRow.test(version.getPosition())) {
+          return;
+        }
+        mark(version.getPosition(), true);
+      }
+    }
+  }
+
   void add(LoadNote version, boolean ofFeed, boolean hasRows, long undoableFrom) {
     int standing = standingAt();
     if (ofFeed && !hasRows && standing >= 0) {
       addIdle(version, standing);
+    } else if (ofFeed && !hasRows && loads() < KEPT) {
+      // It knows of no row that was taken, so a load that is put back must outrank it.
+      versions.addLast(version);
     } else {
       versions.addFirst(version);
     }

@@ -2,9 +2,12 @@ package aloof.storage.replica;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import aloof.testing.KnownBug;
+import aloof.model.RecordId;
 import aloof.model.Schema;
 import aloof.model.Unavailable;
 import aloof.proto.CatalogCommand;
@@ -153,6 +156,19 @@ class LateCommandTest {
     Instant before = Instant.ofEpochMilli(9);
     LoadReceipt expiry = bank.client.expire(before);
     failOnTheWay(bank, CatalogCommand::hasCommit, () -> bank.client.undo(expiry.getKey()));
+    assertEquals(Optional.of(expiry), bank.client.repeatExpiry(before));
+    bank.deliverLate();
+    bank.assertHolds(Map.of());
+  }
+
+  @Test
+  void aLoadThatFailedDoesNotOutliveARepeatedExpiry() {
+    SimBank bank = new SimBank(4, 3, SCHEMA);
+    Map<RecordId, Row> old = Map.of(bank.id(1), new Row(List.of(1.0, 1.0), 1));
+    bank.load(old);
+    Instant before = Instant.ofEpochMilli(9);
+    LoadReceipt expiry = bank.client.expire(before);
+    failOnTheWay(bank, CatalogCommand::hasCommit, () -> bank.load(bank.client, "failed", old));
     assertEquals(Optional.of(expiry), bank.client.repeatExpiry(before));
     bank.deliverLate();
     bank.assertHolds(Map.of());
@@ -312,6 +328,48 @@ class LateCommandTest {
     assertEquals("fourth poll", watermark(bank));
     bank.client.undo(undo);
     assertEquals("third poll", watermark(bank));
+  }
+
+  @Test
+  void aPollThatFoundNoWatermarkDoesNotOutrankALoadThatIsPutBack() {
+    SimBank bank = new SimBank(7, 1, SCHEMA);
+    feed(bank, "one").commit();
+    String undo = bank.client.undo("one").receipt().getKey();
+    poll(bank, "poll").commit();
+    assertEquals("poll", watermark(bank));
+    bank.client.undo(undo);
+    assertEquals("one", watermark(bank));
+  }
+
+  /** Two loads, and then polls as 0.3.0 sent them, which didn't name the note that they read. */
+  private static SimBank polledByAnOldRelease(int polls) {
+    SimBank bank = new SimBank(7, 1, SCHEMA);
+    feed(bank, "one").commit();
+    feed(bank, "two").commit();
+    for (int i = 0; i < polls; i++) {
+      Load poll = bank.client.load("old poll " + i);
+      poll.note("watermark", ByteString.copyFromUtf8("old poll"));
+      poll.commit();
+    }
+    return bank;
+  }
+
+  @Test
+  void anOldReleasesPollsGoWithTheUndoOfTheLoadUnderThem() {
+    SimBank bank = polledByAnOldRelease(2);
+    poll(bank, "poll").commit();
+    String undo = bank.client.undo("two").receipt().getKey();
+    assertEquals("one", watermark(bank));
+    bank.client.undo(undo);
+    assertEquals("two", watermark(bank));
+  }
+
+  @Test
+  @KnownBug("feeds-old-idle-poll-defeats-undo")
+  void evenIfTheyHavePushedItsWatermarkOut() {
+    SimBank bank = polledByAnOldRelease(16);
+    bank.client.undo("two");
+    assertNotEquals("old poll", watermark(bank));
   }
 
   @Test
