@@ -77,6 +77,14 @@ class MariaDbTest extends ServerCases {
     }
   }
 
+  /** Which connection inherits a count is the server's choice, so this one begins with its own. */
+  @Test
+  void butNotForAWarningFromBeforeTheLoad() {
+    String url = database.url() + "?initSql=DO CAST('1a' AS SIGNED)";
+    String sql = "SELECT 1 AS id, 2 AS a, 3 AS b";
+    assertEquals(1, TestDatabase.read(TestDatabase.at(url), sql, AB, options()).rows.size());
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"disable", "trust"})
   void aHostsOwnTlsModeIsRefusedBeforeTheLogin(String mode) throws IOException {

@@ -35,6 +35,8 @@ enum Dialect {
               "SET LOCAL cursor_tuple_fraction = 1");
       case MYSQL ->
           List.of(
+              // MariaDB can hand on an earlier connection's count of warnings, until a FROM.
+              "SELECT 1 FROM (SELECT 1) aloof_none",
               // By default the server hangs up if the loader waits a minute for its bank.
               "SET time_zone = '+00:00', net_write_timeout = 3600, sql_notes = 0, sql_select_limit = 18446744073709551615",
               "SET SESSION TRANSACTION ISOLATION LEVEL REPEATABLE READ, READ ONLY",
