@@ -51,8 +51,7 @@ final class KeptFiles {
     }
     try {
       FileSync.replace(
-          folder.resolve(
-              "note-" + generation + "-" + Integer.toHexString(names.hashCode())),
+          folder.resolve("note-" + generation + "-" + Integer.toHexString(names.hashCode())),
           names.getBytes(ISO_8859_1));
     } catch (IOException e) {
       throw FileErrors.unwritable(folder, e);

@@ -6,7 +6,6 @@ import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import aloof.testing.KnownBug;
 import aloof.model.RecordId;
 import aloof.model.Schema;
 import aloof.model.Unavailable;
@@ -14,6 +13,7 @@ import aloof.proto.CatalogCommand;
 import aloof.proto.LoadReceipt;
 import aloof.storage.load.Load;
 import aloof.storage.replica.SimBank.Row;
+import aloof.testing.KnownBug;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.time.Instant;
