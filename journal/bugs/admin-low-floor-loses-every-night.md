@@ -10,11 +10,11 @@ window had held under 1,000 records. A cold run committed.
 **Cause** The last list's end is the first floor, and the banks go down to it in wide passes before any record has left. That floor lay under most scores, so the regions took most records, and the node refused.
 A refused night commits nothing, and a night follows the last night's list, so it went on.
 
-**Fix** `Precedents` leaves out the list, as a cold run does, if it is of another schema or of a window with under 16 records for each place. For all other causes, it does so once the same
-asker's run of that question has been refused. A repeat on the same snapshot keeps it.
+**Fix** `Precedents` leaves out the list, as a cold run does, if it is of another schema or of a window with under 16 records for each place. For all other causes, it does so once a bank
+has [refused a like run's work](floors-hints-dropped-without-cause.md). A repeat on the same snapshot keeps it.
 
 The rule on few records is for windows only, since a small consortium would otherwise never have its last candidates first, and might let more out. Noticing a low floor within the run would save that one night too. It was not tried: it changes how wide every ordinary night's first passes are, and there was no time to measure that.
 
 **Test** Three cases of `PrecedentsTest` failed before the fix. Both of the tester's scripts pass. `SolverNightsTest.aNightDoesWithoutAFloorFromFarFewerRecords` is expected to fail.
 
-**Cost** Such a run takes as long as a first night. That includes one after a refusal for any other reason, and each run on a small window.
+**Cost** Such a run takes as long as a first night. That includes one after a bank's refusal for another reason, and each run on a small window.

@@ -39,6 +39,9 @@ import org.jspecify.annotations.Nullable;
  * the ledger's history, has it pin snapshots, and carries the solver's calls.
  */
 final class BankSession {
+  /** After a bank's name, when it refuses work that it had taken on, as for want of memory. */
+  static final String REFUSED = " refused the request; its gateway's log says why.";
+
   private static final System.Logger LOG = System.getLogger("aloof.coordinator");
   private static final int PAGE_BYTES = 2 << 20;
   private static final Duration PROGRESS_WAIT = Duration.ofSeconds(10);
@@ -360,7 +363,7 @@ final class BankSession {
               + " has records that don't fit the snapshot's schema. At that bank, aloof schema --bank says how many to load again.");
     }
     if (answer.getFault() == BankFault.BANK_REFUSED) {
-      throw new Refusal(bank + " refused the request; its gateway's log says why.");
+      throw new Refusal(bank + REFUSED);
     }
     throw new Unavailable(bank + " can't answer now.");
   }

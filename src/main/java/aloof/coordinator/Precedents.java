@@ -35,7 +35,9 @@ final class Precedents {
                 && alike(earlier.getQuestion(), question);
     // A repeat skips this, since a window with no end grows with the time of asking.
     Predicate<RunRecord> like =
-        kindred.and(earlier -> Math.abs(length(earlier) - length(run)) <= ALIKE * length(run));
+        kindred
+            .and(earlier -> isAsLong(earlier, run))
+            .and(earlier -> schema(earlier.getQuestion(), history).equals(schema(question, history)));
     long since = run.getRequestedAt() - RECENT.toMillis();
     return history
         .snapshot(question.getSnapshot())
@@ -73,12 +75,14 @@ final class Precedents {
     Predicate<RunRecord> refused =
         later ->
             later.getStatus() == RunRecord.Status.REFUSED
+                && later.getReason().endsWith(BankSession.REFUSED)
+                && !later.getQuestion().getCold()
                 && later.getQuestion().getRun() > old.getRun()
                 && alike(later.getQuestion(), now)
-                && later.getStanding().getName().equals(run.getStanding().getName())
-                && later.getRequestedBy().equals(run.getRequestedBy());
+                && isAsLong(later, run)
+                // Nobody else's run may cost a night its candidates.
+                && (isScheduled(later) || later.getRequestedBy().equals(run.getRequestedBy()));
     return thin
-        || !schema(old, history).equals(schema(now, history))
         || history.newestRun(earlier.getRequestedAt(), refused).isPresent();
   }
 
@@ -103,6 +107,10 @@ final class Precedents {
         && old.getTop() == now.getTop()
         && old.getNeighbors() == now.getNeighbors()
         && old.hasWindow() == now.hasWindow();
+  }
+
+  private static boolean isAsLong(RunRecord other, RunRecord run) {
+    return Math.abs(length(other) - length(run)) <= ALIKE * length(run);
   }
 
   private static double length(RunRecord run) {

@@ -12,6 +12,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class PrecedentsTest {
+  private static final String BY_A_BANK = "a" + BankSession.REFUSED;
+
   @Test
   void lastNightsListIsFoundBehindManySmallRuns() {
     TestLedger test = new TestLedger();
@@ -32,7 +34,7 @@ class PrecedentsTest {
   }
 
   private static int entries(TestLedger test, long run) {
-    return Precedents.find(test.ledger.run(run), test.history).orElseThrow().list().size();
+    return Precedents.find(test.ledger.run(run), test.history).map(like -> like.list().size()).orElse(0);
   }
 
   @Test
@@ -44,6 +46,34 @@ class PrecedentsTest {
     assertEquals(0, entries(test, night));
     test.commit(night);
     assertEquals(2, entries(test, test.night(top(2))));
+  }
+
+  @Test
+  void aRerunUnderTheOldSchemaDoesNotHideTheLastNight() {
+    TestLedger test = new TestLedger();
+    long first = test.commit(test.night(top(2)));
+    test.rescale();
+    test.commit(test.night(top(2)));
+    var again = top(2).setSnapshot(test.ledger.run(first).getQuestion().getSnapshot());
+    test.commit(test.start(Ledger.OPERATOR, again));
+    assertEquals(2, entries(test, test.start(Ledger.OPERATOR, top(2))));
+  }
+
+  @Test
+  void aRefusalThatNoFloorCausedCostsNoList() {
+    TestLedger test = new TestLedger();
+    test.commit(test.night(top(2)));
+    test.end(test.start(Ledger.OPERATOR, top(2)), RunRecord.Status.REFUSED, "a declines.");
+    test.end(test.start(Ledger.OPERATOR, top(2).setCold(true)), RunRecord.Status.REFUSED, BY_A_BANK);
+    assertEquals(2, entries(test, test.start(Ledger.OPERATOR, top(2))));
+  }
+
+  @Test
+  void theRunThatMakesARefusedNightUpDoesWithoutItsFloor() {
+    TestLedger test = new TestLedger();
+    test.commit(test.night(top(2)));
+    test.end(test.night(top(2)), RunRecord.Status.REFUSED, BY_A_BANK);
+    assertEquals(0, entries(test, test.start(Ledger.OPERATOR, top(2))));
   }
 
   @Test
@@ -61,10 +91,10 @@ class PrecedentsTest {
   void aNightDoesWithoutTheFloorOnWhichTheLastWasRefused() {
     TestLedger test = new TestLedger();
     test.commit(test.night(top(2)));
-    test.end(test.start(Ledger.OPERATOR, top(2)), RunRecord.Status.REFUSED);
+    test.end(test.start(Ledger.OPERATOR, top(2)), RunRecord.Status.REFUSED, BY_A_BANK);
     long refused = test.night(top(2));
     assertEquals(2, entries(test, refused));
-    test.end(refused, RunRecord.Status.REFUSED);
+    test.end(refused, RunRecord.Status.REFUSED, BY_A_BANK);
     long next = test.night(top(2));
     assertEquals(0, entries(test, next));
     test.commit(next);

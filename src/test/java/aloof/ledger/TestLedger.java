@@ -113,8 +113,12 @@ public final class TestLedger {
   }
 
   public long end(long run, RunRecord.Status status) {
-    apply(
-        LeaderTerm.command().setEnd(LedgerCommand.End.newBuilder().setRun(run).setStatus(status)));
+    return end(run, status, "");
+  }
+
+  public long end(long run, RunRecord.Status status, String reason) {
+    var end = LedgerCommand.End.newBuilder().setRun(run).setStatus(status).setReason(reason);
+    apply(LeaderTerm.command().setEnd(end));
     return run;
   }
 
