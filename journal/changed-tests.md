@@ -125,3 +125,5 @@ Three tests had lost a case, and have it back. `RunFaultsTest`, `JudgingPageTest
 | `IndexedClusterTest` | Before the kill it waits for the manifest of the run's index, not for any | As strict, with the same workload and assertions. The old wait [could end too soon](bugs/tests-index-killed-before-its-manifest.md), as `IndexerTest` shows |
 | `MemberFinderTest` | A folder follows a ledger that is founded anew on its first hosts only once its file is deleted | The old case was wrong: [a drill looks the same](bugs/ops-feed-loads-into-drill-on-old-hosts.md). The changelog has the step, and the other cases are kept |
 | `CsvLinesTest`, and three cases of `SetupTest` | One more list, and no longer expected to fail | Stricter |
+| The simulation's `Analyst` | A run may end for a lost log if its bank was put back | Looser, but [the old check was wrong](bugs/tests-seed-1694-lost-log.md). It accepts a put-back at any earlier time of the trial |
+| `Disasters`, `SetupTest`, `ForgottenLoadsTest`, `TestNode` | Shared set-up, with the same values | As strict |

@@ -18,6 +18,7 @@ import aloof.sim.SimProcess;
 import aloof.sim.Simulation;
 import aloof.storage.piece.Disk;
 import aloof.synthetic.Generator;
+import aloof.testing.KnownBug;
 import com.google.common.reflect.Reflection;
 import com.google.protobuf.ByteString;
 import java.lang.reflect.InvocationTargetException;
@@ -310,6 +311,20 @@ class IndexerTest {
     node.schema = RESCALED;
     run();
     perform(() -> indexer.store().open(old, 0, false));
+    assertEquals(0, run());
+  }
+
+  @Test
+  @KnownBug("floors-behind-member-costs-stored-index")
+  void andSoDoesOneThatHasMissedAChangeOfSchema() {
+    Shard old = node.shard();
+    node.schema = RESCALED;
+    run();
+    idle(3);
+    restart();
+    node.behind = old;
+    idle(3);
+    node.behind = null;
     assertEquals(0, run());
   }
 
