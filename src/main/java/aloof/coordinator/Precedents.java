@@ -37,7 +37,9 @@ final class Precedents {
     Predicate<RunRecord> like =
         kindred
             .and(earlier -> isAsLong(earlier, run))
-            .and(earlier -> schema(earlier.getQuestion(), history).equals(schema(question, history)));
+            .and(
+                earlier ->
+                    schema(earlier.getQuestion(), history).equals(schema(question, history)));
     long since = run.getRequestedAt() - RECENT.toMillis();
     return history
         .snapshot(question.getSnapshot())
@@ -82,8 +84,7 @@ final class Precedents {
                 && isAsLong(later, run)
                 // Nobody else's run may cost a night its candidates.
                 && (isScheduled(later) || later.getRequestedBy().equals(run.getRequestedBy()));
-    return thin
-        || history.newestRun(earlier.getRequestedAt(), refused).isPresent();
+    return thin || history.newestRun(earlier.getRequestedAt(), refused).isPresent();
   }
 
   private static Optional<Integer> schema(Question question, History history) {

@@ -34,7 +34,9 @@ class PrecedentsTest {
   }
 
   private static int entries(TestLedger test, long run) {
-    return Precedents.find(test.ledger.run(run), test.history).map(like -> like.list().size()).orElse(0);
+    return Precedents.find(test.ledger.run(run), test.history)
+        .map(like -> like.list().size())
+        .orElse(0);
   }
 
   @Test
@@ -64,7 +66,8 @@ class PrecedentsTest {
     TestLedger test = new TestLedger();
     test.commit(test.night(top(2)));
     test.end(test.start(Ledger.OPERATOR, top(2)), RunRecord.Status.REFUSED, "a declines.");
-    test.end(test.start(Ledger.OPERATOR, top(2).setCold(true)), RunRecord.Status.REFUSED, BY_A_BANK);
+    test.end(
+        test.start(Ledger.OPERATOR, top(2).setCold(true)), RunRecord.Status.REFUSED, BY_A_BANK);
     assertEquals(2, entries(test, test.start(Ledger.OPERATOR, top(2))));
   }
 
