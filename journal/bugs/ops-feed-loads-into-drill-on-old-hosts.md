@@ -16,7 +16,7 @@
 
 The last row can't be decided: a site that was restored on its first hosts says all that a drill says while production is out of reach.
 For the same reason a folder is not guarded if it has never been used, or if no member that it remembers is left and a drill has one's host.
-That now needs a drill with production's old configs, since [one at another place is never called](sites-folder-turns-to-drill.md).
+That now needs a drill with production's old configs, since [one at another place is left alone](sites-folder-turns-to-drill.md).
 
 **Test** `MemberFinderTest`, whose cases of a drill failed before the fix. Its old case of a ledger that is founded anew on its first hosts now needs the file deleted.
 `norByAFolderThatHasNeverBeenUsed` is expected to fail: such a folder knows no address of the site, and the drill has its keys.

@@ -6,7 +6,7 @@
 
 **Cause** [Our fix](ops-feed-loads-into-drill-on-old-hosts.md) went by what the folder remembered, and else by the most answers.
 
-**Fix** `cluster.conf` names the site's place. An answer from another place counts for nothing, and that address is not called.
+**Fix** `cluster.conf` names the site's place. An answer from another place counts for nothing, and that address is not called. [One that gave no answer still is](last-drill-on-retired-hosts.md).
 
 **Test** `MemberFinderTest.oneAtAnotherPlaceOnlyOnceTheFolderIsWrittenForIt` and `aNewFolderIsNotOutvotedByADrillOnMostOfItsHosts`, seen to fail.
 

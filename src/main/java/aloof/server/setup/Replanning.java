@@ -60,12 +60,18 @@ final class Replanning {
   }
 
   /**
-   * The old place goes into it, since the site may have been on these hosts before. That is taken
-   * from the file that is written last, so a repeat after a failure gives the same.
+   * It differs from the old place whenever the hosts do, and a move that is taken back undoes it.
+   * The old one is from the file that is written last, so a repeat after a failure gives the same.
    */
   private long newPlace(String site) {
-    String move = before.getPlacesOrDefault(site, 0) + " " + String.join(" ", addresses(site));
-    return Hashing.sha256().hashString(move, StandardCharsets.UTF_8).asLong();
+    List<String> left = peers(before, site).stream().map(PeerAddress::getAddress).toList();
+    return before.getPlacesOrDefault(site, 0) ^ digest(left) ^ digest(addresses(site));
+  }
+
+  private static long digest(List<String> addresses) {
+    return Hashing.sha256()
+        .hashString(String.join(" ", addresses), StandardCharsets.UTF_8)
+        .asLong();
   }
 
   /**

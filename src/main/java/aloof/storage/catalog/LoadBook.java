@@ -13,6 +13,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
 
 /** The part of the {@link Catalog} that remembers committed loads: their receipts and notes. */
 final class LoadBook {
@@ -97,8 +98,8 @@ final class LoadBook {
     boolean undone = true;
     for (long load = receipt.getUndoes(); load > 0; undone = !undone) {
       // An undo of an earlier release has no such condition, and keeps its meaning on replay.
-      if (undone && commit.hasUnrepeatedSince()) {
-        undoOldPolls(load);
+      if (commit.hasUnrepeatedSince()) {
+        markOldPolls(load, undone);
       }
       markNotes(load, undone);
       load = undoneBy(load);
@@ -118,8 +119,13 @@ final class LoadBook {
     repeats.headMap(byPosition.firstKey()).clear();
   }
 
-  private void undoOldPolls(long load) {
-    notes.values().forEach(versions -> versions.undoOldPolls(load, this::tookNoRow));
+  private void markOldPolls(long load, boolean undone) {
+    // One that has an undo of its own doesn't come back with the load.
+    LongPredicate follows =
+        poll ->
+            tookNoRow(poll)
+                && (undone || from(poll).stream().noneMatch(later -> later.getUndoes() == poll));
+    notes.values().forEach(versions -> versions.markOldPolls(load, undone, follows));
   }
 
   private boolean tookNoRow(long position) {

@@ -64,17 +64,18 @@ final class NoteVersions {
         note -> note.getPosition() == position ? note.toBuilder().setUndone(undone).build() : note);
   }
 
-  /** Before 0.4.0, a poll's version wasn't idle, and so didn't fall with the one under it. */
-  void undoOldPolls(long undone, LongPredicate tookNoRow) {
-    int under = versions.stream().map(LoadNote::getPosition).toList().indexOf(undone);
+  /** Before 0.4.0, a poll's version wasn't idle, and so didn't fall or return with its load. */
+  void markOldPolls(long load, boolean undone, LongPredicate follows) {
+    int under = versions.stream().map(LoadNote::getPosition).toList().indexOf(load);
     for (int at = under - 1; at >= 0; at--) {
       LoadNote version = versions.get(at);
-      if (!version.getIdle() && !version.getUndone()) {
-        if (!tookNoRow.test(version.getPosition())) {
-          return;
-        }
-        mark(version.getPosition(), true);
+      if (version.getIdle() || (undone && version.getUndone())) {
+        continue;
       }
+      if (!follows.test(version.getPosition())) {
+        return;
+      }
+      mark(version.getPosition(), undone);
     }
   }
 

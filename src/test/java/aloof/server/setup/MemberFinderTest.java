@@ -157,6 +157,18 @@ class MemberFinderTest implements Network {
   }
 
   @Test
+  @KnownBug("last-drill-on-retired-hosts")
+  void norDoesItCallADrillThatItCouldNotAsk() {
+    List<String> duringACut = command(MemberFinder::follow);
+    runOnly(seating(1, 2, "x", "y", "c"), elsewhere(seating(2, 0, "a", "b", "d")));
+    assertEquals(
+        List.of(),
+        duringACut.stream()
+            .filter(at -> running.containsKey(at) && running.get(at).getPlace() != place)
+            .toList());
+  }
+
+  @Test
   void aMemberIsFollowedToAHostThatOnlyTheConfigsName() {
     memo().write(FIRST);
     Seating site = seating(1, 0, "x", "b", "c");

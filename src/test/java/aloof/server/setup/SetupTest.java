@@ -265,6 +265,25 @@ class SetupTest {
   }
 
   @Test
+  void aHostsFileThatIsPutRightAgainIsForThePlaceThatStillRuns() throws IOException {
+    FolderPaths layout = trial();
+    move(layout, HOSTS, "wrong");
+    move(layout, HOSTS, "n");
+    assertEquals(0, place(layout));
+    assertEquals(0, ClusterFolder.readConfig(layout).getPlacesOrDefault("north", 0));
+  }
+
+  @Test
+  @KnownBug("last-drill-on-retired-hosts")
+  void aNewNodeAsksNoHostThatWasGivenUpForRevocations() throws IOException {
+    FolderPaths layout = trial();
+    revoke(layout, "north-node-01");
+    String added = new Setup(layout.dir()).add(Machine.at("north", "n5:7400")).getName();
+    assertFalse(
+        ProcessContext.addresses(config(layout, added).getMembersList()).contains("n1:7400"));
+  }
+
+  @Test
   void aMoveThatIsRepeatedAfterAFailureEndsAtOnePlace() throws IOException {
     FolderPaths layout = trial();
     Path last = layout.config("north-node-04");

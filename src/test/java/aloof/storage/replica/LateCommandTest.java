@@ -361,7 +361,7 @@ class LateCommandTest {
     String undo = bank.client.undo("two").receipt().getKey();
     assertEquals("one", watermark(bank));
     bank.client.undo(undo);
-    assertEquals("two", watermark(bank));
+    assertEquals("poll", watermark(bank));
   }
 
   @Test

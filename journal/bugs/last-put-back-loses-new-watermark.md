@@ -1,0 +1,13 @@
+# A put-back lost the watermarks since the upgrade
+
+**Found by** the tester of the last fixes, a model, on real processes.
+
+**Showed as** 25 old rows taken again, after a load of 0.3.0 was undone and put back, and a column's type had changed.
+
+**Cause** [Our fix](feeds-old-idle-poll-defeats-undo.md) undid 0.3.0's polls with their load, and never brought them back. The newer watermarks rested on them.
+
+**Fix** They return with the load, unless they have an undo of their own. The first try lacked that, which `UndoTest` caught.
+
+**Test** `LateCommandTest.anOldReleasesPollsGoWithTheUndoOfTheLoadUnderThem` had pinned the wrong watermark. It now expects the newest, and was seen to fail.
+
+**Cost** None.
