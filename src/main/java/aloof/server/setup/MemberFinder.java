@@ -30,8 +30,8 @@ import java.util.function.Supplier;
  *
  * <p>A drill may run on any host that the site has left, and would acknowledge loads. So a folder
  * stays with the copy that it remembers. It goes over to another only if that answers at a
- * remembered member's address, and its own copy nowhere. It calls no address that has answered from another {@link
- * Place} than the one that it was written for.
+ * remembered member's address, and its own copy nowhere. It calls no address that has answered from
+ * another {@link Place} than the one that it was written for.
  */
 public final class MemberFinder {
   private static final Duration WAIT = Duration.ofSeconds(2);
