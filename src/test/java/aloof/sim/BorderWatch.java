@@ -16,16 +16,19 @@ import aloof.sim.Change.Row;
 import aloof.sim.World.Site;
 import aloof.solve.protocol.CandidateLog;
 import aloof.solve.protocol.Codec;
+import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Multisets;
 import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Table;
 import com.google.common.primitives.Doubles;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -58,6 +61,9 @@ final class BorderWatch implements World.Tap {
 
     final Multiset<List<Double>> judged = HashMultiset.create();
 
+    /** New records that have reached no coordinator, by bank and token. */
+    final Table<String, ByteString, Sent> underWay = HashBasedTable.create();
+
     int total() {
       return left.values().stream().mapToInt(Set::size).sum();
     }
@@ -66,6 +72,8 @@ final class BorderWatch implements World.Tap {
       return left.computeIfAbsent(bank, _ -> new HashSet<>());
     }
   }
+
+  private record Sent(RecordId id, List<Double> values) {}
 
   /** One coordinator's log, as far as any bank has been sent it. */
   private static final class Heard {
@@ -112,6 +120,15 @@ final class BorderWatch implements World.Tap {
                       && tally.getDisclosedRecords() >= left.size())) {
         left.clear();
       }
+    }
+    // Nobody knows of those any more, so no credit can count them.
+    for (Run run : runs.values()) {
+      Collection<Sent> forgotten = run.underWay.row(site.name).values();
+      for (Sent sent : forgotten) {
+        run.everLeft.remove(site.name, sent.id());
+        run.fresh.remove(sent.values());
+      }
+      forgotten.clear();
     }
   }
 
@@ -242,7 +259,9 @@ final class BorderWatch implements World.Tap {
           site.name);
       left.add(ids.get(c));
       if (run.everLeft.put(site.name, ids.get(c)) && fresh) {
-        run.fresh.add(Doubles.asList(points.get(c)));
+        Sent sent = new Sent(ids.get(c), Doubles.asList(points.get(c)));
+        run.fresh.add(sent.values());
+        run.underWay.put(site.name, reply.getDisclose().getTokens(c), sent);
       }
     }
     long distinct =
@@ -277,10 +296,10 @@ final class BorderWatch implements World.Tap {
   @Override
   public void arriving(Site site, FromBank message, Consumer<FromBank> coordinator) {
     if (message.getSolved().hasDisclose()) {
-      run(questionOfAttempt.get(message.getSolved().getAttempt()).getRun())
-          .arrived
-          .computeIfAbsent(site.name, _ -> new HashSet<>())
-          .addAll(message.getSolved().getDisclose().getTokensList());
+      Run run = run(questionOfAttempt.get(message.getSolved().getAttempt()).getRun());
+      List<ByteString> tokens = message.getSolved().getDisclose().getTokensList();
+      run.arrived.computeIfAbsent(site.name, _ -> new HashSet<>()).addAll(tokens);
+      tokens.forEach(token -> run.underWay.remove(site.name, token));
     }
     coordinator.accept(message);
   }

@@ -203,7 +203,9 @@ final class Disasters {
     trial.expect(
         "a second copy to be told",
         () ->
-            !copy.gateways.isEmpty()
+            // Until it has replayed its log, it may show a wait that its original has ended.
+            copy.group.leader().isPresent()
+                && !copy.gateways.isEmpty()
                 && copy.gateways.values().stream()
                     .allMatch(gateway -> gateway.closed().orElse("").contains("copy of")));
     sim.check(storeALoad(copy).isEmpty(), "Two copies of %s take loads", site.name);
