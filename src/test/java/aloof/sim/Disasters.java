@@ -1,5 +1,6 @@
 package aloof.sim;
 
+import aloof.gateway.Gateway;
 import aloof.model.RecordId;
 import aloof.model.Unavailable;
 import aloof.proto.LoadReceipt;
@@ -204,8 +205,7 @@ final class Disasters {
         "a second copy to be told",
         () ->
             // Until it has replayed its log, it may show a wait that its original has ended.
-            copy.group.leader().isPresent()
-                && !copy.gateways.isEmpty()
+            copy.gateways.values().stream().anyMatch(Gateway::active)
                 && copy.gateways.values().stream()
                     .allMatch(gateway -> gateway.closed().orElse("").contains("copy of")));
     sim.check(storeALoad(copy).isEmpty(), "Two copies of %s take loads", site.name);
