@@ -127,3 +127,7 @@ Three tests had lost a case, and have it back. `RunFaultsTest`, `JudgingPageTest
 | `CsvLinesTest`, and three cases of `SetupTest` | One more list, and no longer expected to fail | Stricter |
 | The simulation's `Analyst` | A run may end for a lost log if its bank was put back | Looser, but [the old check was wrong](bugs/tests-seed-1694-lost-log.md). It accepts a put-back at any earlier time of the trial |
 | `Disasters`, `SetupTest`, `ForgottenLoadsTest`, `TestNode` | Shared set-up, with the same values | As strict |
+| `BorderWatch` | It forgets the undelivered records of a bank that is put back | Looser, narrowly: [nobody can know of them](bugs/tests-seeds-400607-and-405692.md) |
+| `Disasters` | It takes a copy for turned away only once that leads | As strict. The old wait could end too soon |
+| `LateCommandTest`, `TestLedger` | A put-back brings the newest watermark back | As strict. The old expected value was wrong |
+| `PrecedentsTest` | Only a bank's refusal counts, and another schema's run is no precedent | As strict, once its helper again told a missing precedent from an empty list, as the checker asked |

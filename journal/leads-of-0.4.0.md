@@ -46,3 +46,6 @@ None of these was tried. Each was read in the code or seen once.
 | A feed that 0.3.0 began takes a newest row again after a change from `real` to `text` |
 | Ditto marks after a space hide an id in a deletion. A last id of `Subtotal` passes for a record |
 | The page blames a colleague if a verdict gets 409 and the history then can't be read |
+| After a change of schema a run has no precedent, so at a cap it can't ask for an earlier run's candidates |
+| A wrong hosts file and then the right one make the first three lines gateways, also after retirements |
+| An upload over HTTP that was given up commits after a repeated expiry |

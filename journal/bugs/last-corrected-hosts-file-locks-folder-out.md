@@ -8,6 +8,8 @@
 
 **Fix** A new place is the old one, the digest of the old hosts and that of the new ones, joined by exclusive or. So the way back gives the old place, and any other hosts still give another.
 
-**Test** `SetupTest.aHostsFileThatIsPutRightAgainIsForThePlaceThatStillRuns`, seen to fail.
+**Still open** if the wrong hosts are put right one `aloof setup site` at a time, since single moves keep a place. Setting both wrong again and then both right gets the old place back.
+
+**Test** `SetupTest.soIsOneThatIsPutRightLineByLine` is expected to fail. `SetupTest.aHostsFileThatIsPutRightAgainIsForThePlaceThatStillRuns`, seen to fail.
 
 **Cost** A drill on the very hosts that a whole site has left has the old place, which a key's folder from before the move accepts.

@@ -6,8 +6,8 @@
 
 **Cause** [Our fix](feeds-old-idle-poll-defeats-undo.md) undid 0.3.0's polls with their load, and never brought them back. The newer watermarks rested on them.
 
-**Fix** They return with the load, unless they have an undo of their own. The first try lacked that, which `UndoTest` caught.
+**Fix** They return with the load, unless their own undo stands. The first try lacked that, which `UndoTest` caught. The second counted an undo that was itself undone, which another tester, a model, showed.
 
-**Test** `LateCommandTest.anOldReleasesPollsGoWithTheUndoOfTheLoadUnderThem` had pinned the wrong watermark. It now expects the newest, and was seen to fail.
+**Test** `LateCommandTest.anOldReleasesPollsGoWithTheUndoOfTheLoadUnderThem` had pinned the wrong watermark. It now expects the newest, and was seen to fail, as was `oneThatWasItselfUndoneAndPutBackReturnsToo`.
 
 **Cost** None.

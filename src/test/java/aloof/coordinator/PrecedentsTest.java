@@ -7,6 +7,7 @@ import aloof.ledger.Ledger;
 import aloof.ledger.TestLedger;
 import aloof.proto.RunRecord;
 import java.time.Duration;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -34,9 +35,7 @@ class PrecedentsTest {
   }
 
   private static int entries(TestLedger test, long run) {
-    return Precedents.find(test.ledger.run(run), test.history)
-        .map(like -> like.list().size())
-        .orElse(0);
+    return Precedents.find(test.ledger.run(run), test.history).orElseThrow().list().size();
   }
 
   @Test
@@ -45,7 +44,7 @@ class PrecedentsTest {
     test.commit(test.night(top(2)));
     test.rescale();
     long night = test.night(top(2));
-    assertEquals(0, entries(test, night));
+    assertEquals(Optional.empty(), Precedents.find(test.ledger.run(night), test.history));
     test.commit(night);
     assertEquals(2, entries(test, test.night(top(2))));
   }

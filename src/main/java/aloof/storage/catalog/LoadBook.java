@@ -120,12 +120,17 @@ final class LoadBook {
   }
 
   private void markOldPolls(long load, boolean undone) {
-    // One that has an undo of its own doesn't come back with the load.
+    // One whose own undo stands doesn't come back with the load.
     LongPredicate follows =
         poll ->
             tookNoRow(poll)
-                && (undone || from(poll).stream().noneMatch(later -> later.getUndoes() == poll));
+                && (undone || !isUndone(poll));
     notes.values().forEach(versions -> versions.markOldPolls(load, undone, follows));
+  }
+
+  private boolean isUndone(long position) {
+    return from(position + 1).stream()
+        .anyMatch(later -> later.getUndoes() == position && !isUndone(later.getPosition()));
   }
 
   private boolean tookNoRow(long position) {

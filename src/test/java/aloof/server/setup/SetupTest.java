@@ -274,6 +274,26 @@ class SetupTest {
   }
 
   @Test
+  @KnownBug("last-corrected-hosts-file-locks-folder-out")
+  void soIsOneThatIsPutRightLineByLine() throws IOException {
+    FolderPaths layout = trial();
+    for (String wrong : List.of("[23]", "3", "none")) {
+      new Setup(layout.dir())
+          .write(plan(HOSTS.replaceAll("n(" + wrong + ") ", "wrong$1 ")), List.of());
+    }
+    assertEquals(0, place(layout));
+  }
+
+  @Test
+  @KnownBug("last-drill-on-retired-hosts")
+  void aDrillOnTheHostsThatAWholeSiteHasLeftIsNotAtTheirPlace() throws IOException {
+    FolderPaths layout = trial();
+    move(layout, HOSTS, "production");
+    move(layout, HOSTS, "n");
+    assertNotEquals(0, place(layout));
+  }
+
+  @Test
   @KnownBug("last-drill-on-retired-hosts")
   void aNewNodeAsksNoHostThatWasGivenUpForRevocations() throws IOException {
     FolderPaths layout = trial();

@@ -365,6 +365,15 @@ class LateCommandTest {
   }
 
   @Test
+  void oneThatWasItselfUndoneAndPutBackReturnsToo() {
+    SimBank bank = polledByAnOldRelease(1);
+    for (String key : List.of("old poll 0", "two")) {
+      bank.client.undo(bank.client.undo(key).receipt().getKey());
+    }
+    assertEquals("old poll", watermark(bank));
+  }
+
+  @Test
   @KnownBug("feeds-old-idle-poll-defeats-undo")
   void evenIfTheyHavePushedItsWatermarkOut() {
     SimBank bank = polledByAnOldRelease(16);
