@@ -121,10 +121,7 @@ final class LoadBook {
 
   private void markOldPolls(long load, boolean undone) {
     // One whose own undo stands doesn't come back with the load.
-    LongPredicate follows =
-        poll ->
-            tookNoRow(poll)
-                && (undone || !isUndone(poll));
+    LongPredicate follows = poll -> tookNoRow(poll) && (undone || !isUndone(poll));
     notes.values().forEach(versions -> versions.markOldPolls(load, undone, follows));
   }
 
