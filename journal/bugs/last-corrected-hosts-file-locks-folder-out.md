@@ -8,7 +8,7 @@
 
 **Fix** A new place is the old one, the digest of the old hosts and that of the new ones, joined by exclusive or. So the way back gives the old place, and any other hosts still give another.
 
-**Still open** if the wrong hosts are put right one `aloof setup site` at a time, since single moves keep a place. Setting both wrong again and then both right gets the old place back.
+**Still open** if the wrong hosts are put right one `aloof setup site` at a time, since single moves keep a place.
 
 **Test** `SetupTest.soIsOneThatIsPutRightLineByLine` is expected to fail. `SetupTest.aHostsFileThatIsPutRightAgainIsForThePlaceThatStillRuns`, seen to fail.
 
