@@ -1,5 +1,7 @@
 # The steps for a move were incomplete
 
+**Open.** Only the manual and the command's advice changed, and no test is marked as expected to fail.
+
 **Found by** the tester of the fixes for moved sites, a model, on real processes.
 
 **Showed as** three faults in following them. Two old hosts that ran on acknowledged a load that the moved bank lacked, which the ledger noticed. One coordinator with a new host never got its seat. And banks didn't learn where two coordinators had moved.

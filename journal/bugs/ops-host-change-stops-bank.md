@@ -1,5 +1,7 @@
 # Changing one node's host by the manual stopped the bank
 
+**Open.** Only the manual and the command's advice changed, and no test is marked as expected to fail.
+
 **Found by** the tester of the operator's tools, a model, on real processes.
 
 **Showed as** a bank without a quorum, while its gateways were restarted in the order of their names.

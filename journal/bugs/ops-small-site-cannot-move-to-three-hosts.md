@@ -1,5 +1,7 @@
 # A small site's folders didn't start on three hosts
 
+**Open.** Only the manual and the command's advice changed, and no test is marked as expected to fail.
+
 **Found by** the tester of the operator's tools, a model, on real processes.
 
 **Showed as** nodes that exited with "another version or group size".
