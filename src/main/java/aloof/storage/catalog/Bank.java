@@ -53,6 +53,7 @@ public final class Bank implements Machines {
   private final Scheduler scheduler;
   private volatile Placement placement = new Placement(BankLayout.getDefaultInstance());
   private volatile boolean opened;
+  private volatile boolean startNoted;
 
   public Bank(
       BankConfig config,
@@ -287,7 +288,13 @@ public final class Bank implements Machines {
 
   CatalogResult submit(CatalogCommand.Builder command) {
     open();
-    return commit(command);
+    if (startNoted || !(command.hasBegin() || command.hasCommit())) {
+      return commit(command);
+    }
+    // See Catalog.life. Other commands may be applied by members of a release that ignores this.
+    CatalogResult result = commit(command.setMemberStart(scheduler.randomLong()));
+    startNoted = true;
+    return result;
   }
 
   /**

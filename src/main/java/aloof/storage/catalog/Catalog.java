@@ -80,6 +80,9 @@ public final class Catalog implements StateMachine {
     CatalogResult.Builder result = CatalogResult.newBuilder().setPosition(head.getPosition());
     BankLayout layout = head.getLayout();
     long now = command.getTimeMillis();
+    if (command.hasMemberStart()) {
+      next.setMemberStart(command.getMemberStart());
+    }
     switch (command.getKindCase()) {
       case FOUND -> found(command.getFound(), next);
       case BEGIN -> begin(command, now, next, result);
@@ -223,7 +226,7 @@ public final class Catalog implements StateMachine {
     if (claim.getUndoes() > 0 && claim.getUndoes() < undoableFrom(head)) {
       throw tooLateToUndo();
     }
-    if (isOvertaken(commit)) {
+    if (isOvertaken(commit) || needsNewReview(commit, next)) {
       result.setOvertaken(true);
       return;
     }
@@ -261,8 +264,22 @@ public final class Catalog implements StateMachine {
         || (commit.hasSeenRevision() && commit.getSeenRevision() < head.getNewestBegun())
         || (commit.hasArrival() && loads.anyBegunAfter(commit.getArrival()))
         || (commit.hasUnrepeatedSince()
-            && commit.getUnrepeatedSince() < loads.lastRepeat(commit.getReceipt().getUndoes()))
-        || (commit.hasLayoutEpoch() && commit.getLayoutEpoch() < head.getRetiredEpoch());
+            && commit.getUnrepeatedSince() < loads.lastRepeat(commit.getReceipt().getUndoes()));
+  }
+
+  /** Whether the machines that confirmed a commit's pieces may have left, or been put back. */
+  public static boolean needsNewReview(
+      CatalogCommand.CommitOrBuilder commit, CatalogHeadOrBuilder head) {
+    return (commit.hasLayoutEpoch() && commit.getLayoutEpoch() < head.getRetiredEpoch())
+        || (commit.hasIfLife() && commit.getIfLife() != life(head));
+  }
+
+  /**
+   * Differs before any load commits in a bank that was put back. The history alone may change too
+   * late: the last member to start leaves that to the others, and its commit can come first.
+   */
+  public static long life(CatalogHeadOrBuilder head) {
+    return head.getHistory() ^ head.getMemberStart();
   }
 
   /** The first position whose load can be undone. */

@@ -84,6 +84,7 @@ public final class Load implements AutoCloseable {
   private final BankCaller peers;
   private final Scheduler scheduler;
   private final CatalogResult begun;
+  private final long begunInLife;
   private final long bundleUnderBytes;
   private final Supplier<Target> target;
   private final Uploader uploader;
@@ -124,6 +125,7 @@ public final class Load implements AutoCloseable {
     this.precondition = precondition.map(given -> given.begunAt(reply.getUpdate().getSeen()));
     var head = reply.getUpdate().getHead();
     this.begun = reply.getResult();
+    this.begunInLife = Catalog.life(head);
     this.renewedNanos = scheduler.nanos();
     this.bundleUnderBytes = takesBundles(head) ? bundleUnderBytes : 0;
     this.target = Target.following(reply.getUpdate(), peers, scheduler);
@@ -310,6 +312,7 @@ public final class Load implements AutoCloseable {
             .setBegunRevision(begun.getRevision())
             .setSeenRevision(begun.getRevision())
             .setLayoutEpoch(epoch)
+            .setIfLife(begunInLife)
             .setReceipt(
                 claim.toBuilder()
                     .setRows(chosenAt == null ? routed : rows)
@@ -350,10 +353,10 @@ public final class Load implements AutoCloseable {
         throw new Unavailable(
             "Other loads kept overtaking this one, which changed nothing. Repeat it.");
       }
-      LoadReview.afterRetirements(commit, reply.getUpdate(), peers, scheduler);
       if (chosenAt != null && chosenAt.getHistory() != reply.getUpdate().getHead().getHistory()) {
         throw VersionedLoad.restoredMeanwhile();
       }
+      LoadReview.renew(commit, reply.getUpdate(), peers, scheduler);
       if (commit.hasIfPosition()) {
         peers.tellMembers(
             BankCalls.HOLD, HoldRequest.newBuilder().setTicket(begun.getTicket()).build());

@@ -9,6 +9,7 @@ import aloof.proto.PieceRef;
 import aloof.proto.RivalQuery;
 import aloof.storage.catalog.BankCaller;
 import aloof.storage.catalog.BankCalls;
+import aloof.storage.catalog.Catalog;
 import aloof.storage.catalog.PieceLists;
 import aloof.task.Scheduler;
 import java.util.HashMap;
@@ -32,16 +33,18 @@ public final class LoadReview {
     this.fanout = fanout;
   }
 
-  /** If a machine was retired since a commit's pieces were confirmed, those that stay take them. */
-  static void afterRetirements(
+  /** Has a commit's pieces confirmed again, if the catalog no longer trusts the last answers. */
+  static void renew(
       CatalogCommand.Commit.Builder commit,
       CatalogUpdate now,
       BankCaller peers,
       Scheduler scheduler) {
-    if (commit.getLayoutEpoch() < now.getHead().getRetiredEpoch()) {
+    if (Catalog.needsNewReview(commit, now.getHead())) {
       var fanout = new Fanout(Target.following(now, peers, scheduler), peers, scheduler);
       new LoadReview(commit.getWritten(), fanout).run(false);
-      commit.setLayoutEpoch(now.getHead().getLayout().getEpoch());
+      commit
+          .setLayoutEpoch(now.getHead().getLayout().getEpoch())
+          .setIfLife(Catalog.life(now.getHead()));
     }
   }
 

@@ -176,6 +176,7 @@ final class Undo {
               .putAllLargest(changes.getLargestMap())
               .setBegunRevision(begun.getRevision())
               .setLayoutEpoch(epoch)
+              .setIfLife(Catalog.life(writtenAt))
               .setIfPosition(checkedAt.getPosition())
               .setIfHistory(checkedAt.getHistory())
               .setUnrepeatedSince(checkedAt.getRevision());
@@ -183,15 +184,16 @@ final class Undo {
       if (!reply.getResult().getOvertaken()) {
         return reply.getResult();
       }
-      if (epoch < reply.getUpdate().getHead().getRetiredEpoch()) {
-        LoadReview.afterRetirements(commit, reply.getUpdate(), peers, scheduler);
+      boolean unconfirmed = Catalog.needsNewReview(commit, reply.getUpdate().getHead());
+      if (unconfirmed) {
         fanout =
             new Fanout(Target.following(reply.getUpdate(), peers, scheduler), peers, scheduler);
-        epoch = commit.getLayoutEpoch();
+        epoch = fanout.target().get().placement().epoch();
       }
       peers.tellMembers(BankCalls.HOLD, HoldRequest.newBuilder().setTicket(ticket).build());
       checkedAt = head();
       if (ask(fanout, checkedAt, 0).getUntouched() != changes.getUntouched()
+          || unconfirmed
           || CatalogView.lastExpiry(checkedAt) > writtenAt.getPosition()
           || checkedAt.getHistory() != writtenAt.getHistory()
           || undoneBetween(writtenAt, checkedAt)) {
