@@ -15,3 +15,6 @@
 **Cost** After a member's start, each load that is under way is checked once more, without the comparison of ids.
 
 **Tests** All 15 cases of a load failed before the fix. The 6 of an undo passed, since it was bound to the history and they don't meet the race.
+
+The new random numbers dealt `ScenarioTest.leadersThatDieInMidRoundShareOneBatch` anew, and it counted 10, 11, 11, 11. So did one of 20 seeds without the fix.
+The first leader had asked for 11 records, and the test counted at its death, when 10 had left. With the same seed and faults, it now also allows for that leader's unanswered requests, and for nothing else. Counting later was not enough, since a gateway can die between logging a record and sending it.

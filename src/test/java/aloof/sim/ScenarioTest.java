@@ -8,13 +8,16 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import aloof.ledger.RunResult;
 import aloof.model.RecordId;
 import aloof.proto.FromBank;
+import aloof.proto.Points;
 import aloof.proto.Question;
 import aloof.proto.RunRecord;
+import aloof.proto.ToBank;
 import aloof.sim.World.Site;
 import aloof.storage.piece.Batch;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -74,6 +77,23 @@ class ScenarioTest {
         action.run();
       } else {
         coordinator.accept(message);
+      }
+    }
+  }
+
+  /** Counts the records that banks were asked for, until they answer. */
+  private static final class OpenOrders implements World.Tap {
+    final Multiset<String> records = HashMultiset.create();
+
+    @Override
+    public void entering(Site site, ToBank message) {
+      records.add(site.name, message.getSolve().getDisclose().getCredit());
+    }
+
+    @Override
+    public void leaving(Site site, FromBank message, Points sealed) {
+      if (message.getSolved().hasDisclose()) {
+        records.setCount(site.name, 0);
       }
     }
   }
@@ -144,7 +164,9 @@ class ScenarioTest {
   void leadersThatDieInMidRoundShareOneBatch(
       Question.Method method, int after, boolean gatewaysToo) {
     Line line = new Line(8, method);
-    List<Integer> disclosed = new ArrayList<>();
+    OpenOrders orders = new OpenOrders();
+    line.world.taps.add(orders);
+    int batch = 0;
     RunRecord run = line.start(Analyst.LONG_DEADLINE);
     long id = run.getQuestion().getRun();
     for (int deaths = 0; deaths < 4; deaths++) {
@@ -153,7 +175,6 @@ class ScenarioTest {
               line,
               m -> m.getSolved().hasMeasure() && line.trial.border.disclosed(id) > after,
               () -> {
-                disclosed.add(line.trial.border.disclosed(id));
                 line.killCoordinator();
                 if (gatewaysToo) {
                   line.world.sites.forEach(site -> site.hosts.forEach(line::restart));
@@ -164,8 +185,14 @@ class ScenarioTest {
         line.sim.runFor(Duration.ofMillis(1));
       }
       line.sim.runFor(Duration.ofMillis(500));
+      if (deaths == 0) {
+        // By now the first leader's requests have arrived, and nobody else has sent any.
+        assertTrue(line.world.ledger.leader().isEmpty());
+        batch = line.trial.border.disclosed(id) + orders.records.size();
+      }
     }
-    assertEquals(Collections.nCopies(4, disclosed.getFirst()), disclosed);
+    int disclosed = line.trial.border.disclosed(id);
+    assertTrue(disclosed <= batch, disclosed + " left, of a batch of " + batch);
     assertEquals(Line.LEADERS, line.list(run));
   }
 
