@@ -5,5 +5,3 @@
 **Cause** The ledger counted scores and lists against one limit.
 
 **Fix** Scores have 64 places of their own. `LedgerTest.waitingScoresTakeNoPlaceOfAList` failed before it.
-
-**Open** A score past that limit is still refused as bad input, where HTTP 429 would tell its sender to try again.

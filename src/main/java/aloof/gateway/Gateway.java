@@ -157,7 +157,7 @@ public final class Gateway {
             scheduler);
     consortium =
         new ConsortiumClient(new LeaderFinder(network, RELAY, config.members(), scheduler));
-    scorer = new RecordScorer(config, ids, log, consortium, privacy.limits(), scheduler);
+    scorer = new RecordScorer(config, ids, log, history, consortium, privacy.limits(), scheduler);
     endpoint.serve(ScoreClient.SCORE, (_, request) -> scorer.score(request));
     scores = new ScoreClient(network, config.members(), scheduler);
     host =

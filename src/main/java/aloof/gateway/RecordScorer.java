@@ -1,8 +1,11 @@
 package aloof.gateway;
 
+import aloof.ledger.History;
 import aloof.ledger.Ledger;
+import aloof.ledger.ScoreRules;
 import aloof.model.Limits;
 import aloof.model.RecordId;
+import aloof.model.Refusal;
 import aloof.model.Schema;
 import aloof.model.Score;
 import aloof.model.Unavailable;
@@ -30,6 +33,7 @@ final class RecordScorer {
   private final Gateway.Config config;
   private final Supplier<Schema> schema;
   private final ReplicatedLog log;
+  private final History history;
   private final ConsortiumClient consortium;
   private final DisclosureLog disclosures;
   private final ScoreQueue queue;
@@ -43,12 +47,14 @@ final class RecordScorer {
       Gateway.Config config,
       Supplier<Schema> schema,
       ReplicatedLog log,
+      History history,
       ConsortiumClient consortium,
       DisclosureLog disclosures,
       Scheduler scheduler) {
     this.config = config;
     this.schema = schema;
     this.log = log;
+    this.history = history;
     this.consortium = consortium;
     this.disclosures = disclosures;
     this.scheduler = scheduler;
@@ -108,7 +114,7 @@ final class RecordScorer {
     try {
       requireLead(term);
       Duration deadline = Duration.ofMillis(terms.getDeadlineMillis());
-      RunRecord run = consortium.await(consortium.start(key, question, deadline), _ -> {}).run();
+      RunRecord run = consortium.await(start(key, question, deadline, term), _ -> {}).run();
       if (!isScored(run)) {
         // A successor ends the runs that it knows nothing of, and is then asked itself.
         log.catchUp(Incarnation.CONFIRM_WAIT);
@@ -118,6 +124,38 @@ final class RecordScorer {
     } finally {
       wanted.remove(known);
     }
+  }
+
+  private RunRecord start(String key, Question question, Duration deadline, long term) {
+    for (boolean cleared = false; ; cleared = true) {
+      try {
+        return consortium.start(key, question, deadline);
+      } catch (Refusal e) {
+        if (!ScoreRules.NO_ROOM.equals(e.getMessage())) {
+          throw e;
+        }
+      }
+      if (cleared) {
+        throw ScoreQueue.busy();
+      }
+      cancelAbandoned(term);
+    }
+  }
+
+  /**
+   * A dead gateway's batches end by themselves only once every bank answers, or at their deadlines.
+   */
+  private void cancelAbandoned(long term) {
+    List<RunRecord> abandoned =
+        history.running().stream()
+            .filter(run -> ScoreRules.isScore(run.getQuestion()))
+            .filter(
+                run ->
+                    run.getRequestedBy().equals(config.bank()) && !wanted.containsKey(run.getKey()))
+            .toList();
+    // Otherwise they may be a successor's.
+    requireLead(term);
+    abandoned.forEach(run -> consortium.cancel(run.getQuestion().getRun()));
   }
 
   private void requireLead(long term) {

@@ -90,7 +90,7 @@ final class ScoreQueue {
     return waiting.remove(asked) && byKey.remove(asked.request.getKey(), asked);
   }
 
-  private static Busy busy() {
+  static Busy busy() {
     return new Busy(
         "Too many scores are waiting at this bank, so nothing was disclosed. Ask again later. If that lasts, aloof status shows whom they wait for.");
   }

@@ -8,13 +8,16 @@ import aloof.proto.SnapshotRecord;
 import java.util.List;
 
 /** What the ledger demands of a run that scores chosen records. */
-final class ScoreRules {
+public final class ScoreRules {
   /** A gateway runs four at most. The others are for those that its predecessors have left. */
   static final int MAX_RUNNING_A_BANK = 16;
 
+  public static final String NO_ROOM =
+      "At most " + MAX_RUNNING_A_BANK + " batches of one bank's scores can be running at once.";
+
   private ScoreRules() {}
 
-  static boolean isScore(Question question) {
+  public static boolean isScore(Question question) {
     return question.getMethod() == Question.Method.SCORE;
   }
 
@@ -23,9 +26,7 @@ final class ScoreRules {
             .filter(run -> isScore(run.getQuestion()) && run.getRequestedBy().equals(bank))
             .count()
         >= MAX_RUNNING_A_BANK) {
-      throw new Refusal(
-          "At most %d batches of one bank's scores can be running at once."
-              .formatted(MAX_RUNNING_A_BANK));
+      throw new Refusal(NO_ROOM);
     }
   }
 

@@ -259,7 +259,7 @@ final class Analyst {
             });
   }
 
-  private void joinAnyRun(Site site) {
+  void joinAnyRun(Site site) {
     var edit =
         PolicyEdit.newBuilder()
             .setKey(sim.random().nextLong())
