@@ -6,7 +6,7 @@ Seeds 910000 to 919999 ran on `e00aa184`, and 9,997 passed. None gave a wrong li
 |---|---|---|---|
 | 918690 | A loader threw an `ArrayIndexOutOfBoundsException` | Its bank was emptied in mid-load and founded anew, so a piece's holder was not in the layout | Fixed: such a copy counts for nothing. Its case in `RacksTest` failed first |
 | 916188 | A load committed with one durable copy | One holder confirmed the piece. Then both of the bank's machines were put back to a moment when the load was open and only the other had it. The loader lived on, and trusted the old answer | [Fixed later](storage-bank-put-back-in-mid-load.md) |
-| 919234 | A score was refused, since 16 of its bank's batches were running | Probably the batches of gateways that died in a storm, for which the limit leaves room only three times. We didn't trace them | Open, and a known issue. It should answer 429 |
+| 919234 | A score was refused, since 16 of its bank's batches were running | The batches of gateways that died in a storm | [Fixed later](scores-dead-gateways-hold-room.md) |
 
 ## A planted bug that moved
 

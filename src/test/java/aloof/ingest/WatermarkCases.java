@@ -468,7 +468,7 @@ abstract class WatermarkCases {
   @Test
   void theRowsOfAnyNumberOfUndoneLoadsAreTakenAgain() throws SQLException {
     table("int");
-    insert("(1, 1), (2, 9)");
+    insert("SELECT g, g FROM " + series(3000));
     night();
     bank.delete(1);
     List<Integer> since = new ArrayList<>();
@@ -486,9 +486,10 @@ abstract class WatermarkCases {
   @Test
   void soAreThoseOfALoadThatManyOthersHaveFollowed() throws SQLException {
     table("int");
+    insert("SELECT -g, g FROM " + series(3000));
     insert("(1, 1)");
     night();
-    database.execute("UPDATE t SET a = 7");
+    database.execute("UPDATE t SET a = 7 WHERE id = 1");
     insert("(2, 1)");
     night();
     String undone = receipt.getKey();
@@ -596,12 +597,12 @@ abstract class WatermarkCases {
   @Test
   void aLoadThatFailedBeforeItsCommitHidesNothing() throws SQLException {
     table("int");
-    insert("(1, 1), (2, 9)");
+    insert("SELECT g, g FROM " + series(MANY));
     night();
-    database.execute("INSERT INTO t VALUES (3, 5, 1, 2), (4, 30, NULL, 2)");
+    database.execute("INSERT INTO t VALUES (-1, 5000, 1, 2), (-2, 30000, NULL, 2)");
     assertRefused("is empty", this::night);
     database.execute("UPDATE t SET a = 1");
-    assertEquals(List.of(3, 4), night());
+    assertEquals(List.of(-2, -1), night());
   }
 
   @Test

@@ -96,14 +96,45 @@ public final class PlantedBugs {
               "return count > k",
               "return count >= Math.max(2, k)"));
 
-  private static final Edit OVERDRAFT =
+  private static final Edit LONE_OVERDRAFT =
       new Edit(
           "solve/consortium/Dealer.java",
           "return Math.max( 0, size(lone) - granted - lone.waiting - (turns.goFirst() ? 0 : groups.waiting));",
           "return 2 * size(lone);");
 
+  private static final Edit GROUP_OVERDRAFT =
+      new Edit(
+          "solve/consortium/Dealer.java",
+          "size(groups), groups.waiting, common.handful()",
+          "2 * size(groups), 0, common.handful()");
+
   private static final Edit UNCOUNTED =
       new Edit("solve/consortium/Dealer.java", "credit.disclosed(pending.candidate);", "");
+
+  private static final Edit UNCHECKED =
+      new Edit("solve/bank/BankRun.java", "disclose.getCredit() <= asking.credit()", "true");
+
+  /**
+   * Each with a part of the failure that it must cause: a gateway's objection, or the referee's.
+   */
+  static final Map<Variant, String> OVERDRAFTS =
+      ImmutableMap.of(
+          new Variant("a credit that is overdrawn for lone records", LONE_OVERDRAFT, UNCOUNTED),
+              "too many new records would await a verdict",
+          new Variant("a credit that is overdrawn for groups", GROUP_OVERDRAFT, UNCOUNTED),
+              "too many new records would await a verdict",
+          new Variant(
+                  "a credit that is overdrawn for lone records, and no gateway counts",
+                  LONE_OVERDRAFT,
+                  UNCOUNTED,
+                  UNCHECKED),
+              "out without a verdict",
+          new Variant(
+                  "a credit that is overdrawn for groups, and no gateway counts",
+                  GROUP_OVERDRAFT,
+                  UNCOUNTED,
+                  UNCHECKED),
+              "out without a verdict");
 
   static final List<Variant> BUGS =
       List.of(
@@ -250,7 +281,10 @@ List<Piece> pieces = open(view, refs);
                   "return true")),
           new Variant(
               "an equal version that overrules a change by hand",
-              new Edit("storage/replica/Contest.java", ": Ruling.BY_HAND", ": Ruling.TAKE")),
+              new Edit(
+                  "storage/replica/Contest.java",
+                  "Ruling.TAKE : Ruling.BY_HAND",
+                  "Ruling.TAKE : Ruling.TAKE")),
           new Variant(
               "a stamp that outlasts its undo",
               new Edit(
@@ -340,13 +374,6 @@ List<Piece> pieces = open(view, refs);
                   "sent = Math.max(sent, isDisclosing() ? 0 : logged); return false;")),
           DEAD_WITNESS,
           OWN_WITNESS,
-          new Variant("a credit that is overdrawn", OVERDRAFT, UNCOUNTED),
-          new Variant(
-              "a credit that is overdrawn, and no gateway counts",
-              OVERDRAFT,
-              UNCOUNTED,
-              new Edit(
-                  "solve/bank/BankRun.java", "disclose.getCredit() <= asking.credit()", "true")),
           new Variant(
               "a certificate given with a record in flight",
               new Edit(
@@ -359,7 +386,8 @@ List<Piece> pieces = open(view, refs);
 
   public static void main(String[] args) throws IOException {
     boolean allCaught = true;
-    for (Variant bug : Iterables.concat(BUGS, MISSING_FENCES, MISSING_GUARDS.keySet())) {
+    for (Variant bug :
+        Iterables.concat(BUGS, MISSING_FENCES, MISSING_GUARDS.keySet(), OVERDRAFTS.keySet())) {
       if (args.length < 3 || bug.name().contains(args[2])) {
         allCaught &= firstFailure(bug, args[0], args[1]).isPresent();
       }

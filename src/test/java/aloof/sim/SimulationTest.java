@@ -171,6 +171,17 @@ class SimulationTest {
     }
   }
 
+  @Test
+  @Tag("long")
+  void anOverdrawnCreditIsCaught() throws IOException {
+    for (var bug : PlantedBugs.OVERDRAFTS.entrySet()) {
+      assertTrue(
+          PlantedBugs.firstFailure(bug.getKey(), "600", Integer.toString(THREADS), bug.getValue())
+              .isPresent(),
+          bug.getKey()::name);
+    }
+  }
+
   private static String report(Variant variant, int seeds) throws IOException {
     Process sweep = variant.sweep("0", Integer.toString(seeds), Integer.toString(THREADS)).start();
     try (var output = sweep.inputReader(UTF_8)) {

@@ -7,6 +7,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import aloof.model.RecordId;
 import aloof.model.Schema;
+import aloof.proto.FromBank;
+import aloof.proto.Points;
 import aloof.proto.Question;
 import aloof.proto.RunRecord;
 import aloof.sim.Change.Row;
@@ -27,6 +29,7 @@ import java.util.OptionalLong;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -265,6 +268,27 @@ class StoredProofsTest {
     trial.world.sites.getFirst().hosts.getLast().cutPower();
     idle();
     assertEquals(Set.of(), membersThatLeave());
+  }
+
+  @Test
+  void theLastListsCandidatesAreRecalledAfterARestart() {
+    restart();
+    assertTrue(hintsThatLeave() >= NIGHTLY.getTop());
+    restart((node, file) -> node.indexDisk.lose(file));
+    assertEquals(0, hintsThatLeave());
+  }
+
+  private int hintsThatLeave() {
+    var hints = new AtomicInteger();
+    trial.world.taps.add(
+        new World.Tap() {
+          @Override
+          public void leaving(World.Site site, FromBank message, Points sealed) {
+            hints.addAndGet(message.getSolved().getDisclose().getHintsCount());
+          }
+        });
+    assertEquals(RunRecord.Status.COMMITTED, trial.checkRunEnds(NIGHTLY).getStatus());
+    return hints.get();
   }
 
   @Test

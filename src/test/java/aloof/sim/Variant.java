@@ -15,7 +15,9 @@ import javax.tools.ToolProvider;
 
 /** The product with a few edits, compiled from a scratch copy so that it needs no switches. */
 record Variant(String name, List<Edit> edits) {
-  /** Replaces text in a file under src/main/java/aloof, whatever its line breaks. */
+  /**
+   * Replaces text that occurs once in a file under src/main/java/aloof, whatever its line breaks.
+   */
   record Edit(String file, String from, String to) {}
 
   Variant(String name, Edit... edits) {
@@ -48,8 +50,10 @@ record Variant(String name, List<Edit> edits) {
               .map(Pattern::quote)
               .collect(Collectors.joining("\\s*"));
       Matcher match = Pattern.compile(anySpacing).matcher(Files.readString(copy));
-      if (!match.find()) {
-        throw new IllegalStateException(original + " has changed, and lacks: " + edit.from);
+      long places = match.results().count();
+      if (places != 1) {
+        throw new IllegalStateException(
+            "%s has this in %s places, not in one: %s".formatted(original, places, edit.from));
       }
       Files.writeString(copy, match.replaceFirst(Matcher.quoteReplacement(edit.to)));
     }

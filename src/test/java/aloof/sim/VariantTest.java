@@ -2,6 +2,7 @@ package aloof.sim;
 
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.google.common.collect.Streams;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,8 +14,11 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** If this fails, code that an edit names has changed: point the edit at the new code. */
 class VariantTest {
   static Stream<Variant> variants() {
-    return Stream.concat(
+    return Streams.concat(
         PlantedBugs.BUGS.stream(),
+        PlantedBugs.MISSING_FENCES.stream(),
+        PlantedBugs.MISSING_GUARDS.keySet().stream(),
+        PlantedBugs.OVERDRAFTS.keySet().stream(),
         Stream.of(SmallCells.VARIANT, SmallWaves.VARIANT, SmallWindows.VARIANT));
   }
 
