@@ -11,3 +11,4 @@ Seeds 910000 to 919999 ran on `e00aa184`, and 9,997 passed. None gave a wrong li
 ## A planted bug that moved
 
 `90f092b9` changed the line of `Fence` that one planted bug edits. The edit then matched another line, so `VariantTest` passed, and `aMissingFenceIsCaught` failed. It now names the new line, and seed 9 catches it. Its seeds and assertion are unchanged.
+An edit must now match exactly one place, which one other did not. `VariantTest` now also compiles the missing fences and guards, which it had left out.
