@@ -57,6 +57,14 @@ final class Fence {
    * @param holder the session that has the link now
    */
   Decision judge(Session next, @Nullable Session holder) {
+    Decision decision = decide(next, holder);
+    if (decision == Decision.WAIT && !next.hello.getWaiting()) {
+      waiting.expect(next.hello.getCopy());
+    }
+    return decision;
+  }
+
+  private Decision decide(Session next, @Nullable Session holder) {
     LinkHello hello = next.hello;
     long id = hello.getIncarnation();
     // The link closes if the ledger has changed since this welcome.
