@@ -10,6 +10,7 @@ import aloof.proto.CopyPart;
 import aloof.proto.CopyQuery;
 import aloof.proto.LedgerState;
 import aloof.proto.RaftSnapshot;
+import aloof.raft.BulkFiles;
 import aloof.raft.MemoryFiles;
 import aloof.raft.ratis.BackupService;
 import aloof.server.setup.ClusterFolder;
@@ -20,6 +21,8 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** Restores a ledger that has no backup, from every member's copy of its history. */
 public final class FromBanks {
@@ -31,31 +34,10 @@ public final class FromBanks {
   /** Returns once the rebuilt state is the ledger's. Until then it changes nothing. */
   public static Summary restore(ClusterFolder cluster, Consumer<String> notices) {
     Site site = new Site(cluster, "");
-    LedgerState emptied = founded(site, cluster.scheduler());
-    if (emptied.getHistory().getSnapshotsList().stream()
-        .anyMatch(cut -> cut.getPositionsCount() > 0)) {
-      throw new Refusal(
-          "This ledger holds snapshots. Only coordinators that were emptied can be restored.");
-    }
-    Rebuild rebuild = new Rebuild();
-    for (String bank :
-        emptied.getMembersList().stream()
-            .filter(m -> !m.getLeft())
-            .map(BankRecord::getName)
-            .toList()) {
-      long after;
-      CopyPart part = CopyPart.getDefaultInstance();
-      do {
-        after = part.getPage().getRevision();
-        part = read(site, CopyQuery.newBuilder().setBank(bank).setAfter(after).build());
-        rebuild.add(bank, part.getHello(), part.getPage());
-      } while (part.getPage().getRevision() > after);
-      notices.accept("Read the copy of %s, up to revision %d.".formatted(bank, after));
-    }
     MemoryFiles files = new MemoryFiles();
-    var snapshot =
-        RaftSnapshot.newBuilder()
-            .putMachines(Ledger.NAME, rebuild.finish(emptied, files).toByteString());
+    LedgerState rebuilt =
+        rebuild(() -> site.save().ledger(), site::copyOfBank, files, cluster.scheduler(), notices);
+    var snapshot = RaftSnapshot.newBuilder().putMachines(Ledger.NAME, rebuilt.toByteString());
     Map<ByteString, ByteString> byDigest = new HashMap<>();
     for (String name : files.names("")) {
       ByteString bytes = files.read(name).orElseThrow();
@@ -71,19 +53,55 @@ public final class FromBanks {
         manifest, state, byDigest.values().stream().mapToLong(ByteString::size).sum());
   }
 
+  /**
+   * Reads every member's copy, and returns the state to restore.
+   *
+   * @param ledger reads the state of the emptied coordinators
+   * @param files gets the lists and the archive
+   */
+  public static LedgerState rebuild(
+      Supplier<LedgerState> ledger,
+      Function<CopyQuery, CopyPart> copies,
+      BulkFiles files,
+      Scheduler scheduler,
+      Consumer<String> notices) {
+    LedgerState emptied = founded(ledger, scheduler);
+    if (emptied.getHistory().getSnapshotsList().stream()
+        .anyMatch(cut -> cut.getPositionsCount() > 0)) {
+      throw new Refusal(
+          "This ledger holds snapshots. Only coordinators that were emptied can be restored.");
+    }
+    Rebuild rebuild = new Rebuild();
+    for (String bank :
+        emptied.getMembersList().stream()
+            .filter(m -> !m.getLeft())
+            .map(BankRecord::getName)
+            .toList()) {
+      long after;
+      CopyPart part = CopyPart.getDefaultInstance();
+      do {
+        after = part.getPage().getRevision();
+        part = read(copies, CopyQuery.newBuilder().setBank(bank).setAfter(after).build());
+        rebuild.add(bank, part.getHello(), part.getPage());
+      } while (part.getPage().getRevision() > after);
+      notices.accept("Read the copy of %s, up to revision %d.".formatted(bank, after));
+    }
+    return rebuild.finish(emptied, files);
+  }
+
   /** The first leader answers a moment before it has admitted its config's banks. */
-  private static LedgerState founded(Site site, Scheduler scheduler) {
-    LedgerState state = site.save().ledger();
+  private static LedgerState founded(Supplier<LedgerState> ledger, Scheduler scheduler) {
+    LedgerState state = ledger.get();
     for (int tries = 1; tries < TRIES && state.getMembersCount() == 0; tries++) {
       scheduler.sleep(Duration.ofSeconds(2));
-      state = site.save().ledger();
+      state = ledger.get();
     }
     return state;
   }
 
-  private static CopyPart read(Site site, CopyQuery query) {
+  private static CopyPart read(Function<CopyQuery, CopyPart> copies, CopyQuery query) {
     for (int tries = 0; tries < TRIES; tries++) {
-      CopyPart part = site.copyOfBank(query);
+      CopyPart part = copies.apply(query);
       if (part.hasPage()) {
         return part;
       }

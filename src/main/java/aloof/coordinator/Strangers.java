@@ -41,6 +41,10 @@ public final class Strangers {
   private final Signal arrived;
   private final Map<String, Long> dialedAt = new ConcurrentSkipListMap<>();
   private final Map<String, BankSession.Session> held = new ConcurrentHashMap<>();
+
+  /** The highest revision in a bank's hellos. Only its live copy has been sent the last ones. */
+  private final Map<String, Long> furthest = new ConcurrentHashMap<>();
+
   private volatile long askedAt;
 
   Strangers(Scheduler scheduler) {
@@ -62,7 +66,7 @@ public final class Strangers {
   void hold(String bank, BankSession.Session session, LeaderTerm lead) {
     dialedAt.put(bank, scheduler.nanos());
     if (isRecent(askedAt) && !session.hello.getWaiting() && !session.hello.getShutOut()) {
-      held.put(bank, session);
+      holdIfFurthest(bank, session);
       arrived.fire();
       while (isRecent(askedAt) && session.isOpen() && lead.holds()) {
         scheduler.sleep(LeaderTerm.RETRY);
@@ -74,11 +78,24 @@ public final class Strangers {
     }
   }
 
+  private synchronized void holdIfFurthest(String bank, BankSession.Session session) {
+    long revision = session.hello.getRevision();
+    if (furthest.merge(bank, revision, Math::max) == revision) {
+      held.put(bank, session);
+    }
+  }
+
   void forget(String bank) {
     dialedAt.remove(bank);
   }
 
   CopyPart read(CopyQuery query) {
+    if (!isRecent(askedAt)) {
+      // Old machines of a bank may dial before its live ones.
+      furthest.clear();
+      askedAt = scheduler.nanos();
+      scheduler.sleep(DIAL_WAIT);
+    }
     askedAt = scheduler.nanos();
     arrived.until(() -> held.containsKey(query.getBank()), DIAL_WAIT);
     BankSession.Session session = held.get(query.getBank());

@@ -175,7 +175,7 @@ public final class Gateway {
 
     feed = new Feed(log, endpoint, scheduler);
     log.register(feed);
-    tokens = new TokenGate(config, log, revoked, network, scheduler);
+    tokens = new TokenGate(config, log, revoked, bank::beginHistory, network, scheduler);
     tokens.serve(endpoint);
     Reporter reporter = new Reporter(log, bank, privacy, revoked, feed);
     CoordinatorAddresses coordinators = new CoordinatorAddresses(log, config.coordinators());

@@ -50,6 +50,7 @@ public final class TokenGate {
   private final Gateway.Config config;
   private final ReplicatedLog log;
   private final RevokedTokens revoked;
+  private final Runnable noteRestart;
   private final Network network;
   private final Scheduler scheduler;
   private final CompletableFuture<Boolean> opened = new CompletableFuture<>();
@@ -58,11 +59,13 @@ public final class TokenGate {
       Gateway.Config config,
       ReplicatedLog log,
       RevokedTokens revoked,
+      Runnable noteRestart,
       Network network,
       Scheduler scheduler) {
     this.config = config;
     this.log = log;
     this.revoked = revoked;
+    this.noteRestart = noteRestart;
     this.network = network;
     this.scheduler = scheduler;
   }
@@ -79,6 +82,11 @@ public final class TokenGate {
             revoked.recover(ids);
           }
           LOG.log(Level.WARNING, caller.name() + " says that this bank's folders are current.");
+          if (isShutEverywhere()) {
+            // The word is for the revocations alone, so a restored ledger must still doubt the
+            // loads.
+            noteRestart.run();
+          }
           open();
           return NewRevocations.newBuilder().addAllTokens(ids).build();
         });
@@ -90,6 +98,13 @@ public final class TokenGate {
       revoked.endSessions();
     }
     opened.complete(true);
+  }
+
+  /** If it isn't, this member has applied all that came before the opening. */
+  boolean isShutEverywhere() {
+    boolean shut = !opened.isDone() && !isOpenElsewhere();
+    log.catchUp(TIMEOUT);
+    return shut;
   }
 
   public void whenOpen(Runnable action) {

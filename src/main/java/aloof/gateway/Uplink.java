@@ -431,8 +431,11 @@ final class Uplink {
           told.hasDoubtedAt()
               ? told.getDoubtedAt()
               : reporter.report(found).getMark().getPosition();
+      // The members that would change the history may have yet to, but then the gate is still shut.
       boolean mayHaveGoneBack =
-          !hasLinked && reporter.history() != incarnation.current().getLinkedHistory();
+          !hasLinked
+              && ((told.hasAwaited() && tokens.isShutEverywhere())
+                  || reporter.history() != incarnation.current().getLinkedHistory());
       synchronized (this) {
         lacking = found;
         restarted = mayHaveGoneBack;
@@ -497,6 +500,8 @@ final class Uplink {
 
     private void sendCopy(ToBank question) {
       try {
+        // A deposed leader lacks the lists that its successor has received.
+        log.catchUp(Incarnation.CONFIRM_WAIT);
         egress.copy(
             question.getCall(),
             history.page(config.bank(), question.getReadCopy(), COPY_PAGE_BYTES));

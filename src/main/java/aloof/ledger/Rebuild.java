@@ -148,6 +148,15 @@ public final class Rebuild {
       LinkHello hello = hellos.getOrDefault(bank.getName(), LinkHello.getDefaultInstance());
       if (hello.getWasLinked()) {
         record.getProgressBuilder().getIncarnationsBuilder().setCopy(hello.getCopy());
+        // It has had the operator's word already, and would else be closed until it gets that
+        // again.
+        if (hello.getRestored()) {
+          record
+              .getProgressBuilder()
+              .getIncarnationsBuilder()
+              .setLive(hello.getIncarnation())
+              .setLinked(hello.getIncarnation());
+        }
       }
       record.getProgressBuilder().setHighest(highest(bank.getName()));
       records.add(record.build());

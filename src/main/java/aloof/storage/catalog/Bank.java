@@ -304,12 +304,19 @@ public final class Bank implements Machines {
   public void open() {
     if (!opened) {
       log.catchUp(RAFT_TIMEOUT);
-      if (log.mayHaveGoneBack() && catalog.head().getRevision() > 0) {
-        commit(CatalogCommand.newBuilder().setNewHistory(scheduler.randomLong()));
+      if (log.mayHaveGoneBack()) {
+        beginHistory();
       }
       opened = true;
     }
     found();
+  }
+
+  /** Records that the catalog may have gone back. */
+  public void beginHistory() {
+    if (catalog.head().getRevision() > 0) {
+      commit(CatalogCommand.newBuilder().setNewHistory(scheduler.randomLong()));
+    }
   }
 
   /** Gives a new bank its first layout. Only the first such command has any effect. */
