@@ -42,5 +42,5 @@ Without the tables of messages, which grew with the protocol, it is 32.7%. A sea
 
 ## Left open
 
-- The simulation draws drills, relocations, take-overs, moves, confirmations, grants and runs without a bank. It issues no `token resume`, no `restore --from-banks`, and no take-over with `--give-up`.
+- The simulation then issued no `token resume`, `restore --from-banks` or `--give-up`. [It does now](simulated-runbooks.md).
 - Of [0.4.0's leads](leads-of-0.4.0.md), we found no trial of five: the walk of the history, input methods, a schedule of five questions, an undo beside a slow disk, and a run without a precedent after a change of schema. None was thought to lose data, answer wrongly or leak.

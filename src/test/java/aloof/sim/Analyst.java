@@ -416,7 +416,11 @@ final class Analyst {
   <T> Optional<T> atAGateway(Site site, Function<Gateway, T> call) {
     String member = sim.pick(List.copyOf(site.gateways.keySet()));
     Gateway gateway = site.gateways.get(member);
-    var answer = world.host(member).process().fork("staff", () -> call.apply(gateway));
+    return atAMember(member, () -> call.apply(gateway));
+  }
+
+  <T> Optional<T> atAMember(String member, Supplier<T> call) {
+    var answer = world.host(member).process().fork("staff", call::get);
     try {
       return process.await(answer, Duration.ofSeconds(20))
           ? Optional.of(process.join(answer))

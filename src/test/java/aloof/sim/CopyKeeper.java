@@ -2,6 +2,7 @@ package aloof.sim;
 
 import aloof.model.Refusal;
 import aloof.proto.LoadReceipt;
+import aloof.proto.RunRecord;
 import aloof.proto.TakeOver;
 import aloof.rpc.CopyId;
 import aloof.sim.World.Site;
@@ -57,7 +58,7 @@ final class CopyKeeper {
     site.copyId = newId();
     site.hosts.forEach(host -> host.port++);
     Disasters.started(site);
-    disasters.makeLive(() -> takeOver(site));
+    disasters.makeLive(() -> takeOver(site, 0));
     disasters.awaitTurnedAway(Disasters.started(old));
   }
 
@@ -66,8 +67,40 @@ final class CopyKeeper {
     Site moved = Disasters.started(newCopy(disasters.takeImage(), "take-over refused"));
     disasters.awaitTurnedAway(moved);
     LoadReceipt later = acknowledgeALoad();
-    String said = refusalOf(() -> takeOver(moved));
+    String said = refusalOf(() -> takeOver(moved, 0));
     sim.check(said.contains("--give-up " + later.getPosition()), "A take-over gave '%s'", said);
+  }
+
+  /** The old machines are lost after all, and the load that the new ones lack is given up. */
+  void giveUp() {
+    SiteImage image = disasters.takeImage();
+    long last = acknowledgeALoad().getPosition();
+    Site old = disasters.copyOf(disasters.takeImage(), "load given up");
+    site.copyId = newId();
+    site.hosts.forEach(host -> host.port++);
+    disasters.putBack(image, false);
+    disasters.makeLive(
+        () -> {
+          long tooLittle = sim.chance(0.5) ? 0 : last - 1;
+          String said = attempt(() -> takeOver(site, tooLittle));
+          sim.check(said.contains("--give-up " + last), "Giving up too little gave '%s'", said);
+          takeOver(site, last);
+        });
+    if (sim.chance(0.5)) {
+      disasters.awaitTurnedAway(Disasters.started(old));
+    }
+    RunRecord run = trial.checkRunEnds();
+    sim.check(
+        run.getWaitingForList().contains(site.name),
+        "A run went on without a load that was given up: %s",
+        run);
+    trial.perform("the loss to be accepted", trial.analyst.membership::acceptLosses);
+    disasters.awaitTurnedAway(Disasters.started(old));
+    run = trial.checkRunEnds();
+    sim.check(
+        !trial.analyst.membership.explains(run),
+        "A load that was given up still stops runs: %s",
+        run);
   }
 
   void vouch() {
@@ -120,9 +153,9 @@ final class CopyKeeper {
     return receipt;
   }
 
-  private void takeOver(Site copy) {
+  private void takeOver(Site copy, long giveUp) {
     trial.analyst.membership.takeOver(
-        TakeOver.newBuilder().setBank(site.name).setCopy(copy.copyId.value()));
+        TakeOver.newBuilder().setBank(site.name).setCopy(copy.copyId.value()).setGiveUp(giveUp));
   }
 
   private String refusalOf(Runnable command) {

@@ -2,6 +2,7 @@ package aloof.sim;
 
 import aloof.gateway.Gateway;
 import aloof.model.RecordId;
+import aloof.model.Refusal;
 import aloof.model.Unavailable;
 import aloof.proto.LoadReceipt;
 import aloof.proto.TakeOver;
@@ -125,7 +126,7 @@ final class Disasters {
         site,
         site.hosts.stream().filter(host -> !onlyMembers || host.group != null).toList(),
         books);
-    trial.nemesis.forgetBackups(site);
+    trial.nemesis.forgetBackups(site.hosts);
     trial.border.forgetUnreported(
         site, world.histories.get(world.coordinators.getFirst().name).runs(Integer.MAX_VALUE));
     started(site);
@@ -142,7 +143,17 @@ final class Disasters {
   }
 
   private void takeOver() {
-    trial.analyst.membership.takeOver(TakeOver.newBuilder().setBank(site.name));
+    var word = TakeOver.newBuilder().setBank(site.name);
+    try {
+      trial.analyst.membership.takeOver(word);
+    } catch (Refusal e) {
+      sim.check(
+          !copies.isEmpty() && e.getMessage().contains("Name one with --copy"),
+          "A take-over gave '%s'",
+          e.getMessage());
+      sim.mark("copy named after a refusal");
+      trial.analyst.membership.takeOver(word.setCopy(site.copyId.value()));
+    }
   }
 
   private void restoreEmptied(SiteImage image, Runnable takeOver) {

@@ -2,6 +2,7 @@ package aloof.sim;
 
 import aloof.ledger.Coverage;
 import aloof.model.Refusal;
+import aloof.proto.AdmitBank;
 import aloof.proto.BankTally;
 import aloof.proto.ChangeSettings;
 import aloof.proto.Question;
@@ -9,6 +10,7 @@ import aloof.proto.RunRecord;
 import aloof.proto.TakeOver;
 import aloof.sim.World.Site;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -48,6 +50,10 @@ final class Membership {
     return members.contains(site.name);
   }
 
+  boolean hasLeft(Site site) {
+    return everRemoved.contains(site.name) && !isMember(site);
+  }
+
   /** Does something to a member while no bank joins or leaves, or nothing if one is about to. */
   void whileMember(Site site, Runnable event) {
     if (steps % 2 == 0 && isMember(site)) {
@@ -84,7 +90,8 @@ final class Membership {
     for (String bank :
         new TreeSet<>(
             analyst.persist(analyst.client()::overview).getStatus().getBehindMap().keySet())) {
-      sim.check(referee.books(world.site(bank)).rolledBack, "%s is called behind", bank);
+      Site site = world.site(bank);
+      sim.check(referee.books(site).rolledBack || site.missedRebuild, "%s is called behind", bank);
       try {
         commit(ChangeSettings.newBuilder().setAcceptLoss(bank));
         sim.mark("loss accepted");
@@ -98,8 +105,19 @@ final class Membership {
     commit(ChangeSettings.newBuilder().setTakeOver(word));
   }
 
+  /** Brings emptied coordinators, which know the banks of their configs, up to date. */
+  void repeatChanges() {
+    for (Site site : world.sites) {
+      if (site.number >= world.founders && (isMember(site) || everRemoved.contains(site.name))) {
+        commit(ChangeSettings.newBuilder().setAdmit(AdmitBank.newBuilder().setName(site.name)));
+      }
+    }
+    Sets.difference(everRemoved, members)
+        .forEach(bank -> commit(ChangeSettings.newBuilder().setRemove(bank)));
+  }
+
   /** Under one key, or an attempt that was given up could undo a later change. */
-  private void commit(ChangeSettings.Builder change) {
+  void commit(ChangeSettings.Builder change) {
     ChangeSettings keyed = change.setKey(analyst.client().newKey()).build();
     analyst.persist(() -> analyst.client().change(keyed));
   }
@@ -146,6 +164,9 @@ final class Membership {
       }
       if (referee.books(site).rolledBack) {
         causes.addAll(List.of(" has lost acknowledged data", " no longer has snapshot"));
+      }
+      if (site.missedRebuild) {
+        causes.add(" may have lost acknowledged data");
       }
       if (site.closed) {
         causes.addAll(List.of(" is the live one", " was restored"));

@@ -131,9 +131,9 @@ final class Nemesis implements World.Tap {
     }
   }
 
-  /** Drops the images of a history that the bank no longer has. */
-  void forgetBackups(Site site) {
-    site.hosts.forEach(host -> backups.remove(host.name));
+  /** Drops the images of a history that their site no longer has. */
+  void forgetBackups(List<Host> hosts) {
+    hosts.forEach(host -> backups.remove(host.name));
   }
 
   /** The worst moment for a power loss is just after an acknowledgement. */

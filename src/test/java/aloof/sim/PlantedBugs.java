@@ -403,7 +403,12 @@ List<Piece> pieces = open(view, refs);
   /** Passes over the failures that lack a text. */
   static Optional<String> firstFailure(Variant bug, String seeds, String threads, String text)
       throws IOException {
-    Process sweep = bug.sweep("0", seeds, threads).start();
+    return firstFailure(bug, Trial.Kind.PLAIN, seeds, threads, text);
+  }
+
+  static Optional<String> firstFailure(
+      Variant bug, Trial.Kind kind, String seeds, String threads, String text) throws IOException {
+    Process sweep = bug.sweep("0", seeds, threads, kind.name()).start();
     try (var output = sweep.inputReader(UTF_8)) {
       Optional<String> failure =
           output

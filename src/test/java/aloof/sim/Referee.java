@@ -16,11 +16,15 @@ import aloof.proto.TimeWindow;
 import aloof.storage.piece.Batch;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
+import com.google.common.collect.Table;
+import com.google.common.collect.TreeBasedTable;
 import com.google.common.primitives.Doubles;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -46,10 +50,14 @@ final class Referee {
   private final List<Books> books;
   private final Map<Life, Long> seenRevisions = new HashMap<>();
   private final NavigableMap<Long, Map<String, Long>> positions = new TreeMap<>();
+  private final Set<Long> lostSnapshots = new HashSet<>();
   private final Map<Long, Schema> schemas = new HashMap<>();
   private final Map<Long, RunResult> ended = new HashMap<>();
   private final Map<String, Long> runOfKey = new HashMap<>();
   private final Map<Scoring, List<Entry>> rankings = new HashMap<>();
+
+  /** By bank and run: how many losses the bank had had when it last showed the run's end. */
+  private final Table<String, Long, Integer> received = TreeBasedTable.create();
 
   /** For each snapshot, the positions that had been acknowledged when it was asked for. */
   private final Map<Long, Map<String, Long>> owed = new HashMap<>();
@@ -86,7 +94,7 @@ final class Referee {
 
   /** The versions that have been ready, in rising order. */
   List<Long> snapshots() {
-    return List.copyOf(positions.keySet());
+    return List.copyOf(Sets.difference(positions.keySet(), lostSnapshots));
   }
 
   /** Whether a run was ever started under the key. */
@@ -97,6 +105,30 @@ final class Referee {
   /** How a run ended, or null if it has not. */
   RunResult ended(long run) {
     return ended.get(run);
+  }
+
+  /** An end that only the lost coordinators knew of binds nobody. */
+  void forgetEndsThatNoBankShowed() {
+    ended.keySet().retainAll(received.columnKeySet());
+  }
+
+  /** No client asks for those any more. */
+  void forgetSnapshotsNotIn(History rebuilt) {
+    positions.keySet().stream()
+        .filter(
+            version ->
+                rebuilt.snapshot(version).filter(cut -> cut.getPositionsCount() > 0).isEmpty())
+        .forEach(lostSnapshots::add);
+  }
+
+  /** The lists that a gateway of the bank has shown, since the bank last lost data. */
+  List<RunResult> listsReceivedBy(World.Site site) {
+    return Maps.filterValues(received.row(site.name), losses -> losses == books(site).losses)
+        .keySet()
+        .stream()
+        .map(ended::get)
+        .filter(run -> run.hasList())
+        .toList();
   }
 
   private void inspect(History history, long lastRestore) {
@@ -122,8 +154,18 @@ final class Referee {
     for (World.Site site : world.sites) {
       site.gateways.values().stream()
           .filter(gateway -> gateway.history().equals(history))
-          .forEach(gateway -> checkOwnLists(site, gateway));
+          .forEach(
+              gateway -> {
+                checkOwnLists(site, gateway);
+                noteReceived(site, history);
+              });
     }
+  }
+
+  private void noteReceived(World.Site site, History copy) {
+    copy.runs(Integer.MAX_VALUE).stream()
+        .filter(run -> run.getStatus() != RunRecord.Status.RUNNING)
+        .forEach(run -> received.put(site.name, run.getQuestion().getRun(), books(site).losses));
   }
 
   /** A gateway that shows a run has its bank's list too, unless the bank has lost data. */

@@ -14,7 +14,7 @@ class SchemaSimulationTest {
   @Test
   void everyListIsThePooledOneUnderItsSnapshotsSchema() {
     int threads = Math.min(4, Runtime.getRuntime().availableProcessors());
-    Sweep sweep = new Sweep(0, 40, threads, seed -> Trial.run(seed, true));
+    Sweep sweep = new Sweep(0, 40, threads, seed -> Trial.run(seed, Trial.Kind.SCHEMAS));
     assertEquals(Map.of(), sweep.failures);
     for (String mark : List.of("list of a later schema", "load without a dropped feature")) {
       assertTrue(sweep.marks.containsKey(mark), "Never happened: " + mark);

@@ -105,6 +105,8 @@ public final class SimRaft {
 
   private long term;
   private Duration readDelay = Duration.ZERO;
+  private boolean stepsDown = true;
+  private boolean hidesRestarts;
   private long electionAt;
 
   /** The members are named by their processes. */
@@ -146,6 +148,10 @@ public final class SimRaft {
         .max(Comparator.comparingInt(log -> log.applied))
         .orElseThrow()
         .save();
+  }
+
+  boolean canCommit() {
+    return hasQuorum(leader);
   }
 
   /** Has the leader make a backup the group's state. The group must be calm. */
@@ -236,6 +242,16 @@ public final class SimRaft {
     readDelay = delay;
   }
 
+  /** From now on, a leader believes that it leads until it hears from its successor. */
+  void keepDeposedLeaders() {
+    stepsDown = false;
+  }
+
+  /** From now on, each member believes that it has joined two voters. */
+  void hideRestarts() {
+    hidesRestarts = true;
+  }
+
   private boolean hasQuorum(Log log) {
     return log != null
         && log == leader
@@ -252,7 +268,7 @@ public final class SimRaft {
       elect();
     }
     for (Member member : members.values()) {
-      if (member.running() && !hasQuorum(member.log) && sim.chance(0.1)) {
+      if (stepsDown && member.running() && !hasQuorum(member.log) && sim.chance(0.1)) {
         member.log.leadingTerm = 0;
         if (leader == null || !linked(leader.member, member)) {
           member.log.believedLeader = null;
@@ -418,17 +434,17 @@ public final class SimRaft {
     private ByteString takeBackup(Command command) {
       Map<String, ByteString> merged = new TreeMap<>();
       machines.values().forEach(StateMachine::requireEmpty);
-      machines.forEach(
-          (name, machine) -> merged.put(name, machine.merge(command.backup.states.get(name))));
+      command.backup.states.forEach(
+          (name, state) -> merged.put(name, machines.get(name).merge(state)));
       lastRestore = Longs.fromByteArray(command.bytes.toByteArray());
-      files.forEach((name, own) -> own.restore(command.backup.files.get(name)));
-      machines.forEach((name, machine) -> machine.restore(merged.get(name)));
+      command.backup.files.forEach((name, saved) -> files.get(name).restore(saved));
+      merged.forEach((name, state) -> machines.get(name).restore(state));
       return merged.get(Catalog.NAME);
     }
 
     @Override
     public boolean mayHaveGoneBack() {
-      return mayHaveGoneBack;
+      return mayHaveGoneBack && !hidesRestarts;
     }
 
     @Override

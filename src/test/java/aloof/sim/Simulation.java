@@ -205,6 +205,7 @@ public final class Simulation {
 
   /** Counts that something happened, so that a test can show that a rare branch ran. */
   public void mark(String what) {
+    trace("mark: " + what);
     marks.merge(what, 1L, Long::sum);
   }
 

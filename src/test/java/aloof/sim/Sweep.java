@@ -4,6 +4,7 @@ import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
+import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -13,7 +14,7 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeoutException;
 import java.util.function.LongFunction;
 
-/** Runs a range of seeds, several at a time: {@code Sweep FIRST COUNT THREADS}. */
+/** Runs a range of seeds, several at a time: {@code Sweep FIRST COUNT THREADS [KIND]}. */
 public final class Sweep {
   static final String FAILED = "FAILED: ";
 
@@ -97,7 +98,14 @@ public final class Sweep {
 
   public static void main(String[] args) {
     int count = Integer.parseInt(args[1]);
-    Sweep sweep = new Sweep(Long.parseLong(args[0]), count, Integer.parseInt(args[2]));
+    Trial.Kind kind =
+        args.length > 3 ? Trial.Kind.valueOf(args[3].toUpperCase(Locale.ROOT)) : Trial.Kind.PLAIN;
+    Sweep sweep =
+        new Sweep(
+            Long.parseLong(args[0]),
+            count,
+            Integer.parseInt(args[2]),
+            seed -> Trial.run(seed, kind));
     sweep.marks.forEach((what, times) -> System.out.printf("%12d %s%n", times, what));
     sweep.failures.values().stream()
         .limit(1)

@@ -7,6 +7,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import aloof.model.Refusal;
 import aloof.proto.Question;
 import aloof.proto.TakeOver;
+import aloof.sim.World.Site;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
@@ -26,5 +28,57 @@ class TakeOverTest {
     assertTrue(said.contains("--give-up"), said);
     line.world.network.heal();
     assertEquals(Line.LEADERS, line.list());
+  }
+
+  @Test
+  void aDrillIsNotTakenForACopyThatHasOnlyJustBeenToldToWait() {
+    SiteImage image = disasters.takeImage();
+    waitingCopy(image);
+    line.sim.runFor(Duration.ofSeconds(10));
+    waitingCopy(image);
+    assertOneMustBeNamed();
+  }
+
+  @Test
+  void norForOneThatHasYetToDialANewLeader() {
+    SiteImage image = disasters.takeImage();
+    waitingCopy(image);
+    Site later = waitingCopy(image);
+    line.sim.runFor(Duration.ofSeconds(10));
+    Runnable mend = disasters.cutOff(later);
+    line.killCoordinator();
+    line.trial.expect("a new leader", line.world.ledger::canCommit);
+    line.sim.after(Duration.ofMillis(1500), mend);
+    assertOneMustBeNamed();
+  }
+
+  @Test
+  void aHelloFromBeforeARestoreDoesNotCountAsASecondCopy() {
+    SiteImage image = disasters.takeImage();
+    Site drill = Disasters.started(disasters.copyOf(SiteImage.EMPTY, "drill"));
+    disasters.awaitTurnedAway(drill);
+    line.world.ledger.delayReads(Duration.ofSeconds(4));
+    line.sim.runFor(Duration.ofSeconds(1));
+    line.world.ledger.delayReads(Duration.ZERO);
+    disasters.restoreOn(drill, image);
+    line.sim.runFor(Duration.ofSeconds(10));
+
+    drill.mayLink = true;
+    line.trial.analyst.client().takeOver(TakeOver.newBuilder().setBank(drill.name).build());
+    disasters.awaitTurnedAway(line.bank());
+  }
+
+  @CanIgnoreReturnValue
+  private Site waitingCopy(SiteImage image) {
+    Site copy = new CopyKeeper(line.trial, line.bank(), disasters).newCopy(image, "drill");
+    disasters.awaitTurnedAway(Disasters.started(copy));
+    return copy;
+  }
+
+  private void assertOneMustBeNamed() {
+    TakeOver word = TakeOver.newBuilder().setBank(line.bank().name).build();
+    String said =
+        assertThrows(Refusal.class, () -> line.trial.analyst.client().takeOver(word)).getMessage();
+    assertTrue(said.startsWith("2 copies"), said);
   }
 }

@@ -10,9 +10,18 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /** One seed: a consortium is loaded, then works through storms and must recover after each. */
 final class Trial {
+  enum Kind {
+    PLAIN,
+    /** The schema changes in the storms. */
+    SCHEMAS,
+    /** The {@link Runbooks} are followed between the storms. */
+    RUNBOOKS
+  }
+
   /** How long after the last fault all waiting work must be done, and all copies restored. */
   private static final Duration RECOVERY = Duration.ofMinutes(3);
 
@@ -24,16 +33,18 @@ final class Trial {
   final List<Loader> loaders;
   final Nemesis nemesis;
   final SimProcess driver;
+  private final Kind kind;
   private boolean working;
 
   Trial(Simulation sim, Plan plan) {
-    this(sim, plan, plan.nodes().size());
+    this(sim, plan, plan.nodes().size(), Kind.PLAIN);
   }
 
-  private Trial(Simulation sim, Plan plan, int founders) {
+  private Trial(Simulation sim, Plan plan, int founders, Kind kind) {
+    this.kind = kind;
     this.sim = sim;
     sim.note(plan.toString());
-    world = new World(sim, plan, founders);
+    world = new World(sim, plan, founders, kind == Kind.RUNBOOKS);
     referee = new Referee(world);
     analyst = new Analyst(world, referee);
     border = new BorderWatch(world, referee);
@@ -47,22 +58,23 @@ final class Trial {
 
   /** Throws {@link Simulation.Failure} if a rule is broken. */
   static Simulation run(long seed) {
-    return run(seed, false);
+    return run(seed, Kind.PLAIN);
   }
 
-  static Simulation run(long seed, boolean changesSchema) {
+  static Simulation run(long seed, Kind kind) {
     Simulation sim = new Simulation(seed);
     Plan plan = Plan.draw(sim);
     int banks = plan.nodes().size();
     boolean changesMembers = banks > 1 && sim.chance(0.3);
-    new Trial(sim, plan, changesMembers ? sim.random().nextInt(1, banks + 1) : banks)
-        .play(changesMembers, sim.chance(0.3), changesSchema);
+    new Trial(sim, plan, changesMembers ? sim.random().nextInt(1, banks + 1) : banks, kind)
+        .play(changesMembers, kind == Kind.RUNBOOKS || sim.chance(0.3));
     return sim;
   }
 
-  private void play(boolean changesMembers, boolean losesABank, boolean changesSchema) {
+  private void play(boolean changesMembers, boolean losesABank) {
     Site unlucky = sim.pick(world.sites);
     Disasters disasters = new Disasters(this, unlucky);
+    Runbooks runbooks = new Runbooks(this, unlucky, disasters);
     List<CompletableFuture<?>> work = new ArrayList<>();
     for (Site site : world.sites) {
       Loader loader = loaders.get(site.number);
@@ -74,6 +86,9 @@ final class Trial {
       finish("the first loads", work);
     }
     for (int storms = sim.random().nextInt(1, 3) + (losesABank ? 1 : 0); storms > 0; storms--) {
+      if (kind == Kind.RUNBOOKS) {
+        analyst.membership.whileMember(unlucky, runbooks::followSome);
+      }
       boolean inStorm = losesABank && sim.chance(0.5);
       if (inStorm) {
         disasters.keepImage();
@@ -90,8 +105,11 @@ final class Trial {
       if (changesMembers) {
         employ(work, analyst.process(), analyst.membership::change);
       }
-      if (changesSchema) {
+      if (kind == Kind.SCHEMAS) {
         employ(work, analyst.process(), new SchemaChanges(world, analyst)::act);
+      }
+      if (kind == Kind.RUNBOOKS) {
+        employ(work, driver, runbooks.tokens::tryARevokedToken);
       }
       if (losesABank && sim.chance(0.5)) {
         employ(work, analyst.process(), analyst.membership::acceptLosses);
@@ -108,6 +126,7 @@ final class Trial {
       nemesis.end();
       finish("the work begun in the storm", work);
       disasters.checkAndStopCopies();
+      runbooks.hub.endLaterDoubts();
       RunRecord last = checkRunEnds();
       sim.check(
           analyst.membership.explains(last)
@@ -157,6 +176,17 @@ final class Trial {
             throw sim.fail("A client got " + e, e);
           }
         });
+  }
+
+  /** Runs a client's script to its end. */
+  <T> T obtain(String what, Supplier<T> script) {
+    List<T> result = new ArrayList<>();
+    perform(what, () -> result.add(script.get()));
+    return result.getFirst();
+  }
+
+  void perform(String what, Runnable script) {
+    finish(what, List.of(fork(script)));
   }
 
   void finish(String what, List<CompletableFuture<?>> work) {

@@ -6,12 +6,16 @@ import aloof.gateway.Gateway;
 import aloof.gateway.Incarnation;
 import aloof.gateway.LoadConfirmer;
 import aloof.gateway.MemoryTokens;
+import aloof.gateway.RevokedTokens;
 import aloof.gateway.ScoreClient;
 import aloof.ledger.History;
 import aloof.link.TrustLog;
+import aloof.model.Unavailable;
 import aloof.node.BankNode;
 import aloof.proto.Crossing;
 import aloof.proto.FromBank;
+import aloof.proto.HttpsConfig;
+import aloof.proto.NewRevocations;
 import aloof.proto.Points;
 import aloof.proto.ToBank;
 import aloof.rpc.Caller;
@@ -26,6 +30,7 @@ import aloof.solve.bank.Notary;
 import aloof.storage.catalog.BankConfig;
 import aloof.storage.load.BankClient;
 import aloof.storage.load.PieceCopier;
+import aloof.web.state.WebState;
 import com.google.protobuf.Message;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -66,6 +71,9 @@ final class World {
     /** The newest process of each member. */
     final Map<String, Gateway> gateways = new TreeMap<>();
 
+    /** Their tokens, in a world that has any. */
+    final Map<String, WebState> webStates = new TreeMap<>();
+
     /** Whether one of its machines may have lost stored data since the bank was last whole. */
     boolean harmed;
 
@@ -86,6 +94,11 @@ final class World {
 
     /** How often a lost policy came back, which overtakes every edit under way. */
     int recoveries;
+
+    /**
+     * Whether the ledger was rebuilt while it was out, so that it may be in doubt on its return.
+     */
+    boolean missedRebuild;
 
     /** Whether it is being restored, or waits for the operator after that. */
     boolean closed;
@@ -277,7 +290,7 @@ final class World {
                 log,
                 node.bank(),
                 incarnation,
-                new MemoryTokens(),
+                tokens(host, log),
                 (address, receiver) -> dial(host, identity, address, receiver),
                 within(port),
                 guarded,
@@ -293,6 +306,15 @@ final class World {
         gateway.start();
       }
       node.start();
+    }
+
+    private RevokedTokens tokens(Host host, SimRaft.Log log) {
+      if (!hasTokens) {
+        return new MemoryTokens();
+      }
+      var state = new WebState(log, host.process(), HttpsConfig.getDefaultInstance());
+      webStates.put(host.name, state);
+      return state;
     }
 
     private Link<FromBank> dial(
@@ -334,6 +356,17 @@ final class World {
           as(Role.CLIENT, process), this::memberAddresses, process, beforeJoining);
     }
 
+    /** As a command does from the bank's own folder. */
+    <Q extends Message, R extends Message> R askGateways(
+        SimProcess process, Method<Q, R> method, Q request) {
+      return askInTurn(process, as(Role.BACKUP, process), memberAddresses(), method, request);
+    }
+
+    void confirmRevocations(SimProcess process, NewRevocations made) {
+      new LoadConfirmer(as(Role.BACKUP, process), this::memberAddresses, process, false)
+          .confirmRevocations(made, "");
+    }
+
     PieceCopier copier(SimProcess process) {
       return new PieceCopier(memberAddresses(), as(Role.BACKUP, process), process);
     }
@@ -363,11 +396,14 @@ final class World {
 
   private final Map<String, Coordinator> coordinatorAt = new HashMap<>();
 
+  private final boolean hasTokens;
+
   /** How many other copies of banks have been made. */
   int copies;
 
   /** The ledger is founded with the first so many banks. The others run, and may be admitted. */
-  World(Simulation sim, Plan plan, int founders) {
+  World(Simulation sim, Plan plan, int founders, boolean hasTokens) {
+    this.hasTokens = hasTokens;
     this.founders = founders;
     this.sim = sim;
     this.plan = plan;
@@ -426,6 +462,27 @@ final class World {
 
   Site site(String name) {
     return sites.stream().filter(site -> site.name.equals(name)).findAny().orElseThrow();
+  }
+
+  /** As a command does from the hub's own folder. */
+  <Q extends Message, R extends Message> R askCoordinators(
+      SimProcess process, Method<Q, R> method, Q request) {
+    Network port =
+        network.attach(process, process.name(), new Caller(Role.BACKUP, "", process.name()));
+    return askInTurn(process, port, coordinatorAddresses(), method, request);
+  }
+
+  private static <Q extends Message, R extends Message> R askInTurn(
+      SimProcess process, Network port, List<String> members, Method<Q, R> method, Q request) {
+    Unavailable last = null;
+    for (String member : members) {
+      try {
+        return process.join(port.call(member, method, request, Duration.ofSeconds(20)));
+      } catch (Unavailable e) {
+        last = e;
+      }
+    }
+    throw last;
   }
 
   ConsortiumClient operator(SimProcess process) {
