@@ -26,7 +26,7 @@ record FolderShelf(IndexFolder folder) implements Shelf {
   @Override
   public Optional<ByteString> read(String name) {
     try {
-      return names().contains(name)
+      return folder.has(PREFIX + name)
           ? Optional.of(UnsafeByteOperations.unsafeWrap(folder.read(PREFIX + name).message()))
           : Optional.empty();
     } catch (IOException e) {

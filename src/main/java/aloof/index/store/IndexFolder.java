@@ -12,9 +12,11 @@ import java.io.IOException;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The folder of a node's index files. Each name starts with an id and a dot, and the files of an id
@@ -33,6 +35,12 @@ final class IndexFolder {
   private final Disk disk;
   private final Scheduler scheduler;
   private final AtomicInteger writers = new AtomicInteger();
+
+  /** Whether a file may have been made since the last sweep listed them. */
+  private final AtomicBoolean written = new AtomicBoolean(true);
+
+  /** The claims at the last sweep, if that was finished. */
+  private @Nullable Set<String> sweptFor;
 
   IndexFolder(Disk disk, Scheduler scheduler) {
     this.disk = disk;
@@ -53,6 +61,7 @@ final class IndexFolder {
     try {
       return io(writing);
     } finally {
+      written.set(true);
       writers.decrementAndGet();
     }
   }
@@ -71,6 +80,10 @@ final class IndexFolder {
 
   List<String> list() {
     return io(disk::list);
+  }
+
+  boolean has(String name) {
+    return io(() -> disk.has(name));
   }
 
   long freeBytes() {
@@ -165,8 +178,15 @@ final class IndexFolder {
     return (int) crc.getValue();
   }
 
-  /** Durably deletes the files of all ids but the claimed ones, unless some are being written. */
+  /**
+   * Durably deletes the files of all ids but the claimed ones, unless some are being written. For
+   * one thread.
+   */
   void sweep(Supplier<Set<String>> claimed) {
+    if (!written.getAndSet(false) && claimed.get().equals(sweptFor)) {
+      return;
+    }
+    sweptFor = null;
     List<String> names = list();
     // In this order, since what is written is claimed before its writer leaves.
     if (writers.get() > 0) {
@@ -185,5 +205,6 @@ final class IndexFolder {
             return unclaimed;
           });
     }
+    sweptFor = kept;
   }
 }

@@ -5,16 +5,19 @@ import aloof.model.Unavailable;
 import aloof.storage.piece.Disk;
 import aloof.task.Scheduler;
 import aloof.task.SerialQueue;
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Sets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -81,6 +84,7 @@ public final class Indexer {
     Stock latest = new Stock(node.pieces(), node.erased());
     // Each slot compares it with its last one, which is quick if they are the same object.
     stock = latest.equals(stock) ? stock : latest;
+    Supplier<Set<String>> listing = Suppliers.memoize(() -> new HashSet<>(folder.list()));
     List<Unavailable> failures = new ArrayList<>();
     Map<List<Integer>, Slot> slots = store.slots();
     for (List<Integer> partitions : Sets.union(new LinkedHashSet<>(wanted), slots.keySet())) {
@@ -88,7 +92,7 @@ public final class Indexer {
 
       try {
         if (wanted.contains(partitions)) {
-          upkeep(partitions).tend(stock, erasing, partitions.equals(wanted.getFirst()));
+          upkeep(partitions).tend(stock, erasing, partitions.equals(wanted.getFirst()), listing);
         } else if (slot.exceeds(stock)
             || scheduler.nanos() - slot.openedAt > SPARE_LIFE.toNanos()) {
           slot.keep(null);

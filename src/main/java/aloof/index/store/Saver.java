@@ -10,6 +10,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 
 /** Keeps what a slot has on disk equal to what it has in memory, and sound. For one thread. */
 final class Saver {
@@ -34,8 +35,11 @@ final class Saver {
     folder.requireRoom(2 * shard.indexBytes());
   }
 
-  /** Gives up files that are damaged or that the disk can't spare. */
-  void inspect() {
+  /**
+   * Gives up files that are damaged or that the disk can't spare. The listing must be later than
+   * the slot's last save.
+   */
+  void inspect(Supplier<Set<String>> listing) {
     StoredIndex stored = slot.stored();
     if (stored == null) {
       return;
@@ -43,7 +47,7 @@ final class Saver {
     if (folder.freeBytes() < IndexFolder.RESERVE_BYTES / 2) {
       slot.dropIf(kept -> !FileBlocks.of(kept.base().segments()).isEmpty());
       unstore();
-    } else if (!stored.isIntact(Set.copyOf(folder.list())) || scrub.findsDamage(stored)) {
+    } else if (!stored.isIntact(listing.get()) || scrub.findsDamage(stored)) {
       unstore();
     }
   }

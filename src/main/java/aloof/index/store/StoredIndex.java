@@ -55,7 +55,7 @@ record StoredIndex(
    */
   static Optional<Loaded> load(IndexFolder folder, String key) {
     try {
-      if (!folder.disk().list().contains(manifest(key))) {
+      if (!folder.disk().has(manifest(key))) {
         return Optional.empty();
       }
       ArrayReader in = folder.read(manifest(key));

@@ -9,7 +9,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /** Decides when one shard's index is brought up to date, tidied and erased. For one thread. */
 final class Upkeep {
@@ -86,8 +88,9 @@ final class Upkeep {
   /**
    * @param erasing whether it must describe nothing but the stock when this returns
    * @param own whether every run asks for this shard
+   * @param listing the folder's files, at any time since this shard's last turn
    */
-  void tend(Stock stock, boolean erasing, boolean own) {
+  void tend(Stock stock, boolean erasing, boolean own, Supplier<Set<String>> listing) {
     saver.load();
     observe(stock);
     try {
@@ -95,11 +98,13 @@ final class Upkeep {
         erase(stock);
         return;
       }
+      if (!isInRun()) {
+        saver.inspect(listing);
+      }
       if (hasWaited(erasedAllAt, ERASURE_DELAY)) {
         writing.unlessFailing(() -> erase(stock));
       }
       if (!isInRun()) {
-        saver.inspect();
         following.paced(() -> follow(own));
         writing.unlessFailing(() -> write(own));
         if (own && isIdle()) {

@@ -28,6 +28,10 @@ public interface Disk {
   /** The files' names, in rising order. */
   List<String> list() throws IOException;
 
+  default boolean has(String name) throws IOException {
+    return list().contains(name);
+  }
+
   /** Creates a file, which is not yet durable. */
   void write(String name, ByteString bytes) throws IOException;
 

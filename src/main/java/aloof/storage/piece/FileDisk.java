@@ -44,8 +44,14 @@ public final class FileDisk implements Disk {
   @Override
   public List<String> list() throws IOException {
     try (var files = Files.list(folder)) {
-      return files.map(file -> folder.relativize(file).toString()).sorted().toList();
+      return files.map(file -> String.valueOf(file.getFileName())).sorted().toList();
     }
+  }
+
+  @Override
+  public boolean has(String name) {
+    // In doubt, the read will tell what is wrong.
+    return !Files.notExists(folder.resolve(name));
   }
 
   @Override

@@ -53,7 +53,7 @@ public record PieceName(int partition, long ticket, ByteString digest, boolean b
 
   @Override
   public int compareTo(PieceName other) {
-    // Every heartbeat looks up each piece, and a chain of comparators is not inlined.
+    // Each change of the catalog looks up each piece, and a chain of comparators is not inlined.
     int order = Integer.compare(partition, other.partition);
     order = order != 0 ? order : Long.compare(ticket, other.ticket);
     if (order == 0 && !digest.equals(other.digest)) {

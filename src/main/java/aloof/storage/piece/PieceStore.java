@@ -76,6 +76,9 @@ public final class PieceStore {
   /** Of the writes under way, which the disk's free space may not show yet. */
   private final AtomicLong arrivingBytes = new AtomicLong();
 
+  /** Counts the changes of files, damaged, leaving and opened. */
+  private long changes;
+
   private long repaired;
   private long storedBytes;
 
@@ -112,6 +115,11 @@ public final class PieceStore {
   /** Whether a disk with this much free space can take even a small load. */
   public static boolean hasRoom(long freeBytes) {
     return freeBytes >= RESERVE_BYTES + (1 << 20);
+  }
+
+  /** While this stays the same, so does all that it says about what it holds. */
+  public synchronized long changes() {
+    return changes;
   }
 
   /** Every file, damaged or not, in rising order. */
@@ -212,6 +220,7 @@ public final class PieceStore {
     }
     synchronized (this) {
       files.addAll(names);
+      changes++;
       storedBytes += bytes;
     }
     for (PieceName name : names) {
@@ -267,6 +276,7 @@ public final class PieceStore {
     synchronized (this) {
       if (!opened.containsKey(name)) {
         repaired += damaged.remove(name) ? 1 : 0;
+        changes++;
         return;
       }
     }
@@ -284,6 +294,7 @@ public final class PieceStore {
         linger(old);
       }
       repaired += damaged.remove(name) ? 1 : 0;
+      changes++;
     }
   }
 
@@ -310,6 +321,7 @@ public final class PieceStore {
           return first.stored();
         }
         opened.put(name, fresh);
+        changes++;
         kept = true;
         return fresh.stored();
       }
@@ -334,7 +346,10 @@ public final class PieceStore {
         ErasedRows erased = ErasedRows.of(ref);
         piece = piece.without(erased, reporter(name, erased));
       }
-      opened.put(name, new Opened(known.stored(), piece, known.mapping()));
+      if (!piece.equals(known.listed())) {
+        opened.put(name, new Opened(known.stored(), piece, known.mapping()));
+        changes++;
+      }
       return piece;
     }
   }
@@ -421,6 +436,7 @@ public final class PieceStore {
     }
     synchronized (this) {
       journaled = true;
+      changes++;
       batch.forEach(
           (name, wipe) ->
               opened.computeIfPresent(
@@ -594,6 +610,7 @@ public final class PieceStore {
         return;
       }
       leaving.add(name);
+      changes++;
       Opened gone = opened.remove(name);
       if (gone != null) {
         linger(gone);
@@ -604,10 +621,12 @@ public final class PieceStore {
       synchronized (this) {
         files.remove(name);
         damaged.remove(name);
+        changes++;
       }
     } finally {
       synchronized (this) {
         leaving.remove(name);
+        changes++;
       }
     }
   }
@@ -638,6 +657,7 @@ public final class PieceStore {
   private synchronized Damage report(PieceName name, Damage damage) {
     if (holds(name)) {
       damaged.add(name);
+      changes++;
       LOG.log(System.Logger.Level.WARNING, damage.getMessage());
     }
     return damage;

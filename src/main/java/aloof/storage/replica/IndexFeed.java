@@ -37,6 +37,8 @@ public final class IndexFeed implements IndexedNode {
   private final NodeHoldings holdings;
   private final Throttle pace;
   private final Scheduler scheduler;
+  private final Memo<Set<String>> names = new Memo<>();
+  private final Memo<Map<String, BitSet>> erased = new Memo<>();
   private volatile boolean caughtUp;
   private long countedBytes;
   private long countedAt;
@@ -130,13 +132,17 @@ public final class IndexFeed implements IndexedNode {
 
   @Override
   public Set<String> pieces() {
-    return Stream.concat(store.names().stream().map(PieceName::toString), slices.names())
-        .collect(Collectors.toSet());
+    List<String> sliced = slices.names().toList();
+    return names.get(
+        List.of(store.changes(), sliced),
+        () ->
+            Stream.concat(store.names().stream().map(PieceName::toString), sliced.stream())
+                .collect(Collectors.toSet()));
   }
 
   @Override
   public Map<String, BitSet> erased() {
-    return store.erased();
+    return erased.get(store.changes(), store::erased);
   }
 
   @Override

@@ -28,6 +28,7 @@ public final class Repairer {
   private final PieceFetcher fetcher;
   private final Throttle pace;
   private final Scheduler scheduler;
+  private final Memo<NodeReport> inventory = new Memo<>();
   private volatile boolean cannotStore;
 
   public Repairer(
@@ -53,6 +54,9 @@ public final class Repairer {
     boolean refused = false;
     for (int partition : own) {
       CatalogView view = follower.current(own);
+      if (inventory(view).getMissing() == 0) {
+        break;
+      }
       // Oldest first, because a run that needs the same partition fetches from the other end.
       List<PieceRef> missing = fetcher.missing(view.partition(partition).getPiecesList());
       for (List<PieceRef> batch : PieceLists.batches(missing)) {
@@ -131,13 +135,21 @@ public final class Repairer {
 
   /** Never blocks on another machine. */
   public NodeReport report() {
-    CatalogView view = follower.view();
+    return inventory(follower.view()).toBuilder()
+        .setFreeBytes(store.freeBytes())
+        .setCannotStore(cannotStore)
+        .build();
+  }
+
+  private NodeReport inventory(CatalogView view) {
+    return inventory.get(List.of(store.changes(), view), () -> count(view));
+  }
+
+  private NodeReport count(CatalogView view) {
     var report =
         NodeReport.newBuilder()
             .setRevision(view.head().getRevision())
             .setHistory(view.head().getHistory())
-            .setFreeBytes(store.freeBytes())
-            .setCannotStore(cannotStore)
             .setDamaged(store.damagedCount())
             .setRepaired(store.repairedCount());
     SortedSet<Integer> stored = store.partitions();

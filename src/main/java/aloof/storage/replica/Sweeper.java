@@ -44,6 +44,9 @@ public final class Sweeper {
   private final Throttle pace;
   private final Scheduler scheduler;
   private final SerialQueue sweeps;
+  private final Memo<Map<Integer, List<PieceName>>> grouped = new Memo<>();
+  private final Memo<Boolean> allListed = new Memo<>();
+  private final Memo<List<PieceRef>> unwiped = new Memo<>();
   private long releasedAt;
 
   public Sweeper(
@@ -120,14 +123,20 @@ public final class Sweeper {
   private List<PieceRef> unwiped(Function<Set<Integer>, CatalogView> views) {
     Set<Integer> partitions = filesByPartition().keySet();
     CatalogView view = views.apply(partitions);
-    return store.unwiped(
-        partitions.stream().flatMap(p -> view.partition(p).getPiecesList().stream()).toList());
+    return unwiped.get(
+        List.of(store.changes(), view, partitions),
+        () ->
+            store.unwiped(
+                partitions.stream()
+                    .flatMap(p -> view.partition(p).getPiecesList().stream())
+                    .toList()));
   }
 
   private void dropUnlisted() {
     Map<Integer, List<PieceName>> files = filesByPartition();
+    CatalogView view = follower.current(files.keySet());
     // The view may be of a lost history, whose tickets say nothing of the present one's.
-    if (!unlisted(files, follower.current(files.keySet())).isEmpty()) {
+    if (!allListed.get(List.of(view, files), () -> unlisted(files, view).isEmpty())) {
       delete(unlisted(files, follower.latest(files.keySet())), () -> true);
     }
   }
@@ -201,9 +210,14 @@ public final class Sweeper {
   /** Files that name a partition this bank doesn't have are not ours to judge. */
   private Map<Integer, List<PieceName>> filesByPartition() {
     int partitions = follower.current(List.of()).placement().partitions();
-    return store.names().stream()
-        .filter(name -> name.partition() < partitions)
-        .collect(Collectors.groupingBy(PieceName::partition, TreeMap::new, Collectors.toList()));
+    return grouped.get(
+        List.of(store.changes(), partitions),
+        () ->
+            store.names().stream()
+                .filter(name -> name.partition() < partitions)
+                .collect(
+                    Collectors.groupingBy(
+                        PieceName::partition, TreeMap::new, Collectors.toList())));
   }
 
   private void delete(List<PieceName> names, BooleanSupplier condition) {
