@@ -47,17 +47,14 @@ public final class RefSet {
   /** A bit for each of a block's worth of references that it has. */
   int among(int[] refs, int from) {
     int rows = 0;
-    int seen = 0;
+    int mixed = 0;
     for (int row = 0; row < WIDTH; row++) {
       int page = pages[Math.min(refs[from + row] >>> PAGE_BITS, pages.length - 1)];
-      rows |= page << row;
-      seen |= page;
+      rows |= (page & ALL) << row;
+      mixed |= (page >>> 1) << row;
     }
-    if (seen < SOME) {
-      return rows;
-    }
-    rows = 0;
-    for (int row = 0; row < WIDTH; row++) {
+    for (; mixed != 0; mixed &= mixed - 1) {
+      int row = Integer.numberOfTrailingZeros(mixed);
       rows |= bit(refs[from + row]) << row;
     }
     return rows;

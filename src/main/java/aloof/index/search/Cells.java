@@ -4,6 +4,7 @@ import static aloof.kernel.BlockLayout.WIDTH;
 import static com.google.common.base.Preconditions.checkState;
 
 import aloof.index.build.Base;
+import aloof.index.build.Blocks;
 import aloof.index.build.RefSet;
 import aloof.index.build.Segment;
 import aloof.index.build.Twins;
@@ -12,8 +13,8 @@ import aloof.kernel.BlockLayout;
 import aloof.task.Scheduler;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,7 @@ final class Cells {
   /** See {@link Base#segments}. */
   private final Segment[] segments;
 
+  private final int[] liveRecords;
   private final Twins[] twins;
   private final BlockLayout layout;
 
@@ -50,12 +52,17 @@ final class Cells {
   private final float[] reaches;
   private final int[] cellOfBlock;
 
-  /** The base must hold all live records. */
-  Cells(Base base, BitSet live, Scheduler scheduler) {
+  /**
+   * The base must hold all live records.
+   *
+   * @param known where the live records of some segments are
+   */
+  Cells(Base base, BitSet live, Map<Blocks, Segment.Marks> known, Scheduler scheduler) {
     segments = base.segments().toArray(Segment[]::new);
     layout = base.layout();
     twins = Stream.of(segments).map(segment -> segment.twins().among(live)).toArray(Twins[]::new);
-    int[][] masks = masks(base, live, scheduler);
+    liveRecords = new int[segments.length];
+    int[][] masks = masks(base, live, known, scheduler);
     int most = Stream.of(segments).mapToInt(Segment::blockCount).sum();
     homes = new int[base.tree().shape().cells()];
     firsts = new int[homes.length + 1];
@@ -72,27 +79,45 @@ final class Cells {
   }
 
   /** For each segment's blocks, a bit for each row that holds a live record. */
-  private int[][] masks(Base base, BitSet live, Scheduler scheduler) {
+  private int[][] masks(
+      Base base, BitSet live, Map<Blocks, Segment.Marks> known, Scheduler scheduler) {
     int[][] masks = new int[segments.length][];
     if (live.equals(base.held())) {
       Arrays.setAll(
           masks,
           s -> IntStream.range(0, segments[s].blockCount()).map(segments[s]::allRows).toArray());
+      Arrays.setAll(liveRecords, s -> segments[s].records());
       return masks;
     }
     RefSet alive = new RefSet(live);
-    AtomicInteger found = new AtomicInteger();
     scheduler.parallel(
         base.units().size(),
         unit -> {
           for (int s = unit * Unit.TIERS; s < (unit + 1) * Unit.TIERS; s++) {
-            Segment.Marks marks = segments[s].mark(alive);
+            Segment.Marks marks = known.get(segments[s].blocks());
+            marks = marks != null ? marks : segments[s].mark(alive);
             masks[s] = marks.rows();
-            found.addAndGet(marks.records());
+            liveRecords[s] = marks.records();
           }
         });
-    checkState(found.get() == live.cardinality(), "The index doesn't hold each record once.");
+    checkState(
+        IntStream.of(liveRecords).sum() == live.cardinality(),
+        "The index doesn't hold each record once.");
     return masks;
+  }
+
+  /** Where each segment's live records are. */
+  Map<Blocks, Segment.Marks> marks() {
+    int[][] masks =
+        Stream.of(segments).map(segment -> new int[segment.blockCount()]).toArray(int[][]::new);
+    for (int block = 0; block < blockCount(); block++) {
+      masks[segmentOf(block)][number(block)] = lives[block];
+    }
+    Map<Blocks, Segment.Marks> marks = new HashMap<>();
+    for (int s = 0; s < segments.length; s++) {
+      marks.put(segments[s].blocks(), new Segment.Marks(masks[s], liveRecords[s]));
+    }
+    return marks;
   }
 
   /** Appends the live blocks that a cell has in all tiers. */

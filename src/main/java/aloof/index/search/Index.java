@@ -19,6 +19,7 @@ import com.google.common.base.Suppliers;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -58,16 +59,26 @@ public final class Index {
   /**
    * Of a revision's snapshot.
    *
-   * @param last an index whose masks serve again if nothing has changed
+   * @param last an index whose masks serve again if records have only arrived since
    */
   public static Index of(Revision revision, @Nullable Index last, Scheduler scheduler) {
     Base base = revision.base();
     RowRefs pieces = revision.pieces();
-    boolean same = last != null && base.hasSegmentsOf(last.base) && last.live.equals(pieces.live());
+    BitSet live = pieces.live();
+    if (last == null || !last.agreesWith(live)) {
+      return new Index(base, pieces, new Cells(base, live, Map.of(), scheduler));
+    }
+    boolean same = base.hasSegmentsOf(last.base) && last.live.equals(live);
     return new Index(
-        base,
-        pieces,
-        last != null && same ? last.cells : new Cells(base, pieces.live(), scheduler));
+        base, pieces, same ? last.cells : new Cells(base, live, last.cells.marks(), scheduler));
+  }
+
+  /** Whether, of the references in its segments, just its own live ones are among these. */
+  private boolean agreesWith(BitSet refs) {
+    BitSet held = new BitSet();
+    held.or(refs);
+    held.and(base.held());
+    return held.equals(live);
   }
 
   /** On the heap. The rows of the pieces that have any live ones are numbered in order, from 0. */
@@ -84,7 +95,7 @@ public final class Index {
   /** A view without some rows of each piece. It shares the cells, blocks and references. */
   public Index without(Function<Rows, BitSet> hidden, Scheduler scheduler) {
     RowRefs rest = pieces.without(hidden);
-    return new Index(base, rest, new Cells(base, rest.live(), scheduler));
+    return new Index(base, rest, new Cells(base, rest.live(), Map.of(), scheduler));
   }
 
   public Base base() {

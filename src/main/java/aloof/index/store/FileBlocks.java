@@ -126,11 +126,22 @@ final class FileBlocks implements Blocks {
 
   @Override
   public void readRefs(int first, int blocks, int[] into) {
-    byte[] bytes = new byte[REF_BYTES];
-    IntBuffer view = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).asIntBuffer();
-    for (int b = 0; b < blocks; b++) {
-      copy((first + b) / perPart, refsAt(first + b), bytes);
-      view.get(0, into, b * WIDTH, WIDTH);
+    for (int done = 0; done < blocks; ) {
+      int part = (first + done) / perPart;
+      int at = refsAt(first + done);
+      int inPart = Math.min(blocks - done, perPart - (first + done) % perPart);
+      byte[] bytes = new byte[inPart * REF_BYTES];
+      if (!parts.copy(part, at, bytes)) {
+        throw damage(part);
+      }
+      IntBuffer view = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).asIntBuffer();
+      for (int from = 0; from < bytes.length; from += REF_BYTES) {
+        int length = REF_BYTES - Integer.BYTES;
+        if (checksum(part, at + from, bytes, from, length) != (int) INT.get(bytes, from + length)) {
+          throw damage(part);
+        }
+        view.get(from / Integer.BYTES, into, done++ * WIDTH, WIDTH);
+      }
     }
   }
 
@@ -146,10 +157,14 @@ final class FileBlocks implements Blocks {
 
   private void copy(int part, int at, byte[] item) {
     if (!tryCopy(part, at, item)) {
-      sound = false;
-      throw new Unavailable(
-          "The index file " + parts.name(part) + " is damaged, and will be rebuilt.");
+      throw damage(part);
     }
+  }
+
+  private Unavailable damage(int part) {
+    sound = false;
+    return new Unavailable(
+        "The index file " + parts.name(part) + " is damaged, and will be rebuilt.");
   }
 
   private boolean tryCopy(int part, int at, byte[] item) {
