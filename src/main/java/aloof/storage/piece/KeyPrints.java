@@ -87,6 +87,20 @@ final class KeyPrints {
     return block;
   }
 
+  /**
+   * The first of some rows whose print's low bits name a set bit, or else their end. The words are
+   * a power of two.
+   */
+  int nextIn(long[] words, int from, int to) {
+    int mask = words.length - 1;
+    for (int row = from; row < to; row++) {
+      if ((words[prints[row] >>> 6 & mask] >>> prints[row] & 1) != 0) {
+        return row;
+      }
+    }
+    return to;
+  }
+
   /** Adds those of some rows that pass a filter to a set. */
   void sift(KeyFilter filter, int from, int to, BitSet passed) {
     for (int row = from; (row = filter.next(prints, row, to)) < to; row++) {

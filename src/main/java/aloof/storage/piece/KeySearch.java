@@ -11,9 +11,15 @@ public final class KeySearch {
     void found(int index, int row);
   }
 
+  private static final int LEAST_WORDS = 256;
+
   private final long[] wanted;
   private final LongSummaryStatistics range;
-  private final KeyFilter filter;
+
+  /**
+   * A bit for each key's print. It is tested for every stored row, so it has no hash of its own.
+   */
+  private final long[] sieve;
 
   // A hash table with chains, of indexes into the keys.
   private final int[] heads;
@@ -23,13 +29,13 @@ public final class KeySearch {
   public KeySearch(long[] keys) {
     wanted = keys;
     range = Arrays.stream(keys).summaryStatistics();
-    filter = KeyFilter.forKeys(keys.length, 0);
+    sieve = new long[Math.max(LEAST_WORDS, Integer.highestOneBit(keys.length))];
     heads = new int[2 * Integer.highestOneBit(keys.length | 1)];
     next = new int[keys.length];
     Arrays.fill(heads, -1);
     for (int index = 0; index < keys.length; index++) {
       int print = KeyPrints.of(keys[index]);
-      var _ = filter.add(print);
+      sieve[print >>> 6 & (sieve.length - 1)] |= 1L << print;
       next[index] = heads[slot(print)];
       heads[slot(print)] = index;
     }
@@ -65,9 +71,10 @@ public final class KeySearch {
       return probe(prints);
     }
     BitSet rows = new BitSet();
-    prints.sift(filter, from, to, rows);
-    for (int row = rows.nextSetBit(0); row >= 0; row = rows.nextSetBit(row + 1)) {
-      rows.set(row, isWanted(prints.get(row)));
+    for (int row = from; (row = prints.nextIn(sieve, row, to)) < to; row++) {
+      if (isWanted(prints.get(row)) && !piece.erased().get(row)) {
+        rows.set(row);
+      }
     }
     return rows;
   }
