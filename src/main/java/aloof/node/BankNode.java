@@ -40,6 +40,7 @@ import aloof.storage.replica.CatalogCache;
 import aloof.storage.replica.Compactor;
 import aloof.storage.replica.IndexFeed;
 import aloof.storage.replica.LoadChecker;
+import aloof.storage.replica.NightWatch;
 import aloof.storage.replica.NodeHoldings;
 import aloof.storage.replica.PieceFetcher;
 import aloof.storage.replica.PieceService;
@@ -99,6 +100,7 @@ public final class BankNode {
   private final NodeHoldings holdings;
   private final Repairer repairer;
   private final Indexer indexer;
+  private final NodeSolver solver;
   private final PeerWatch watch;
   private final List<Chore> chores = new ArrayList<>();
   private boolean standby;
@@ -130,18 +132,20 @@ public final class BankNode {
     pace = new Throttle(scheduler);
     watch = new PeerWatch(name, network, scheduler);
     follower = new CatalogCache(config.schema(), peers, scheduler);
+    var night = new NightWatch(follower::view, this::hasRuns, pace, scheduler);
     var slices = new SliceCache(store, follower, peers, scheduler);
     var fetcher = new PieceFetcher(name, store, slices, follower, peers, scheduler);
     holdings = new NodeHoldings(name, follower, fetcher, pace, scheduler);
-    repairer = new Repairer(name, store, follower, fetcher, pace, scheduler);
-    var sweeper = new Sweeper(name, store, follower, holdings, peers, pace, scheduler);
-    var compactor = new Compactor(name, follower, fetcher, peers, pace, scheduler);
-    var feed = new IndexFeed(name, store, slices, follower, fetcher, holdings, pace, scheduler);
+    repairer = new Repairer(name, store, follower, fetcher, pace, night, scheduler);
+    var sweeper = new Sweeper(name, store, follower, holdings, peers, pace, night, scheduler);
+    var compactor = new Compactor(name, follower, fetcher, peers, pace, night, scheduler);
+    var feed =
+        new IndexFeed(name, store, slices, follower, fetcher, holdings, pace, night, scheduler);
     indexer = new Indexer(indexDisk, memory, feed, scheduler);
     var proofs =
         new ProofStore(
             name, indexer.store().shelf(), new ProofHolders(follower, network), scheduler);
-    var solver =
+    solver =
         new NodeSolver(
             new NodeSolver.Parts(
                 name,
@@ -217,6 +221,10 @@ public final class BankNode {
     }
   }
 
+  private boolean hasRuns() {
+    return solver.hasRuns();
+  }
+
   private Endpoint whileInPlace(Endpoint open) {
     return new Endpoint() {
       @Override
@@ -257,7 +265,7 @@ public final class BankNode {
   }
 
   private void serveBacktests(Endpoint endpoint) {
-    var solver =
+    var passing =
         new PassingSolver(
             () ->
                 new NodeSolver.Parts(
@@ -275,7 +283,7 @@ public final class BankNode {
                     MeasuredPlanner::new),
             scheduler);
     endpoint.serve(
-        BankCalls.BACKTEST, (_, request) -> pace.foreground(() -> solver.handle(request)));
+        BankCalls.BACKTEST, (_, request) -> pace.foreground(() -> passing.handle(request)));
   }
 
   /**

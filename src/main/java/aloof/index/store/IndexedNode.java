@@ -33,4 +33,9 @@ public interface IndexedNode {
 
   /** Whether a large load or a compaction is writing to the node. */
   boolean isLoading();
+
+  /** Whether a run is about to start or to go on, though the node is idle. Never true for good. */
+  default boolean isInNight() {
+    return false;
+  }
 }

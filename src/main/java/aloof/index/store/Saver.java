@@ -39,7 +39,7 @@ final class Saver {
    * Gives up files that are damaged or that the disk can't spare. The listing must be later than
    * the slot's last save.
    */
-  void inspect(Supplier<Set<String>> listing) {
+  void inspect(Supplier<Set<String>> listing, boolean mayScrub) {
     StoredIndex stored = slot.stored();
     if (stored == null) {
       return;
@@ -47,7 +47,7 @@ final class Saver {
     if (folder.freeBytes() < IndexFolder.RESERVE_BYTES / 2) {
       slot.dropIf(kept -> !FileBlocks.of(kept.base().segments()).isEmpty());
       unstore();
-    } else if (!stored.isIntact(listing.get()) || scrub.findsDamage(stored)) {
+    } else if (!stored.isIntact(listing.get()) || (mayScrub && scrub.findsDamage(stored))) {
       unstore();
     }
   }

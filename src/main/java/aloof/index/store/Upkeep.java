@@ -99,7 +99,7 @@ final class Upkeep {
         return;
       }
       if (!isInRun()) {
-        saver.inspect(listing);
+        saver.inspect(listing, !node.isInNight());
       }
       if (hasWaited(erasedAllAt, ERASURE_DELAY)) {
         writing.unlessFailing(() -> erase(stock));
@@ -158,6 +158,10 @@ final class Upkeep {
     return !isLoading() && node.sinceRun().compareTo(RUN_OVER) >= 0;
   }
 
+  private boolean isOffDuty() {
+    return !node.isInNight() && isIdle();
+  }
+
   private boolean isUntidy() {
     return backlog - tidiedBacklog >= WORTH_TIDYING;
   }
@@ -165,7 +169,7 @@ final class Upkeep {
   /** The node's own index takes each load at once, while its pieces are still in memory. */
   private void follow(boolean own) {
     Slot.Kept kept = slot.kept();
-    boolean mayBuild = own ? !isLoading() : isIdle();
+    boolean mayBuild = own ? !isLoading() : isOffDuty();
     boolean ready =
         current
             && kept != null
@@ -197,7 +201,7 @@ final class Upkeep {
     boolean tidying =
         current
             && isUntidy()
-            && isIdle()
+            && isOffDuty()
             && (hasWaited(changedAt, CALM) || hasWaited(tidyAt, PATIENCE));
     if (slot.isStored() && !tidying) {
       return;
@@ -218,7 +222,7 @@ final class Upkeep {
       slot.dropIf(kept -> kept.base().hasSegmentsOf(newest.base));
       return;
     }
-    new Rewriter(slot, saver, newest.revision, newest.base, yielding(() -> !isIdle())).tidy();
+    new Rewriter(slot, saver, newest.revision, newest.base, yielding(() -> !isOffDuty())).tidy();
     backlog = newest.revision.backlog();
     tidiedBacklog = backlog;
   }

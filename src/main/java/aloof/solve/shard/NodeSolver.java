@@ -124,6 +124,10 @@ public final class NodeSolver {
     }
   }
 
+  public synchronized boolean hasRuns() {
+    return !sessions.isEmpty();
+  }
+
   private synchronized ShardReply noteBroken(long run, Invariant invariant) {
     ShardReply reply = ShardReply.newBuilder().setBroken(invariant).build();
     Session session = sessions.get(run);

@@ -72,6 +72,7 @@ public final class Compactor {
   private final PieceFetcher fetcher;
   private final BankCaller peers;
   private final Throttle pace;
+  private final NightWatch night;
   private final Scheduler scheduler;
   private final Map<Integer, Basis> settled = new HashMap<>();
   private final Map<Integer, Long> wasteSince = new HashMap<>();
@@ -90,6 +91,7 @@ public final class Compactor {
       PieceFetcher fetcher,
       BankCaller peers,
       Throttle pace,
+      NightWatch night,
       Scheduler scheduler) {
     this.self = self;
 
@@ -97,6 +99,7 @@ public final class Compactor {
     this.fetcher = fetcher;
     this.peers = peers;
     this.pace = pace;
+    this.night = night;
     this.scheduler = scheduler;
     this.idleAt = scheduler.nanos();
     this.rewrites = new SerialQueue(scheduler);
@@ -104,7 +107,7 @@ public final class Compactor {
 
   /** Does at most one job in each partition that has changed. For one thread. */
   public void step() {
-    if (!pace.inRun()) {
+    if (!isInTheWay()) {
       idleAt = scheduler.nanos();
     }
     List<Integer> partitions = follower.compactedBy(self);
@@ -120,6 +123,10 @@ public final class Compactor {
       pace.spend(need == Need.URGENT ? 0 : bytes(jobs));
       rewrites.take(() -> rewriteUnlessOvertaken(jobs));
     }
+  }
+
+  private boolean isInTheWay() {
+    return night.isOn() || pace.inRun();
   }
 
   private static long bytes(List<Job> jobs) {
@@ -144,7 +151,7 @@ public final class Compactor {
     boolean thorough = now - wasteSince.getOrDefault(partition, now) > ERASURE_DELAY.toNanos();
     boolean spread = need != Need.NONE && !view.bundles(partition, Long.MAX_VALUE).isEmpty();
     boolean urgent = refs.size() >= CROWDED || (spread && need == Need.URGENT);
-    if ((pace.inRun() && now - idleAt < WAIT_FOR_RUNS.toNanos() && !urgent)
+    if ((isInTheWay() && now - idleAt < WAIT_FOR_RUNS.toNanos() && !urgent)
         || (basis.equals(settled.get(partition)) && !thorough && !spread)
         || !fetcher.missing(refs).isEmpty()) {
       return Optional.empty();

@@ -36,6 +36,7 @@ public final class IndexFeed implements IndexedNode {
   private final PieceFetcher fetcher;
   private final NodeHoldings holdings;
   private final Throttle pace;
+  private final NightWatch night;
   private final Scheduler scheduler;
   private final Memo<Set<String>> names = new Memo<>();
   private final Memo<Map<String, BitSet>> erased = new Memo<>();
@@ -52,6 +53,7 @@ public final class IndexFeed implements IndexedNode {
       PieceFetcher fetcher,
       NodeHoldings holdings,
       Throttle pace,
+      NightWatch night,
       Scheduler scheduler) {
     this.self = self;
 
@@ -61,6 +63,7 @@ public final class IndexFeed implements IndexedNode {
     this.fetcher = fetcher;
     this.holdings = holdings;
     this.pace = pace;
+    this.night = night;
     this.scheduler = scheduler;
     countedAt = scheduler.nanos();
     loadedAt = countedAt - LULL.toNanos();
@@ -148,6 +151,11 @@ public final class IndexFeed implements IndexedNode {
   @Override
   public Duration sinceRun() {
     return pace.sinceRun();
+  }
+
+  @Override
+  public boolean isInNight() {
+    return night.isOn();
   }
 
   @Override

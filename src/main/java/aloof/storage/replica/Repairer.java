@@ -21,12 +21,14 @@ public final class Repairer {
   private static final long SCRUB_NANOS_PER_BYTE = 125;
   private static final long SCRUB_LEAST_BYTES = 4096;
   private static final Duration SCRUB_LEAST_SLEEP = Duration.ofMillis(100);
+  private static final Duration SCRUB_POLL = Duration.ofSeconds(3);
 
   private final String self;
   private final PieceStore store;
   private final CatalogCache follower;
   private final PieceFetcher fetcher;
   private final Throttle pace;
+  private final NightWatch night;
   private final Scheduler scheduler;
   private final Memo<NodeReport> inventory = new Memo<>();
   private volatile boolean cannotStore;
@@ -37,12 +39,14 @@ public final class Repairer {
       CatalogCache follower,
       PieceFetcher fetcher,
       Throttle pace,
+      NightWatch night,
       Scheduler scheduler) {
     this.self = self;
     this.store = store;
     this.follower = follower;
     this.fetcher = fetcher;
     this.pace = pace;
+    this.night = night;
     this.scheduler = scheduler;
   }
 
@@ -102,20 +106,24 @@ public final class Repairer {
     }
   }
 
-  /** Reads every file at 8 MB/s, then rests for ten times as long. */
+  /** Reads every file at 8 MB/s between nights, then rests for ten times as long. */
   public void scrubSlowly() {
-    long start = scheduler.nanos();
+    long allBytes = 0;
     long owedNanos = 0;
     for (PieceName name : store.names()) {
+      while (night.isOn()) {
+        scheduler.sleep(SCRUB_POLL);
+      }
       long bytes = Math.max(SCRUB_LEAST_BYTES, store.scrub(name));
       pace.spend(bytes);
+      allBytes += bytes;
       owedNanos += bytes * SCRUB_NANOS_PER_BYTE;
       if (owedNanos > SCRUB_LEAST_SLEEP.toNanos()) {
         scheduler.sleep(Duration.ofNanos(owedNanos));
         owedNanos = 0;
       }
     }
-    scheduler.sleep(Duration.ofNanos(10 * (scheduler.nanos() - start)));
+    scheduler.sleep(Duration.ofNanos(10 * allBytes * SCRUB_NANOS_PER_BYTE));
   }
 
   /** The report counts only the repairs made during this call. */

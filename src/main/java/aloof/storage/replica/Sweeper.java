@@ -42,6 +42,7 @@ public final class Sweeper {
   private final NodeHoldings holdings;
   private final BankCaller peers;
   private final Throttle pace;
+  private final NightWatch night;
   private final Scheduler scheduler;
   private final SerialQueue sweeps;
   private final Memo<Map<Integer, List<PieceName>>> grouped = new Memo<>();
@@ -56,6 +57,7 @@ public final class Sweeper {
       NodeHoldings holdings,
       BankCaller peers,
       Throttle pace,
+      NightWatch night,
       Scheduler scheduler) {
     this.self = self;
     this.store = store;
@@ -63,6 +65,7 @@ public final class Sweeper {
     this.holdings = holdings;
     this.peers = peers;
     this.pace = pace;
+    this.night = night;
     this.scheduler = scheduler;
     this.sweeps = new SerialQueue(scheduler);
     this.releasedAt = scheduler.nanos();
@@ -77,7 +80,7 @@ public final class Sweeper {
         () -> {
           dropUnlisted();
           if ((!store.lingers() && unwiped(follower::current).isEmpty())
-              || !pace.inRun()
+              || !night.inRun()
               || scheduler.nanos() - releasedAt > RELEASE_DELAY.toNanos()) {
             store.release();
             releasedAt = scheduler.nanos();

@@ -282,6 +282,35 @@ class IndexerTest extends SimulatedIndexer {
   }
 
   @Test
+  void aNightsArrivalsAreIndexedButNotTidiedBeforeItEnds() {
+    idle(3);
+    node.inNight = true;
+    writtenBytes = 0;
+    for (int day = 0; day < 4; day++) {
+      node.nextNightWithoutErasure();
+    }
+    idle(200);
+    assertEquals(0, run());
+    assertEquals(0, writtenBytes);
+    node.inNight = false;
+    idle(3);
+    assertTrue(writtenBytes > 0);
+  }
+
+  @Test
+  void deadRowsStayMaskedWhileOthersArriveAndUntilTheyComeBack() {
+    idle(3);
+    node.deleteFirstRow();
+    run();
+    node.add("one record", -1, new float[Generator.FEATURES]);
+    run();
+    node.add("its twin", -2, new float[Generator.FEATURES]);
+    run();
+    node.revive();
+    assertEquals(0, run());
+  }
+
+  @Test
   void codesAreErasedAlsoIfRunsNeverPause() {
     idle(3);
     Set<Long> codes = codesOf(0);

@@ -48,6 +48,7 @@ final class TestNode implements IndexedNode {
   Schema schema = Generator.SCHEMA;
   Duration sinceRun = Duration.ofDays(1);
   boolean loading;
+  boolean inNight;
 
   /** Whether it lacks some of the newest pieces. */
   boolean lacking;
@@ -246,6 +247,11 @@ final class TestNode implements IndexedNode {
   @Override
   public Duration sinceRun() {
     return sinceRun;
+  }
+
+  @Override
+  public boolean isInNight() {
+    return inNight;
   }
 
   @Override
