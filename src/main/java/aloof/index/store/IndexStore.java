@@ -22,6 +22,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -272,7 +273,7 @@ public final class IndexStore {
   void preload(Base base, Shard shard, Scheduler background) {
     List<Rows> pieces = Lists.transform(shard.pieces(), LiveRows::rows);
     long bytes = base.bytes();
-    preload(base, background);
+    forResidentFiles(base, background, FileBlocks::preload);
     for (Rows piece : pieces) {
       bytes +=
           (long) piece.count() * (ROW_EXTRA_BYTES + shard.schema().size() * (piece.wide() ? 8 : 4));
@@ -282,11 +283,22 @@ public final class IndexStore {
     }
   }
 
-  /** The same for the index alone. */
-  void preload(Base base, Scheduler background) {
+  /** Fetches again what has been pushed out of a preloaded index. */
+  void keepResident(Base base, Scheduler background) {
+    forResidentFiles(
+        base,
+        background,
+        file -> {
+          if (!file.isResident()) {
+            file.preload();
+          }
+        });
+  }
+
+  private void forResidentFiles(Base base, Scheduler background, Consumer<FileBlocks> action) {
     if (fits(base.bytes())) {
       List<FileBlocks> files = FileBlocks.of(base.segments());
-      background.parallel(files.size(), i -> files.get(i).preload());
+      background.parallel(files.size(), i -> action.accept(files.get(i)));
     }
   }
 

@@ -191,7 +191,7 @@ final class Upkeep {
     Slot.Kept kept = slot.kept();
     if (kept != null && hasWaited(residentAt, PRELOAD_EVERY)) {
       long start = scheduler.nanos();
-      store.preload(kept.base(), yielding(() -> isInRun() || isLoading()));
+      store.keepResident(kept.base(), yielding(() -> isInRun() || isLoading()));
       // Nodes that share a machine's memory would otherwise keep its disk busy for good.
       residentAt = start + 10 * (scheduler.nanos() - start);
     }
