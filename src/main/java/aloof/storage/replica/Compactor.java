@@ -26,6 +26,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -76,6 +77,7 @@ public final class Compactor {
   private final Scheduler scheduler;
   private final Map<Integer, Basis> settled = new HashMap<>();
   private final Map<Integer, Long> wasteSince = new HashMap<>();
+  private final Map<Integer, Long> putOffSince = new HashMap<>();
   private final Map<Integer, SharedIds> sharedIds = new ConcurrentHashMap<>();
   private final SpreadTimer spreadTimer = new SpreadTimer(Runtime.getRuntime().maxMemory());
   private long idleAt;
@@ -151,9 +153,14 @@ public final class Compactor {
     boolean thorough = now - wasteSince.getOrDefault(partition, now) > ERASURE_DELAY.toNanos();
     boolean spread = need != Need.NONE && !view.bundles(partition, Long.MAX_VALUE).isEmpty();
     boolean urgent = refs.size() >= CROWDED || (spread && need == Need.URGENT);
-    if ((isInTheWay() && now - idleAt < WAIT_FOR_RUNS.toNanos() && !urgent)
-        || (basis.equals(settled.get(partition)) && !thorough && !spread)
-        || !fetcher.missing(refs).isEmpty()) {
+    if (basis.equals(settled.get(partition)) && !thorough && !spread) {
+      return Optional.empty();
+    }
+    if (isInTheWay() && now - idleAt < WAIT_FOR_RUNS.toNanos() && !urgent) {
+      putOffSince.putIfAbsent(partition, now);
+      return Optional.empty();
+    }
+    if (!fetcher.missing(refs).isEmpty()) {
       return Optional.empty();
     }
     long newRows =
@@ -163,8 +170,10 @@ public final class Compactor {
             .sum();
     pace.spend(urgent ? 0 : PLAN_BYTES_PER_ROW * newRows);
     CompactionPlan plan = plan(view, partition);
+    // Putting off the plan must not put off the erasure that it finds.
+    long since = Objects.requireNonNullElse(putOffSince.remove(partition), now);
     if (plan.hasChores()) {
-      wasteSince.putIfAbsent(partition, now);
+      wasteSince.putIfAbsent(partition, since);
     } else {
       wasteSince.remove(partition);
     }
