@@ -1,5 +1,6 @@
 package aloof.cli.load;
 
+import aloof.cli.common.ClassArchive;
 import aloof.cli.common.ClusterOption;
 import aloof.cli.common.ConfirmOption;
 import aloof.cli.common.ExpireBefore;

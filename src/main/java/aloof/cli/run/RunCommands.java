@@ -1,5 +1,6 @@
 package aloof.cli.run;
 
+import aloof.cli.common.ClassArchive;
 import aloof.cli.common.Text;
 import aloof.cli.privacy.PolicyCommands;
 import aloof.cli.privacy.PrivacyCommands;
@@ -117,7 +118,11 @@ public final class RunCommands {
 
     @Override
     public Integer call() {
-      return RunPrinter.starting(json, super::call);
+      int code = RunPrinter.starting(json, super::call);
+      if (code == 0 && !detach) {
+        ClassArchive.saveIfAsked();
+      }
+      return code;
     }
 
     @Override

@@ -198,12 +198,10 @@ class StoreCommandsTest {
   }
 
   @Test
-  void theLoadThatSavesItsClassesAndTheNextPrintOnlyTheirReceipts(@TempDir Path dir)
+  void aCommandThatSavesItsClassesAndTheNextPrintOnlyTheirResults(@TempDir Path dir)
       throws IOException {
-    Path home = Files.createDirectory(dir.resolve("a release"));
-    Files.copy(Launcher.home().resolve("aloof"), home.resolve("aloof"));
-    Files.copy(Launcher.home().resolve("aloof.jar"), home.resolve("aloof.jar"));
-    Files.createSymbolicLink(home.resolve("lib"), Launcher.home().resolve("lib"));
+    Path home = release(dir.resolve("a release"));
+    Path operator = release(dir.resolve("the operator's"));
     Path file = Files.writeString(dir.resolve("rows.csv"), "id,f0\n1,2\n");
     Path jdk = Path.of(System.getProperty("java.home"));
     try (TestCluster started = TestCluster.start(dir.resolve("cluster"), 1, 1, "--features", "1")) {
@@ -225,6 +223,31 @@ class StoreCommandsTest {
             Files.exists(jdk.resolve("lib/server/classes_coh.jsa")),
             Files.exists(home.resolve("loader.jsa")));
       }
+      Files.writeString(file, "id,f0\n2,3\n3,9\n");
+      Aloof.start(
+              Launcher.command(
+                  List.of(
+                      "ingest", "--cluster=" + started.dir(), "--bank=bank-01", file.toString())))
+          .join()
+          .ok();
+      for (int turn = 0; turn < 2; turn++) {
+        var run =
+            Launcher.command(
+                List.of("run", "--cluster=" + started.dir(), "--top=1", "--neighbors=2", "--json"));
+        run.command().set(1, operator.resolve("aloof").toString());
+        Result result = Aloof.start(run).join().ok();
+        assertEquals(1, result.out().lines().count(), result.out());
+        assertEquals(
+            Files.exists(home.resolve("loader.jsa")), Files.exists(operator.resolve("run.jsa")));
+      }
     }
+  }
+
+  private static Path release(Path home) throws IOException {
+    Files.createDirectory(home);
+    Files.copy(Launcher.home().resolve("aloof"), home.resolve("aloof"));
+    Files.copy(Launcher.home().resolve("aloof.jar"), home.resolve("aloof.jar"));
+    Files.createSymbolicLink(home.resolve("lib"), Launcher.home().resolve("lib"));
+    return home;
   }
 }

@@ -1,4 +1,4 @@
-package aloof.cli.load;
+package aloof.cli.common;
 
 import java.io.IOException;
 import java.io.OutputStream;
@@ -12,19 +12,19 @@ import javax.management.JMRuntimeException;
 import javax.management.ObjectName;
 
 /**
- * Saves the classes that a load has needed, in the JVM's own format, where the launcher has asked
- * for that. Later loads map them, which saves a third of a small load's time.
+ * Saves the classes that a load or a run has needed, in the JVM's own format, where the launcher
+ * has asked for that. Later commands map them, and start a third sooner.
  */
-final class ClassArchive {
+public final class ClassArchive {
   private ClassArchive() {}
 
-  /** After a load that worked, so that the archive has the classes of a whole one. */
-  static void saveIfAsked() {
+  /** After a command that worked, so that the archive has the classes of a whole one. */
+  public static void saveIfAsked() {
     String file = System.getProperty("aloof.classArchive");
     if (file == null) {
       return;
     }
-    // Loads that end together each write their own, and none is read half written.
+    // Commands that end together each write their own, and none is read half written.
     String draft = file + "." + ProcessHandle.current().pid();
     // The JDK announces the archive among the results.
     PrintStream results = System.out;
@@ -43,7 +43,7 @@ final class ClassArchive {
         Files.deleteIfExists(Path.of(draft));
       }
     } catch (JMException | JMRuntimeException | IOException _) {
-      // The load is acknowledged, and only the next one's start is at stake.
+      // The command has succeeded, and only the next one's start is at stake.
     }
   }
 }
