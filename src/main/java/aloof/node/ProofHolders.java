@@ -2,7 +2,7 @@ package aloof.node;
 
 import aloof.model.Unavailable;
 import aloof.proto.BankMachine;
-import aloof.proto.ProofPart;
+import aloof.proto.ProofReply;
 import aloof.proto.ProofRequest;
 import aloof.rpc.Network;
 import aloof.solve.proof.ProofStore;
@@ -27,7 +27,7 @@ record ProofHolders(CatalogCache catalog, Network network) implements ProofStore
   }
 
   @Override
-  public CompletableFuture<ProofPart> call(String node, ProofRequest request) {
+  public CompletableFuture<ProofReply> call(String node, ProofRequest request) {
     return catalog
         .view()
         .placement()

@@ -1,6 +1,6 @@
 package aloof.solve;
 
-import aloof.proto.ProofPart;
+import aloof.proto.ProofReply;
 import aloof.proto.ProofRequest;
 import aloof.solve.proof.ProofStore;
 import java.util.List;
@@ -18,7 +18,7 @@ final class CountedHolders implements ProofStore.Holders {
   }
 
   @Override
-  public CompletableFuture<ProofPart> call(String node, ProofRequest request) {
+  public CompletableFuture<ProofReply> call(String node, ProofRequest request) {
     return NONE.call(node, request);
   }
 }

@@ -4,7 +4,6 @@ import aloof.index.build.ArrayReader;
 import aloof.index.build.ArrayWriter;
 import aloof.index.store.Shelf;
 import aloof.proto.ProofPart;
-import aloof.proto.ProofRequest;
 import aloof.task.Scheduler;
 import aloof.task.SerialQueue;
 import com.google.common.hash.Hashing;
@@ -148,24 +147,21 @@ final class ProofFile {
         });
   }
 
-  /** Some of the saved file, unless the caller's copy is as new. */
-  ProofPart read(ProofRequest request, int most) {
-    return version() <= request.getVersion()
-        ? ProofPart.getDefaultInstance()
-        : turns.take(
-            () -> {
-              usedAt = scheduler.nanos();
-              ByteString file = bytes != null ? bytes : stored().orElse(ByteString.EMPTY);
-              int from = Math.min(request.getOffset(), file.size());
-              int to = from + Math.min(most, file.size() - from);
-              bytes = to < file.size() ? file : null;
-              return ProofPart.newBuilder()
-                  .setVersion(version)
-                  .setSize(file.size())
-                  .setChecksum(Hashing.crc32c().hashBytes(file.asReadOnlyByteBuffer()).asInt())
-                  .setBytes(file.substring(from, to))
-                  .build();
-            });
+  /** Some of the saved file. */
+  ProofPart.Builder read(int offset, int most) {
+    return turns.take(
+        () -> {
+          usedAt = scheduler.nanos();
+          ByteString file = bytes != null ? bytes : stored().orElse(ByteString.EMPTY);
+          int from = Math.min(offset, file.size());
+          int to = from + Math.min(most, file.size() - from);
+          bytes = to < file.size() ? file : null;
+          return ProofPart.newBuilder()
+              .setVersion(version)
+              .setSize(file.size())
+              .setChecksum(Hashing.crc32c().hashBytes(file.asReadOnlyByteBuffer()).asInt())
+              .setBytes(file.substring(from, to));
+        });
   }
 
   /** Takes another node's copy if it is newer, and says whether it was. */

@@ -5,10 +5,12 @@ import aloof.index.store.Shard;
 import aloof.index.store.Shelf;
 import aloof.model.Unavailable;
 import aloof.proto.ProofPart;
+import aloof.proto.ProofReply;
 import aloof.proto.ProofRequest;
 import aloof.task.Scheduler;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.TreeMultimap;
 import com.google.protobuf.ByteString;
@@ -17,7 +19,6 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -26,9 +27,11 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.Executors;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,7 +50,7 @@ public final class ProofStore {
           }
 
           @Override
-          public CompletableFuture<ProofPart> call(String node, ProofRequest request) {
+          public CompletableFuture<ProofReply> call(String node, ProofRequest request) {
             throw new IllegalStateException("no holders");
           }
         };
@@ -57,7 +60,7 @@ public final class ProofStore {
     /**
      * Calls {@link #handle}. It fails at once for a node that is down, and soon for a silent one.
      */
-    CompletableFuture<ProofPart> call(String node, ProofRequest request);
+    CompletableFuture<ProofReply> call(String node, ProofRequest request);
   }
 
   private static final int PART_BYTES = 4 << 20;
@@ -65,14 +68,17 @@ public final class ProofStore {
   /** A run that has a copy waits no longer than this to hear of a newer one. */
   private static final Duration PATIENCE = Duration.ofMillis(500);
 
+  /** Each change is offered to all holders, so once one has answered, another seldom has more. */
+  private static final Duration GRACE = Duration.ofMillis(50);
+
   private final String self;
   private final @Nullable Shelf shelf;
   private final Holders holders;
   private final Scheduler scheduler;
   private final Map<Integer, ProofFile> files = new ConcurrentSkipListMap<>();
 
-  /** For each file, the other holders that have yet to fetch its last change. */
-  private final SetMultimap<Integer, String> behind = TreeMultimap.create();
+  /** For each other holder, the files whose last change it has yet to fetch. */
+  private final SetMultimap<String, Integer> behind = TreeMultimap.create();
 
   /** The pieces that a file named, and the node's erased rows, when it was tidied. */
   private record Tidied(Set<String> pieces, Map<String, BitSet> erased) {}
@@ -103,44 +109,93 @@ public final class ProofStore {
 
   /** Fetches any newer copies, as after a stand-in has answered or a disk was lost. */
   void catchUp(Collection<Integer> partitions) {
-    List<CompletableFuture<Boolean>> fetches = new ArrayList<>();
+    SetMultimap<String, Integer> shared = TreeMultimap.create();
+    partitions.forEach(partition -> others(partition).forEach(node -> shared.put(node, partition)));
+    Map<String, CompletableFuture<?>> fetches =
+        Maps.toMap(
+            shared.keySet(),
+            node ->
+                scheduler.fork(
+                    "fetch proofs", Executors.callable(() -> fetch(shared.get(node), node))));
+    List<CompletableFuture<?>> needed = new ArrayList<>();
+    boolean lacking = false;
     for (int partition : partitions) {
-      others(partition)
-          .forEach(
-              node -> fetches.add(scheduler.fork("fetch proofs", () -> fetch(partition, node))));
+      // If another node is the first choice, this one stands in because that is silent or slow.
+      List<CompletableFuture<?>> awaited =
+          holders.of(partition).stream()
+              .skip(1)
+              .<CompletableFuture<?>>flatMap(node -> Stream.ofNullable(fetches.get(node)))
+              .toList();
+      boolean lacks = file(partition).version() == 0;
+      needed.add(lacks ? allOf(awaited) : firstSuccess(awaited));
+      lacking |= lacks;
     }
-    boolean lacking = partitions.stream().anyMatch(partition -> file(partition).version() == 0);
-    scheduler.await(
-        CompletableFuture.allOf(fetches.toArray(CompletableFuture<?>[]::new)),
-        PATIENCE.multipliedBy(lacking ? 6 : 1));
+    if (scheduler.await(allOf(needed), PATIENCE.multipliedBy(lacking ? 6 : 1))) {
+      scheduler.await(allOf(fetches.values()), lacking ? PATIENCE : GRACE);
+    }
   }
 
-  private boolean fetch(int partition, String node) {
-    ProofFile file = file(partition);
-    var request = ProofRequest.newBuilder().setPartition(partition).setVersion(file.version());
-    ProofPart first = scheduler.join(holders.call(node, request.build()));
+  private static CompletableFuture<?> allOf(Collection<CompletableFuture<?>> futures) {
+    return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new));
+  }
+
+  /** It also ends once all have failed. */
+  private static CompletableFuture<?> firstSuccess(List<CompletableFuture<?>> futures) {
+    CompletableFuture<Void> first = new CompletableFuture<>();
+    for (CompletableFuture<?> future : futures) {
+      var _ = future.thenRun(() -> first.complete(null));
+    }
+    return CompletableFuture.anyOf(first, allOf(futures));
+  }
+
+  /** One call for all, since a call for each was most of the calls of a small run. */
+  private void fetch(Collection<Integer> partitions, String node) {
+    var request = ProofRequest.newBuilder().addAllPartitions(partitions);
+    partitions.forEach(partition -> request.addVersions(file(partition).version()));
+    scheduler.join(holders.call(node, request.build())).getPartsList().stream()
+        .map(first -> scheduler.fork("keep proofs", () -> keep(first, node)))
+        .toList()
+        .forEach(scheduler::join);
+  }
+
+  /** Fetches the rest of a file, and says whether it replaced this node's. */
+  private boolean keep(ProofPart first, String node) {
+    int partition = first.getPartition();
+    var request = ProofRequest.newBuilder().addPartitions(partition).addVersions(0);
     ByteString bytes = first.getBytes();
     while (bytes.size() < first.getSize()) {
-      ProofPart next = scheduler.join(holders.call(node, request.setOffset(bytes.size()).build()));
+      ProofReply reply =
+          scheduler.join(holders.call(node, request.setOffset(bytes.size()).build()));
+      ProofPart next =
+          reply.getPartsCount() == 0 ? ProofPart.getDefaultInstance() : reply.getParts(0);
       // Tidying changes a file under the same version.
       if (next.getChecksum() != first.getChecksum() || next.getSize() != first.getSize()) {
         throw new Unavailable("The proofs changed while they were fetched.");
       }
       bytes = bytes.concat(next.getBytes());
     }
-    boolean replaced = !bytes.isEmpty() && file.replace(bytes, first.getVersion());
+    boolean replaced = !bytes.isEmpty() && file(partition).replace(bytes, first.getVersion());
     if (replaced) {
       named.remove(partition);
     }
     return replaced;
   }
 
-  public ProofPart handle(ProofRequest request) {
-    if (request.getSource().isEmpty()) {
-      return file(request.getPartition()).read(request, PART_BYTES);
+  public ProofReply handle(ProofRequest request) {
+    if (!request.getSource().isEmpty()) {
+      fetch(request.getPartitionsList(), request.getSource());
+      return ProofReply.getDefaultInstance();
     }
-    var _ = fetch(request.getPartition(), request.getSource());
-    return ProofPart.getDefaultInstance();
+    var reply = ProofReply.newBuilder();
+    int count = request.getPartitionsCount();
+    for (int p = 0; p < count; p++) {
+      int partition = request.getPartitions(p);
+      if (file(partition).version() > request.getVersions(p)) {
+        reply.addParts(
+            file(partition).read(request.getOffset(), PART_BYTES / count).setPartition(partition));
+      }
+    }
+    return reply.build();
   }
 
   /** Writes what runs have changed, and has the other holders fetch it. For one thread. */
@@ -150,26 +205,23 @@ public final class ProofStore {
         (partition, file) -> {
           if (file.save()) {
             named.remove(partition);
-            behind.putAll(partition, others(partition));
+            others(partition).forEach(node -> behind.put(node, partition));
           }
         });
     long writing = scheduler.nanos() - start;
-    Map<Map.Entry<Integer, String>, CompletableFuture<Boolean>> calls = new LinkedHashMap<>();
-    behind.forEach(
-        (partition, node) -> calls.put(Map.entry(partition, node), offer(partition, node)));
-    calls.forEach(
-        (copy, call) -> {
-          if (scheduler.join(call) || !others(copy.getKey()).contains(copy.getValue())) {
-            behind.remove(copy.getKey(), copy.getValue());
-          }
-        });
+    Maps.toMap(behind.keySet(), node -> offer(behind.get(node), node))
+        .forEach(
+            (node, call) -> {
+              boolean fetched = scheduler.join(call);
+              behind.get(node).removeIf(partition -> fetched || !others(partition).contains(node));
+            });
     // A long first run adds proofs all the time, and each write is of whole files.
     scheduler.sleep(Duration.ofNanos(9 * writing));
   }
 
-  private CompletableFuture<Boolean> offer(int partition, String node) {
+  private CompletableFuture<Boolean> offer(Collection<Integer> partitions, String node) {
     return holders
-        .call(node, ProofRequest.newBuilder().setPartition(partition).setSource(self).build())
+        .call(node, ProofRequest.newBuilder().addAllPartitions(partitions).setSource(self).build())
         .handle((_, failure) -> failure == null);
   }
 
@@ -189,7 +241,7 @@ public final class ProofStore {
         return;
       }
       if (!holding.contains(self)
-          && holding.stream().allMatch(other -> scheduler.join(offer(partition, other)))) {
+          && holding.stream().allMatch(other -> scheduler.join(offer(List.of(partition), other)))) {
         file(partition).delete();
       } else if (last == null || !stored.containsAll(last.pieces) || !erased.equals(last.erased)) {
         ProofTable table =

@@ -29,7 +29,7 @@ import aloof.proto.NodeReport;
 import aloof.proto.NoteNames;
 import aloof.proto.PieceFiles;
 import aloof.proto.PieceRefs;
-import aloof.proto.ProofPart;
+import aloof.proto.ProofReply;
 import aloof.proto.ProofRequest;
 import aloof.proto.PutReply;
 import aloof.proto.PutRequest;
@@ -166,8 +166,8 @@ public final class BankCalls {
   public static final Method<ShardRequest, ShardReply> BACKTEST =
       method("Backtest", SOLVE.request(), SOLVE.reply(), NODES);
 
-  public static final Method<ProofRequest, ProofPart> PROOFS =
-      method("Proofs", ProofRequest.getDefaultInstance(), ProofPart.getDefaultInstance(), NODES);
+  public static final Method<ProofRequest, ProofReply> PROOFS =
+      method("Proofs", ProofRequest.getDefaultInstance(), ProofReply.getDefaultInstance(), NODES);
 
   private static final Duration SOLVE_TIMEOUT = Duration.ofHours(6);
 
