@@ -58,7 +58,12 @@ final class RecordScorer {
     this.consortium = consortium;
     this.disclosures = disclosures;
     this.scheduler = scheduler;
-    queue = new ScoreQueue(this::answer, scheduler);
+    queue = new ScoreQueue(this::answer, this::isNight, scheduler);
+  }
+
+  private boolean isNight() {
+    return history.running().stream()
+        .anyMatch(run -> run.getQuestion().getMethod() != Question.Method.SCORE);
   }
 
   void dealForever() {

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
@@ -30,6 +31,9 @@ final class ScoreQueue {
   /** A batch that takes longer may be stuck on something that the next one doesn't need. */
   private static final Duration HEAD_START = Duration.ofSeconds(1);
 
+  /** Beside a run for a list, batches start at most this often. A crowd's would never pause. */
+  private static final Duration PACE_AT_NIGHT = Duration.ofMillis(700);
+
   static final Duration LONGEST_WAIT = Duration.ofSeconds(5);
 
   /** A request, and its run once that has ended. */
@@ -41,6 +45,7 @@ final class ScoreQueue {
   }
 
   private final Consumer<List<Asked>> scorer;
+  private final BooleanSupplier night;
   private final Scheduler scheduler;
   private final Signal changed;
 
@@ -51,9 +56,10 @@ final class ScoreQueue {
 
   /**
    * The scorer blocks until it has answered each request of a batch, or throws for all that are
-   * left.
+   * left. {@code night} says whether a run for a list is under way.
    */
-  ScoreQueue(Consumer<List<Asked>> scorer, Scheduler scheduler) {
+  ScoreQueue(Consumer<List<Asked>> scorer, BooleanSupplier night, Scheduler scheduler) {
+    this.night = night;
     this.scorer = scorer;
     this.scheduler = scheduler;
     changed = new Signal(scheduler);
@@ -102,10 +108,21 @@ final class ScoreQueue {
       if (batch.isEmpty()) {
         scheduler.join(change);
       } else {
+        boolean tookAll = isEmpty();
+        long start = scheduler.nanos();
         scheduler.await(
             scheduler.fork("score a batch", Executors.callable(() -> score(batch))), HEAD_START);
+        Duration rest = PACE_AT_NIGHT.minusNanos(scheduler.nanos() - start);
+        // Those that the batch had no place for have waited already.
+        if (tookAll && rest.isPositive() && night.getAsBoolean()) {
+          scheduler.sleep(rest);
+        }
       }
     }
+  }
+
+  private synchronized boolean isEmpty() {
+    return waiting.isEmpty();
   }
 
   /** The oldest request, and those like it that fit. */

@@ -24,7 +24,8 @@ class ScoreQueueTest {
   private final Simulation sim = new Simulation(1);
   private final SimProcess gateway = sim.process("gateway");
   private final List<Integer> batches = new ArrayList<>();
-  private final ScoreQueue queue = new ScoreQueue(this::score, gateway);
+  private boolean night;
+  private final ScoreQueue queue = new ScoreQueue(this::score, () -> night, gateway);
   private Duration aBatch = Duration.ofMillis(500);
 
   ScoreQueueTest() {
@@ -57,6 +58,15 @@ class ScoreQueueTest {
         List.of(1L, 2L, 3L, 2L, 1L),
         answers.stream().map(run -> gateway.join(run).getRevision()).toList());
     assertEquals(List.of(1, 2, 1), batches);
+  }
+
+  @Test
+  void quickBatchesAreFewerAndLargerAtNight() {
+    aBatch = Duration.ofMillis(10);
+    IntStream.range(0, 3).forEach(n -> ask("day " + n, 1, 1).resultNow());
+    night = true;
+    IntStream.range(0, 10).mapToObj(n -> ask("night " + n, 1, 1)).toList().forEach(gateway::join);
+    assertEquals(List.of(1, 1, 1, 1, 9), batches);
   }
 
   @Test
