@@ -4,12 +4,15 @@ import aloof.index.build.Base;
 import aloof.index.build.Blocks;
 import aloof.index.build.Segment;
 import aloof.index.build.Unit;
+import com.google.common.base.Suppliers;
 import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 import java.lang.ref.WeakReference;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 
 /** What indexes may take of a process's memory. Safe for many threads. */
 public class Memory {
@@ -18,6 +21,13 @@ public class Memory {
 
   /** Less fits the slack that the heap has anyway. */
   private static final long LARGE_STAGED_BYTES = 128 << 20;
+
+  /** Asking reads several files, and each score and explanation opens an index. */
+  private static final Supplier<Long> TOTAL =
+      Suppliers.memoizeWithExpiration(
+          () ->
+              ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize(),
+          Duration.ofSeconds(10));
 
   private record Retired(WeakReference<Blocks> blocks, long bytes) {}
 
@@ -35,7 +45,7 @@ public class Memory {
 
   /** Of the machine, or of its container. */
   protected long total() {
-    return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+    return TOTAL.get();
   }
 
   /** Says that a base's other blocks are garbage as soon as the runs that have them end. */
