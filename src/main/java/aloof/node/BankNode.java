@@ -96,6 +96,7 @@ public final class BankNode {
   private final Scheduler scheduler;
   private final PieceStore store;
   private final Throttle pace;
+  private final BankCaller peers;
   private final CatalogCache follower;
   private final NodeHoldings holdings;
   private final Repairer repairer;
@@ -128,7 +129,7 @@ public final class BankNode {
     this.scheduler = scheduler;
     Endpoint endpoint = whileInPlace(open);
     store = new PieceStore(disk);
-    var peers = new BankCaller(config::members, network, scheduler);
+    peers = new BankCaller(config::members, network, scheduler);
     pace = new Throttle(scheduler);
     watch = new PeerWatch(name, network, scheduler);
     follower = new CatalogCache(config.schema(), peers, scheduler);
@@ -387,7 +388,11 @@ public final class BankNode {
       var _ =
           network
               .call(member, BankCalls.HEARTBEAT, beat, HEARTBEAT_TIMEOUT)
-              .thenAccept(follower::hear);
+              .thenAccept(
+                  reply -> {
+                    peers.noteSpeed(member, reply.getSlow());
+                    follower.hear(reply);
+                  });
     }
     if (CopyCount.isInformed(beat.getReport()) || config.nodes().size() > MOST_NODES_TO_HURRY) {
       scheduler.sleep(SECOND.minus(FIRST_HEARTBEATS));

@@ -2,6 +2,8 @@ package aloof.storage.catalog;
 
 import aloof.model.Unavailable;
 import aloof.proto.BankMachine;
+import aloof.proto.CatalogQuery;
+import aloof.proto.CatalogUpdate;
 import aloof.proto.PieceFile;
 import aloof.proto.PieceRef;
 import aloof.proto.PutReply;
@@ -18,6 +20,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
@@ -64,6 +67,7 @@ public final class BankCaller {
   private final Map<String, Long> answeredAt = new ConcurrentHashMap<>();
   private final Map<String, CompletableFuture<?>> pings = new ConcurrentHashMap<>();
   private final Map<String, Long> sendingBytes = new ConcurrentHashMap<>();
+  private final Set<String> slowMembers = ConcurrentHashMap.newKeySet();
   private long slowPingNanos;
 
   public BankCaller(Supplier<List<String>> members, Network network, Scheduler scheduler) {
@@ -251,12 +255,39 @@ public final class BankCaller {
 
   /** Asks the catalog's members in turn until one answers. The request must be safe to repeat. */
   public <Q extends Message, R extends Message> R askCatalog(Method<Q, R> method, Q request) {
+    return askMembers(
+        Duration.ZERO,
+        member -> CompletableFuture.completedFuture(call(member, method, request, MEMBER_TIMEOUT)));
+  }
+
+  /**
+   * The same for a read that a run may be waiting for. The others are asked too, long before a
+   * silent member is given up. That accuses nobody, so a false alarm costs only their answers.
+   */
+  public CatalogUpdate readCatalog(CatalogQuery query) {
+    return askMembers(
+        allowedSilence().dividedBy(8),
+        member ->
+            scheduler.fork(
+                "read the catalog", () -> call(member, BankCalls.QUERY, query, MEMBER_TIMEOUT)));
+  }
+
+  /** A member that calls itself slow is asked last. */
+  public void noteSpeed(String member, boolean slow) {
+    if (slow) {
+      slowMembers.add(member);
+    } else {
+      slowMembers.remove(member);
+    }
+  }
+
+  private <R> R askMembers(Duration headStart, Function<String, CompletableFuture<R>> call) {
     long start = scheduler.nanos();
-    return new Failover<>(
-            scheduler, () -> doubtfulLast(members(), this::suspected), Duration.ZERO, RETRY_PAUSE)
+    Supplier<List<String>> order =
+        () -> doubtfulLast(doubtfulLast(members(), slowMembers::contains), this::suspected);
+    return new Failover<>(scheduler, order, headStart, RETRY_PAUSE)
         .ask(
-            member ->
-                CompletableFuture.completedFuture(call(member, method, request, MEMBER_TIMEOUT)),
+            call,
             failure -> {
               if (scheduler.nanos() - start > PATIENCE.toNanos()) {
                 throw new Unavailable(

@@ -8,7 +8,6 @@ import aloof.proto.CatalogUpdate;
 import aloof.proto.NodeHeartbeatReply;
 import aloof.proto.PartitionPieces;
 import aloof.storage.catalog.BankCaller;
-import aloof.storage.catalog.BankCalls;
 import aloof.storage.catalog.CatalogView;
 import aloof.storage.catalog.Placement;
 import aloof.storage.load.Target;
@@ -216,7 +215,7 @@ public final class CatalogCache {
       PartitionPieces known = lists.getOrDefault(partition, PartitionPieces.getDefaultInstance());
       query.addKnownBuilder().setPartition(partition).setRevision(known.getRevision());
     }
-    CatalogUpdate update = peers.askCatalog(BankCalls.QUERY, query.build());
+    CatalogUpdate update = peers.readCatalog(query.build());
     if (base.head().getRevision() > 0
         && base.head().getHistory() != update.getHead().getHistory()) {
       return Optional.empty();

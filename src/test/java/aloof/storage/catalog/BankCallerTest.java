@@ -1,8 +1,12 @@
 package aloof.storage.catalog;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import aloof.proto.CatalogHead;
+import aloof.proto.CatalogQuery;
+import aloof.proto.CatalogUpdate;
 import aloof.proto.PieceFile;
 import aloof.proto.PutReply;
 import aloof.proto.PutRequest;
@@ -79,6 +83,49 @@ class BankCallerTest {
     assertTrue(small.stream().allMatch(CompletableFuture::isCompletedExceptionally));
     sim.runFor(Duration.ofSeconds(1));
     assertTrue(large.getFirst().isCompletedExceptionally());
+  }
+
+  /** Two members that answer with their number. */
+  private BankCaller callerOf(List<SimProcess> members) {
+    List<String> names = List.of("first", "second");
+    for (int m = 0; m < names.size(); m++) {
+      var update =
+          CatalogUpdate.newBuilder().setHead(CatalogHead.newBuilder().setRevision(m)).build();
+      network
+          .attach(members.get(m), names.get(m), new Caller(Role.NODE, "bank", names.get(m)))
+          .serve(BankCalls.QUERY, (_, _) -> update);
+    }
+    return new BankCaller(
+        () -> names,
+        network.attach(loader, "reader", new Caller(Role.NODE, "bank", "reader")),
+        loader);
+  }
+
+  private int answering(BankCaller caller) {
+    var reply = loader.fork("read", () -> caller.readCatalog(CatalogQuery.getDefaultInstance()));
+    sim.runFor(Duration.ofSeconds(1));
+    return (int) reply.resultNow().getHead().getRevision();
+  }
+
+  @Test
+  void aReadOfTheCatalogDoesNotWaitForASilentMemberToBeGivenUp() {
+    List<SimProcess> members = List.of(sim.process("first"), sim.process("second"));
+    BankCaller caller = callerOf(members);
+    int favorite = answering(caller);
+    members.get(favorite).pause();
+    assertEquals(1 - favorite, answering(caller));
+    assertFalse(caller.suspectsAny());
+  }
+
+  @Test
+  void aMemberIsAskedLastWhileItIsSlow() {
+    BankCaller caller = callerOf(List.of(sim.process("first"), sim.process("second")));
+    int favorite = answering(caller);
+    String name = favorite == 0 ? "first" : "second";
+    caller.noteSpeed(name, true);
+    assertEquals(1 - favorite, answering(caller));
+    caller.noteSpeed(name, false);
+    assertEquals(favorite, answering(caller));
   }
 
   @Test
