@@ -4,6 +4,7 @@ import com.google.common.base.Suppliers;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.function.Supplier;
 
@@ -40,6 +41,9 @@ final class StallWatch {
 
   private void sampleForever() {
     var system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+    // A process that makes up for its stalls on more cores than it counts would pass for busy.
+    int realCores = RealCores.read(Path.of("/")).orElse(1);
+    int counted = system.getAvailableProcessors();
     while (true) {
       long cpu = system.getProcessCpuTime();
       long start = System.nanoTime();
@@ -49,7 +53,7 @@ final class StallWatch {
       note(
           Duration.ofNanos(System.nanoTime() - start),
           Duration.ofNanos(system.getProcessCpuTime() - cpu)
-              .dividedBy(system.getAvailableProcessors()));
+              .dividedBy(realCores > counted ? realCores : system.getAvailableProcessors()));
       Uninterruptibles.sleepUninterruptibly(REST);
     }
   }
