@@ -106,12 +106,16 @@ final class Fence {
   }
 
   /**
-   * A silent holder is given all of its link's time against a clone. But a process that followed it
-   * in its term was elected in its place, so that one waits only until the link is quiet.
+   * A silent holder is given all of its link's time against a clone. But a process that followed
+   * the holder's own was elected in its place, so that one waits only until the link is quiet.
+   * Terms can't show that, since a clone counts the same ones.
    */
   private boolean givesWay(Session holder, Session next) {
-    long term = holder.hello.getTerm();
-    boolean succeeds = next.hello.getFollowedTerm() == term && next.hello.getTerm() > term;
+    long followed = next.hello.getFollowedProcess();
+    boolean succeeds =
+        followed != 0
+            && followed == holder.hello.getProcess()
+            && next.hello.getTerm() > holder.hello.getTerm();
     return !confirms(holder, () -> succeeds && holder.link.isQuiet());
   }
 

@@ -554,7 +554,8 @@ final class Uplink {
             hello
                 .setVersion(Dialer.VERSION)
                 .setTerm(term)
-                .setFollowedTerm(log.followedTerm())
+                .setProcess(log.process())
+                .setFollowedProcess(log.followedProcess())
                 .setWaitedAs(incarnation.waitedAs())
                 .setSchema(config.schema().toMessage())
                 .setLedgerId(copied.getLedgerId())

@@ -45,8 +45,13 @@ public interface ReplicatedLog {
   /** The name of the member believed to lead. */
   Optional<String> leader();
 
-  /** The last term in which this process followed another member, or 0. It is never stored. */
-  default long followedTerm() {
+  /** A random number for this process. It is never stored, so no copy of its folders has it. */
+  default long process() {
+    return 0;
+  }
+
+  /** The {@link #process} of the last leader that this one has followed, or 0. */
+  default long followedProcess() {
     return 0;
   }
 

@@ -23,7 +23,7 @@ final class AllowedFields {
           "Use agreed night snapshot window neighbors_before",
           "TimeWindow since until",
           "RunSpending run at account records new_records from_allowance points in_day in_account",
-          "LinkHello version term schema ledger_id revision author incarnation restored waiting shut_out mark behind copy was_linked followed_term",
+          "LinkHello version term schema ledger_id revision author incarnation restored waiting shut_out mark behind copy was_linked process followed_process",
           "SchemaMessage names scales text_ids",
           "SyncReply revision pins retired lacked",
           "PositionMark position stamp rule",

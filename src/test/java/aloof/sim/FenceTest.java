@@ -167,6 +167,26 @@ class FenceTest {
   }
 
   @Test
+  void norAfterAFailoverOfItsOwnOutOfTheSameTerm() {
+    Site copy = disasters.copyOf(disasters.takeImage(), "bank cloned");
+    Runnable connectCopy = line.world.network.cut(copy.hosts, line.world.coordinators);
+    Disasters.started(copy);
+    line.sim.runFor(Duration.ofSeconds(10));
+    String first = copy.group.leader().orElseThrow();
+    copy.hosts.stream().filter(host -> host.name.equals(first)).forEach(Host::kill);
+    line.sim.runFor(Duration.ofSeconds(10));
+    Disasters.started(copy);
+    line.sim.runFor(Duration.ofSeconds(10));
+    disasters.cutOff(line.bank());
+    line.sim.runFor(Duration.ofMillis(1600));
+    connectCopy.run();
+    line.sim.runFor(Duration.ofMillis(1900));
+    line.world.network.heal();
+    disasters.awaitTurnedAway(copy);
+    assertEquals("", disasters.confirm(line.bank(), storeOutlier(), false));
+  }
+
+  @Test
   void aPausedGatewaysSuccessorIsLinkedOnceItIsElectedAndTheOldLinkIsQuiet() {
     for (int pauses = 0; pauses < 10; pauses++) {
       line.sim.runFor(Duration.ofSeconds(20));

@@ -319,7 +319,7 @@ public final class SimRaft {
         member.votes = true;
         if (log != sender) {
           log.leadingTerm = 0;
-          log.followedTerm = sender.leadingTerm;
+          log.followedProcess = sender.number;
         }
         if (log.applied < index || !sender.member.name.equals(log.believedLeader)) {
           Duration lag = log == sender || sim.chance(0.7) ? Duration.ZERO : sim.millis(0, 300);
@@ -353,13 +353,15 @@ public final class SimRaft {
     private long leadingTerm;
     private int readyAt;
     private String believedLeader;
-    private long followedTerm;
+    private final long number;
+    private long followedProcess;
     private long lastRestore;
     private boolean mayHaveGoneBack;
 
     private Log(Member member, SimProcess process) {
       this.member = member;
       this.process = process;
+      number = process.randomLong() | 1;
     }
 
     @Override
@@ -596,8 +598,13 @@ public final class SimRaft {
     }
 
     @Override
-    public long followedTerm() {
-      return followedTerm;
+    public long process() {
+      return number;
+    }
+
+    @Override
+    public long followedProcess() {
+      return followedProcess;
     }
   }
 }

@@ -62,15 +62,17 @@ public final class MemberCalls {
   private final Map<Integer, Integer> supportedLevels = new ConcurrentHashMap<>();
 
   private final LongSupplier founding;
+  private final long process;
 
   /**
    * @param founding that of this member's log. What members have only heard keeps none apart, since
    *     an emptied group may have heard of the founding that it is about to replace
    */
-  public MemberCalls(RaftConfig config, Network network, LongSupplier founding) {
+  public MemberCalls(RaftConfig config, Network network, LongSupplier founding, long process) {
     this.config = config;
     this.network = network;
     this.founding = founding;
+    this.process = process;
 
     int self = config.seat();
     others = IntStream.range(0, config.size()).filter(s -> s != self).boxed().toList();
@@ -82,6 +84,11 @@ public final class MemberCalls {
 
   public long founding() {
     return founding.getAsLong();
+  }
+
+  /** See {@link aloof.raft.ReplicatedLog#process}. */
+  public long process() {
+    return process;
   }
 
   public String name(int seat) {

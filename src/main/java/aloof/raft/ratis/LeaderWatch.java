@@ -17,7 +17,7 @@ import java.util.concurrent.CompletableFuture;
  * timeout, so it takes up to two, also when the leader's port is closed or it has resigned.
  *
  * <p>This only chooses the moment. The bid passes the {@link VoteGate} like any other. For one
- * thread, but for {@link #missesLeader} and {@link #followedTerm}.
+ * thread, but for {@link #missesLeader}.
  */
 final class LeaderWatch {
   static final Duration TICK = Duration.ofMillis(100);
@@ -32,7 +32,6 @@ final class LeaderWatch {
   private OptionalInt leader = OptionalInt.empty();
   private CompletableFuture<Boolean> hasResigned = CompletableFuture.completedFuture(false);
   private volatile boolean missesLeader;
-  private volatile long followedTerm;
 
   LeaderWatch(RaftConfig config, MemberCalls peers, Scheduler scheduler) {
     this.config = config;
@@ -42,10 +41,6 @@ final class LeaderWatch {
 
   boolean missesLeader() {
     return missesLeader;
-  }
-
-  long followedTerm() {
-    return followedTerm;
   }
 
   void tick(Replica replica) {
@@ -58,9 +53,6 @@ final class LeaderWatch {
     // Ratis forgets the leader when its own timeout ends.
     leader = leader.isPresent() ? leader : replica.leaderSeat();
     boolean follows = leader.orElse(config.seat()) != config.seat();
-    if (follows) {
-      followedTerm = term;
-    }
     if (!follows || replica.appends() != appends) {
       appends = replica.appends();
       hasResigned = CompletableFuture.completedFuture(false);

@@ -75,6 +75,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
       ByteString.copyFrom(ClientId.randomId().toByteString().toByteArray());
   private final AtomicLong calls = new AtomicLong();
   private volatile @Nullable MemberSupervisor keeper;
+  private volatile long followedProcess;
   private volatile BooleanSupplier slowDisk = () -> false;
 
   /**
@@ -94,7 +95,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     this.scheduler = scheduler;
     this.socketBytes = socketBytes;
     handovers = new Handovers(config.seats(), new RaftFolder(config.folder()));
-    peers = new MemberCalls(config, network, handovers::founding);
+    peers = new MemberCalls(config, network, handovers::founding, scheduler.randomLong() | 1);
     contacts = new Contacts(peers);
     leaderWatch = new LeaderWatch(config, peers, scheduler);
     BulkFolder bulk = new BulkFolder(config.folder().resolve("files"));
@@ -104,7 +105,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     level = new FeatureLevel(config.supportedLevel());
     machines.register(level);
     machines.register(handovers);
-    Transport.serve(peers, endpoint, () -> replica().gate());
+    Transport.serve(peers, endpoint, () -> replica().gate(), leader -> followedProcess = leader);
     peers.serve(
         endpoint,
         MemberCalls.STANDING,
@@ -461,8 +462,13 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
   }
 
   @Override
-  public long followedTerm() {
-    return leaderWatch.followedTerm();
+  public long process() {
+    return peers.process();
+  }
+
+  @Override
+  public long followedProcess() {
+    return followedProcess;
   }
 
   @Override

@@ -15,6 +15,7 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
@@ -39,7 +40,7 @@ import org.apache.ratis.server.leader.LogAppender;
 import org.apache.ratis.thirdparty.com.google.protobuf.Message;
 import org.apache.ratis.thirdparty.com.google.protobuf.Parser;
 import org.apache.ratis.util.IOUtils;
-import org.apache.ratis.util.function.CheckedFunction;
+import org.apache.ratis.util.function.CheckedBiFunction;
 
 /**
  * Carries Ratis's messages over the process's own connections, so that they share its port, its
@@ -74,26 +75,37 @@ final class Transport implements RaftServerRpc, ServerFactory {
     this.machine = machine;
   }
 
-  /** Passes peers' requests to whichever gate is open at the time. */
-  static void serve(MemberCalls peers, Endpoint endpoint, Supplier<VoteGate> gate) {
+  /**
+   * Passes peers' requests to whichever gate is open at the time.
+   *
+   * @param followed is told the process of each leader that this member accepts
+   */
+  static void serve(
+      MemberCalls peers, Endpoint endpoint, Supplier<VoteGate> gate, LongConsumer followed) {
     serve(
         peers,
         endpoint,
         MemberCalls.VOTE,
         RequestVoteRequestProto.parser(),
-        r -> gate.get().vote(r));
+        (r, _) -> gate.get().vote(r));
     serve(
         peers,
         endpoint,
         MemberCalls.APPEND,
         AppendEntriesRequestProto.parser(),
-        r -> gate.get().append(r));
+        (r, process) -> {
+          AppendEntriesReplyProto reply = gate.get().append(r);
+          if (reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS) {
+            followed.accept(process);
+          }
+          return reply;
+        });
     serve(
         peers,
         endpoint,
         MemberCalls.INSTALL,
         InstallSnapshotRequestProto.parser(),
-        r -> gate.get().install(r));
+        (r, _) -> gate.get().install(r));
   }
 
   private static <Q> void serve(
@@ -101,13 +113,13 @@ final class Transport implements RaftServerRpc, ServerFactory {
       Endpoint endpoint,
       MemberCalls.Call<RatisReply> call,
       Parser<Q> parser,
-      CheckedFunction<Q, Message, IOException> handler) {
+      CheckedBiFunction<Q, Long, Message, IOException> handler) {
     peers.serve(
         endpoint,
         call,
         request -> {
           try {
-            Message reply = handler.apply(parse(parser, request.getRatis()));
+            Message reply = handler.apply(parse(parser, request.getRatis()), request.getProcess());
             return RatisReply.newBuilder().setRatis(bytes(reply)).build();
           } catch (IOException e) {
             throw new Unavailable("Raft can't take the request: " + e.getClass().getName(), e);
@@ -184,7 +196,7 @@ final class Transport implements RaftServerRpc, ServerFactory {
         .call(
             RatisSettings.seat(RaftPeerId.valueOf(header.getReplyId())),
             call,
-            RaftCall.newBuilder().setRatis(bytes(request)),
+            RaftCall.newBuilder().setRatis(bytes(request)).setProcess(peers.process()),
             timeout(request.getSerializedSize()))
         .thenApply(answer -> parse(reply, answer.getRatis()));
   }

@@ -1,6 +1,7 @@
 package aloof.raft.ratis;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import aloof.model.Unavailable;
@@ -28,6 +29,18 @@ final class MajorityTest {
       }
       group.leader().add("after");
       assertEquals(List.of("before", "after"), group.up().node(lost.getLast()).read());
+    }
+  }
+
+  @Test
+  void aSuccessorKnowsTheProcessThatItFollowedAndTheFolderDoesNot() throws IOException {
+    try (TestRaftGroup group = new TestRaftGroup(root, "a", "b", "c").up()) {
+      TestRaftGroup.Node old = group.leader();
+      old.add("word");
+      group.names.forEach(name -> group.node(name).read());
+      group.kill(old.name);
+      assertEquals(old.log.process(), group.leader().log.followedProcess());
+      assertNotEquals(old.log.process(), group.up().node(old.name).log.process());
     }
   }
 
