@@ -390,7 +390,7 @@ public final class BankNode {
               .call(member, BankCalls.HEARTBEAT, beat, HEARTBEAT_TIMEOUT)
               .thenAccept(
                   reply -> {
-                    peers.noteSpeed(member, reply.getSlow());
+                    peers.noteSlow(reply.getSlowList());
                     follower.hear(reply);
                   });
     }

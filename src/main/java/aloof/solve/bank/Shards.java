@@ -328,7 +328,7 @@ final class Shards implements Sections {
                     new Calls(
                         List.of(partition),
                         holders -> standIns(partition, holders),
-                        section.standIns.get(partition))));
+                        usualStandIn(partition))));
       }
       List<Reply> replies =
           parts.stream().map(part -> part.poll(patience)).filter(Objects::nonNull).toList();
@@ -339,6 +339,14 @@ final class Shards implements Sections {
       replies.forEach(
           reply -> section.standIns.put(reply.shard.partitions.getFirst(), reply.shard.node));
       return replies;
+    }
+
+    /** Overload doesn't make a node call itself slow, so its second choices need not be idle. */
+    private @Nullable String usualStandIn(int partition) {
+      Shard first = section.whole;
+      return whole == null && first != null && machines.isSlow(first.node)
+          ? machines.holders(partition).get(1)
+          : section.standIns.get(partition);
     }
 
     /**

@@ -69,7 +69,7 @@ public final class ProofStore {
   private static final Duration PATIENCE = Duration.ofMillis(500);
 
   /** Each change is offered to all holders, so once one has answered, another seldom has more. */
-  private static final Duration GRACE = Duration.ofMillis(50);
+  private static final Duration GRACE = Duration.ofMillis(20);
 
   private final String self;
   private final @Nullable Shelf shelf;

@@ -20,7 +20,6 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
@@ -67,7 +66,7 @@ public final class BankCaller {
   private final Map<String, Long> answeredAt = new ConcurrentHashMap<>();
   private final Map<String, CompletableFuture<?>> pings = new ConcurrentHashMap<>();
   private final Map<String, Long> sendingBytes = new ConcurrentHashMap<>();
-  private final Set<String> slowMembers = ConcurrentHashMap.newKeySet();
+  private volatile List<String> slow = List.of();
   private long slowPingNanos;
 
   public BankCaller(Supplier<List<String>> members, Network network, Scheduler scheduler) {
@@ -266,25 +265,41 @@ public final class BankCaller {
    */
   public CatalogUpdate readCatalog(CatalogQuery query) {
     return askMembers(
-        allowedSilence().dividedBy(8),
+        headStart(),
         member ->
             scheduler.fork(
                 "read the catalog", () -> call(member, BankCalls.QUERY, query, MEMBER_TIMEOUT)));
   }
 
-  /** A member that calls itself slow is asked last. */
-  public void noteSpeed(String member, boolean slow) {
-    if (slow) {
-      slowMembers.add(member);
-    } else {
-      slowMembers.remove(member);
-    }
+  /** How long a small read waits for one machine alone: longer when pings show overload. */
+  public Duration headStart() {
+    return allowedSilence().dividedBy(8);
+  }
+
+  /** Takes the addresses of the machines that call themselves slow. */
+  public void noteSlow(List<String> addresses) {
+    slow = addresses;
+  }
+
+  private boolean lags(String address) {
+    CompletableFuture<?> ping = pings.get(address);
+    return slow.contains(address) || (ping != null && !ping.isDone());
+  }
+
+  /**
+   * Like {@link #bestFirst}, for a read. A holder that is slow or owes a ping is the last holder.
+   */
+  public List<BankMachine> quickestFirst(Placement placement, int partition, List<String> down) {
+    List<BankMachine> order =
+        new ArrayList<>(doubtfulLast(placement.holders(partition), m -> lags(m.getAddress())));
+    placement.ranked(partition).stream().skip(order.size()).forEach(order::add);
+    return bestFirst(order, down);
   }
 
   private <R> R askMembers(Duration headStart, Function<String, CompletableFuture<R>> call) {
     long start = scheduler.nanos();
     Supplier<List<String>> order =
-        () -> doubtfulLast(doubtfulLast(members(), slowMembers::contains), this::suspected);
+        () -> doubtfulLast(doubtfulLast(members(), this::lags), this::suspected);
     return new Failover<>(scheduler, order, headStart, RETRY_PAUSE)
         .ask(
             call,

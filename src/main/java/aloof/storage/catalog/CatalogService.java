@@ -201,7 +201,7 @@ public final class CatalogService {
         .setRevision(head.getRevision())
         .addAllDown(roster.down(head.getLayout().getMachinesList()))
         .addAllFull(roster.full())
-        .setSlow(roster.isSlow(self, Duration.ZERO))
+        .addAllSlow(roster.slowAddresses())
         .build();
   }
 }

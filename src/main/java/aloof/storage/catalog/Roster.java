@@ -93,6 +93,14 @@ public final class Roster {
             <= heard.size();
   }
 
+  List<String> slowAddresses() {
+    return heard.entrySet().stream()
+        .filter(last -> isSlow(last.getKey(), Duration.ZERO))
+        .map(last -> last.getValue().beat().getAddress())
+        .sorted()
+        .toList();
+  }
+
   static boolean isFull(NodeReport report) {
     return report.getCannotStore() || !PieceStore.hasRoom(report.getFreeBytes());
   }

@@ -137,9 +137,13 @@ public final class SliceCache {
     }
   }
 
-  /** Asks each bundle's best machine, all at once, then the next best for the rest, and so on. */
+  /**
+   * Asks each bundle's best machine, all at once, then the next best for the rest, and so on. A
+   * late one is waited for only once all holders have been asked, since a run may be waiting.
+   */
   private boolean fetch(CatalogView view, List<Integer> partitions, long position) {
     Map<Integer, List<BankMachine>> sources = new HashMap<>();
+    List<CompletableFuture<Boolean>> asked = new ArrayList<>();
     for (int rank = 0; rank < view.head().getLayout().getMachinesCount(); rank++) {
       Map<String, SliceQuery.Builder> plan = new TreeMap<>();
       for (PieceRef bundle : missing(view, partitions, position)) {
@@ -147,7 +151,7 @@ public final class SliceCache {
             sources
                 .computeIfAbsent(
                     bundle.getPartition(),
-                    home -> peers.bestFirst(view.placement().ranked(home), follower.down()))
+                    home -> peers.quickestFirst(view.placement(), home, follower.down()))
                 .get(rank);
         plan.computeIfAbsent(
                 source.getAddress(), _ -> SliceQuery.newBuilder().addAllPartitions(partitions))
@@ -159,7 +163,16 @@ public final class SliceCache {
       List<CompletableFuture<Boolean>> calls = new ArrayList<>();
       plan.forEach(
           (address, query) -> calls.add(scheduler.fork("slices", () -> fetchFrom(address, query))));
-      calls.forEach(scheduler::join);
+      asked.addAll(calls);
+      if (rank < view.placement().copies() - 1) {
+        scheduler.await(
+            CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new)), peers.headStart());
+      } else {
+        while (!asked.isEmpty() && !missing(view, partitions, position).isEmpty()) {
+          scheduler.join(CompletableFuture.anyOf(asked.toArray(CompletableFuture<?>[]::new)));
+          asked.removeIf(CompletableFuture::isDone);
+        }
+      }
     }
     return false;
   }

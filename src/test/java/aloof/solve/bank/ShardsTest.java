@@ -190,6 +190,15 @@ class ShardsTest {
   }
 
   @Test
+  void itsSecondChoicesBeginBesideTheirOwnShares() {
+    slow = node -> node.equals("0");
+    List<Shards.Shard> atOnce = new ArrayList<>();
+    sim.after(ofSeconds(1), () -> atOnce.addAll(standIns));
+    assertAnsweredWithin(60 + 15 + 1);
+    assertEquals(List.of("1", "2", "3", "4"), atOnce.stream().map(Shards.Shard::node).toList());
+  }
+
+  @Test
   void aPauseThatIsShorterThanAStandInsIndexIsWaitedOut() {
     standInTime = ofSeconds(40);
     silent = node -> node.equals("0");

@@ -122,9 +122,9 @@ class BankCallerTest {
     BankCaller caller = callerOf(List.of(sim.process("first"), sim.process("second")));
     int favorite = answering(caller);
     String name = favorite == 0 ? "first" : "second";
-    caller.noteSpeed(name, true);
+    caller.noteSlow(List.of(name));
     assertEquals(1 - favorite, answering(caller));
-    caller.noteSpeed(name, false);
+    caller.noteSlow(List.of());
     assertEquals(favorite, answering(caller));
   }
 
