@@ -39,3 +39,19 @@ Runs filled about half of that time, since starting each took 2 s. No score was 
 So the goal of 99% and 1.5 times is missed. In the worst trial some explanations took 25 s while lists stayed quick, and that is unexplained.
 
 This cluster had worked for ten minutes. On a fresh one with both changes, profiled and with debug logs, the medians of three mixed trials were 9.4, 3.4 and 3.2 s, and five scores got 429.
+
+## On a quiet machine
+
+A crowd's batches followed each other without a pause, which could take much of a one-core gateway. Beside a run for a list they now start 0.7 s apart, unless a batch left requests behind.
+Opening an index also read the container's memory limit each time, which was 1% of all CPU time.
+
+Commit e392986c on 32 quiet cores, three million `cards`, on three clusters that had worked for three minutes. 200 analysts ask only scores, for 25 s. Runs filled a third of that time.
+
+| Scores, all right and within 2 s | Median and slowest hundredth, s | A run alone, median of four | Beside them: median and slowest |
+|---|---|---|---|
+| 863 | 0.35, 0.91 | 0.41 | 0.42, 0.54 |
+| 859 | 0.32, 0.89 | 0.41 | 0.41, 0.50 |
+| 882 | 0.34, 0.88 | 0.42 | 0.43, 0.50 |
+
+The goal is met here, but that is the machine's doing, and the pacing has no measured gain of its own. The commit before, in one disturbed trial, also answered all 844 in time, with runs of 0.67 and 0.91 s.
+On six busy cores a fresh cluster with the pacing still missed: 57% and 96% in two mixed trials, against 71% and 88% without it. Sockets and calls took about two fifths of the CPU time there.

@@ -51,13 +51,64 @@ The fence gave the old link all its 5 s, to keep [clones](incarnations.md) out.
 | Option | Verdict |
 |---|---|
 | Admit any later term once the old link is quiet | A clone would win in a 2 s hiccup of the line |
-| The successor shows a secret of the leader's process | Strictest, but needs standing calls between the members. Not built |
-| The hello names the last term in which its process followed a leader | Chosen. If that is the holder's term, the fence waits only until the link is quiet. A clone would need a failover of its own out of that very term, and its first dial during the silence |
+| The hello names the last term in which its process followed a leader | Built first. We thought a clone's failover out of that very term too unlikely, but [it took a healthy bank's link](bugs/operator-clone-passes-for-a-successor.md) |
+| The hello names a random number from the memory of the leader that it followed | Chosen. If that is the holder's, the fence waits only until the link is quiet. It rides on Raft's appends, so it needs no calls of its own, as we had thought |
 
-What is left: the new gateway's first two steps each took `BankRun.NEWS_WAIT` of 1 s, probably because the coordinator doesn't yet know that it lacks the log. Then the stand-ins climb anew, for 1.5 s.
-A paused node costs its 3.5 s of silence, about 1 s until the stand-ins answer, and the same climb. No timeout was shortened.
+The new gateway's first two steps still took `BankRun.NEWS_WAIT` of 1 s each. We guessed that the coordinator sent the log late, and that was wrong.
+A trace of all calls showed the nodes waiting for the paused machine, and the gateway waiting for them. No timeout was shortened, and none of these cures accuses a machine:
+
+| A node waited for | Before | Now |
+|---|---|---|
+| The catalog, if its favorite member was the paused one | 4.5 s | It asks the others too after 0.5 s, or up to 3.75 s when its pings show overload |
+| A stand-in's slices of recent loads | Up to 4.5 s | The same, among the holders. One that is slow or owes a ping is asked last |
+| Newer proofs | 0.5 s for each stand-in's shard in turn | 20 ms more once one holder has answered. A node without a copy still waits |
+
+On 32 quiet cores the struck run took 5.5 to 6.0 s with the first and third cure (four trials), and 4.3 to 4.8 s with all (five).
+
+## A slow machine on many cores
+
+On a quiet machine no slow process was left out at all, though that worked on six saturated cores. In its 10 ms of every 100 it ran many threads at once.
+Samples of 205 ms held up to 250 ms of CPU time, and the watch divided that by the two cores of `-XX:ActiveProcessorCount`. So it passed for busy.
+
+| Option | Verdict |
+|---|---|
+| Take the wait in the run queue out of the sleeps' lateness | Pauses for garbage would count as stalls, on one core too |
+| Always divide by the cores of the affinity mask | A busy container with a quota of one core on a large host would call itself slow |
+| The same, unless there is a quota | Chosen. Nothing changes on one core or under a quota |
+
+| Later runs in seconds, where 0.6 is usual, with a slow | Node | Gateway | Coordinator |
+|---|---|---|---|
+| Before, one trial | 2.7 to 3.4 | 4.9, 5.0 | 1.7 to 2.8 |
+| With the real cores, one trial | 1.2, 1.6 | 1.2 | 0.6 to 0.9 |
+| Its stand-ins also start at once, and fetch slices from others, two trials | 0.6 to 1.1 | 0.6 to 0.8 | |
 
 ## What a failure costs
+
+Commit e392986c on a quiet 32-core AMD EPYC: 3 banks of 4 nodes with three million `cards`, beside two loaders, 2 scores and 40 reads a second.
+Each round had a new cluster, and each fault lasted at least 7 s. Every answer was right, and each round had two resignations, for its two slowed leaders.
+
+| Seconds | Round 1 | 2 | 3 | Goal |
+|---|---|---|---|---|
+| No fault, median of six | 0.61 | 0.58 | 0.57 | |
+| Added by killing the leading coordinator | 0.8 | 0.9 | 1.0 | 3: met |
+| ... a leading gateway | 1.3 | 1.6 | 1.4 | met |
+| ... a node | 0.7 | 0.8 | 0.6 | met |
+| Added by pausing the leading coordinator | 3.0 | 3.2 | 3.2 | 5: met |
+| ... a leading gateway | 4.0 | 3.7 | 3.9 | met |
+| ... a node | 4.8 | 4.3 | 4.4 | met, narrowly |
+
+| Times as long: the next run, and the slowest after it | Round 1 | 2 | 3 |
+|---|---|---|---|
+| The coordinator at a tenth of its speed | 2.8, 1.0 | 1.1, 1.1 | 1.1, 1.0 |
+| A gateway | 2.4, 1.2 | 1.3, 1.3 | 1.4, 1.47 |
+| A node | 1.6, 1.3 | 1.52, 1.3 | 1.4, 1.2 |
+
+So 4 of 27 later runs missed the goal of 1.5, each the first after the struck one. Those start about 2 to 3 s into the fault, and a hand-over took 2.4 s in a log.
+Fewer samples would hurry that, at the price of false alarms. The struck runs took 1.2 to 4.3 s.
+
+The commit before these changes, f4a60614, got one round, which its host disturbed: 0.9 to 1.6 s without a fault, 7.0 with a paused gateway and 8.4 with a paused node.
+
+### Earlier, on a busy machine
 
 Commit 1f4fd2b3, 3 banks of 4 nodes with a million records, beside two loaders, 2 scores and 40 reads a second. All shared six saturated cores, and the machine's others were busy too.
 Three rounds on one cluster. Every answer was right.
@@ -87,4 +138,16 @@ They are slower than 0.4.0's at this size. Both clusters were up, and took turns
 | Alone | 1.7, 1.0; 1.5, 1.1; 1.1, 0.9 | 2.2, 1.9; 2.2, 1.7; 1.5, 1.2 |
 | Under traffic | 2.0, 2.0; 1.6, 1.7; 1.4, 1.7 | 3.7, 3.8; 2.9, 3.6; 1.9, 2.0 |
 
-The cause is not shown. One guess, from reading: changed proofs cost six calls and three synced files for each partition, and a node of a small bank now has ten partitions, not four.
+We guessed at the proofs, which cost six calls and three synced files for each of a node's ten partitions. They did make 320 of a bank's 410 calls for a run.
+With one call for each other node, a run's CPU time on six busy cores fell from 12.1 to 10.8 s, and later from 11.3 to 8.8 s, on one cluster each. But the gap stays.
+On the quiet machine, with a million records and new clusters in turn:
+
+| Medians of three clusters | 0.4.0 | With one call a node |
+|---|---|---|
+| Alone, seconds | 0.33, 0.32, 0.31 | 0.51, 0.47, 0.48 |
+| ... the last run's phase "bounds and scores" | 0.13, 0.13, 0.14 | 0.31, 0.27, 0.26 |
+| ... mean CPU seconds a run | 6.8, 6.7, 6.4 | 10.5, 10.5, 10.5 |
+| Under traffic, seconds | 0.37, 0.37, 0.35 | 0.61, 0.60, 0.58 |
+
+One profile of each, on the busy machine, gives the proofs 0.6 CPU seconds a run, and `index.search` 2.0 against 0.85. Climbs and searches both doubled, and why is not shown.
+The climbs also wait for two steps that check the proofs. Saving proofs only after a run was not built, since a crash would lose more of them.
