@@ -123,3 +123,8 @@ After 28 s, another of that bank's machines and the leading coordinator were kil
 
 **One machine now sets the pace.** In night 3's 93 s of lists, the median node used 21 CPU seconds and was idle for 60. One node of a bank of five used 45, lost 28 to its host and was idle for 6. It was the busiest on all four nights.
 Letting a partition's second holder take over searches is the next step. But its index isn't in memory on 4 GiB. Even at the median's pace a night would take about 40 s, eight times the roofline.
+
+## The question for a bank of 200
+
+The target's largest bank has over 200 machines, and none over 60 has run. Its loaders and regions each call all machines, which processes on one host can't show at real density.
+Does it load and work at most 1.5 times as long as a bank of 20 beside it, on an ordinary night, the peak and a falling cut-off? Four small banks supply candidates, which makes 234 machines.

@@ -64,6 +64,9 @@ final class LadderNominator implements Nominator {
   /** Whether the regions have all the offers that are wanted, and more records would only wait. */
   private boolean stocked;
 
+  /** Whether this is the first pass down to a guess, which may prove far too low. */
+  private boolean guessed;
+
   LadderNominator(BankView view, long term, Forecast forecast) {
     this.view = view;
     this.forecast = forecast;
@@ -95,7 +98,8 @@ final class LadderNominator implements Nominator {
     int sections = view.shards().count();
     int share = Math.ceilDiv(2 * guidance.getWanted(), sections);
     width = last.hasReport() ? width : guidance.hasLastCutoff() ? WIDE : 1;
-    depth = last.hasReport() ? depth : width;
+    // A guess may be far too low, and readying a record costs ten times its probes.
+    depth = last.hasReport() ? depth : Math.min(width, WIDENING);
     boolean gathers =
         guidance.getGroupsFirst()
             || isTight()
@@ -135,6 +139,7 @@ final class LadderNominator implements Nominator {
     }
     int met = view.log().end().verdicts();
     RegionReport before = report();
+    guessed = guidance.hasLastCutoff() && !last.hasReport();
     NodeTree.Standing standing =
         tree.refine(order(guidance, floor, share, beam).setGather(gathers).build());
     last = standing.reply();
@@ -206,7 +211,8 @@ final class LadderNominator implements Nominator {
       depth = Math.max(1, depth / 2);
     } else if (!waiting) {
       // A pass can't be taken back, and with offers in hand there is no hurry.
-      width = Math.min(MAX_BEAM, (wasStocked ? 1 : full ? 2 : WIDENING) * width);
+      width =
+          Math.min(MAX_BEAM, (wasStocked || (full && guessed) ? 1 : full ? 2 : WIDENING) * width);
       depth =
           readying && (!climbing || (loose && !absorbed))
               ? Math.min(MAX_BEAM, WIDENING * depth)
@@ -234,7 +240,8 @@ final class LadderNominator implements Nominator {
                 depth,
                 resting ? ", resting" : ""));
     double highest = Math.max(rest < view.cutoff().score() ? -1 : rest, report().getHighest());
-    if (guidance.getGroupsFirst() && offers.stream().anyMatch(Offer::group)) {
+    long groups = offers.stream().filter(Offer::group).count();
+    if (guidance.getGroupsFirst() && !Offer.areFew(groups, guidance.getWanted())) {
       // The regions have left their lone records for later.
       frontier = highest;
     }
@@ -242,8 +249,7 @@ final class LadderNominator implements Nominator {
     // spends nothing, and would withhold a spot check's records as if it needed them.
     if ((!offers.isEmpty() || climbing)
         && !guidance.getSparing()
-        && !(guidance.getGroupsFirst()
-            && (absorbed || 2 * offers.stream().filter(Offer::group).count() > offers.size()))) {
+        && !(guidance.getGroupsFirst() && (absorbed || 2 * groups > offers.size()))) {
       forecast.check(guidance.getSenders());
     }
     return new Standing(

@@ -38,9 +38,6 @@ final class Dealer {
    */
   private static final int STOCK = 8;
 
-  /** The same on a night like the last, whose records are all likely to be needed. */
-  private static final int TRUSTED_STOCK = 64;
-
   /** Some candidates, without a verdict and with one. */
   private static final class Count {
     int waiting;
@@ -225,7 +222,7 @@ final class Dealer {
       banks.forEach(
           bank -> own.get(bank.number).plan(parked.applyAsDouble(bank.number), turns, ahead > 0));
     }
-    long stock = (common.trustsGuess() ? TRUSTED_STOCK : STOCK) * size(lone);
+    long stock = STOCK * size(lone);
     double open = open(enough);
     if (limited || !isLadder()) {
       enough = 0;
@@ -331,7 +328,13 @@ final class Dealer {
     } else if (isLadder()) {
       if (turns.goFirst()) {
         turns
-            .next(banks, this::groupOffers, size(groups), groups.waiting, common.handful())
+            .next(
+                banks,
+                this::groupOffers,
+                size(groups),
+                credit.limit(0),
+                groups.waiting,
+                common.handful())
             .forEach(
                 (bank, count) -> grant(bank, count, Disclose.Source.GROUP_OFFERS, floor(bank)));
       }

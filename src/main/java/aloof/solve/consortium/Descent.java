@@ -85,9 +85,9 @@ final class Descent {
     return floor;
   }
 
-  /** The predicted cut-off, or 0. */
+  /** The predicted cut-off, or 0. Until the floor has left the guess, that is the least. */
   double level() {
-    return level;
+    return floor < guess ? level : Math.max(guess, level);
   }
 
   /** Where the cut-off is likely to end, or the floor if that is higher. */

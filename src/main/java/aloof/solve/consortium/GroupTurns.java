@@ -67,7 +67,7 @@ final class GroupTurns {
     return first;
   }
 
-  /** Whether any were offered or under way at the last turn. */
+  /** Whether so many were offered or under way at the last turn that lone records wait. */
   boolean goOn() {
     return goOn;
   }
@@ -77,16 +77,24 @@ final class GroupTurns {
    * go beside it for as long as they couldn't repeat many.
    *
    * @param size of a full batch, of which {@code waiting} are under way
+   * @param least the size of the first batch
    */
   Map<BankLine, Integer> next(
-      List<BankLine> banks, ToIntFunction<BankLine> offers, long size, int waiting, int handful) {
+      List<BankLine> banks,
+      ToIntFunction<BankLine> offers,
+      long size,
+      long least,
+      int waiting,
+      int handful) {
     List<BankLine> offering =
         banks.stream()
             .filter(bank -> offers.applyAsInt(bank) > 0)
             .sorted(Comparator.comparingInt(bank -> bank.sent))
             .toList();
     boolean busy = banks.stream().anyMatch(BankLine::isDisclosing);
-    goOn = busy || !offering.isEmpty() || waiting > 0;
+    // A bank that is sending has no offers until its next survey.
+    goOn =
+        (goOn && busy) || !Offer.areFew(offering.stream().mapToInt(offers).sum() + waiting, least);
     Map<BankLine, Integer> turn = new LinkedHashMap<>();
     long room = busy ? 0 : size - waiting;
     int risk = handful + groups / JUDGED_A_RISK;

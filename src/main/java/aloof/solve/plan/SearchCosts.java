@@ -59,8 +59,8 @@ public record SearchCosts(long records, int sections, int k, Prices prices) {
   }
 
   /** Of a search for members, and of the probe that it may spare, as a planner wants them. */
-  public static double[] groupSearch() {
-    return new double[] {1, 4};
+  public double[] groupSearch() {
+    return new double[] {PER_QUERY, usualProbe(homeCells(0))};
   }
 
   /** For one query on one node. */

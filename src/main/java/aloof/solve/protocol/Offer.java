@@ -64,6 +64,14 @@ public record Offer(
     return verdict < bound / 2;
   }
 
+  /**
+   * Whether so few groups are due that lone records go beside them. Each verdict releases members
+   * that form new groups, so the last ones trickle in for many rounds.
+   */
+  public static boolean areFew(long groups, long batch) {
+    return 16 * groups <= batch;
+  }
+
   public RecordId id() {
     return record.id();
   }

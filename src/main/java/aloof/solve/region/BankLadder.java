@@ -5,16 +5,17 @@ import aloof.proto.ShardRoster;
 import aloof.solve.plan.Planner;
 import aloof.solve.plan.SearchCosts;
 import aloof.solve.plan.Step;
+import com.google.common.collect.Lists;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.stream.DoubleStream;
-import java.util.stream.IntStream;
 
 /** The rungs that need a bank's other nodes or the candidates, for one step of one region. */
 final class BankLadder {
   private static final List<Step> WAVES = List.of(Step.FEW_NODES, Step.MORE_NODES);
-  private static final List<Step> DEPTHS = List.of(Step.DEEP_PROBE, Step.EXACT_AT_HOME);
+
+  /** Of many more records than this, so many take a step first, and show whether it pays. */
+  private static final int PILOT = 64;
 
   private final int region;
   private final BankSearch search;
@@ -69,15 +70,28 @@ final class BankLadder {
     }
   }
 
-  boolean takesGroupSearch(OpenRecord record) {
-    return !record.sought
-        && open.test(record)
-        && planner.takes(Step.FIND_GROUP, record.bound, floor, SearchCosts.groupSearch());
+  /** {@link #findGroups} for those of some nominees for which that pays. */
+  long tryGroups(List<OpenRecord> nominees) {
+    int step = nominees.size() / PILOT;
+    long covered = 0;
+    for (int every : step > SearchCosts.WAVE ? List.of(step, 1) : List.of(1)) {
+      covered +=
+          findGroups(
+              Lists.partition(nominees, every).stream()
+                  .map(List::getFirst)
+                  .filter(record -> !record.sought && open.test(record))
+                  .filter(
+                      record ->
+                          planner.takes(Step.FIND_GROUP, record.bound, floor, costs.groupSearch()))
+                  .toList(),
+              true);
+    }
+    return covered;
   }
 
   /** See {@link GroupSearch}. Returns how many of the records are no longer open. */
   long findGroups(List<OpenRecord> records, boolean founding) {
-    double[] before = records.stream().mapToDouble(OpenRecord::bound).toArray();
+    double[] before = bounds(records);
     int few = 2 * SearchCosts.WAVE;
     if (proven && costs.sections() > few) {
       groupSearch.searchFew(records, floor, region, few);
@@ -120,27 +134,48 @@ final class BankLadder {
     search.widen(meetIfCheaper(left, wave(all, left.size())), region, all, costs.homeCells(0));
   }
 
-  /** Searches as hard as pays before these records leave. They must have been probed for. */
+  /**
+   * Searches as hard as pays before these records leave. They must have been probed for. Each
+   * search gains less than the one before, so an exact one is only for a record that would settle
+   * if its bound shrank once more as it did in the deep probe.
+   */
   void deepen(List<OpenRecord> records) {
-    for (int d = 0; d < DEPTHS.size(); d++) {
-      int depth = d + 1;
-      List<OpenRecord> left =
-          records.stream().filter(open).filter(record -> record.depth < depth).toList();
-      double[] prices =
-          DoubleStream.concat(
-                  IntStream.rangeClosed(depth, DEPTHS.size())
-                      .mapToDouble(later -> deep(later, left.size())),
-                  DoubleStream.of(costs.disclosure()))
-              .toArray();
-      take(DEPTHS.get(d), left, prices[0], prices, chosen -> search(chosen, depth));
+    List<OpenRecord> shallow =
+        lacking(records.stream().filter(record -> !record.ready).toList(), SearchCosts.DEEPEST);
+    double probe = deep(SearchCosts.DEEPEST, shallow.size());
+    // The probe spares about two in three their exact search.
+    if (3 * probe < 2 * deep(SearchCosts.EXACT, shallow.size())) {
+      deepen(Step.DEEP_PROBE, shallow, SearchCosts.DEEPEST);
     }
+    List<OpenRecord> hopeful =
+        lacking(records, SearchCosts.EXACT).stream()
+            .filter(record -> record.hope <= (floor > 0 ? floor : Double.MAX_VALUE))
+            .toList();
+    // A floor that rises gives new hope to some that are ready, and a few aren't worth a sweep.
+    if (hopeful.size() * costs.sections() >= PILOT
+        || !hopeful.stream().allMatch(record -> record.ready)) {
+      deepen(Step.EXACT_AT_HOME, hopeful, SearchCosts.EXACT);
+      hopeful.forEach(record -> record.hope = Double.POSITIVE_INFINITY);
+    }
+  }
+
+  private void deepen(Step step, List<OpenRecord> records, int depth) {
+    double cost = deep(depth, records.size());
+    take(
+        step,
+        records,
+        cost,
+        new double[] {cost, costs.disclosure()},
+        chosen -> search(chosen, depth));
+  }
+
+  private List<OpenRecord> lacking(List<OpenRecord> records, int depth) {
+    return records.stream().filter(open).filter(record -> record.depth < depth).toList();
   }
 
   /** Searches exactly for these records, whether that pays or not. */
   void exhaust(List<OpenRecord> records) {
-    search(
-        records.stream().filter(open).filter(record -> record.depth < SearchCosts.EXACT).toList(),
-        SearchCosts.EXACT);
+    search(lacking(records, SearchCosts.EXACT), SearchCosts.EXACT);
   }
 
   private void search(List<OpenRecord> records, int depth) {
@@ -148,9 +183,21 @@ final class BankLadder {
         depth > SearchCosts.DEEPEST
             ? search.exhaustive()
             : search.probing(costs.homeCells(depth)).setMeasured(true);
+    double[] before = bounds(records);
     search.deepen(records, kind);
     proofs.proveLone(records, kind.build(), floor);
-    records.forEach(record -> record.depth = depth);
+    for (int r = 0; r < before.length; r++) {
+      OpenRecord record = records.get(r);
+      record.depth = depth;
+      record.hope =
+          before[r] < Double.POSITIVE_INFINITY && before[r] > 0
+              ? record.bound * (record.bound / before[r])
+              : 0;
+    }
+  }
+
+  private static double[] bounds(List<OpenRecord> records) {
+    return records.stream().mapToDouble(OpenRecord::bound).toArray();
   }
 
   /** Has these records meet all the verdicts so far. */
@@ -189,7 +236,7 @@ final class BankLadder {
   }
 
   private void observed(Step step, List<OpenRecord> records, Consumer<List<OpenRecord>> work) {
-    double[] before = records.stream().mapToDouble(OpenRecord::bound).toArray();
+    double[] before = bounds(records);
     work.accept(records);
     for (int r = 0; r < before.length; r++) {
       planner.observe(step, before[r], records.get(r).bound, goal);

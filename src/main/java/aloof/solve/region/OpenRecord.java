@@ -46,6 +46,12 @@ public final class OpenRecord {
   /** How many of the deep probes and the exact search it has had, or has got past. */
   int depth;
 
+  /**
+   * The lowest bound that an exact search at home is likely to give. Infinite once it has had its
+   * chance of one.
+   */
+  double hope;
+
   /** Its nearest squares among the other banks' candidates in the first {@code seen} verdicts. */
   double[] foreign = Squares.NONE;
 

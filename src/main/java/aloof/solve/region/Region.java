@@ -29,6 +29,7 @@ import java.util.Objects;
 import java.util.OptionalDouble;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One region's open records in one run. Its steps take turns. */
@@ -245,7 +246,7 @@ public final class Region {
       ladder.group(queues.active(record -> !record.placed), groups);
       // The proof of a wider group would cover few of its members.
       boundMutually(floor / 2);
-      covered += ladder.findGroups(queues.active(ladder::takesGroupSearch), true);
+      covered += ladder.tryGroups(queues.active(record -> !record.sought && isOpen(record)));
       // A seat beside the nominee would be one step farther from the proof's center.
       covered +=
           ladder.findGroups(
@@ -316,23 +317,32 @@ public final class Region {
               ? best(this::isGroupDue, OpenRecord.GROUPS_ORDER, order.getDepth())
               : List.of();
       probe(best);
+      boolean few = areFew(best.size());
       // Once there is a cut-off, few groups are left, and the others' probes needn't wait for their
       // turns.
-      if (best.isEmpty() || cutoff.score() > 0) {
+      if (few || cutoff.score() > 0) {
         probe(
             best(
                 record -> record.probed < all && !isGroupDue(record),
                 OpenRecord.BEST_FIRST,
                 order.getBreadth()));
       }
-      if (best.isEmpty()) {
-        best = best(record -> record.probed == all, OpenRecord.BEST_FIRST, order.getDepth());
-        List<OpenRecord> ready = best.stream().takeWhile(record -> record.ready).toList();
+      if (few) {
+        Set<OpenRecord> groups = new HashSet<>(best);
+        List<OpenRecord> lone =
+            best(
+                record -> record.probed == all && !groups.contains(record),
+                OpenRecord.BEST_FIRST,
+                order.getDepth());
+        List<OpenRecord> ready = lone.stream().takeWhile(record -> record.ready).toList();
         // A search for a few costs nearly as much as one for many.
-        best = 2 * ready.size() >= order.getDepth() ? ready : best;
+        best =
+            Stream.concat(
+                    best.stream(), (2 * ready.size() >= order.getDepth() ? ready : lone).stream())
+                .toList();
       }
       // A probe finds nearly all of a tight group, and no search gets past the gap around it.
-      ladder.deepen(best.stream().filter(record -> !record.ready && !isGroupDue(record)).toList());
+      ladder.deepen(best.stream().filter(record -> !isGroupDue(record)).toList());
       if (order.getThorough()) {
         ladder.exhaust(best.stream().filter(record -> !isGroupDue(record)).toList());
       }
@@ -351,6 +361,10 @@ public final class Region {
         spareTheHighest();
       }
       return best;
+    }
+
+    private boolean areFew(long groups) {
+      return Offer.areFew(groups * all, order.getWanted());
     }
 
     /** Only the highest open record can end a run at a limit, so the others needn't cost this. */
@@ -392,7 +406,7 @@ public final class Region {
 
     private ShardReply report(List<OpenRecord> ready) {
       List<OpenRecord> active = queues.active(_ -> true);
-      boolean groupsDue = active.stream().anyMatch(this::isGroupDue);
+      boolean groupsDue = !areFew(active.stream().filter(this::isGroupDue).count());
       Set<OpenRecord> offered = new HashSet<>(ready);
       Census census = new Census();
       // Far lower bounds hardly bear on the predicted cut-off.
