@@ -328,13 +328,7 @@ final class Dealer {
     } else if (isLadder()) {
       if (turns.goFirst()) {
         turns
-            .next(
-                banks,
-                this::groupOffers,
-                size(groups),
-                credit.limit(0),
-                groups.waiting,
-                common.handful())
+            .next(banks, this::groupOffers, size(groups), groups.waiting, common.handful())
             .forEach(
                 (bank, count) -> grant(bank, count, Disclose.Source.GROUP_OFFERS, floor(bank)));
       }

@@ -77,15 +77,9 @@ final class GroupTurns {
    * go beside it for as long as they couldn't repeat many.
    *
    * @param size of a full batch, of which {@code waiting} are under way
-   * @param least the size of the first batch
    */
   Map<BankLine, Integer> next(
-      List<BankLine> banks,
-      ToIntFunction<BankLine> offers,
-      long size,
-      long least,
-      int waiting,
-      int handful) {
+      List<BankLine> banks, ToIntFunction<BankLine> offers, long size, int waiting, int handful) {
     List<BankLine> offering =
         banks.stream()
             .filter(bank -> offers.applyAsInt(bank) > 0)
@@ -93,8 +87,7 @@ final class GroupTurns {
             .toList();
     boolean busy = banks.stream().anyMatch(BankLine::isDisclosing);
     // A bank that is sending has no offers until its next survey.
-    goOn =
-        (goOn && busy) || !Offer.areFew(offering.stream().mapToInt(offers).sum() + waiting, least);
+    goOn = (goOn && busy) || offering.stream().mapToInt(offers).sum() + waiting > handful;
     Map<BankLine, Integer> turn = new LinkedHashMap<>();
     long room = busy ? 0 : size - waiting;
     int risk = handful + groups / JUDGED_A_RISK;

@@ -9,6 +9,7 @@ public enum Step {
   // A region, before it probes all of the bank's nodes.
   FEW_NODES,
   MORE_NODES,
+  MANY_NODES,
 
   // A region, before it offers a record.
   DEEP_PROBE,

@@ -12,10 +12,13 @@ import java.util.function.Predicate;
 
 /** The rungs that need a bank's other nodes or the candidates, for one step of one region. */
 final class BankLadder {
-  private static final List<Step> WAVES = List.of(Step.FEW_NODES, Step.MORE_NODES);
+  private static final List<Step> WAVES = List.of(Step.FEW_NODES, Step.MORE_NODES, Step.MANY_NODES);
 
   /** Of many more records than this, so many take a step first, and show whether it pays. */
   private static final int PILOT = 64;
+
+  /** An exact search for fewer of a bank's records costs nearly as much. */
+  private static final int LEAST_SWEEP = 64;
 
   private final int region;
   private final BankSearch search;
@@ -74,7 +77,7 @@ final class BankLadder {
   long tryGroups(List<OpenRecord> nominees) {
     int step = nominees.size() / PILOT;
     long covered = 0;
-    for (int every : step > SearchCosts.WAVE ? List.of(step, 1) : List.of(1)) {
+    for (int every : step > 4 ? List.of(step, 1) : List.of(1)) {
       covered +=
           findGroups(
               Lists.partition(nominees, every).stream()
@@ -151,8 +154,8 @@ final class BankLadder {
         lacking(records, SearchCosts.EXACT).stream()
             .filter(record -> record.hope <= (floor > 0 ? floor : Double.MAX_VALUE))
             .toList();
-    // A floor that rises gives new hope to some that are ready, and a few aren't worth a sweep.
-    if (hopeful.size() * costs.sections() >= PILOT
+    // A floor that rises gives new hope to some that are ready.
+    if (hopeful.size() * costs.sections() >= LEAST_SWEEP
         || !hopeful.stream().allMatch(record -> record.ready)) {
       deepen(Step.EXACT_AT_HOME, hopeful, SearchCosts.EXACT);
       hopeful.forEach(record -> record.hope = Double.POSITIVE_INFINITY);

@@ -13,6 +13,7 @@ import aloof.solve.protocol.Codec;
 import com.google.common.collect.Lists;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -93,7 +94,9 @@ public final class GroupSearch {
       }
     }
     if (order.getAdoptionsCount() > 0) {
-      var _ = sections.askAll(ShardRequest.newBuilder().setAdopt(order.build()));
+      Set<Integer> sources =
+          Set.copyOf(Lists.transform(order.getAdoptionsList(), Adoption::getSection));
+      var _ = sections.ask(sources::contains, ShardRequest.newBuilder().setAdopt(order.build()));
     }
     return lists;
   }

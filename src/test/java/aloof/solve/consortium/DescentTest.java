@@ -1,6 +1,7 @@
 package aloof.solve.consortium;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import aloof.proto.Sealed;
@@ -51,6 +52,22 @@ class DescentTest {
     judge(last);
     descent.plan(-1, turns, false);
     assertTrue(descent.floor() < GUESS);
+  }
+
+  @Test
+  void theGuessIsTheLevelUntilThereIsAPrediction() {
+    descent.beginAt(GUESS);
+    descent.plan(-1, turns, false);
+    assertEquals(GUESS, descent.level());
+  }
+
+  @Test
+  void loneRecordsWaitOnlyForMoreThanAHandfulOfGroups() {
+    int handful = descent.handful();
+    turns.next(List.of(bank), _ -> handful, TOP, 1, handful);
+    assertTrue(turns.goOn());
+    turns.next(List.of(bank), _ -> handful - 1, TOP, 1, handful);
+    assertFalse(turns.goOn());
   }
 
   @Test
