@@ -128,3 +128,7 @@ Letting a partition's second holder take over searches is the next step. But its
 
 The target's largest bank has over 200 machines, and none over 60 has run. Its loaders and regions each call all machines, which processes on one host can't show at real density.
 Does it load and work at most 1.5 times as long as a bank of 20 beside it, on an ordinary night, the peak and a falling cut-off? Four small banks supply candidates, which makes 234 machines.
+
+## The question of the waste
+
+The [work at home](work-at-home.md) and the nodes' chores have each been cut, by counts and CPU on one machine. How much of a night does that take off on 168, where the slowest machine sets the pace? The seed is that of the last trial.
