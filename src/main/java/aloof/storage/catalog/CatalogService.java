@@ -182,7 +182,8 @@ public final class CatalogService {
       log.catchUp(Bank.RAFT_TIMEOUT);
     }
     CatalogUpdate.Builder update = catalog.update(query);
-    return update.addAllDown(roster.down(update.getHead().getLayout().getMachinesList())).build();
+    update.addAllDown(roster.down(update.getHead().getLayout().getMachinesList()));
+    return CatalogDeltas.shorten(update, query);
   }
 
   private NodeHeartbeatReply heartbeat(Caller caller, NodeHeartbeat beat) {

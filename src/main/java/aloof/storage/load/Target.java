@@ -1,9 +1,11 @@
 package aloof.storage.load;
 
+import aloof.proto.CatalogHead;
 import aloof.proto.CatalogQuery;
 import aloof.proto.CatalogUpdate;
 import aloof.storage.catalog.BankCaller;
 import aloof.storage.catalog.BankCalls;
+import aloof.storage.catalog.CatalogDeltas;
 import aloof.storage.catalog.Placement;
 import aloof.task.Scheduler;
 import java.time.Duration;
@@ -22,7 +24,9 @@ public record Target(Placement placement, List<String> down, long position, long
   static Supplier<Target> following(CatalogUpdate first, BankCaller peers, Scheduler scheduler) {
     return new Supplier<>() {
       private final AtomicLong askedAt = new AtomicLong(scheduler.nanos());
-      private volatile Target known = of(first, new Placement(first.getHead().getLayout()));
+      private volatile CatalogHead head = first.getHead();
+      private volatile Target known =
+          of(head, first.getDownList(), new Placement(first.getHead().getLayout()));
 
       @Override
       public Target get() {
@@ -36,19 +40,20 @@ public record Target(Placement placement, List<String> down, long position, long
               CatalogQuery.newBuilder()
                   .setMinRevision(first.getHead().getRevision())
                   .setMinPosition(known.position());
-          known = of(peers.awaitCatalog(BankCalls.QUERY, query.build()), known.placement());
+          CatalogHead last = head;
+          CatalogUpdate update =
+              peers.awaitCatalog(BankCalls.QUERY, CatalogDeltas.knowing(last, query));
+          CatalogHead next = CatalogDeltas.whole(last, update.getHead());
+          head = next;
+          known = of(next, update.getDownList(), known.placement());
         }
         return known;
       }
     };
   }
 
-  private static Target of(CatalogUpdate state, Placement known) {
-    return new Target(
-        known.update(state.getHead().getLayout()),
-        state.getDownList(),
-        state.getHead().getPosition(),
-        state.getHead().getHistory());
+  private static Target of(CatalogHead head, List<String> down, Placement known) {
+    return new Target(known.update(head.getLayout()), down, head.getPosition(), head.getHistory());
   }
 
   String address(String machine) {

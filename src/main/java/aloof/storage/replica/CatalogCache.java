@@ -3,11 +3,13 @@ package aloof.storage.replica;
 import aloof.model.Refusal;
 import aloof.model.Schema;
 import aloof.model.Unavailable;
+import aloof.proto.CatalogHead;
 import aloof.proto.CatalogQuery;
 import aloof.proto.CatalogUpdate;
 import aloof.proto.NodeHeartbeatReply;
 import aloof.proto.PartitionPieces;
 import aloof.storage.catalog.BankCaller;
+import aloof.storage.catalog.CatalogDeltas;
 import aloof.storage.catalog.CatalogView;
 import aloof.storage.catalog.Placement;
 import aloof.storage.load.Target;
@@ -213,9 +215,9 @@ public final class CatalogCache {
     wanted.addAll(lists.keySet());
     for (int partition : wanted) {
       PartitionPieces known = lists.getOrDefault(partition, PartitionPieces.getDefaultInstance());
-      query.addKnownBuilder().setPartition(partition).setRevision(known.getRevision());
+      query.addKnown(CatalogDeltas.known(partition, known));
     }
-    CatalogUpdate update = peers.readCatalog(query.build());
+    CatalogUpdate update = peers.readCatalog(CatalogDeltas.knowing(base.head(), query));
     if (base.head().getRevision() > 0
         && base.head().getHistory() != update.getHead().getHistory()) {
       return Optional.empty();
@@ -227,10 +229,11 @@ public final class CatalogCache {
     if (!update.getHead().getSchema().equals(schema.toMessage())) {
       throw new Refusal("This machine's schema differs from the one its bank was founded with.");
     }
-    update.getPartitionsList().forEach(list -> lists.put(list.getPartition(), list));
-    CatalogView fresh =
-        new CatalogView(
-            update.getHead(), base.placement().update(update.getHead().getLayout()), lists);
+    update
+        .getPartitionsList()
+        .forEach(list -> lists.merge(list.getPartition(), list, CatalogDeltas::whole));
+    CatalogHead head = CatalogDeltas.whole(base.head(), update.getHead());
+    CatalogView fresh = new CatalogView(head, base.placement().update(head.getLayout()), lists);
     synchronized (this) {
       if (fresh.head().getHistory() != view.head().getHistory()
           || fresh.head().getRevision() >= view.head().getRevision()) {
