@@ -65,30 +65,7 @@ public final class Trainer {
     // Ids are hashed, so even spacing brings no bias.
     int[] sample =
         RowRefs.spaced(pieces.live(), count, Math.clamp(count / LEAST_SAMPLES, 1, SAMPLE_RUN));
-    Tree first = Tree.of(frame, new Trainer(frame, pieces, sample, records).grow(LANES, scheduler));
-    double look = Double.parseDouble(System.getProperty("look", "0"));
-    if (look == 0) return first;
-    double q = Double.parseDouble(System.getProperty("q", "0.03"));
-    int[] seen = RowRefs.spaced(pieces.live(), (int) (look * records), 16);
-    float[] far = new float[seen.length];
-    Router router = Router.of(first.root(), 1);
-    int stride = frame.layout.stride();
-    scheduler.parallel(Math.ceilDiv(seen.length, 4096), part -> {
-      int from = part * 4096, n = Math.min(4096, seen.length - from);
-      float[] rows = frame.layout.newRows(n), gap = frame.layout.newRows(1);
-      for (int i = 0; i < n; i++) frame.place(pieces.point(seen[from + i], frame.scales), rows, i * stride);
-      router.route(new Sorter(stride, n), rows, n, (cell, offsets, a, b) -> {
-        for (int i = a; i < b; i++) far[from + offsets[i] / stride] = Kernel.ACTIVE.center(stride, rows, offsets[i], first.shape().centers(), cell * stride, gap, 0);
-      });
-    });
-    float[] sorted = far.clone(); Arrays.sort(sorted);
-    float bar = sorted[(int) ((1 - q) * sorted.length)];
-    System.out.println("median " + Math.sqrt(sorted[sorted.length / 2]) + " bar " + Math.sqrt(bar));
-    int thin = Integer.getInteger("thin", 1);
-    int[] both = IntStream.concat(IntStream.range(0, sample.length).filter(i -> i % thin == 0).map(i -> sample[i]), IntStream.range(0, seen.length).filter(i -> far[i] > bar).map(i -> seen[i])).sorted().distinct().toArray();
-    Tree t = Tree.of(frame, new Trainer(frame, pieces, both, (int) ((double) records * both.length / sample.length)).grow(LANES, scheduler));
-    System.out.println("cells " + first.shape().leaves() + " " + t.shape().leaves());
-    return t;
+    return Tree.of(frame, new Trainer(frame, pieces, sample, records).grow(LANES, scheduler));
   }
 
   /** A part of a tree for some live records, in rising order. Its top has a lane to spare. */
