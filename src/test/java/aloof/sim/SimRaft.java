@@ -248,7 +248,7 @@ public final class SimRaft {
   }
 
   /** From now on, each member believes that it has joined two voters. */
-  void hideRestarts() {
+  public void hideRestarts() {
     hidesRestarts = true;
   }
 

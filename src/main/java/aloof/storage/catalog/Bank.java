@@ -288,7 +288,7 @@ public final class Bank implements Machines {
 
   CatalogResult submit(CatalogCommand.Builder command) {
     open();
-    if (startNoted || !(command.hasBegin() || command.hasCommit())) {
+    if (startNoted || !(command.hasBegin() || command.hasCommit() || command.hasIfLife())) {
       return commit(command);
     }
     // See Catalog.life. Other commands may be applied by members of a release that ignores this.

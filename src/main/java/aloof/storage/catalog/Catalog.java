@@ -108,10 +108,12 @@ public final class Catalog implements StateMachine {
               next);
       case SWAPS -> {
         // Tickets and counts of compactions repeat in a new history, so they prove nothing there.
-        if (command.hasIfHistory() && command.getIfHistory() != head.getHistory()) {
-          throw new Refusal("The bank's catalog went back during the compaction.");
+        if (isOfAnotherLife(command, next)) {
+          // A refusal would also discard the member's start, and so come again each time.
+          result.setOvertaken(true);
+        } else {
+          swap(command.getSwaps(), next);
         }
-        swap(command.getSwaps(), next);
       }
       case END_UNDO ->
           next.setUndoableFrom(
@@ -274,9 +276,13 @@ public final class Catalog implements StateMachine {
         || (commit.hasIfLife() && commit.getIfLife() != life(head));
   }
 
+  private static boolean isOfAnotherLife(CatalogCommand command, CatalogHeadOrBuilder head) {
+    return command.hasIfLife() && command.getIfLife() != life(head);
+  }
+
   /**
-   * Differs before any load commits in a bank that was put back. The history alone may change too
-   * late: the last member to start leaves that to the others, and its commit can come first.
+   * Differs before a bank that was put back takes any load, expiry or swap. The history alone may
+   * change too late: the last member to start leaves that to the others, and can be quicker.
    */
   public static long life(CatalogHeadOrBuilder head) {
     return head.getHistory() ^ head.getMemberStart();
@@ -385,8 +391,7 @@ public final class Catalog implements StateMachine {
       return;
     }
     if (command.hasIfPosition()) {
-      if (command.getIfPosition() != head.getPosition()
-          || (command.hasIfHistory() && command.getIfHistory() != head.getHistory())) {
+      if (command.getIfPosition() != head.getPosition() || isOfAnotherLife(command, next)) {
         result.setOvertaken(true);
         return;
       }

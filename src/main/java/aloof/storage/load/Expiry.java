@@ -8,6 +8,7 @@ import aloof.proto.LoadReceipt;
 import aloof.proto.RowExpiry;
 import aloof.storage.catalog.BankCaller;
 import aloof.storage.catalog.BankCalls;
+import aloof.storage.catalog.Catalog;
 import aloof.task.Scheduler;
 import java.time.Instant;
 import java.time.ZoneOffset;
@@ -15,9 +16,9 @@ import java.util.Optional;
 import java.util.OptionalLong;
 
 /**
- * Removes the rows before an event time, once. It holds only at the position, and in the history,
- * where they were counted, so its count is true, and a copy that arrives late removes nothing that
- * came since.
+ * Removes the rows before an event time, once. It holds only at the position, and in the catalog's
+ * life, where they were counted, so its count is true, and a copy that arrives late removes nothing
+ * that came since.
  */
 final class Expiry {
   private static final int ATTEMPTS = 20;
@@ -33,7 +34,7 @@ final class Expiry {
             .setBeforeMillis(before.toEpochMilli());
     long ticket = 0;
     for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
-      long history = records.state().getHead().getHistory();
+      long life = Catalog.life(records.state().getHead());
       StoredRecords.Days counted = records.countByDay(ZoneOffset.UTC, expiry.getBeforeMillis());
       if (precondition.isPresent()
           && precondition.get().changes(peers).getRivals().hasFromPosition()) {
@@ -45,7 +46,7 @@ final class Expiry {
               CatalogCommand.newBuilder()
                   .setExpire(expiry.setRecords(counted.records() - counted.withoutTime()))
                   .setIfPosition(counted.position())
-                  .setIfHistory(history)
+                  .setIfLife(life)
                   .setTicket(ticket),
               peers);
       if (!result.getOvertaken()) {

@@ -9,6 +9,7 @@ import aloof.proto.CatalogUpdate;
 import aloof.proto.NodeHeartbeatReply;
 import aloof.proto.PartitionPieces;
 import aloof.storage.catalog.BankCaller;
+import aloof.storage.catalog.Catalog;
 import aloof.storage.catalog.CatalogDeltas;
 import aloof.storage.catalog.CatalogView;
 import aloof.storage.catalog.Placement;
@@ -228,6 +229,12 @@ public final class CatalogCache {
     }
     if (!update.getHead().getSchema().equals(schema.toMessage())) {
       throw new Refusal("This machine's schema differs from the one its bank was founded with.");
+    }
+    if (!lists.isEmpty() && Catalog.life(base.head()) != Catalog.life(update.getHead())) {
+      // If the catalog went back, other lists may have the same revisions.
+      var bare =
+          new CatalogView(update.getHead(), CatalogView.empty().placement(), new TreeMap<>());
+      return refresh(bare, query.clearKnown(), wanted);
     }
     update
         .getPartitionsList()

@@ -9,6 +9,7 @@ import aloof.proto.PieceRef;
 import aloof.proto.SnapshotPin;
 import aloof.storage.catalog.BankCaller;
 import aloof.storage.catalog.BankCalls;
+import aloof.storage.catalog.Catalog;
 import aloof.storage.catalog.CatalogView;
 import aloof.storage.load.Uploader;
 import aloof.storage.piece.ErasedRows;
@@ -64,6 +65,10 @@ public final class Compactor {
   private record Job(CatalogView view, int partition, Work work) {
     long compactions() {
       return view.partition(partition).getCompactions();
+    }
+
+    long life() {
+      return Catalog.life(view.head());
     }
   }
 
@@ -210,18 +215,20 @@ public final class Compactor {
     return rewrite(jobs);
   }
 
-  /** Leaves out a job if another compaction or history has come since it was planned. */
+  /**
+   * Leaves out a job if another compaction or life of the catalog has come since it was planned.
+   */
   private List<Job> rewriteUnlessOvertaken(List<Job> jobs) {
     CatalogView now = follower.latest(Lists.transform(jobs, Job::partition));
     return rewrite(
         jobs.stream()
-            .filter(job -> now.head().getHistory() == job.view().head().getHistory())
+            .filter(job -> Catalog.life(now.head()) == job.life())
             .filter(job -> now.partition(job.partition()).getCompactions() == job.compactions())
             .toList());
   }
 
   /**
-   * Jobs of one history, under one ticket and one swap, since all nodes spread bundles at the same
+   * Jobs of one life, under one ticket and one swap, since all nodes spread bundles at the same
    * time.
    */
   private List<Job> rewrite(List<Job> jobs) {
@@ -245,10 +252,11 @@ public final class Compactor {
         }
         swaps.addSwaps(swap(job));
       }
-      command(
-          CatalogCommand.newBuilder()
-              .setSwaps(swaps.setWritten(uploader.written(outputs)))
-              .setIfHistory(jobs.getFirst().view().head().getHistory()));
+      swaps.setWritten(uploader.written(outputs));
+      var swap = CatalogCommand.newBuilder().setSwaps(swaps).setIfLife(jobs.getFirst().life());
+      if (command(swap).getResult().getOvertaken()) {
+        command(CatalogCommand.newBuilder().setAbortTicket(ticket));
+      }
     } catch (Refusal e) {
       // A cut or another compaction came first, or the swap arrived twice. The next plan will tell.
       command(CatalogCommand.newBuilder().setAbortTicket(ticket));

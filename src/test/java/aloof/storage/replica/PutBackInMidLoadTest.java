@@ -10,7 +10,6 @@ import aloof.model.Unavailable;
 import aloof.proto.CatalogCommand;
 import aloof.storage.load.Load;
 import java.util.Map;
-import java.util.function.Predicate;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -22,24 +21,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 class PutBackInMidLoadTest {
   private static final Schema SCHEMA = Schema.numbered(2, false);
 
-  private static void beforeNext(SimBank bank, Predicate<CatalogCommand> kind, Runnable event) {
-    bank.steps.withhold =
-        command -> {
-          if (kind.test(command)) {
-            bank.steps.withhold = _ -> false;
-            event.run();
-          }
-          return false;
-        };
-  }
-
   @ParameterizedTest
   @CsvSource({"0,1", "0,2", "0,3", "1,3", "2,3", "3,3", "4,3", "5,3"})
   void aLoadWithNoCopyLeftFailsAndCanBeRepeated(int seed, int machines) {
     SimBank bank = new SimBank(seed, machines, SCHEMA).bundling(seed % 2 == 0);
     Load load = bank.client.load("day");
     load.add(bank.batch(bank.rows(0, 100, 1)));
-    beforeNext(bank, CatalogCommand::hasCommit, bank.copyMembers());
+    bank.steps.beforeNext(CatalogCommand::hasCommit, bank.copyMembers());
 
     assertThrows(Unavailable.class, load::commit);
 
@@ -54,8 +42,7 @@ class PutBackInMidLoadTest {
     SimBank bank = new SimBank(seed, machines, SCHEMA).bundling(seed % 2 == 0);
     Load load = bank.client.load("day");
     load.add(bank.batch(bank.rows(0, 100, 1)));
-    beforeNext(
-        bank,
+    bank.steps.beforeNext(
         CatalogCommand::hasCommit,
         () -> {
           // The moment at which only the first machine had stored the pieces.
@@ -80,7 +67,8 @@ class PutBackInMidLoadTest {
     bank.load(bank.rows(0, 100, 1));
     bank.load(bank.client, "wrong", bank.rows(0, 100, 2));
     // The second step is the undo's beginning, handled.
-    bank.steps.strikeAfter(2, _ -> beforeNext(bank, CatalogCommand::hasCommit, bank.copyMembers()));
+    bank.steps.strikeAfter(
+        2, _ -> bank.steps.beforeNext(CatalogCommand::hasCommit, bank.copyMembers()));
     var before = bank.process(bank.name(0));
 
     bank.client.undo("wrong");

@@ -205,6 +205,11 @@ final class SimBank {
     };
   }
 
+  /** No member begins a new history by itself any more, as if they were slow to. */
+  void hideRestarts() {
+    group.hideRestarts();
+  }
+
   /** Lets much time pass quickly, with all nodes paused. */
   void skip(Duration time) {
     processes.values().forEach(SimProcess::pause);

@@ -61,6 +61,17 @@ final class Steps {
     this.fault = fault;
   }
 
+  void beforeNext(Predicate<CatalogCommand> kind, Runnable event) {
+    withhold =
+        command -> {
+          if (kind.test(command)) {
+            withhold = _ -> false;
+            event.run();
+          }
+          return false;
+        };
+  }
+
   boolean struck() {
     return taken.size() >= strikeAt;
   }
