@@ -131,3 +131,11 @@ Three tests had lost a case, and have it back. `RunFaultsTest`, `JudgingPageTest
 | `Disasters` | It takes a copy for turned away only once that leads | As strict. The old wait could end too soon |
 | `LateCommandTest`, `TestLedger` | A put-back brings the newest watermark back | As strict. The old expected value was wrong |
 | `PrecedentsTest` | Only a bank's refusal counts, and another schema's run is no precedent | As strict, once its helper again told a missing precedent from an empty list, as the checker asked |
+
+## A change in 0.5.0
+
+A checker, a model that didn't write it, read 3cf56cbf, and ran the test with both its old and its new counts.
+
+| Test | Change | Ruling |
+|---|---|---|
+| `ScenarioTest.leadersThatDieInMidRoundShareOneBatch` | The batch includes what the first leader had asked for without an answer | The old count [was wrong](bugs/storage-bank-put-back-in-mid-load.md). As strict where no request is open, as in all four cases when it was checked, and it watches 500 ms longer. Otherwise narrowly looser: it allows for records that were asked for, where only those that a bank has logged need it. One variant of the code had 2 open beside 11 that had left. Neither form notices if `Dealer` ends its recovery before the batch is scored again |
