@@ -45,3 +45,5 @@ The likely reason is that candidates which stay at home no longer settle the day
 - **A least radius from the home bound,** for proofs made before there is a cut-off, was a twenty-fourth at first. Far groups then got rings wider than the final cut-off, and left again each night. It is a thousandth.
 - **A day's list made proofs for wide groups.** At 4.2 billion records the largest bank's counts tripled in one night. No arrival could join them, since it lies three radii from its neighbors.
 - **A rerun of an old snapshot aged the newer records' entries,** which then weren't followed through a compaction.
+- **A fetched copy undid a forced erasure.** Right after a run, a holder that `compact` had tidied fetched a newer file from one that it had not, and kept erased digests for up to 30 s.
+  For a minute after a forced erasure, copies are now tidied before they are stored. Doing so always would parse every copy that a long first run sends.

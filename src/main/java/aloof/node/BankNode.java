@@ -178,7 +178,7 @@ public final class BankNode {
           sweeper.erase();
           slices.sweep();
           indexer.erase();
-          proofs.tidy(feed);
+          proofs.erase(feed);
           return nothing;
         });
     endpoint.serve(BankCalls.SCRUB, (_, _) -> repairer.scrubNow());

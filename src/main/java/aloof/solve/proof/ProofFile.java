@@ -110,7 +110,18 @@ final class ProofFile {
   }
 
   private void write(ProofTable next, long number) {
-    store(next.write(new ArrayWriter().longs(new long[] {number})).bytes(), number);
+    store(encode(next, number), number);
+  }
+
+  private static ByteString encode(ProofTable table, long number) {
+    return table.write(new ArrayWriter().longs(new long[] {number})).bytes();
+  }
+
+  /** A file's bytes after a change that keeps its version. */
+  static ByteString edited(ByteString file, UnaryOperator<ProofTable> change) {
+    ArrayReader in = new ArrayReader(file);
+    long number = in.longs()[0];
+    return encode(change.apply(ProofTable.read(in)), number);
   }
 
   private void store(ByteString file, long number) {
@@ -164,14 +175,14 @@ final class ProofFile {
         });
   }
 
-  /** Takes another node's copy if it is newer, and says whether it was. */
-  boolean replace(ByteString file, long number) {
+  /** Takes another node's copy, through a filter, if it is newer, and says whether it was. */
+  boolean replace(ByteString file, long number, UnaryOperator<ByteString> filter) {
     return turns.take(
         () -> {
           if (number <= version) {
             return false;
           }
-          store(file, number);
+          store(filter.apply(file), number);
           table = null;
           changed = false;
           return true;

@@ -71,6 +71,9 @@ public final class ProofStore {
   /** Each change is offered to all holders, so once one has answered, another seldom has more. */
   private static final Duration GRACE = Duration.ofMillis(20);
 
+  /** Within this time of an erasure, every running holder has tidied its own copy. */
+  private static final Duration ALL_TIDY = Duration.ofMinutes(1);
+
   private final String self;
   private final @Nullable Shelf shelf;
   private final Holders holders;
@@ -85,6 +88,10 @@ public final class ProofStore {
 
   /** For each file that has not changed since. */
   private final Map<Integer, Tidied> named = new ConcurrentHashMap<>();
+
+  private record Erasure(IndexedNode node, long at) {}
+
+  private volatile @Nullable Erasure lastErasure;
 
   public ProofStore(String self, @Nullable Shelf shelf, Holders holders, Scheduler scheduler) {
     this.self = self;
@@ -174,11 +181,24 @@ public final class ProofStore {
       }
       bytes = bytes.concat(next.getBytes());
     }
-    boolean replaced = !bytes.isEmpty() && file(partition).replace(bytes, first.getVersion());
+    boolean replaced =
+        !bytes.isEmpty()
+            && file(partition)
+                .replace(bytes, first.getVersion(), fetched -> fitToStore(fetched, partition));
     if (replaced) {
       named.remove(partition);
     }
     return replaced;
+  }
+
+  private ByteString fitToStore(ByteString fetched, int partition) {
+    Erasure erasure = lastErasure;
+    if (erasure == null || scheduler.nanos() - erasure.at > ALL_TIDY.toNanos()) {
+      return fetched;
+    }
+    return ProofFile.edited(
+        fetched,
+        table -> withoutErased(tidied(table, partition, erasure.node), erasure.node.erased()));
   }
 
   public ProofReply handle(ProofRequest request) {
@@ -223,6 +243,14 @@ public final class ProofStore {
     return holders
         .call(node, ProofRequest.newBuilder().addAllPartitions(partitions).setSource(self).build())
         .handle((_, failure) -> failure == null);
+  }
+
+  /** Tidies, and keeps the copies of holders that are behind from bringing anything back. */
+  public void erase(IndexedNode node) {
+    lastErasure = new Erasure(node, scheduler.nanos());
+    // A copy that is being stored just now is not yet marked as changed.
+    named.clear();
+    tidy(node);
   }
 
   /**

@@ -3,7 +3,10 @@ package aloof.solve.proof;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import aloof.index.store.IndexedNode;
+import aloof.index.store.Shard;
 import aloof.index.store.Shelf;
+import aloof.model.Schema;
 import aloof.proto.ProofReply;
 import aloof.proto.ProofRequest;
 import aloof.sim.SimProcess;
@@ -11,6 +14,7 @@ import aloof.sim.Simulation;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -44,6 +48,49 @@ class ProofStoreTest implements ProofStore.Holders {
     @Override
     public void delete(String name) {
       files.remove(name);
+    }
+  }
+
+  /** Holds one piece, whose first row is erased in place. */
+  private static final class AfterErasure implements IndexedNode {
+    @Override
+    public Set<String> pieces() {
+      return Set.of("piece");
+    }
+
+    @Override
+    public Map<String, BitSet> erased() {
+      return Map.of("piece", BitSet.valueOf(new long[] {1}));
+    }
+
+    @Override
+    public List<List<Integer>> shards() {
+      return List.of(PARTITIONS);
+    }
+
+    @Override
+    public long revision(List<Integer> partitions) {
+      return 0;
+    }
+
+    @Override
+    public Schema schema() {
+      return Schema.numbered(1, false);
+    }
+
+    @Override
+    public Optional<Shard> newest(List<Integer> partitions) {
+      return Optional.empty();
+    }
+
+    @Override
+    public Duration sinceRun() {
+      return Duration.ZERO;
+    }
+
+    @Override
+    public boolean isLoading() {
+      return false;
     }
   }
 
@@ -111,6 +158,16 @@ class ProofStoreTest implements ProofStore.Holders {
     stores.get("first").save();
     assertEquals(6, calls);
     NODES.forEach(node -> assertEquals(shelves.get("first"), shelves.get(node)));
+  }
+
+  @Test
+  void aNewerCopyDoesNotBringBackWhatWasJustErased() {
+    add("first", 0, 3);
+    stores.get("second").erase(new AfterErasure());
+    stores.get("first").save();
+    assertEquals(2, stores.get("second").file(0).update(table -> table).size());
+    stores.get("first").erase(new AfterErasure());
+    assertEquals(shelves.get("first"), shelves.get("second"));
   }
 
   @Test
