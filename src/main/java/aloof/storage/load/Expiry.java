@@ -11,7 +11,6 @@ import aloof.storage.catalog.BankCalls;
 import aloof.storage.catalog.Catalog;
 import aloof.task.Scheduler;
 import java.time.Instant;
-import java.time.ZoneOffset;
 import java.util.Optional;
 import java.util.OptionalLong;
 
@@ -35,7 +34,7 @@ final class Expiry {
     long ticket = 0;
     for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
       long life = Catalog.life(records.state().getHead());
-      StoredRecords.Days counted = records.countByDay(ZoneOffset.UTC, expiry.getBeforeMillis());
+      StoredRecords.Days counted = records.sumBefore(expiry.getBeforeMillis());
       if (precondition.isPresent()
           && precondition.get().changes(peers).getRivals().hasFromPosition()) {
         abort(ticket, peers);

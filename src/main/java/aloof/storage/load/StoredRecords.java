@@ -110,17 +110,21 @@ public final class StoredRecords {
   }
 
   public Days countByDay(ZoneId zone) {
-    return countByDay(zone, Long.MAX_VALUE);
+    return count(zone, Long.MAX_VALUE, false);
   }
 
   /** The records that have an event time, and an earlier one than this. */
   public long countBefore(long millis) {
-    Days days = countByDay(ZoneOffset.UTC, millis);
+    Days days = sumBefore(millis);
     return days.records() - days.withoutTime();
   }
 
-  /** Without the records from this event time on. */
-  Days countByDay(ZoneId zone, long beforeMillis) {
+  /** Without the records from this event time on. Only the sums are right. */
+  Days sumBefore(long millis) {
+    return count(ZoneOffset.UTC, millis, true);
+  }
+
+  private Days count(ZoneId zone, long beforeMillis, boolean sumOnly) {
     for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
       CatalogUpdate state = state();
       var query =
@@ -129,6 +133,7 @@ public final class StoredRecords {
               .setHistory(state.getHead().getHistory())
               .setZone(zone.getId())
               .setBeforeMillis(beforeMillis)
+              .setSumOnly(sumOnly)
               .build();
 
       List<DayCounts> parts =

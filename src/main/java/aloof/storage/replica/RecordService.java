@@ -70,7 +70,8 @@ public record RecordService(NodeHoldings holdings) {
                         countByDay(
                             pieces,
                             ZoneId.of(query.getZone()).getRules(),
-                            query.hasBeforeMillis() ? query.getBeforeMillis() : Long.MAX_VALUE))
+                            query.hasBeforeMillis() ? query.getBeforeMillis() : Long.MAX_VALUE,
+                            query.getSumOnly()))
                 .orElseGet(() -> DayCounts.newBuilder().setOutdated(true).build()));
   }
 
@@ -137,7 +138,8 @@ public record RecordService(NodeHoldings holdings) {
     return sizes.toMessage();
   }
 
-  private static DayCounts countByDay(List<Stored> pieces, ZoneRules zone, long before) {
+  private static DayCounts countByDay(
+      List<Stored> pieces, ZoneRules zone, long before, boolean sumOnly) {
     Multiset<Long> days = HashMultiset.create();
     long timeless = 0;
     for (Stored stored : pieces) {
@@ -147,7 +149,7 @@ public record RecordService(NodeHoldings holdings) {
       if (rows.isEmpty()) {
         continue;
       }
-      if (isOneDay(piece.earliest(), Math.min(piece.latest(), before - 1), zone)) {
+      if (sumOnly || isOneDay(piece.earliest(), Math.min(piece.latest(), before - 1), zone)) {
         days.add(day(piece.earliest(), zone), rows.cardinality());
       } else {
         long[] times = piece.times();
