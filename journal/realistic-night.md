@@ -132,3 +132,7 @@ Does it load and work at most 1.5 times as long as a bank of 20 beside it, on an
 ## The question of the waste
 
 The [work at home](work-at-home.md) and the nodes' chores have each been cut, by counts and CPU on one machine. How much of a night does that take off on 168, where the slowest machine sets the pace? The seed is that of the last trial.
+
+## The bank of 200 again
+
+Its members now send only what a node lacks, and compactions wait for a large load. Do three members of one core then carry the first load and a night? One bank of 20 beside it is enough.
