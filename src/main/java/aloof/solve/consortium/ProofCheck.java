@@ -24,6 +24,9 @@ final class ProofCheck {
   private int finished;
   private long holding;
 
+  /** The last check that was made only to {@link #wake} a bank. */
+  private int waking = -1;
+
   ProofCheck(Exchange exchange, int k) {
     this.exchange = exchange;
     this.k = k;
@@ -73,6 +76,21 @@ final class ProofCheck {
         && banks.stream().anyMatch(bank -> bank.survey.getAwaitsCheck() > finished)) {
       vouch();
     }
+  }
+
+  /**
+   * For when all rest: begins a check if a bank has stopped for one, and says so. An earlier
+   * leader's late confirmation can end its asking, but only a check of this leader's has it go on.
+   */
+  boolean wake(List<BankLine> banks) {
+    if (waking == finished
+        || banks.stream()
+            .noneMatch(bank -> bank.survey.getFrontier() == Double.POSITIVE_INFINITY)) {
+      return false;
+    }
+    waking = finished + 1;
+    vouch();
+    return true;
   }
 
   private void vouch() {

@@ -319,9 +319,12 @@ public final class RunSolver {
       if (withholding.isPresent()) {
         return impasse.resolve(withholding.get(), this::howFar);
       }
-      // Only records that tie the cut-off can be left.
-      BrokenInvariant.check(standings.full() && !standings.breaksTies(), Invariant.STALLED);
-      standings.breakTies();
+      if (standings.full() && !standings.breaksTies()) {
+        // Only records that tie the cut-off should be left.
+        standings.breakTies();
+      } else {
+        BrokenInvariant.check(check.wake(banks), Invariant.STALLED);
+      }
     }
     // The other methods score each round's candidates together.
     if (isLadder() || banks.stream().noneMatch(BankLine::isDisclosing)) {
