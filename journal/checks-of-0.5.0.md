@@ -2,7 +2,24 @@
 
 A model made these checks. It had not written the features, but mended the finds below.
 
-## On the final build, e00aa184
+## On f2ad6e92 and b7113ddb
+
+Another model repeated the checks of the next section, once each.
+
+| Build | Data | Records that left | The top 1,000 |
+|---|---|---|---|
+| f2ad6e92 | `kdd99` | 1,484 | Equal bit for bit, `c82bc0fe` |
+| b7113ddb | `aloof generate cards --records 28000000 --banks 14 --seed 771104` | 2,028 | Equal bit for bit, `9990be10` |
+
+On b7113ddb, `./aloof demo` ran from a fresh clone and from its archive.
+
+**A newcomer's path,** with the archive of f2ad6e92 and the manual. The export had 6,000 rows in Windows-1252, with a title, semicolons, decimal commas, euro signs, gaps and notes of two lines.
+Its nine planted payments ranked first and made one case, which the Python client judged. The client was not installed with `pip`, and the pages were not opened.
+
+The bank was backed up, given 300 more rows, emptied and restored. It was `BEHIND`, as the manual says. After the repeated load and `accept-loss`, its top 200 and its nine verdicts were as before.
+A drill of that backup counted 6,000 records and committed a run. The manual needed no change.
+
+## On e00aa184
 
 Each data set went into 14 banks of one node, with the default caps, and a default schedule started the night. An independent program then scored the pooled files.
 

@@ -63,8 +63,13 @@ Their copies add `--accept-drift` to `aloof ingest`.
 | 14fa4b13, with the final protocol | 26 more, of the solver and the banks' limits | 25 | None. `solver-full-region-fails-run` can't tell: on a loaded machine its run passed its deadline of 180 s. It took 171 s on 502180d4 |
 | e00aa184 | The 10 of part 1 and F9, unchanged, with `--control` and without | 10 each time | None |
 | e00aa184 | All 132 in one pass, those 10 included, and ten others with a step from above | 130 | `history-K17-one-down-one-restarts`, and `history-expiry-reports-wrong-count`, whose undo came too late |
+| f2ad6e92 | The 10 of part 1 and F9, unchanged, with `--control` and without | 10 each time | None |
+| b7113ddb | 15 more, once each, four of them with a step from above | 15 | None |
 
 The other 96 have no result on 14fa4b13.
+
+The 15 on b7113ddb are the four scripts under "Writes that replace something", both `limits-put-back-*`, `operator-K1-*`, `operator-K2-*`, and the first seven `loaders-*` outside part 1.
+The four copies were written anew, and no second model compared them. Time ran out, so the other 107 have no result on f2ad6e92 or b7113ddb.
 
 On e00aa184, up to seven scripts ran at a time on ten busy cores, and none was repeated afterwards. The ten copies were written anew from the steps above, and no second model compared them.
 `history-expiry-reports-wrong-count` lost its own race, as in the table below: the expiry had position 3, so its 0 was true.
