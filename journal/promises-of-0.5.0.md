@@ -42,6 +42,11 @@ Each list is compared bit for bit with a pooled brute force. The changes aim at 
 | A backup under load restores, and a bank that is behind stops runs | backup.md | The end of History |
 | A lost hub is rebuilt from the banks | failures.md | Old lists and a new one. **See the find** |
 | Folders of 0.4.0 open and give the same lists | The changelog | Nights that begin on 0.4.0 |
+| A slow, silent or retired machine changes no answer | failures.md, storage.md | Nights, in [the second check](#the-second-check) |
+| Nothing is acknowledged without the ledger, and a change that a put-back took away is in no list | runs.md | The second check |
+| A load keeps its copies if the bank is put back while it runs | The README, which no longer excepts it | **In part,** in the second check |
+| Scores go on after several gateways fail in quick succession | The same | **Not checked** |
+| Only the live copy is linked, and a clone takes only a free link | backup.md | **Not checked** |
 
 **Not checked:** size and speed; power loss, full or hung disks and wrong clocks; racks, Raft groups of five, moves, drills and changes of members; Parquet, SQL and the refusals of bad files;
 the allowance, budget and windows' limits; the seal's cryptography, keys, sign-in and pseudonyms; that erased bytes are gone; backtests, cases, the pages and the Python client.
@@ -79,3 +84,34 @@ It printed "Its members are .", old runs were unknown, and all banks stayed refu
 
 Four expectations were wrong, and were corrected before the final check. No second model reviewed that. A default schedule now starts two runs. Lists of runs now leave out single scores. The runs that `--provisional` adds to a night have `requestedBy` `operator`, which the manual doesn't say.
 And an upload gets 412 if a later expiry covers the time of a row that it brings, even though none of its ids has changed. That is meant, and loses nothing, but api.md names only an expiry of one of its ids.
+
+## The second check
+
+Another model that wrote none of the code repeated the check after the changes since `59a9e8c5`: the catalog's deltas, reused masks, skipped chores, the ladder's new rules and the fixes for put-backs. **It found no broken promise,** in a much smaller sample.
+It used an older version of History and a new, shorter Nights. That one has float features and integer ids, loads and reads records during each run, and finds neighbors with a k-d tree before it scores them bit for bit. Each seed had one try.
+
+| Check | Commit | Seed | Nodes | Records, about | Faults | Committed changes | Shared lists | Own lists |
+|---|---|---|---|---|---|---|---|---|
+| History | `f2ad6e92` | 511 | 4, 3 | 3,000 | 27 | 13 | 7 | |
+| Nights, cut short | `f2ad6e92` | 512 | 4, 1, 1 | 41,000 | 2 | 15 | 6 | 18 |
+| Nights | `b7113ddb` | 513 | 4, 1, 1 | 63,000 | 7 | 77 | 33 | 99 |
+| Nights with put-backs | `b7113ddb` | 514 | 5, 1 | 31,000 | 3 | 28 | 18 | 36 |
+| History | `b7113ddb` | 515 | 3, 3 | 3,000 | 11 | 19 | 10 | |
+| A first run and a cold one | `905da2d1` | 516 | 3, 1, 1, 1 | 30,000 | 0 | 6 | 6 | 24 |
+
+In seed 514 the bank was cut from the ledger before each put-back. Twice its three gateways went back to before an unacknowledged change, while two plain nodes ran on.
+Once all five machines went back to a moment within a load. The loader exited with 1 and said that the bank no longer had it, and a repeat stored it. That load had already committed in the bank, so **the gap between a load's check and its commit was not hit.**
+
+**The checkers' own mistakes.** Seed 511 exited with 36 violations, all from expectations older than the manual:
+
+| Count | Complaint | What the record shows |
+|---|---|---|
+| 31 | An unlisted status | 428, for writes without an etag. So that seed committed no undo |
+| 2 | Two runs for a night | One `full` and one `day`, the default |
+| 3 | A scored record is not logged | All three are in the disclosure report, under their runs. The checker had asked only about listed runs |
+
+Seed 515 ran with these corrected and with etags. Seed 512 ended at its first deletion, which also lacked an etag, so no list followed its second fault. A leftover stop file ended seed 516 before its nights. No second model reviewed the corrections.
+
+**Not covered this time,** besides what the first check left out: a put-back in mid-compaction; the late confirmation that `905da2d1` fixes; provisional lists, tight caps, audits, bulk scores, versions and changes of schema; restores, a lost hub, take-overs and folders of 0.4.0;
+traffic and other sites' files; text ids and more than six features; banks large enough for the extra wave of probes.
+Up to three clusters shared four cores, so none saw more than seven nights.
