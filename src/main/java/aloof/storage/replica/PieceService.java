@@ -1,6 +1,5 @@
 package aloof.storage.replica;
 
-import aloof.model.Refusal;
 import aloof.model.Unavailable;
 import aloof.proto.BankMachine;
 import aloof.proto.HeldPieces;
@@ -169,7 +168,7 @@ public final class PieceService {
               .placement()
               .machine(name)
               .or(() -> follower.latest(List.of()).placement().machine(name))
-              .orElseThrow(() -> new Refusal("This bank has no machine " + name + "."));
+              .orElseThrow(() -> new Unavailable("This bank has no machine " + name + "."));
       // Asking for room would double the calls. This node's own intake bounds what it passes on.
       return peers.putUnasked(
           machine.getAddress(), put.build(), () -> follower.down().contains(name));
