@@ -25,6 +25,9 @@ public final class NightWatch {
   /** A gateway that dies can't say that its run has ended. */
   private static final Duration LONGEST_PAUSE = Duration.ofMinutes(3);
 
+  /** Shorter, since damage stays hidden meanwhile, and a scrub can stop after any file. */
+  private static final Duration LONGEST_PAUSE_FOR_SCRUBS = Duration.ofMinutes(1);
+
   /** Loads and runs that go on for this long, without such a rest, are no longer waited for. */
   private static final Duration LONGEST = Duration.ofMinutes(15);
 
@@ -58,6 +61,14 @@ public final class NightWatch {
     return note(views.get(), inRun());
   }
 
+  boolean holdsScrubs() {
+    return isOn() && (pace.sinceRun().compareTo(LONGEST_PAUSE_FOR_SCRUBS) < 0 || awaitsRun());
+  }
+
+  private synchronized boolean awaitsRun() {
+    return scheduler.nanos() - loadedAt < UNTIL_RUN.toNanos();
+  }
+
   /** Also while a run waits long for other machines. */
   boolean inRun() {
     return pace.inRun() || (pace.sinceRun().compareTo(LONGEST_PAUSE) < 0 && hasRuns.getAsBoolean());
@@ -74,7 +85,7 @@ public final class NightWatch {
       position = view.head().getPosition();
       loadedAt = countedBytes >= LOAD_BYTES ? now : loadedAt;
     }
-    if (!inRun && now - loadedAt >= UNTIL_RUN.toNanos()) {
+    if (!inRun && !awaitsRun()) {
       return false;
     }
     busySince = now - busyAt >= REST.toNanos() ? now : busySince;

@@ -111,7 +111,7 @@ public final class Repairer {
     long allBytes = 0;
     long owedNanos = 0;
     for (PieceName name : store.names()) {
-      while (night.isOn()) {
+      while (night.holdsScrubs()) {
         scheduler.sleep(SCRUB_POLL);
       }
       long bytes = Math.max(SCRUB_LEAST_BYTES, store.scrub(name));

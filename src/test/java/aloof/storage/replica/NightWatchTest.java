@@ -8,6 +8,7 @@ import aloof.sim.Simulation;
 import aloof.storage.catalog.CatalogView;
 import java.time.Duration;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 
 class NightWatchTest {
@@ -33,9 +34,13 @@ class NightWatchTest {
   }
 
   private int secondsOn(int seconds) {
+    return secondsOf(night::isOn, seconds);
+  }
+
+  private int secondsOf(BooleanSupplier state, int seconds) {
     int on = 0;
     for (int second = 0; second < seconds; second++) {
-      on += night.isOn() ? 1 : 0;
+      on += state.getAsBoolean() ? 1 : 0;
       sim.runFor(Duration.ofSeconds(1));
     }
     return on;
@@ -63,6 +68,14 @@ class NightWatchTest {
   void aRunThatNobodyEndsIsGivenUp() {
     solve();
     assertEquals(180, secondsOn(600));
+  }
+
+  @Test
+  void scrubsWaitOnlyAMinuteForASilentRunOrAfterALoad() {
+    solve();
+    assertEquals(60, secondsOf(night::holdsScrubs, 600));
+    load(50 << 20);
+    assertEquals(60, secondsOf(night::holdsScrubs, 600));
   }
 
   @Test
