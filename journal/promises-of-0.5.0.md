@@ -98,6 +98,7 @@ It used an older version of History and a new, shorter Nights. That one has floa
 | Nights with put-backs | `b7113ddb` | 514 | 5, 1 | 31,000 | 3 | 28 | 18 | 36 |
 | History | `b7113ddb` | 515 | 3, 3 | 3,000 | 11 | 19 | 10 | |
 | A first run and a cold one | `905da2d1` | 516 | 3, 1, 1, 1 | 30,000 | 0 | 6 | 6 | 24 |
+| Nights | `905da2d1` | 517 | 3, 1, 1, 1 | 36,000 | 2 | 33 | 18 | 72 |
 
 In seed 514 the bank was cut from the ledger before each put-back. Twice its three gateways went back to before an unacknowledged change, while two plain nodes ran on.
 Once all five machines went back to a moment within a load. The loader exited with 1 and said that the bank no longer had it, and a repeat stored it. That load had already committed in the bank, so **the gap between a load's check and its commit was not hit.**
