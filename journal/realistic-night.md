@@ -129,9 +129,36 @@ Letting a partition's second holder take over searches is the next step. But its
 The target's largest bank has over 200 machines, and none over 60 has run. Its loaders and regions each call all machines, which processes on one host can't show at real density.
 Does it load and work at most 1.5 times as long as a bank of 20 beside it, on an ordinary night, the peak and a falling cut-off? Four small banks supply candidates, which makes 234 machines.
 
+**It didn't load.** The bank of 20 took under 8 minutes. In the bank of 200, 24 loads committed after 10 to 12 minutes, and then its three Raft members lost their quorum again and again. After 17 minutes 34 loads had committed and 120 had failed, each with an error, and we stopped.
+
+The members' cores were full, while the median node's was half idle. Each member also holds a full share and runs a loader. Its thread for the sockets got an eighth of the core.
+By reading, every node fetched the layout and its twelve whole lists after each commit, and a list has a piece from each of 200 loaders. We profiled only after the worst was over, so that cause is inferred.
+Now an answer holds only the pieces that its caller lacks. Taking the members' partitions away would help more, but a retired member gives up its seat, and a layout that spares them needs a new kind of log entry.
+
 ## The question of the waste
 
 The [work at home](work-at-home.md) and the nodes' chores have each been cut, by counts and CPU on one machine. How much of a night does that take off on 168, where the slowest machine sets the pace? The seed is that of the last trial.
+
+The build is `95f1d0f3`, and each row is one run. The machines were others, and the slowest was in the largest bank this time, so not all of the gain is the code's.
+
+| Night | Load: slowest; median | The full list | The day's | **Delivery to all lists** (before) | Sent: full; day | Rounds | A node's CPU seconds in rungs |
+|---|---|---|---|---|---|---|---|
+| The first run | 493; 359 | 64 | 77 | | 2,492; 34,007 | 30; 17 | 4.3; 12.8 |
+| 2 | 22; 8 | 18 | 42 | **66** (97) | 1,700; 36,217 | 4; 12 | 0.8; 5.9 |
+| 3 | 19; 7 | 14 | 47 | **68** (112) | 1,181; 37,509 | 3; 13 | 0.7; 8.0 |
+| 4, the peak | 36; 14 | 18 | 33 | **70** (152) | 1,378; 19,296 | 4; 8 | 0.8; 6.1 |
+| 5, the cut-off falls from 877 to 575 | 19; 6 | 171 | 91 | **192** (215) | 35,614; 32,984 | 60; 13 | 17.5; 7.1 |
+
+A cold run of night 5 took 278 s, and gave both digests. The day's list sends 1 to 4% more than before.
+
+**The goals are still missed by two and three times.** What is left:
+
+| Part | Evidence |
+|---|---|
+| The load waits for one machine | The slowest loader takes two to three times the median's time |
+| Groups still take turns on the worst night | We had expected lone records beside the last groups to end that, and were wrong: 60 rounds for 58. The first 10,000 candidates took 42 rounds and 90 s, and the other 25,000 took 80 s |
+| The floor falls in small steps | The smaller stock took the largest bank through six floors, each with a pass and its own tail of groups. That may have cost this night what it gained the peak |
+| The background, in mid-run | On the worst night each of seven nodes that we looked at wrote 550 to 790 MB, probably for the index's erasure, which has a deadline |
 
 ## The bank of 200 again
 

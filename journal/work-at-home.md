@@ -24,7 +24,7 @@ We searched for a quarter of its open records at every depth. The table is of an
 | The planner learns from finished batches, and the first pass had only one. So every record took every step. A region of a large bank has too few records ever to learn | An exact search needs a reason of the record's own: it would settle if its bound shrank once more as in the deep probe |
 | The first pass readied 32 batches of offers, at the peak mostly under the final cut-off | It readies 8, and the second pass is no wider. The stock that holds the floor up is the same as in a cold run |
 | Every nominee of a wide group had a search for members, on all nodes | 64 go first and show whether it pays. Its price now follows the bank's probes |
-| On the night of a falling cut-off, 600 groups left in 20 rounds while all lone records waited. Each verdict releases members that form new groups | Lone records go beside a handful of groups |
+| On the night of a falling cut-off, 600 groups left in 20 rounds while all lone records waited. Each verdict releases members that form new groups | Lone records go beside a handful of groups. In one JVM a cold run then took 15 rounds for 23 on `niches`, and 14 for 16 on `groups`, where 8% more left. [At full size it spared none](realistic-night.md#the-question-of-the-waste) |
 
 The rule for exact searches, against the others that we counted on the same records:
 
@@ -55,6 +55,6 @@ The peak sent a ninth more, since records were readied under a floor that then r
 
 | Tried | Result |
 |---|---|
-| A tree trained on more of the rows that lie far from their centers, so that the tails get small cells (FARROWS) | We expected the most from it. With 2 to 10% of the rows taken three to ten times as often, an ordinary day took 0.32 to 0.39 for 0.36, and the peak 0.93 to 1.11 for 1.07. Exact searches didn't change. The full list needed four times the probes, and the build a quarter more CPU |
+| A tree trained on more of the rows that lie far from their centers, so that the tails get small cells (`5697f955`) | We expected the most from it. With 2 to 10% of the rows taken three to ten times as often, an ordinary day took 0.32 to 0.39 for 0.36, and the peak 0.93 to 1.11 for 1.07. Exact searches didn't change. The full list needed four times the probes, and the build a quarter more CPU |
 | No native call after each touch of a block, since its fence might keep cache misses from overlapping | 0 to 5% on files of 25 million. Touching each page first gained nothing, and every second line lost a tenth |
 | Touching 110 KB ahead, for 28 | 2 to 6% more. Not kept: it is within the noise |
