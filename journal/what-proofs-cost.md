@@ -51,3 +51,32 @@ Together the kept ones save about 2.5% of a night's CPU, and under 1% of a cold 
 We had expected a few central records to be the witnesses of most proofs, and the queue to explain the collector's scanning of old objects. Neither change showed a gain.
 
 A night still writes 60 to 90 MB where 0.4.0 wrote 12, since proofs are saved as whole files, up to once a second. That is under 2% of its CPU.
+
+## A second profile, after those changes
+
+We looked for more to take out of `3cf56cbf`, and changed nothing. The command was the same, with 500,000 records, again on four cores of a busy machine.
+Each build ran once with the profiler. These are the sampled seconds of the nodes and the coordinators, from up to 2.5 s before each list began. All digests were equal.
+
+| | Cold, 0.4.0 | New | Two nights, 0.4.0 | New |
+|---|---|---|---|---|
+| All | 85.0 | 113.5 | 31.8 | 35.2 |
+| The JVM's compilers | 26.8 | 38.0 | 8.7 | 9.6 |
+| Climbs, probes and searches | 29.9 | 30.6 | 8.8 | 9.0 |
+| Making, counting, confirming and saving proofs | | 4.5 | | 2.2 |
+| Sealing | | 1.2 | | 0.3 |
+| The solver's other code | 7.2 | 9.4 | 2.8 | 2.0 |
+| Netty and gRPC | 6.6 | 9.4 | 4.1 | 4.8 |
+| The collector and the rest | 14.5 | 20.5 | 7.4 | 7.3 |
+
+- Proofs' own code is a sixth of the cold run's gap, and compiling two fifths. So faster proofs alone can't bring a fresh process within a tenth of 0.4.0. We didn't find out which code the added compiling is for.
+- At night proofs take 6% of the CPU, which is two thirds of the gap.
+- A night sends a fifth of the records, yet its work in the index is no less. Leaving out what they hand to other threads, searches fell from 2.4 s to 1.2, and climbs rose from 3.5 to 4.3.
+
+One more run of each had no profiler and three nights. A pair is 0.4.0's figure, then the new one, and CPU is the nodes'.
+
+| | Cold, CPU | Cold, seconds | Three nights' lists, CPU | Their seconds |
+|---|---|---|---|---|
+| `gauss`, 500,000 | 110; 132 | 32.7; 37.6 | 50.9; 55.6 | 14.0; 16.2 |
+| `groups`, 3 million | 86; 94 | 25.4; 29.7 | 41.1; 42.1 | 9.5; 13.6 |
+
+On `groups` the nights take 1.4 times as long for the same CPU, which suggests waiting. A night now counts and confirms its proofs in two exchanges with every bank, and sends claims after its verdicts. We didn't time those steps.
