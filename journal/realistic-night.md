@@ -163,3 +163,8 @@ A cold run of night 5 took 278 s, and gave both digests. The day's list sends 1 
 ## The bank of 200 again
 
 Its members now send only what a node lacks, and compactions wait for a large load. Do three members of one core then carry the first load and a night? One bank of 20 beside it is enough.
+
+**They don't.** On `046b0cc7`, 103 loads ended well within four minutes of the first, where 24 had. Then the members' cores filled as before, 91 loads exited with an error, and we stopped. No night has run in such a bank.
+
+The members also went through nine terms in their first 90 s, before any load. So whole lists were at most a part of the cause. The next things to try are members without partitions, and fewer heartbeats and queries for each.
+We didn't try members with more cores, fewer loaders at once, or repeating the failed loads.
