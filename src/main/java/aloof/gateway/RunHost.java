@@ -166,12 +166,32 @@ final class RunHost {
       if (bank.head().getRestoring()) {
         throw new Unavailable("It is being restored, and holds none of the bank's records yet.");
       }
-      reply.addPins(bank.mark(bank.pin(version, snapshot.get().getRequestedAt())));
+      reply.addPins(bank.mark(pin(snapshot.get())));
     }
     scheduler.join(copied);
     request.getDoubtedList().stream().filter(history::isGone).forEach(reply::addRetired);
     reply.addAllLacked(lacked(request.getReadyMap()));
     return reply.setRevision(history.wantsAfter()).build();
+  }
+
+  /**
+   * A restore drops the pins of snapshots that other banks have yet to cut, and none is pinned
+   * twice. A new leader asks again, and a refusal would hold up all later snapshots. So the bank
+   * names the next position that it has, and a run on this snapshot finds it gone.
+   */
+  private long pin(SnapshotRecord snapshot) {
+    try {
+      return bank.pin(snapshot.getVersion(), snapshot.getRequestedAt());
+    } catch (Refusal e) {
+      if (isOver(snapshot.getVersion())) {
+        throw e;
+      }
+      return bank.pinned().stream()
+          .filter(later -> later > snapshot.getVersion())
+          .mapToLong(bank::position)
+          .min()
+          .orElse(bank.head().getPosition());
+    }
   }
 
   private List<Long> lacked(Map<Long, PositionMark> ready) {
