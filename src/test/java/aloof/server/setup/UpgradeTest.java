@@ -29,7 +29,7 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
- * Starts this release on the configs, data folders and backups that releases 0.1.0 to 0.4.0 left,
+ * Starts this release on the configs, data folders and backups that releases 0.1.0 to 0.5.0 left,
  * and finds all that they held. The first of two nights is in Raft snapshots, and the second only
  * in the logs. The script beside the fixtures made them.
  */
@@ -63,7 +63,7 @@ class UpgradeTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {2, 3, 4})
+  @ValueSource(ints = {2, 3, 4, 5})
   void theBackupsOfAnEarlierReleaseAreRestoredAndContinued(int format) throws Exception {
     try (TestCluster started = prepare(format)) {
       cluster = started;
@@ -90,7 +90,7 @@ class UpgradeTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3, 4})
+  @ValueSource(ints = {1, 2, 3, 4, 5})
   void everythingThatAnEarlierReleaseStoredIsFound(int format) throws Exception {
     try (TestCluster started = prepare(format)) {
       cluster = started;
