@@ -28,8 +28,11 @@ public final class FeatureLevel extends ValueMachine {
   /** The commands that release 0.5.0 added. */
   public static final int FIFTH = 5;
 
+  /** The commands that release 0.6.0 added. */
+  public static final int SIXTH = 6;
+
   /** The highest level that this release can apply. */
-  public static final int SUPPORTED = FIFTH;
+  public static final int SUPPORTED = SIXTH;
 
   private final int supported;
   private volatile int level = FIRST;
