@@ -10,6 +10,8 @@ import java.util.function.Consumer;
 
 /** One expiry, as a command asks for it. */
 public record ExpireBefore(Instant time) {
+  private static final String UNDO = " For a day, aloof undo brings them back.";
+
   public static ExpireBefore parse(String text) {
     Instant time = TimeWindows.parse(text);
     if (time.isAfter(Instant.now())) {
@@ -26,9 +28,22 @@ public record ExpireBefore(Instant time) {
     Optional<LoadReceipt> same = client.repeatExpiry(time);
     LoadReceipt receipt = same.orElseGet(() -> client.expire(time));
     confirm.accept(receipt);
+    return sentence(same.map(_ -> "the last change"), receipt) + UNDO;
+  }
+
+  /** The same as a part of a load, whose repeat must leave later corrections alone. */
+  public String after(LoadReceipt load, BankClient client, Consumer<LoadReceipt> confirm) {
+    Optional<LoadReceipt> first = client.expiryAfter(load, time);
+    LoadReceipt receipt = first.orElseGet(() -> client.expireAfter(load, time));
+    confirm.accept(receipt);
+    return sentence(first.map(_ -> "an earlier try"), receipt)
+        + (first.flatMap(client::standingUndo).isPresent() ? " That stays undone." : UNDO);
+  }
+
+  private static String sentence(Optional<String> earlier, LoadReceipt receipt) {
     return Text.format(
-        "%s %,d records from %s at position %d, key %s. For a day, aloof undo brings them back.",
-        same.isPresent() ? "Expired 0 records now, since the last change expired" : "Expired",
+        "%s %,d records from %s at position %d, key %s.",
+        earlier.map("Expired 0 records now, since %s expired"::formatted).orElse("Expired"),
         receipt.getRows(),
         receipt.getSource(),
         receipt.getPosition(),

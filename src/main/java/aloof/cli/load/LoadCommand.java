@@ -14,6 +14,7 @@ import aloof.ingest.Receipt;
 import aloof.ingest.sql.SqlSource;
 import aloof.model.Refusal;
 import aloof.model.Unavailable;
+import aloof.proto.LoadReceipt;
 import aloof.server.setup.ClusterFolder;
 import com.google.common.base.Suppliers;
 import java.io.IOException;
@@ -138,16 +139,18 @@ abstract class LoadCommand implements Runnable {
       throw new Refusal("--wait-for goes with files or a database.");
     }
     try (ClusterFolder folder = opened.get()) {
+      LoadReceipt last = null;
       for (Receipt receipt : store(folder, source, progress, work)) {
         receipt.warnings().forEach(warning -> System.err.println("Warning: " + warning));
         if (receipt.stored() != null) {
-          confirmation.confirm(folder, bank, receipt.stored());
+          last = receipt.stored();
+          confirmation.confirm(folder, bank, last);
         }
         System.out.println(
             json ? JsonMapper.shared().writeValueAsString(receipt.json()) : receipt.sentence());
       }
-      if (!dryRun && expiry != null) {
-        System.err.println(expire(folder, expiry));
+      if (last != null && expiry != null) {
+        System.err.println(expire(folder, expiry, last));
       }
       if (!dryRun && !day.isEmpty()) {
         System.err.println(
@@ -166,9 +169,10 @@ abstract class LoadCommand implements Runnable {
     return expireBefore == null ? null : ExpireBefore.parse(expireBefore);
   }
 
-  private String expire(ClusterFolder folder, ExpireBefore expiry) {
+  private String expire(ClusterFolder folder, ExpireBefore expiry, LoadReceipt load) {
     try {
-      return expiry.run(folder.client(bank), stored -> confirmation.confirm(folder, bank, stored));
+      return expiry.after(
+          load, folder.client(bank), stored -> confirmation.confirm(folder, bank, stored));
     } catch (Refusal | Unavailable e) {
       throw new Unavailable(
           "The load stands, but repeat the expiry with aloof expire. " + e.getMessage(), e);

@@ -316,7 +316,24 @@ public final class BankClient {
 
   /** Removes the stored rows with an earlier event time, under a key that can be undone. */
   public LoadReceipt expire(Instant before) {
-    return Expiry.run(before, precondition, peers, scheduler);
+    return Expiry.run(Expiry.key(scheduler.randomLong()), before, precondition, peers, scheduler);
+  }
+
+  /** The same as a step of this load's job, and so at most once for all its repeats. */
+  public LoadReceipt expireAfter(LoadReceipt load, Instant before) {
+    return Expiry.run(Expiry.keyAfter(load), before, precondition, peers, scheduler);
+  }
+
+  /** That step's receipt, or that of a like expiry by which somebody has made up for it. */
+  public Optional<LoadReceipt> expiryAfter(LoadReceipt load, Instant before) {
+    int since = Math.clamp(state().getHead().getPosition() - load.getPosition(), 1, 1000);
+    return receipt(Expiry.keyAfter(load))
+        .or(
+            () ->
+                loads(since).reversed().stream()
+                    .filter(change -> change.getPosition() > load.getPosition())
+                    .filter(change -> Expiry.isReceiptOf(before, change))
+                    .findFirst());
   }
 
   /**
@@ -324,9 +341,7 @@ public final class BankClient {
    */
   public Optional<LoadReceipt> repeatExpiry(Instant before) {
     Optional<LoadReceipt> same =
-        loads(1).stream()
-            .filter(last -> last.getExpiry() && last.getSource().equals("before " + before))
-            .findFirst();
+        loads(1).stream().filter(last -> Expiry.isReceiptOf(before, last)).findFirst();
     same.ifPresent(this::noteRepeat);
     return same.filter(last -> loads(1).contains(last));
   }

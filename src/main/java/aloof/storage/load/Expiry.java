@@ -10,6 +10,7 @@ import aloof.storage.catalog.BankCaller;
 import aloof.storage.catalog.BankCalls;
 import aloof.storage.catalog.Catalog;
 import aloof.task.Scheduler;
+import com.google.common.hash.Hashing;
 import java.time.Instant;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -24,13 +25,29 @@ final class Expiry {
 
   private Expiry() {}
 
+  static String key(long number) {
+    return "expiry-" + Long.toHexString(number);
+  }
+
+  /** The same for each repeat of the load, and another if its key is forgotten and used again. */
+  static String keyAfter(LoadReceipt load) {
+    String identity = load.getPosition() + " " + load.getKey();
+    return key(Hashing.sha256().hashUnencodedChars(identity).asLong());
+  }
+
+  static boolean isReceiptOf(Instant before, LoadReceipt change) {
+    return change.getExpiry()
+        && change.getSource().equals("before " + Instant.ofEpochMilli(before.toEpochMilli()));
+  }
+
   static LoadReceipt run(
-      Instant before, Optional<Precondition> precondition, BankCaller peers, Scheduler scheduler) {
+      String key,
+      Instant before,
+      Optional<Precondition> precondition,
+      BankCaller peers,
+      Scheduler scheduler) {
     var records = new StoredRecords(OptionalLong.empty(), peers, scheduler);
-    var expiry =
-        RowExpiry.newBuilder()
-            .setKey("expiry-" + Long.toHexString(scheduler.randomLong()))
-            .setBeforeMillis(before.toEpochMilli());
+    var expiry = RowExpiry.newBuilder().setKey(key).setBeforeMillis(before.toEpochMilli());
     long ticket = 0;
     for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
       long life = Catalog.life(records.state().getHead());
