@@ -127,7 +127,7 @@ final class FolderLists {
           && !listed.contains(file)
           && (isPartOf(folder, file) || tables.contains(tableOf(file)))
           && (!Formats.isParquet(file) || new Summary(file).hasRows())
-          && !FolderRules.isEmptyPart(file)) {
+          && FolderRules.emptyParts(List.of(file)).isEmpty()) {
         throw new Refusal(
             "%s does not list %s, which may be left from another export. Move that file away, or the list if it is outdated."
                 .formatted(complete.get().file, file));

@@ -2,15 +2,20 @@ package aloof.ingest;
 
 import aloof.ingest.table.FileErrors;
 import aloof.model.Refusal;
+import com.google.common.base.Suppliers;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Which of a folder's entries are data. Only what is known to hold no rows is passed over. */
@@ -29,15 +34,33 @@ final class FolderRules {
   private static final Pattern UNFINISHED_COPY =
       Pattern.compile("(?i).*\\.(te?mp|part|partial|filepart|crdownload|_COPYING_|inprogress.*)");
 
-  /** Of Spark, Hadoop, Glue and Hive. Parquet always has a footer, so an empty one has failed. */
-  private static final Pattern TEXT_PART =
-      Pattern.compile("(?!.*\\.parquet$)((.*[-_])?part[-_.].*|\\d{6}_\\d.*)");
+  /** Of Spark, Hadoop, Glue and Hive. */
+  private static final Pattern PART = Pattern.compile("(.*[-_])?part[-_.].*|\\d{6}_\\d.*");
+
+  private static final Pattern PLAIN_TEXT = Pattern.compile("(?i).*\\.([ctp]sv|txt)");
 
   private FolderRules() {}
 
   /** A job leaves these for its parts without rows. Any other empty file may be a failed export. */
-  static boolean isEmptyPart(Path file) {
-    return TEXT_PART.matcher(String.valueOf(file.getFileName())).matches() && Formats.isEmpty(file);
+  static Set<Path> emptyParts(Collection<Path> files) {
+    List<Path> parts = files.stream().filter(file -> PART.matcher(name(file)).matches()).toList();
+    // Parquet keeps its footer and a codec its frame, so only plain text is whole with no bytes.
+    // A part without an extension has the format of the others like it.
+    Predicate<Path> bare = part -> !name(part).contains(".");
+    Supplier<Boolean> bareAreText =
+        Suppliers.memoize(() -> parts.stream().filter(bare).allMatch(Formats::isPlainText));
+    return parts.stream()
+        .filter(Formats::isEmpty)
+        .filter(
+            part ->
+                InputFiles.attributes(part).size() > 0
+                    || PLAIN_TEXT.matcher(name(part)).matches()
+                    || (bare.test(part) && bareAreText.get()))
+        .collect(Collectors.toSet());
+  }
+
+  private static String name(Path path) {
+    return String.valueOf(path.getFileName());
   }
 
   /** The files and folders to read, in name order. */
@@ -49,16 +72,13 @@ final class FolderRules {
     if (names.stream().filter(name -> name.matches("_committed_\\d+")).count() > 1) {
       throw LakeTables.table(folder, "an overwritten Databricks");
     }
-    boolean finished = names.contains("_SUCCESS");
     List<Path> data = new ArrayList<>();
     for (String name : names) {
       Path entry = folder.resolve(name);
-      boolean file = Files.isRegularFile(entry);
-      // A job that has finished leaves an empty file for each empty part.
-      if (BOOKKEEPING.matcher(name).matches() || (finished && file && Files.size(entry) == 0)) {
+      if (BOOKKEEPING.matcher(name).matches()) {
         continue;
       }
-      if (file && !mayHoldRows(entry)) {
+      if (Files.isRegularFile(entry) && !mayHoldRows(entry)) {
         refuseFalseList(folder, name);
         notes.accept("Note: skipping " + entry + ", which is about the data.");
       } else if (UNFINISHED_COPY.matcher(name).matches()) {
@@ -84,7 +104,7 @@ final class FolderRules {
   }
 
   static boolean mayHoldRows(Path file) {
-    String name = String.valueOf(file.getFileName());
+    String name = name(file);
     return !BOOKKEEPING.matcher(name).matches()
         && !ABOUT_DATA.matcher(name).matches()
         && Manifest.Kind.of(name).isEmpty();
@@ -103,13 +123,13 @@ final class FolderRules {
   }
 
   static void refuseWorkOfJob(Path path) {
-    if (JOB_AT_WORK.matcher(String.valueOf(path.getFileName())).matches()) {
+    if (JOB_AT_WORK.matcher(name(path)).matches()) {
       throw unfinished(path);
     }
   }
 
   static boolean isPartition(Path folder) {
-    return String.valueOf(folder.getFileName()).indexOf('=') > 0;
+    return name(folder).indexOf('=') > 0;
   }
 
   /** The nearest folder, from this absolute one up, that is no partition. */

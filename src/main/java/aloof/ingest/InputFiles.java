@@ -38,7 +38,8 @@ public record InputFiles(List<Path> files) {
     }
     refusePartsOfTablesAndJobs(files);
     new FolderLists(folders, placed).check();
-    List<Path> filled = files.stream().filter(file -> !FolderRules.isEmptyPart(file)).toList();
+    Set<Path> empty = FolderRules.emptyParts(files);
+    List<Path> filled = files.stream().filter(file -> !empty.contains(file)).toList();
     if (filled.isEmpty() || filled.size() == files.size()) {
       return new InputFiles(List.copyOf(files));
     }

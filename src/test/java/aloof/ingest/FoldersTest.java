@@ -3,6 +3,7 @@ package aloof.ingest;
 import static aloof.ingest.Scanned.AB;
 import static aloof.ingest.Scanned.assertRefused;
 import static aloof.ingest.Scanned.options;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import aloof.storage.piece.Batch;
@@ -43,7 +44,11 @@ class FoldersTest {
     }
     Scanned scanned = Scanned.of(AB, dir);
     assertEquals(List.of("1:[1.0, 2.0]", "2:[1.0, 2.0]", "3:[1.0, 2.0]"), scanned.rows);
-    assertEquals(1, scanned.notes.size());
+    assertEquals(
+        List.of(
+            "Note: skipping " + dir.resolve("README.md") + ", which is about the data.",
+            "Note: skipping the empty parts, 1 of 4 files."),
+        scanned.notes);
   }
 
   @ParameterizedTest
@@ -159,5 +164,32 @@ class FoldersTest {
     assertEquals(
         List.of(Instant.parse("2026-12-01T08:30:00Z").toEpochMilli(), Batch.NO_TIME),
         scanned.times);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "part-00002-c000.snappy.parquet",
+    "part-00002.PARQUET",
+    "part.2.parq",
+    "part-00002.csv.gz",
+    "part-00002.csv.bz2",
+    "000002_0.zst",
+    "monday.csv"
+  })
+  void onlyAPartInPlainTextMayHaveNoBytes(String name) throws IOException {
+    write("part-00001.csv", ROW);
+    write(name, "");
+    assertRefused(name + " is empty", () -> Scanned.of(AB, dir));
+    write("_SUCCESS", "");
+    assertRefused(name + " is empty", () -> Scanned.of(AB, dir));
+  }
+
+  @Test
+  void aPartWithoutAnExtensionHasTheFormatOfItsLike() throws IOException {
+    try (var packed = new GZIPOutputStream(Files.newOutputStream(dir.resolve("000000_0")))) {
+      packed.write(ROW.getBytes(UTF_8));
+    }
+    write("000001_0", "");
+    assertRefused("000001_0 is empty", () -> Scanned.of(AB, dir));
   }
 }
