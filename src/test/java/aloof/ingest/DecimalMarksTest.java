@@ -20,6 +20,8 @@ import java.util.SortedSet;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** No column is read with both decimal marks, and only numbers show which it has. */
 class DecimalMarksTest {
@@ -145,5 +147,18 @@ class DecimalMarksTest {
     assertRefused(
         "--decimal",
         () -> Scanned.of(AB, timed, options("timeColumn", "at", "timeFormat", "epoch-seconds")));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"250,-", "1.200,- €", "€ 250,-", "1'200.-", "250.-", "¥1,000-", "￥５００－"})
+  void aDashThatMayMeanNoCentsIsNoMinus(String price) {
+    for (String mark : List.of("point", "comma")) {
+      assertRefused("no cents", () -> read(options("decimal", mark), block(price)));
+    }
+  }
+
+  @Test
+  void aDashAfterADigitIsAMinus() {
+    assertEquals(rows(-250, -12.5, -3), read(options(), block("250-", "12,50- €", "3 €-")));
   }
 }

@@ -24,7 +24,7 @@ public enum NumberText {
       DoubleStream.iterate(1, power -> 10 * power).limit(16).toArray();
   private static final Pattern WITH_POINT = spelling('.', ',');
   private static final Pattern WITH_COMMA = spelling(',', '.');
-  private static final Pattern NEGATIVE = Pattern.compile("^(?:\\((.+)\\)|(.+)-|\u2212(.+))$");
+  private static final Pattern NEGATIVE = Pattern.compile("^(?:\\((.+)\\)|(.*\\d)-|\u2212(.+))$");
   private static final Pattern NOT_FINITE = Pattern.compile("(?i)[+-]?(nan|inf|infinity)");
 
   /** Thousands marks count only in their proper places, Indian lakhs included. 1.234E7 has none. */
@@ -155,6 +155,9 @@ public enum NumberText {
   private static String whyNot(String text) {
     if (NOT_FINITE.matcher(text).matches()) {
       return "is not a finite number";
+    }
+    if (text.matches(".*\\d[.,]\\p{Pd}+|[\u00a5\uffe5].*\\p{Pd}")) {
+      return "ends in a dash that may be a minus, or mean no cents; write it without, or in front";
     }
     if (text.matches("#[A-Z0/]+[!?]|##+")) {
       return "is a spreadsheet's error mark, not a number";

@@ -16,7 +16,11 @@ public final class Values {
   private static final Pattern NOTHING = Pattern.compile("(?i)|\\\\N|NULL|NA|<NA>|#?N/A|None|NaT");
 
   private static final Pattern CURRENCY = Pattern.compile("\\h?(\\p{Sc})\\h?");
-  private static final Pattern PRICE = Pattern.compile("[-(]?\\p{Sc}\\P{Sc}+|\\P{Sc}+\\p{Sc}[-)]?");
+
+  /** A dash after yen closes the amount, and without the sign it would pass for a minus. */
+  private static final Pattern PRICE =
+      Pattern.compile("(?![\u00a5\uffe5].*\\p{Pd}$)[-(]?\\p{Sc}\\P{Sc}+|\\P{Sc}+\\p{Sc}[-)]?");
+
   private static final Pattern LIST = Pattern.compile("(?s)\\[.*]|\\{.*}");
 
   private Values() {}
