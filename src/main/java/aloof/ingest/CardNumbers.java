@@ -5,7 +5,7 @@ import aloof.model.Refusal;
 
 /**
  * Counts the ids that could be card numbers. One number in ten passes their check digit by chance,
- * so only a share that chance can't explain refuses a load.
+ * and one ends in a zero, so only a share that chance can't explain refuses a load.
  */
 final class CardNumbers {
   /** So many of a block's ids are looked at. */
@@ -17,24 +17,31 @@ final class CardNumbers {
 
   private long ids;
   private long cards;
+  private long cutCards;
 
   void add(String id) {
     ids++;
     cards += CardNumber.couldBe(id) ? 1 : 0;
+    cutCards += CardNumber.couldBeCut(id) ? 1 : 0;
   }
 
   void add(CardNumbers more) {
     ids += more.ids;
     cards += more.cards;
+    cutCards += more.cutCards;
+  }
+
+  private boolean areMany(long found) {
+    double share = found / (double) ids;
+    // Chernoff's bound on the logarithm of the chance of so many.
+    double surprise =
+        found * Math.log(share / CHANCE)
+            + (found == ids ? 0 : (ids - found) * Math.log((1 - share) / (1 - CHANCE)));
+    return share >= LEAST_SHARE && Math.exp(-surprise) < MOST_DOUBT;
   }
 
   void refuseIfMany(String table) {
-    double share = cards / (double) ids;
-    // Chernoff's bound on the logarithm of the chance of so many.
-    double surprise =
-        cards * Math.log(share / CHANCE)
-            + (cards == ids ? 0 : (ids - cards) * Math.log((1 - share) / (1 - CHANCE)));
-    if (share >= LEAST_SHARE && Math.exp(-surprise) < MOST_DOUBT) {
+    if (areMany(cards) || areMany(cutCards)) {
       throw new Refusal(
           table
               + ": the ids look like card numbers, and a listed id stays at every site for good. Load other ids, or run aloof pseudonyms --on before the bank's first load. Give --accept-card-ids if other banks may see these.");

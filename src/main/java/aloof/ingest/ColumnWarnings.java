@@ -43,7 +43,7 @@ final class ColumnWarnings {
     if (guardedIds) {
       throw new Refusal(
           table
-              + ": an id has an apostrophe in front, as in an export for spreadsheets. Remove those or export plain CSV, or give --verbatim-ids if they are right.");
+              + ": an id has an apostrophe in front or is like =\"007\", as in an export for spreadsheets. Remove those or export plain CSV, or give --verbatim-ids if they are right.");
     }
     if (firstDoubtedPlace != null) {
       throw new Refusal("%s, %s: %s.".formatted(table, firstDoubtedPlace, IdRule.DOUBT));

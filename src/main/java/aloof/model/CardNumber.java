@@ -1,23 +1,48 @@
 package aloof.model;
 
 import com.google.common.base.CharMatcher;
+import java.math.BigDecimal;
 import java.util.regex.Pattern;
 
 /** Tells an id that could be a payment card's number, by its shape and its check digit. */
 public final class CardNumber {
   private static final Pattern SHAPE = Pattern.compile("[2-6]\\d{12,18}");
-  private static final CharMatcher SEPARATOR = CharMatcher.anyOf(" -");
+  private static final int LEAST_DIGITS = 13;
+
+  /** A spreadsheet keeps 15 digits. No card begins with 20 or 21, but a date does. */
+  private static final Pattern CUT = Pattern.compile("(2[2-7]|[3-6]\\d)\\d{13}0{1,4}");
+
+  private static final Pattern AS_FLOAT =
+      Pattern.compile("\\d{13,}[.,]0+|\\d[.,]\\d{11,}[eE]\\+?0?1\\d");
+  private static final CharMatcher PUNCTUATION =
+      CharMatcher.forPredicate(c -> !Character.isLetterOrDigit(c)).precomputed();
 
   private CardNumber() {}
 
   public static boolean couldBe(String id) {
-    String digits = SEPARATOR.removeFrom(id);
+    String digits = digits(id);
     return SHAPE.matcher(digits).matches() && passesLuhn(digits);
+  }
+
+  /** Whether it could be one whose check digit a spreadsheet has zeroed. The rest gives that. */
+  public static boolean couldBeCut(String id) {
+    return CUT.matcher(digits(id)).matches();
+  }
+
+  /** Without what exports and people add: guards, quotes, separators, padding and decimals. */
+  private static String digits(String id) {
+    if (id.length() < LEAST_DIGITS) {
+      return "";
+    }
+    String bare = PUNCTUATION.trimFrom(id);
+    return AS_FLOAT.matcher(bare).matches()
+        ? new BigDecimal(bare.replace(',', '.')).toBigInteger().toString()
+        : CharMatcher.is('0').trimLeadingFrom(PUNCTUATION.removeFrom(bare));
   }
 
   /** Leaves only the last four digits of such an id, and any other id as it is. */
   static String mask(String id) {
-    return couldBe(id) ? id.replaceAll("\\d(?=(?:\\D*\\d){4})", "*") : id;
+    return couldBe(id) || couldBeCut(id) ? id.replaceAll("\\d(?=(?:\\D*\\d){4})", "*") : id;
   }
 
   private static boolean passesLuhn(String digits) {

@@ -21,9 +21,10 @@ public final class SpreadsheetGuard {
     return isAtRisk(text) ? "'" + text : text;
   }
 
-  /** Whether {@link #guard} makes this text of another. */
+  /** Whether {@link #guard} makes this text of another, or an export that writes ="007" does. */
   public static boolean isGuarded(String text) {
-    return text.startsWith("'") && isAtRisk(text.substring(1));
+    return (text.startsWith("'") && isAtRisk(text.substring(1)))
+        || (text.startsWith("=\"") && text.endsWith("\""));
   }
 
   private static boolean isAtRisk(String text) {

@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import aloof.model.CardNumber;
 import aloof.model.Pseudonyms;
 import aloof.model.Schema;
 import com.google.protobuf.ByteString;
@@ -17,6 +18,8 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CardNumbersTest {
   /** The card schemes' published test numbers. */
@@ -76,5 +79,26 @@ class CardNumbersTest {
       dice.longs(1 + load % 40, 0, Long.MAX_VALUE).mapToObj(Long::toString).forEach(ids::add);
       assertDoesNotThrow(() -> ids.refuseIfMany("a.csv"));
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"=\"%s\"", "'%s", "\"%s\"", "%s.0", "%s,00", "000%s", "\t%s", "`%s\u200b"})
+  void whatAnExportPutsAroundThemHidesNone(String spelling) throws IOException {
+    String rows =
+        CARDS.stream()
+            .map(card -> "\"" + spelling.formatted(card).replace("\"", "\"\"") + "\",1,2\n")
+            .collect(Collectors.joining("", "id,a,b\n", ""));
+    Path file = Files.writeString(dir.resolve("a.csv"), rows);
+    Scanned.assertRefused(
+        "card numbers", () -> Scanned.of(Scanned.TEXT, file, Scanned.options("verbatimIds", "")));
+  }
+
+  @Test
+  void norDoesAnExponentOrAZeroedCheckDigit() {
+    assertTrue(CardNumber.couldBe("4.111111111111111E15"));
+    assertTrue(CardNumber.couldBe("5.1051051051051e+15"));
+    Stream<?> zeroed = LongStream.range(0, 10).mapToObj(n -> 4_111_111_111_111_100L + 10 * n);
+    Scanned.assertRefused("card numbers", () -> scan(Scanned.TEXT, zeroed));
   }
 }

@@ -100,4 +100,11 @@ class IdsTest {
     assertEquals(List.of(cells), ids(TEXT, anyId, cells));
     assertTrue(scan(TEXT, anyId, cells).warnings.getFirst().startsWith("1 of the ids"));
   }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"=\"007\"", "\"=\"\"007\"\"\""})
+  void oneIdThatIsAFormulaIsRefusedUnlessVerbatim(String cell) throws IOException {
+    assertRefused("export for spreadsheets", () -> ids(TEXT, options(), "a1", cell, "a2"));
+    assertEquals(List.of("=\"007\""), ids(TEXT, options("verbatimIds", ""), cell));
+  }
 }
