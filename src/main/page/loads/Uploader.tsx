@@ -14,6 +14,7 @@ const TEXTS = {
   timeFormat: ['Time format', 'ISO 8601'],
   timeZone: ['Time zone', 'UTC'],
   listColumn: ['List column', 'none'],
+  listOrder: ['List order', 'the schema’s'],
   versionColumn: ['Version column', 'none'],
   opColumn: ['Operation column', 'such as __op'],
   versionScope: ['Version scope', 'the bank’s'],

@@ -377,8 +377,8 @@ public final class Loader {
       if (!options.delete() && schema.equals(columns.wanted())) {
         scan.setOptional(columns.required().lacks(schema));
       }
-      if (!options.delete() && !options.dryRun()) {
-        scan.beforeList(() -> confirmOrder.accept(schema.names()));
+      if (!options.delete()) {
+        scan.beforeList(() -> checkListOrder(schema, options, notes));
       }
       source.read(scan, rows).forEach(notes);
       scan.hiding().ifPresent(cause -> judgeHiding(cause, job));
@@ -405,6 +405,14 @@ public final class Loader {
       notes.accept(profileNote(schema, columns), history.toMessage().toByteString());
       return new Checked(scan, source, warnings);
     }
+  }
+
+  private void checkListOrder(
+      Schema schema, LoadOptions options, BiConsumer<String, ByteString> notes) {
+    if (!options.dryRun()) {
+      confirmOrder.accept(schema.names());
+    }
+    ListOrders.check(bank, schema.names(), options.read().declared().listOrder(), notes);
   }
 
   /** A profile goes by position, so each list of features has its own. */

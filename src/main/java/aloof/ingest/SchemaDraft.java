@@ -124,7 +124,8 @@ public final class SchemaDraft {
     // Until the features are known, nothing tells a second header from a row.
     Declared declared = given.declared();
     ReadOptions options =
-        given.with(new Declared(multiline, unquoted, true, declared.idPattern(), declared.rows()));
+        given.with(
+            new Declared(multiline, unquoted, true, declared.idPattern(), declared.rows(), null));
     var draft = new SchemaDraft();
     var expected = new Expected(options, false, List.of(), List.of());
     for (Iterator<Path> rest = files.iterator(); draft.wantsMore() && rest.hasNext(); ) {

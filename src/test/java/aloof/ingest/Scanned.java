@@ -55,7 +55,8 @@ final class Scanned implements Consumer<Batch> {
                 given.get("quote"),
                 given.containsKey("singleHeader"),
                 given.get("idPattern"),
-                given.containsKey("expectRows") ? Long.valueOf(given.get("expectRows")) : null))
+                given.containsKey("expectRows") ? Long.valueOf(given.get("expectRows")) : null,
+                given.get("listOrder")))
         .parse();
   }
 

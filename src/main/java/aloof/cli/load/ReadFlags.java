@@ -65,6 +65,12 @@ public final class ReadFlags {
     @Nullable String listColumn;
 
     @Option(
+        names = "--list-order",
+        paramLabel = "NAME,...",
+        description = "The features in a list, once the schema has changed their order.")
+    @Nullable String listOrder;
+
+    @Option(
         names = "--time-column",
         paramLabel = "NAME",
         description = "The event times' column, for expiry.")
@@ -95,7 +101,8 @@ public final class ReadFlags {
             decimal,
             encoding,
             verbatimIds,
-            Declared.parse(multiline, quote, singleHeader, idPattern, expectRows))
+            Declared.parse(
+                multiline, quote, singleHeader, idPattern, expectRows, contents.listOrder))
         .parse();
   }
 }

@@ -13,14 +13,16 @@ import org.jspecify.annotations.Nullable;
  * @param singleHeader a line of words under a CSV file's header is a row, good or bad
  * @param idPattern what each text id matches, or null
  * @param rows how many the whole source has, good and bad, or null
+ * @param listOrder the features that a list column holds, between commas, or null
  */
 public record Declared(
     boolean multiline,
     boolean unquoted,
     boolean singleHeader,
     @Nullable Pattern idPattern,
-    @Nullable Long rows) {
-  public static final Declared NOTHING = new Declared(false, false, false, null, null);
+    @Nullable Long rows,
+    @Nullable String listOrder) {
+  public static final Declared NOTHING = new Declared(false, false, false, null, null, null);
 
   /** From the options as typed. Null stands for the default. */
   public static Declared parse(
@@ -28,7 +30,8 @@ public record Declared(
       @Nullable String quote,
       boolean singleHeader,
       @Nullable String idPattern,
-      @Nullable Long rows) {
+      @Nullable Long rows,
+      @Nullable String listOrder) {
     boolean unquoted =
         switch (quote) {
           case null -> false;
@@ -44,7 +47,7 @@ public record Declared(
     }
     try {
       Pattern ids = idPattern == null ? null : Pattern.compile("(?s)" + idPattern);
-      return new Declared(multiline, unquoted, singleHeader, ids, rows);
+      return new Declared(multiline, unquoted, singleHeader, ids, rows, listOrder);
     } catch (PatternSyntaxException e) {
       throw new Refusal("--id-pattern takes a regular expression: " + e.getDescription() + ".");
     }

@@ -54,6 +54,9 @@ public record LoadApi(
       Parameter.optional("timeZone", "string", "The zone of times that have none, by default UTC.");
   private static final Parameter LIST_COLUMN =
       Parameter.optional("listColumn", "string", "A column that holds all the features as a list.");
+  private static final Parameter LIST_ORDER =
+      Parameter.optional(
+          "listOrder", "string", "A list's features between commas, once their order has changed.");
   private static final Parameter DECIMAL =
       Parameter.optional("decimal", "string", "point or comma, if a CSV file doesn't show it.");
   private static final Parameter ENCODING =
@@ -99,7 +102,7 @@ public record LoadApi(
             .answers(Loads.class, this::list, Loads::etag),
         Route.of("POST /v1/loads", "Loads a Parquet or CSV file, all or nothing.", LOADER)
             .query(Route.KEY, NAME, DRY_RUN, STRICT, ID_COLUMN, DECIMAL, ENCODING, VERBATIM_IDS)
-            .query(LIST_COLUMN, TIME_COLUMN, TIME_FORMAT, TIME_ZONE, COMPLETES)
+            .query(LIST_COLUMN, LIST_ORDER, TIME_COLUMN, TIME_FORMAT, TIME_ZONE, COMPLETES)
             .query(ACCEPT_DRIFT, ACCEPT_CARD_IDS)
             .query(MULTILINE, QUOTE, SINGLE_HEADER, ID_PATTERN, EXPECT_ROWS)
             .query(VERSION_COLUMN, OP_COLUMN, VERSION_SCOPE)
@@ -167,6 +170,7 @@ public record LoadApi(
         call.text(QUOTE).orElse(null),
         call.flag(SINGLE_HEADER),
         call.text(ID_PATTERN).orElse(null),
-        call.number(EXPECT_ROWS, 0, Integer.MAX_VALUE).map(Integer::longValue).orElse(null));
+        call.number(EXPECT_ROWS, 0, Integer.MAX_VALUE).map(Integer::longValue).orElse(null),
+        call.text(LIST_ORDER).orElse(null));
   }
 }

@@ -4,6 +4,8 @@ import aloof.model.Schema;
 import aloof.proto.CatalogQuery;
 import aloof.proto.LoadReceipt;
 import aloof.proto.PieceFile;
+import aloof.proto.SchemaChange;
+import aloof.proto.SchemaVersion;
 import aloof.rpc.Caller;
 import aloof.rpc.Role;
 import aloof.sim.SimProcess;
@@ -42,6 +44,12 @@ public final class TestBank {
 
   public void delete(Integer... ids) {
     bank.delete(Stream.of(ids).map(bank::id).toList());
+  }
+
+  public void putInForce(int version, Schema schema) {
+    var inForce = SchemaVersion.newBuilder().setVersion(version).setSchema(schema.toMessage());
+    var follow = SchemaChange.Follow.newBuilder().setInForce(inForce).setSettled(version);
+    bank.bank().change(SchemaChange.newBuilder().setFollow(follow));
   }
 
   public void endUndoAndCompact() {
