@@ -1,3 +1,4 @@
+import datetime
 import re
 import socket
 from pathlib import Path
@@ -10,6 +11,7 @@ import pytest
 from nbclient import NotebookClient
 
 import aloof
+from aloof._http import Gateways
 
 FIRST_ID = 2**62 + 1
 RING = 12
@@ -86,6 +88,26 @@ def test_loads_are_refused_repeated_and_undone(bank: aloof.Client, stored: pd.Da
     assert bank.delete(cents["id"].head(3), key="three")["deleted"] == 3
     assert bank.undo("three")["new"] == 3
     assert bank.undo("cents")["deleted"] == 200
+
+
+@pytest.mark.parametrize("step", [1, -1])
+def test_times_of_several_kinds_keep_their_meanings(
+    access: dict[str, Any], bank: aloof.Client, stored: pd.DataFrame, step: int
+) -> None:
+    times = {
+        "2027-01-05T17:00:00Z": pd.Timestamp("2027-01-05 12:00"),
+        "2027-01-05T21:30:00.250Z": pd.Timestamp("2027-01-05 16:30:00.25-05:00"),
+        None: None,
+        "2027-01-05T05:00:00Z": datetime.date(2027, 1, 5),
+    }
+    frame = payments(4, 7000).assign(booked_at=pd.Series(list(times.values()), dtype=object))
+    with pytest.warns(UserWarning, match="no event time"):
+        receipt = bank.load(frame[::step], time_column="booked_at", time_zone="America/New_York")
+    gateways = Gateways([access["gateways"]], access["token"], access["ca"], 60)
+    found = [gateways.call("GET", "/v1/record", {"id": each}).get("time") for each in frame["id"]]
+    gateways.close()
+    bank.undo(receipt["key"])
+    assert found == list(times)
 
 
 def test_a_dead_gateway_is_passed_over(access: dict[str, Any]) -> None:

@@ -7,13 +7,14 @@ import uuid
 import warnings
 from collections.abc import Iterable, Iterator, Sequence
 from functools import cached_property
+from http import HTTPStatus
 from typing import Any, Literal, Required, Self, TypedDict
 from urllib.parse import quote
 
 import pandas as pd
 
 from aloof._frames import TIME, Json, add_named, camel, id_texts, parquet, table
-from aloof._http import AloofError, Gateways
+from aloof._http import AloofError, Conflict, Gateways, Refused, Unavailable
 
 Verdict = Literal["fraud", "benign", "bad-data"]
 
@@ -96,11 +97,19 @@ class Client:
         return self._upload("/v1/loads", records, key, if_match, query)
 
     def delete(
-        self, ids: Iterable[int | str], *, key: str | None = None, if_match: str | None = None
+        self,
+        ids: Iterable[int | str],
+        *,
+        key: str | None = None,
+        if_match: str | None = None,
+        **options: str | int | bool,
     ) -> Receipt:
-        """Removes these records from later snapshots. Unknown ids are no error."""
+        """Removes these records from later snapshots. Unknown ids are no error.
+
+        The options are those of `aloof delete`, such as `verbatim_ids=True`.
+        """
         frame = table([{"id": each} for each in id_texts(ids)], {"id": self._id_type})
-        return self._upload("/v1/deletions", frame, key, if_match, {})
+        return self._upload("/v1/deletions", frame, key, if_match, options)
 
     def undo(self, key: str) -> Receipt:
         """Takes back the load or deletion with this key."""
@@ -156,7 +165,9 @@ class Client:
         # A new list may become the latest between two pages, or before the verdict.
         summary = self._gateways.call("GET", f"/v1/runs/{quote(str(run), safe='')}")
         _warn_about(summary)
-        rows = self._pages(_result(summary["run"], "cases"), "cases", {**filters, "by": by})
+        rows = self._pages(
+            _result(summary["run"], "cases"), "cases", "value", {**filters, "by": by}
+        )
         kinds = {"fraud": "fraud", "benign": "benign", "badData": "bad-data"}
         return table(
             [
@@ -185,26 +196,41 @@ class Client:
         """The exact pooled scores of own records, all on one snapshot. Each record is disclosed.
 
         The frame has a row for each given id, and the snapshot's version as `attrs["snapshot"]`.
+        An error after some records have left is no `Refused`, and has their `scores`.
         """
-        texts = id_texts(ids)
-        scores = {}
+        texts, id_type = id_texts(ids), self._id_type
+        scores: dict[str, float | None] = {}
+
+        def so_far() -> pd.DataFrame:
+            rows = [{"id": each, "score": scores[each]} for each in texts if each in scores]
+            frame = table(rows, {"id": id_type, "score": "float64"})
+            frame.attrs["snapshot"] = snapshot
+            return frame
+
         for batch in _batches(dict.fromkeys(texts)):
             question = {"ids": batch, "snapshot": snapshot, "neighbors": neighbors}
-            answer = self._gateways.call("POST", "/v1/scores/batch", json=question)
-            snapshot = answer.get("snapshot")
-            scores.update({row["id"]: row.get("score") for row in answer["scores"]})
-        frame = table(
-            [{"id": each, "score": scores[each]} for each in texts],
-            {"id": self._id_type, "score": "float64"},
-        )
+            try:
+                answer = self._gateways.call("POST", "/v1/scores/batch", json=question)
+            except AloofError as cause:
+                if not scores:
+                    raise
+                kind = Unavailable if isinstance(cause, Unavailable) else AloofError
+                error = kind(
+                    f"{cause} This error's `scores` has the first {len(scores)}.", cause.status
+                )
+                error.scores = so_far()
+                raise error from cause
+            snapshot = answer.get("snapshot", snapshot)
+            found = {row["id"]: row.get("score") for row in answer["scores"]}
+            scores |= {each: found[each] for each in batch}
+        frame = so_far()
         if unknown := frame["score"].isna().sum():
             warnings.warn(f"{unknown} of the ids are not stored, and score NaN.", stacklevel=2)
-        frame.attrs["snapshot"] = snapshot
         return frame
 
     def verdicts(self) -> pd.DataFrame:
         """All of the bank's verdicts, also on records that are no longer listed or stored."""
-        rows = self._pages("/v1/verdicts", "verdicts", {})
+        rows = self._pages("/v1/verdicts", "verdicts", "id", {})
         return table(
             [{**row, **row["verdict"], "verdictRevision": row["revision"]} for row in rows],
             {
@@ -215,7 +241,7 @@ class Client:
                 "at": TIME,
                 "verdict_revision": "Int64",
             },
-        ).drop_duplicates("id", keep="last", ignore_index=True)
+        )
 
     def judge(self, records: pd.DataFrame) -> None:
         """Saves each row's `verdict` and any `note` on the record with its `id`, in order.
@@ -228,13 +254,20 @@ class Client:
         for id_, given in zip(id_texts(records["id"]), records.to_dict("records"), strict=True):
             row = {name: cell for name, cell in given.items() if pd.isna(cell) is not True}
             revision = row.get("verdict_revision")
-            self._gateways.call(
-                "PUT",
-                "/v1/verdicts",
-                {"id": id_, "bank": row.get("bank")},
-                json={"verdict": row["verdict"], "note": row.get("note")},
-                if_match=None if revision is None else int(revision),
-            )
+            try:
+                self._gateways.call(
+                    "PUT",
+                    "/v1/verdicts",
+                    {"id": id_, "bank": row.get("bank")},
+                    json={"verdict": row["verdict"], "note": row.get("note")},
+                    if_match=None if revision is None else int(revision),
+                )
+            except Refused as error:
+                # Elsewhere 409 is a bank's policy, but here it is a colleague's verdict.
+                if not isinstance(error, Conflict) and error.status != HTTPStatus.CONFLICT:
+                    raise
+                message = str(error).replace("replaces=", "verdict_revision=")
+                raise Conflict(message, error.status) from None
 
     def judge_case(self, case: "pd.Series[Any]", verdict: Verdict, note: str = "") -> None:
         """Saves one verdict on all the records of a row of `cases`, or on none."""
@@ -268,15 +301,21 @@ class Client:
             warnings.warn(warning, stacklevel=3)
         return receipt
 
-    def _pages(self, path: str, field: str, query: Json) -> list[Json]:
-        rows: list[Json] = []
+    def _pages(self, path: str, field: str, key: str, query: Json) -> list[Json]:
+        """Rows keep their order, but come and go. A page that begins at a known row skips none."""
+        rows: dict[str, Json] = {}
+        offset = 0
         while True:
             page = self._gateways.call(
-                "GET", path, {**query, "offset": len(rows), "limit": _PAGE_ROWS}
+                "GET", path, {**query, "offset": offset, "limit": _PAGE_ROWS}
             )[field]
-            rows += page
+            if offset and not (page and page[0][key] in rows):
+                offset = max(0, offset - _PAGE_ROWS // 2)
+                continue
+            rows |= {row[key]: row for row in page}
             if len(page) < _PAGE_ROWS:
-                return rows
+                return list(rows.values())
+            offset += _PAGE_ROWS - 1
 
 
 def _result(run: str | int, view: str) -> str:
@@ -290,7 +329,7 @@ def _warn_about(run: Json) -> None:
         "shrunkBanks": "lacks most earlier records of",
         "surgedBanks": "has a far larger share than before of",
     }.items():
-        if field in run:
+        if run.get(field):
             warnings.warn(f"Run {run['run']} {doubt} {', '.join(run[field])}.", stacklevel=3)
 
 

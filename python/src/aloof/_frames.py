@@ -1,10 +1,12 @@
 """Turns the API's JSON into DataFrames, and DataFrames into what the API takes."""
 
+import datetime
 import re
 from collections.abc import Iterable, Mapping, Sequence
 from numbers import Integral
 from typing import Any
 
+import numpy as np
 import pandas as pd
 
 TIME = "datetime64[ms, UTC]"
@@ -38,19 +40,20 @@ def add_named(
 
 
 def _column(values: list[Any], kind: str) -> "pd.Series[Any]":
-    # By way of objects, since a gap would turn 64-bit integers into floats.
-    column = pd.Series(values, dtype=object)
     if kind == TIME:
-        return pd.to_datetime(column, format="ISO8601", utc=True).dt.as_unit("ms")
-    return column.astype(pd.api.types.pandas_dtype(kind))
+        # The parser of pandas 2 knows only the years 1677 to 2262.
+        times = np.array([text and text.removesuffix("Z") for text in values], "datetime64[ms]")
+        return pd.Series(times).dt.tz_localize("UTC")
+    # By way of objects, since a gap would turn 64-bit integers into floats.
+    return pd.Series(values, dtype=object).astype(pd.api.types.pandas_dtype(kind))
 
 
 def id_texts(ids: Iterable[object]) -> list[str]:
-    if isinstance(ids, str | pd.DataFrame):
+    if isinstance(ids, str | bytes | bytearray | pd.DataFrame):
         raise TypeError("Give the ids as a list or a Series, such as frame['id'].")
     texts = []
     for each in ids:
-        if not isinstance(each, str | Integral):
+        if isinstance(each, bool) or not isinstance(each, str | Integral):
             raise TypeError(
                 f"An id must be an integer or text, not {type(each).__name__}."
                 " A float may have lost digits."
@@ -62,4 +65,21 @@ def id_texts(ids: Iterable[object]) -> list[str]:
 def parquet(frame: pd.DataFrame) -> bytes:
     """A named index becomes a column, which pandas leaves out if it is a range."""
     named = [name for name in frame.index.names if name is not None and name not in frame]
-    return (frame.reset_index(named) if named else frame).to_parquet(index=False)
+    flat = frame.reset_index(named) if named else frame.copy(deep=False)
+    for name, column in flat.items():
+        if _mixes_times(column):
+            flat[name] = column.astype(object).map(str, na_action="ignore")
+    return flat.to_parquet(index=False)
+
+
+def _mixes_times(column: "pd.Series[Any]") -> bool:
+    """Arrow would give all the kind of the first, and so drop offsets or hours. Text keeps them."""
+    cells = column.cat.categories if column.dtype == "category" else column
+    kinds = {_kind(cell) for cell in cells.dropna()} if cells.dtype == object else set()
+    return len(kinds) > 1
+
+
+def _kind(cell: object) -> str:
+    if isinstance(cell, datetime.datetime):
+        return "local time" if cell.tzinfo is None else "instant"
+    return "date" if isinstance(cell, datetime.date) else "other"
