@@ -43,6 +43,9 @@ final class AttributeCells {
     if (values[attribute].length > Attributes.MAX_VALUE_BYTES) {
       throw new BadCell("is longer than the 255 bytes that an attribute may have");
     }
+    if (values[attribute].length > 0 && values[attribute][0] <= '9') {
+      Ids.requireAllDigits(new String(values[attribute], UTF_8));
+    }
   }
 
   /** Card networks pad merchants' names, and not every export keeps that. */

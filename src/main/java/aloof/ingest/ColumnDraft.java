@@ -1,5 +1,6 @@
 package aloof.ingest;
 
+import aloof.ingest.table.Operations;
 import aloof.ingest.table.BadCell;
 import aloof.ingest.table.NumberText;
 import aloof.ingest.table.Values;
@@ -109,6 +110,9 @@ final class ColumnDraft {
     }
     if (count <= others) {
       return Optional.of("not numeric in most rows.");
+    }
+    if (Operations.isWellKnown(name)) {
+      return Optional.of("which marks deletions among changes. A load takes it as --op-column.");
     }
     if (ROW_NUMBERS.matcher(name).matches()) {
       return Optional.of("named like saved row numbers.");

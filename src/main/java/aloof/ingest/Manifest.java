@@ -1,5 +1,6 @@
 package aloof.ingest;
 
+import com.google.common.collect.HashBasedTable;
 import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -67,12 +68,18 @@ final class Manifest {
   private static final Pattern CHECKSUM_LINE =
       Pattern.compile("(.*= )?\\p{XDigit}{32,}(\\s.*)?|\\s*");
 
+  private static final Pattern HEX = Pattern.compile("\\p{XDigit}{32,}");
+  private static final Pattern ALGORITHM = Pattern.compile("(?i)md5|sha-?\\d+");
+
   final Path file;
   final Kind kind;
 
   /** With their sizes in bytes. */
   final Map<Path, Long> entries = new TreeMap<>();
 
+  final List<Checksum> checksums = new ArrayList<>();
+
+  private final HashBasedTable<String, Path, List<Path>> spellings = HashBasedTable.create();
   private final Path folder;
   private final Set<String> forms;
   private boolean listsNothing;
@@ -88,7 +95,7 @@ final class Manifest {
     this.kind = kind;
     try {
       if (Formats.isParquet(file)) {
-        new Summary(file).files().forEach(entry -> add(entry, true, ANY_SIZE));
+        new Summary(file).files().forEach(entry -> add("", entry, true, ANY_SIZE));
       } else if (Files.size(file) > MAX_BYTES) {
         throw new Refusal(file + " is too large for a list of files; rename it or move it away.");
       } else {
@@ -120,10 +127,14 @@ final class Manifest {
   /** Whether it speaks of the whole folder, unlike the checksum of the one file it is named for. */
   boolean isComplete() {
     if (entries.size() == 1 && kind == Kind.CHECKSUMS) {
-      String subject = file.toString().replaceFirst("\\.\\w+$", "");
-      return !entries.keySet().iterator().next().toString().startsWith(subject);
+      return !entries.keySet().iterator().next().toString().startsWith(subject());
     }
     return kind != Kind.SUCCESS && (listsNothing || !entries.isEmpty());
+  }
+
+  /** The file that it is named for, as a.csv.md5 is. */
+  private String subject() {
+    return file.toString().replaceFirst("\\.\\w+$", "");
   }
 
   private void addText(String text) {
@@ -138,49 +149,94 @@ final class Manifest {
       for (JsonNode json : values) {
         JsonNode list = json.path(kind == Kind.COMMIT ? "added" : "entries");
         listsNothing = list.isArray() && list.isEmpty();
-        addJson(list.isArray() ? list : json);
+        addJson("", list.isArray() ? list : json);
       }
       return;
     }
     isNoTable = text.lines().allMatch(CHECKSUM_LINE.asMatchPredicate());
-    Map<Path, List<Path>> named = new HashMap<>();
-    for (String line : text.lines().toList()) {
-      String entry = CHECKSUM.matcher(line.strip()).replaceAll("");
-      // A lost subfolder's file would pass for its namesake, as the end of a longer path.
-      List<Path> earlier = find(entry).map(found -> named.put(found, places(entry))).orElse(null);
-      if (earlier != null && !earlier.equals(places(entry))) {
-        throw new Refusal(
-            "%s lists %s and another file of that name, and one is missing; copy the whole export, or name the files to load."
-                .formatted(file, entry));
+    if (kind == Kind.CHECKSUMS && HEX.matcher(text).matches()) {
+      checksums.add(new Checksum(file, Path.of(subject()), text));
+    }
+    text.lines().map(String::strip).forEach(this::addLine);
+  }
+
+  private void addLine(String line) {
+    String entry = CHECKSUM.matcher(line).replaceAll("");
+    List<String> fields =
+        find(entry).isPresent()
+            ? List.of(entry)
+            : Splitter.onPattern("[,;|\t\"]|: ").trimResults().splitToList(entry);
+    List<String> names = new ArrayList<>();
+    for (int at = 0; at < fields.size(); at++) {
+      String field = fields.get(at);
+      String column = "field " + at;
+      List<String> words = Splitter.on(' ').splitToList(field);
+      boolean several =
+          find(field).isEmpty() && words.stream().anyMatch(word -> find(word).isPresent());
+      if (several
+          || !add(column, field, fields.size() == 1 && OBJECT.matcher(field).matches(), ANY_SIZE)) {
+        words.forEach(word -> add(column, word, false, ANY_SIZE));
       }
-      List<String> fields = Splitter.onPattern("[,;|\t\"]|: ").trimResults().splitToList(entry);
-      for (String field : find(entry).isPresent() ? List.of(entry) : fields) {
-        List<String> words = Splitter.on(' ').splitToList(field);
-        boolean several =
-            find(field).isEmpty() && words.stream().anyMatch(word -> find(word).isPresent());
-        if (several
-            || !add(field, fields.size() == 1 && OBJECT.matcher(field).matches(), ANY_SIZE)) {
-          words.forEach(word -> add(word, false, ANY_SIZE));
-        }
+      names.addAll(several ? words : List.of(field));
+    }
+    if (kind == Kind.CHECKSUMS || !entry.equals(line)) {
+      addChecksums(names, Splitter.onPattern("[\\s,;|\"=:]").splitToList(line));
+    }
+  }
+
+  /** Takes those of the texts that are checksums, if just one of the names is a file's. */
+  private void addChecksums(List<String> names, List<String> texts) {
+    List<String> sums =
+        texts.stream().filter(text -> HEX.matcher(text).matches() && find(text).isEmpty()).toList();
+    for (String sum : sums) {
+      List<Path> named = names.stream().flatMap(name -> find(name).stream()).distinct().toList();
+      if (named.size() == 1) {
+        checksums.add(new Checksum(file, named.getFirst(), sum));
       }
     }
   }
 
-  private void addJson(JsonNode json) {
+  private void addJson(String key, JsonNode json) {
+    for (Map.Entry<String, JsonNode> field : json.properties()) {
+      List<String> value = strings(Stream.of(field.getValue()));
+      if (ALGORITHM.matcher(field.getKey()).matches()) {
+        addChecksums(strings(json.valueStream()), value);
+      } else if (kind == Kind.CHECKSUMS) {
+        addChecksums(List.of(field.getKey()), value);
+      }
+    }
     if (json.isString()) {
-      add(json.asString(), kind == Kind.COMMIT, ANY_SIZE);
+      add(key, json.asString(), kind == Kind.COMMIT, ANY_SIZE);
     } else if (json.path("url").isString()
         && OBJECT.matcher(json.path("url").asString()).matches()) {
-      add(json.path("url").asString(), true, json.at("/meta/content_length").asLong(ANY_SIZE));
+      add(key, json.path("url").asString(), true, json.at("/meta/content_length").asLong(ANY_SIZE));
+    } else if (json.isArray()) {
+      json.forEach(item -> addJson(key, item));
     } else {
-      json.propertyNames().forEach(name -> add(name, false, ANY_SIZE));
-      json.forEach(this::addJson);
+      json.propertyNames().forEach(name -> add(key, name, false, ANY_SIZE));
+      json.forEachEntry((name, value) -> addJson(key + "." + name, value));
     }
   }
 
-  /** Whether the text names a file. */
-  private boolean add(String text, boolean surelyFile, long bytes) {
+  private static List<String> strings(Stream<JsonNode> values) {
+    return values.filter(JsonNode::isString).map(JsonNode::asString).toList();
+  }
+
+  /**
+   * Whether the text names a file.
+   *
+   * @param column the field or JSON key that has it. Within one, no file has two spellings
+   */
+  private boolean add(String column, String text, boolean surelyFile, long bytes) {
     Optional<Path> named = find(text);
+    // A lost subfolder's file would pass for its namesake, as the end of a longer path.
+    List<Path> earlier =
+        named.filter(FolderRules::mayHoldRows).map(found -> spellings.put(column, found, places(text))).orElse(null);
+    if (earlier != null && !earlier.equals(places(text))) {
+      throw new Refusal(
+          "%s lists %s and another file of that name, and one is missing; copy the whole export, or name the files to load."
+              .formatted(file, text));
+    }
     if (named.isEmpty() && (surelyFile || isDataName(text))) {
       // It belongs in the deepest folder that is there, or else in a partition that is gone.
       named =

@@ -1,5 +1,14 @@
 package aloof.ingest;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import aloof.ingest.table.BadCell;
+import aloof.ingest.table.Ids;
+import aloof.ingest.table.ColumnMap;
+import aloof.ingest.table.RowBlock;
+import aloof.ingest.table.ColumnCells;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -114,5 +123,56 @@ class AttributesTest {
     assertEquals(Scanned.AB.digest(), SCHEMA.digest());
     Files.writeString(file, "{\"features\": [\"a\"], \"attributes\": [\"A\"]}");
     Scanned.assertRefused("a feature's", () -> SchemaFile.read(file, false));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"6.759649826438453e+18", "4.11111e+015", "6.759649826438453E18", "6759649826438453248.0", "4,11111E+15 ", "-6.75965E+18", "4e+15"})
+  void aRoundedNumberIsABadRowInAnySpellingAndSource(String card) {
+    Scanned.assertRefused("lost digits", () -> read("id,a,b,card\n1,1,2,\"" + card + "\"\n", null));
+    assertThrows(BadCell.class, () -> Ids.text(card.strip(), false));
+    for (boolean asBytes : List.of(false, true)) {
+      var layout = new ColumnMap(0, List.of(), ColumnMap.NONE, ColumnMap.NONE, List.of(1));
+      var cells = new AttributeCells(layout, new TypedText(card, asBytes), false);
+      assertThrows(BadCell.class, () -> cells.read(0, 0));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"12e45", "1E10", "6759649826438453011", "10.0.0.1", "5411.0", "3+1"})
+  void aCodeOrAWholeNumberStays(String card) throws IOException {
+    assertEquals(List.of(Map.of("card", card)), read("id,a,b,card\n1,1,2," + card + "\n", null));
+  }
+
+  /** One cell, as a database or Parquet gives it. */
+  private record TypedText(String text, boolean asBytes) implements RowBlock, ColumnCells {
+    @Override
+    public Object get(int row) {
+      return text;
+    }
+
+    @Override
+    public byte[] utf8(int row) {
+      return asBytes ? text.getBytes(UTF_8) : null;
+    }
+
+    @Override
+    public int rows() {
+      return 1;
+    }
+
+    @Override
+    public ColumnCells cells(int column) {
+      return this;
+    }
+
+    @Override
+    public String place(int row) {
+      return "row 1";
+    }
+
+    @Override
+    public long work() {
+      return 0;
+    }
   }
 }

@@ -209,4 +209,11 @@ class CsvLinesTest {
     assertRefused("line 1: no row", () -> ids(TEXT, "id,shop\u0085A1,x\n(1 row)\n"));
     assertRefused("line 1: a run of NUL", () -> ids(AB, "\0".repeat(4096) + "\nid\n1\n"));
   }
+
+  @Test
+  void joinedExportsMayEachHaveAByteOrderMarkBeforeAQuotedHeader() throws IOException {
+    String export = "\ufeff\"id\",\"a\",\"b\"\r\n\"%s\",\"1\",\"2\"\r\n";
+    Path file = Files.writeString(dir.resolve("joined.csv"), export.repeat(2).formatted(1, 2));
+    assertEquals(List.of("1:[1.0, 2.0]", "2:[1.0, 2.0]"), Scanned.of(AB, file).rows);
+  }
 }

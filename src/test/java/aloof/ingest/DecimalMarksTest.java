@@ -161,4 +161,13 @@ class DecimalMarksTest {
   void aDashAfterADigitIsAMinus() {
     assertEquals(rows(-250, -12.5, -3), read(options(), block("250-", "12,50- €", "3 €-")));
   }
+
+  @Test
+  void aVersionShowsNoMark() throws IOException {
+    var input = new InputFiles(List.of(file("id;a;b;v\n1;1.234;7;1767225600.250000\n")));
+    var load = LoadOptions.INGEST.with(new Versioning("v", null, null));
+    try (var scan = new Scan(AB, false, load, Listener.SILENT)) {
+      assertRefused("--decimal", () -> scan.read(input, new Scanned()));
+    }
+  }
 }

@@ -180,4 +180,14 @@ class EventTimesTest {
   void aTimeThatWasConvertedFromAWrongUnitDrawsAWarning() throws IOException {
     assertTrue(scan(null, "1970-01-20 18:06:16.2").warnings.getFirst().contains("January 1970"));
   }
+
+  @Test
+  void aYearOfTwoDigitsIsNotInTheFirstCentury() {
+    for (String pattern : List.of("d/M/y", "d/M/u")) {
+      var times = new EventTimes(pattern, ZoneOffset.UTC);
+      assertEquals(Instant.parse("2026-12-05T00:00:00Z").toEpochMilli(), times.millis("5/12/2026"));
+      assertEquals(Instant.parse("0001-01-01T00:00:00Z").toEpochMilli(), times.millis("1/1/0001"));
+      assertTrue(assertThrows(BadCell.class, () -> times.millis("5/12/26")).reason.contains("yy"));
+    }
+  }
 }

@@ -1,5 +1,8 @@
 package aloof.ingest;
 
+import java.security.MessageDigest;
+import java.util.HexFormat;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static aloof.ingest.Scanned.assertRefused;
 import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -39,7 +42,7 @@ class ManifestsTest {
           manifest.txt | s3://b/t/d=1/a.csv~s3://b/t/d=1/b%20c.csv
           5f0c2f0e-1111-2222-3333-444444444444-manifest.csv | s3://b/t/d=1/a.csv~s3://b/t/d=1/b c.csv
           MANIFEST | file,rows~d=1/a.csv,1~d=1/b c.csv,1
-          MD5SUMS | 0cc175b9c0f1b6a831c399e269772661  d=1/a.csv~0cc175b9c0f1b6a831c399e269772661 *d=1/b c.csv
+          MD5SUMS | aca8e632d7b930baad56b812c707a35e  d=1/a.csv~aca8e632d7b930baad56b812c707a35e *d=1/b c.csv
           d=1/_committed_7 | {"added": ["a.csv", "b c.csv"], "removed": ["old.csv"]}
           """)
   void aStrayOrMissingFileRefusesTheFolderAndItsParts(String name, String list) throws IOException {
@@ -101,7 +104,7 @@ class ManifestsTest {
     write("manifest.txt", "other/x.csv");
     write("manifest.json", "{ damaged");
     write("export/manifest.json", "{\"rows\": 1, \"by\": \"https://example.com/jobs/7\"}");
-    write("export/a.csv.md5", "0cc175b9c0f1b6a831c399e269772661  a.csv");
+    write("export/a.csv.md5", "aca8e632d7b930baad56b812c707a35e  a.csv");
     List<Path> both = List.of(write("export/a.csv", ROW), write("export/b.csv", ROW));
     assertEquals(both, files(dir.resolve("export")));
   }
@@ -111,9 +114,13 @@ class ManifestsTest {
       delimiter = '|',
       textBlock =
           """
-          MD5SUMS | 0cc175b9c0f1b6a831c399e269772661  %s~0cc175b9c0f1b6a831c399e269772661  %s | a.dat | b.dat
+          MD5SUMS | aca8e632d7b930baad56b812c707a35e  %s~aca8e632d7b930baad56b812c707a35e  %s | a.dat | b.dat
           manifest.txt | %s,1~%s,1 | part-00000 | part-00001
           manifest.txt | %s~%s | a.csv | late/a.csv
+          manifest.txt | %s,1~%s,1 | a.csv | late/a.csv
+          manifest | {"entries": [{"url": "s3://b/t/%s"}, {"url": "s3://b/t/%s"}]} | a.csv | late/a.csv
+          manifest.json | [{"name": "a.csv", "path": "t/%s"}, {"name": "a.csv", "path": "t/%s"}] | a.csv | late/a.csv
+          manifest.json | {"%s": 1, "%s": 1} | a.csv | late/a.csv
           manifest.json | {"files": ["%s", "%s", "README.txt"], "glob": "*.txt"} | a.txt | b.txt
           manifest.json | {"file": "%s"}~{"file": "%s"} | a.csv | b.csv
           _SUCCESS | {"filenames": ["/t/%s", "/t/%s"]} | 000000_0 | 000001_0
@@ -133,7 +140,7 @@ class ManifestsTest {
       textBlock =
           """
           cargo_manifest.txt | id,a,b~2,1,1
-          checksum.txt | id,a,b~0cc175b9c0f1b6a831c399e269772661,1,1
+          checksum.txt | id,a,b~aca8e632d7b930baad56b812c707a35e,1,1
           late/cargo_manifest.txt | id,a,b,source~2,1,1,ships.csv
           cargo_manifest.json | [{"id": 2, "a": 1, "b": 1}]
           """)
@@ -146,7 +153,7 @@ class ManifestsTest {
 
   @Test
   void aChecksumNeedsNoName() throws IOException {
-    write("a.csv.md5", "0cc175b9c0f1b6a831c399e269772661\n");
+    write("a.csv.md5", "aca8e632d7b930baad56b812c707a35e\n");
     assertEquals(List.of(write("a.csv", ROW)), files(dir));
   }
 
@@ -161,7 +168,7 @@ class ManifestsTest {
 
   @Test
   void anArchiveThatWasUnpackedIsNotMissed() throws IOException {
-    write("export.tar.gz.md5", "0cc175b9c0f1b6a831c399e269772661  export.tar.gz");
+    write("export.tar.gz.md5", "aca8e632d7b930baad56b812c707a35e  export.tar.gz");
     assertEquals(List.of(write("a.csv.gz", ROW)), files(dir));
   }
 
@@ -180,5 +187,26 @@ class ManifestsTest {
     assertEquals(2, files(dir).size());
     write("out-00000-of-00001.csv", ROW);
     assertRefused("two exports", () -> files(dir));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          SHA256SUMS | SHA-256 | %s  a.csv
+          checksums.txt | SHA-512 | %S *./a.csv
+          checksums.txt | SHA-1 | a.csv,%s
+          MD5SUMS | MD5 | MD5 (a.csv) = %s
+          a.csv.md5 | MD5 | %s
+          checksums.json | SHA-256 | {"a.csv": "%s"}
+          manifest.json | SHA-256 | {"files": [{"path": "a.csv", "sha256": "%s"}]}
+          """)
+  void aChecksumShowsAFileThatWasCut(String name, String algorithm, String list) throws Exception {
+    byte[] sum = MessageDigest.getInstance(algorithm).digest(ROW.getBytes(UTF_8));
+    write(name, list.formatted(HexFormat.of().formatHex(sum)));
+    assertEquals(List.of(write("a.csv", ROW)), files(dir));
+    write("a.csv", "id,a,b\n");
+    assertRefused(algorithm + " checksum", () -> files(dir));
   }
 }

@@ -209,4 +209,11 @@ class SchemaDraftTest {
     Path file = Files.writeString(dir.resolve("s.json"), json.replace('\'', '"'));
     assertThrows(Refusal.class, () -> SchemaFile.read(file, false));
   }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"_fivetran_deleted", "__deleted", "__$operation"})
+  void aColumnOfOperationsIsNoFeature(String column) throws IOException {
+    Path sample = Files.writeString(dir.resolve("s.csv"), "id,a," + column + "\n1,5,0\n2,7,1\n");
+    assertEquals(List.of("a"), SchemaDraft.of(sample, ReadOptions.DEFAULT, _ -> {}).names());
+  }
 }

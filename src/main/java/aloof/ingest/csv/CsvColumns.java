@@ -61,12 +61,12 @@ final class CsvColumns {
     return expected.textIds();
   }
 
-  /** Those of the wanted columns that hold the features. */
+  /** The features' columns. A draft has yet to choose them among the wanted ones. */
   List<Integer> numeric(Set<Integer> wanted) {
-    List<Integer> others =
-        Stream.concat(expected.others().stream(), expected.attributes().stream())
-            .map(this::column)
-            .toList();
+    if (!expected.features().isEmpty()) {
+      return IntStream.of(features).filter(wanted::contains).boxed().toList();
+    }
+    List<Integer> others = expected.others().stream().map(this::column).toList();
     return wanted.stream().filter(at -> at != id && !others.contains(at)).toList();
   }
 

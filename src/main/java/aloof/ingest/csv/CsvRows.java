@@ -59,12 +59,17 @@ final class CsvRows {
     }
     var handler = new Handler(dialect, headers);
     try {
-      dialect.reader().build(handler, chunk).forEach(_ -> {});
+      dialect.reader().build(handler, withoutMarks(chunk)).forEach(_ -> {});
     } catch (CsvParseException _) {
       giveUp(
           handler.line(),
           "a quoted field is not closed properly, or has a quote inside that is not doubled; if quotes are plain text, give --quote none");
     }
+  }
+
+  /** Each of several joined files may have a byte-order mark, after which a quote opens no field. */
+  private static String withoutMarks(String chunk) {
+    return chunk.indexOf('\ufeff') < 0 ? chunk : chunk.replaceAll("(?m)^\ufeff", "");
   }
 
   private void giveUp(long line, String reason) {

@@ -19,8 +19,13 @@ public final class Ids {
   /** R writes 100000 so. No writer keeps fewer than six digits of a float by default. */
   private static final Pattern ROUND_IN_R = Pattern.compile("\\de\\+05");
 
-  private static final Pattern ROUNDED_BY_SPREADSHEET = Pattern.compile("\\d([.,]\\d+)?E\\+\\d\\d");
-  private static final Pattern AS_FLOAT = Pattern.compile("-?(\\d+[.,]0+|\\d\\.\\d+[eE]\\+?\\d+)");
+  /** Without its sign, as in 12e45, it may be a code in hex. */
+  private static final Pattern SIGNED_EXPONENT = Pattern.compile("-?\\d([.,]\\d+)?[eE]\\+\\d{2,3}");
+
+  private static final Pattern AS_FLOAT = Pattern.compile("-?(\\d+[.,]0+|\\d\\.\\d+[eE]\\+?\\d{1,3})");
+
+  private static final CharMatcher MARK_OR_PLUS = CharMatcher.anyOf(".,+").precomputed();
+  private static final int MAX_FLOAT_CHARS = 255;
 
   private Ids() {}
 
@@ -64,13 +69,18 @@ public final class Ids {
     } catch (BadCell bad) {
       throw NumberText.isNumber(text) ? bad : notInteger();
     }
+    return integerOf(digits, text).longValueExact();
+  }
+
+  /** {@code digits} is the text as Java spells it. */
+  private static BigDecimal integerOf(String digits, String text) {
     var number = new BigDecimal(digits);
     boolean lacksLastDigits = number.scale() < 0 && !ROUND_IN_R.matcher(text).matches();
     boolean asFloat = CharMatcher.anyOf(".eE").matchesAnyOf(digits);
     if (lacksLastDigits || (asFloat && number.abs().compareTo(EXACT_DOUBLES) >= 0)) {
       throw rounded();
     }
-    return number.longValueExact();
+    return number;
   }
 
   private static BadCell notInteger() {
@@ -114,10 +124,21 @@ public final class Ids {
 
   /** The same text, unless a decoder or a spreadsheet has lost a part of it. */
   public static String intact(String text) {
-    if (valid(text).contains("E+") && ROUNDED_BY_SPREADSHEET.matcher(text).matches()) {
+    requireAllDigits(text);
+    return valid(text);
+  }
+
+  /** Refuses a float's spelling that several whole numbers may have had. */
+  public static void requireAllDigits(String text) {
+    if (!MARK_OR_PLUS.matchesAnyOf(text)) {
+      return;
+    }
+    if (SIGNED_EXPONENT.matcher(text).matches()) {
       throw rounded();
     }
-    return text;
+    if (text.length() <= MAX_FLOAT_CHARS && AS_FLOAT.matcher(text).matches()) {
+      var _ = integerOf(text.replace(',', '.'), text);
+    }
   }
 
   public static byte[] bytes(String id) {

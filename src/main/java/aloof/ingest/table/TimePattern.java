@@ -76,6 +76,9 @@ final class TimePattern {
   Temporal parse(String text) {
     TemporalAccessor fields = format.parse(text);
     LocalDate date = LocalDate.from(fields);
+    if (date.getYear() < 1000 && !text.contains(date.toString().substring(0, 4))) {
+      throw new BadCell("has a year without its century; in --time-format, yy means 2000 to 2099");
+    }
     LocalTime time = fields.query(TemporalQueries.localTime());
     if (time == null && TIME_FIELDS.stream().anyMatch(fields::isSupported)) {
       throw new BadCell("has a time of day that --time-format reads only in part; it is HH:mm:ss");
