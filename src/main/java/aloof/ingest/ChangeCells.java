@@ -17,6 +17,7 @@ final class ChangeCells {
   private final ChangeColumns columns;
   private final ColumnCells versionCells;
   private final ColumnCells opCells;
+  private final ColumnCells updateCells;
   private final NumberText spelling;
   private final Version[] versions;
   private final Operation[] operations;
@@ -25,6 +26,7 @@ final class ChangeCells {
     this.columns = columns;
     versionCells = block.cells(columns.version());
     opCells = columns.op() == ColumnMap.NONE ? _ -> null : block.cells(columns.op());
+    updateCells = columns.update() == ColumnMap.NONE ? _ -> null : block.cells(columns.update());
     spelling = Objects.requireNonNullElse(givenSpelling, NumberText.UNKNOWN);
     versions = new Version[block.rows()];
     operations = new Operation[block.rows()];
@@ -37,12 +39,16 @@ final class ChangeCells {
   Operation readOperation(int row, int into) {
     Object cell = opCells.get(row);
     operations[into] =
-        columns.operation().apply(cell instanceof String text ? RejectsFile.unescape(text) : cell);
+        columns
+            .operation()
+            .read(
+                cell instanceof String text ? RejectsFile.unescape(text) : cell,
+                updateCells.get(row));
     return operations[into];
   }
 
-  void markRejected(int index) {
-    operations[index] = Operation.REJECTED;
+  void mark(int index, Operation operation) {
+    operations[index] = operation;
   }
 
   boolean wants(int index, long key) {
@@ -52,6 +58,7 @@ final class ChangeCells {
   /** A bad row's cells, for the rejects file. */
   List<String> texts(int row) {
     return columns.own().stream()
+        .filter(column -> column != columns.update())
         .map(column -> column == columns.version() ? versionCells : opCells)
         .map(cells -> Objects.toString(cells.get(row), ""))
         .toList();

@@ -198,7 +198,7 @@ final class Decoder {
   private int keepStored(int first, Operation[] operations) {
     int kept = 0;
     for (int row = first; row < good; row++) {
-      if (operations[row] == Operation.STORE) {
+      if (operations[row].stores()) {
         System.arraycopy(tile, (row - first) * width, tile, kept++ * width, width);
       }
     }
@@ -238,21 +238,22 @@ final class Decoder {
     if (flaw != null) {
       rejects.add(
           new Reject(block.place(row), flaw.column(), flaw.reason(), flaw.text(), List.of()));
-      return false;
+      return keepBad(Operation.UNREADABLE, at);
     }
-    boolean hasVersion = false;
+    Operation ifBad = Operation.UNREADABLE;
     try {
       item = 0;
       readId(row);
       Operation operation = Operation.STORE;
       if (changes != null) {
+        ifBad = Operation.UNVERSIONED;
         column = changes.columns().version();
         changes.readVersion(row, good);
-        hasVersion = true;
+        ifBad = Operation.REJECTED;
         column = changes.columns().op();
         operation = changes.readOperation(row, good);
       }
-      if (operation == Operation.STORE) {
+      if (operation.stores()) {
         readRecord(row, at);
       } else {
         Arrays.fill(tile, at, at + width, 0);
@@ -266,13 +267,22 @@ final class Decoder {
       String subject = item > 0 ? "item " + item + " " : "the value ";
       String name = plan.columns().get(column).name();
       rejects.add(reject(row, name, subject + bad.reason));
-      if (changes == null || !hasVersion) {
-        return false;
-      }
-      changes.markRejected(good);
-      Arrays.fill(tile, at, at + width, 0);
-      return true;
+      return keepBad(ifBad, at);
     }
+  }
+
+  /** Among changes a bad row keeps its place, since it bears on what its id's others mean. */
+  private boolean keepBad(Operation kind, int at) {
+    if (changes == null) {
+      return false;
+    }
+    if (kind == Operation.UNREADABLE) {
+      ids[good] = 0;
+      textIds[good] = new byte[0];
+    }
+    changes.mark(good, kind);
+    Arrays.fill(tile, at, at + width, 0);
+    return true;
   }
 
   private void readId(int row) {

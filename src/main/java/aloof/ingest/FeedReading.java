@@ -265,6 +265,11 @@ final class FeedReading implements VersionedLoad.Hearer {
   }
 
   @Override
+  public boolean followsSurvey() {
+    return surveyed;
+  }
+
+  @Override
   public void begin() {
     heard = 0;
   }

@@ -202,7 +202,7 @@ final class Scan implements AutoCloseable {
       return Optional.empty();
     }
     SortedSet<Integer> columns = layout.wanted();
-    ChangeColumns changes = ChangeColumns.of(table, versioning, layout, delete, filter);
+    ChangeColumns changes = ChangeColumns.of(table, versioning, layout, times, delete, filter);
     columns.addAll(changes == null ? List.of() : changes.own());
     return Optional.of(columns);
   }
@@ -221,7 +221,7 @@ final class Scan implements AutoCloseable {
 
   private void readPart(Table table, Consumer<Batch> sink) {
     ColumnMap layout = layout(table);
-    ChangeColumns changes = ChangeColumns.of(table, versioning, layout, delete, filter);
+    ChangeColumns changes = ChangeColumns.of(table, versioning, layout, times, delete, filter);
     SortedSet<Integer> wanted = layout.wanted();
     if (layout.list() != ColumnMap.NONE) {
       beforeList.run();

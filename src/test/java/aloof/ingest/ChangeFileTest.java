@@ -1,5 +1,6 @@
 package aloof.ingest;
 
+import static java.util.stream.Collectors.joining;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -11,6 +12,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -18,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** Files of changes go to a bank of real processes. Each test has ids of its own. */
@@ -108,7 +112,9 @@ class ChangeFileTest {
     "30, Op, I, D",
     "32, _fivetran_deleted, false, TRUE",
     "34, _ab_cdc_deleted_at, '', 2027-01-01",
-    "36, __$operation, 4, 1"
+    "36, __$operation, 4, 1",
+    "140, _sdc_deleted_at, 0000-00-00 00:00:00, 1798761600000",
+    "142, _metadata_change_type, UPDATE-INSERT, UPDATE-DELETE"
   })
   void soAreThoseOfOtherTools(int id, String column, String stores, String deletes)
       throws IOException {
@@ -168,6 +174,54 @@ class ChangeFileTest {
     Path changes = file(HEADER + "130,1,1,-U,2\n130,2,2,afterwards,2\n");
     apply(changes, "--rejects", dir.resolve("unknown.csv")).ok();
     assertEquals(List.of("1.0"), stored(130));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"150,2,2,+U,2,too many", "x150,2,2,+U,2", "150,2,2,+U,", "151,2,2,+I,2"})
+  void anImageFromBeforeDeletesNothingWithoutOneFromAfter(String rest) throws IOException {
+    apply(file(HEADER + "150,1,1,+I,1\n")).ok();
+    Path changes = file(HEADER + "152,1,1,-U,2\n152,2,2,+U,2\n150,1,1,-U,2\n" + rest + "\n");
+    assertRefused(
+        "150 has an image from before", apply(changes, "--rejects", dir.resolve("bad.csv")));
+    assertEquals(List.of("1.0"), stored(150));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "160 | batch | METADATA$ACTION | METADATA$ISUPDATE",
+        "170 | _commit_version | _change_type | other"
+      })
+  void aDeletionAndAnInsertAreAnUpdateOfSnowflakeOrDelta(
+      int id, String version, String op, String flag) throws IOException {
+    String header = "id,a,b,%s,%s,%s\n".formatted(version, op, flag);
+    IntFunction<String> first = n -> (id + n) + ",1,1,1,INSERT,false\n";
+    IntFunction<String> before = n -> (id + n) + ",1,1,2,DELETE,true\n";
+    IntFunction<String> after = n -> (id + n) + ",2,2,2,INSERT,true\n";
+    Object[] options = {
+      "--version-column", version, "--op-column", op, "--rejects", dir.resolve("bad.csv")
+    };
+    for (String rows :
+        List.of(
+            IntStream.range(0, 5).mapToObj(first).collect(joining()),
+            before.apply(0) + after.apply(0) + before.apply(1) + after.apply(2),
+            after.apply(1) + before.apply(2) + (id + 3) + ",1,1,2,DELETE,false\n")) {
+      run("ingest", ObjectArrays.concat(options, file(header + rows))).ok();
+    }
+    Path misshapen = file(header + before.apply(4) + after.apply(4).replace("\n", ",more\n"));
+    assertRefused("a bad row", run("ingest", ObjectArrays.concat(options, misshapen)));
+    assertEquals(
+        List.of("2.0", "2.0", "2.0", "none", "1.0"), stored(id, id + 1, id + 2, id + 3, id + 4));
+  }
+
+  @Test
+  void theirDeletionsMayStillRepeatARowsOwnVersion() throws IOException {
+    String header = "id,a,b,at,METADATA$ACTION,METADATA$ISUPDATE\n";
+    for (String row : List.of("180,1,1,1,INSERT,false\n", "180,1,1,1,DELETE,false\n")) {
+      run("ingest", file(header + row), "--version-column=at", "--op-column=METADATA$ACTION").ok();
+    }
+    assertEquals(List.of("none"), stored(180));
   }
 
   @Test

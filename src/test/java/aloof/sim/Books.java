@@ -14,6 +14,7 @@ import aloof.sim.VersionedChange.Entry;
 import aloof.sim.World.Site;
 import aloof.storage.piece.PieceName;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -31,6 +32,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -51,8 +54,17 @@ final class Books {
     }
   }
 
+  /**
+   * The positions of the loads for which one has passed over rows. If others overtook it, the log
+   * doesn't tell which of them its rulings saw.
+   */
+  private record Grounds(Set<Long> sure, Set<Long> possible) {
+    static final Grounds NONE = new Grounds(Set.of(), Set.of());
+  }
+
   /** A step that also changes which entry last won for some ids. Null stands for none. */
-  private record Versioned(Consumer<Map<RecordId, Row>> change, Map<RecordId, Entry> taken)
+  private record Versioned(
+      Consumer<Map<RecordId, Row>> change, Map<RecordId, Entry> taken, Grounds grounds)
       implements Consumer<Map<RecordId, Row>> {
     @Override
     public void accept(Map<RecordId, Row> rows) {
@@ -428,7 +440,10 @@ final class Books {
     long load = receipts.get(key).getPosition();
     return steps.stream()
         .filter(step -> step.position >= position)
-        .allMatch(step -> canUndo(load, step.position));
+        .allMatch(
+            step ->
+                canUndo(load, step.position)
+                    && keepsGrounds(load, step.position, Grounds::possible));
   }
 
   private boolean canUndo(long load, long at) {
@@ -445,11 +460,50 @@ final class Books {
             .allMatch(later -> Collections.disjoint(later, touched.get(load)));
   }
 
+  /**
+   * Whether, after this undo, each load that stands has its grounds as they stood at its commit.
+   */
+  private boolean keepsGrounds(long undone, long at, Function<Grounds, Set<Long>> which) {
+    long flipped = root(undone);
+    LongPredicate willStand = load -> stands(load, at) != (load == flipped);
+    return steps.stream()
+        .noneMatch(
+            step ->
+                step.position <= at
+                    && step.change instanceof Versioned versioned
+                    && which.apply(versioned.grounds).stream()
+                        .filter(ground -> ground == flipped || step.position == flipped)
+                        .anyMatch(
+                            ground ->
+                                willStand.test(step.position)
+                                    && willStand.test(ground) != stands(ground, step.position)));
+  }
+
+  private long root(long position) {
+    return receipts.values().stream()
+        .filter(undo -> undo.getPosition() == position && undo.getUndoes() > 0)
+        .findAny()
+        .map(undo -> root(undo.getUndoes()))
+        .orElse(position);
+  }
+
+  private boolean stands(long load, long at) {
+    long undos =
+        receipts.values().stream()
+            .filter(undo -> undo.getUndoes() > 0 && undo.getPosition() <= at)
+            .filter(undo -> root(undo.getPosition()) == load)
+            .count();
+    return undos % 2 == 0;
+  }
+
   private void undo(LoadReceipt receipt) {
     long load = receipt.getUndoes();
     sim.mark("undo");
     sim.check(
-        canUndo(load, position()), "%s undid position %d, which it had to refuse", site.name, load);
+        canUndo(load, position()) && keepsGrounds(load, position(), Grounds::sure),
+        "%s undid position %d, which it had to refuse",
+        site.name,
+        load);
     Map<RecordId, Row> now = rowsAt(position());
     Map<RecordId, Row> before = rowsAt(load - 1);
     expiries
@@ -469,7 +523,9 @@ final class Books {
     append(
         receipt.getPosition(),
         new Versioned(
-            rows -> ids.forEach(id -> rows.compute(id, (_, _) -> before.get(id))), taken));
+            rows -> ids.forEach(id -> rows.compute(id, (_, _) -> before.get(id))),
+            taken,
+            Grounds.NONE));
   }
 
   private Map<RecordId, Entry> takenAt(long position) {
@@ -494,12 +550,42 @@ final class Books {
             since.stream().map(at -> new State(rowsAt(at), takenAt(at))).toList(),
             since.stream().map(at -> new State(withoutRuleAfter(at), takenNow)).toList());
     loaders.applied(receipt.getKey());
+    Grounds grounds = grounds(receipt.getKey(), taken.keySet(), intent);
     touched.put(receipt.getPosition(), taken.keySet());
     append(
         receipt.getPosition(),
         new Versioned(
             rows -> taken.forEach((id, entry) -> rows.compute(id, (_, _) -> entry.result())),
-            taken));
+            taken,
+            grounds));
+  }
+
+  private Grounds grounds(String key, Set<RecordId> taken, long intent) {
+    Map<RecordId, Entry> lost = Maps.filterKeys(versions.offered(key), id -> !taken.contains(id));
+    Map<RecordId, Entry> stamps = takenAt(position());
+    Set<RecordId> ties =
+        Sets.filter(lost.keySet(), id -> VersionBook.isTie(lost.get(id), stamps.get(id)));
+    // The other ties differ only if the schema has changed.
+    Set<RecordId> lostByHand =
+        Sets.filter(ties, id -> !stamps.get(id).row().equals(lost.get(id).result()));
+    var grounds = new Grounds(new HashSet<>(), new HashSet<>());
+    for (LoadReceipt load : receipts.values()) {
+      Set<RecordId> ids = touched.getOrDefault(load.getPosition(), Set.of());
+      if (load.getUndoes() > 0 || Collections.disjoint(ids, lost.keySet())) {
+        continue;
+      }
+      boolean sure =
+          load.hasPassedOver()
+              ? load.getPosition() <= intent
+              : intent == position() && !Collections.disjoint(ids, lostByHand);
+      if (sure) {
+        grounds.sure.add(load.getPosition());
+      }
+      if (sure || intent != position() || !Collections.disjoint(ids, ties)) {
+        grounds.possible.add(load.getPosition());
+      }
+    }
+    return grounds;
   }
 
   /** No load gives way to the keep rule, which the next snapshot applies again. */

@@ -289,8 +289,8 @@ List<Piece> pieces = open(view, refs);
               "a stamp that outlasts its undo",
               new Edit(
                   "storage/replica/VersionJudge.java",
-                  "piece.tombstones() ? null : stamp",
-                  "stamp")),
+                  "piece.tombstones() ? null : piece.stamp(row)",
+                  "piece.stamp(row)")),
           new Variant(
               "dead rows taken over from a later position",
               new Edit(

@@ -54,6 +54,15 @@ final class VersionBook {
     intended.put(change.key(), change);
   }
 
+  Map<RecordId, Entry> offered(String key) {
+    return intended.get(key).newest();
+  }
+
+  /** Whether only a change by hand can keep this entry out, if it differs from the last taken. */
+  static boolean isTie(Entry entry, Entry last) {
+    return last != null && last.version() == entry.version() && !last.deletes();
+  }
+
   /** Notes which ids each attempt takes, under a number that its receipt carries. */
   VersionedLoad.Hearer hearer(Load load) {
     return new VersionedLoad.Hearer() {

@@ -1,6 +1,8 @@
 package aloof.ingest.table;
 
+import static aloof.storage.piece.Operation.AFTER;
 import static aloof.storage.piece.Operation.BEFORE;
+import static aloof.storage.piece.Operation.CLEAR;
 import static aloof.storage.piece.Operation.DELETE;
 import static aloof.storage.piece.Operation.STORE;
 
@@ -8,10 +10,23 @@ import aloof.storage.piece.Operation;
 import java.util.Locale;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** What a row of a change file does, as the usual tools for change data capture spell it. */
 public final class Operations {
+  /** Reads a row's operation, or throws {@link BadCell}: an unknown word may mean a deletion. */
+  public interface Reader {
+    /** The second cell is the row's in the {@link #updateColumn}, if there is one. */
+    Operation read(@Nullable Object cell, @Nullable Object update);
+  }
+
+  private static final String SNOWFLAKE = "metadata$action";
+
+  /** What Delta Lake and Iceberg call the commit that a change belongs to. */
+  private static final Set<String> COMMITS =
+      Set.of("_commit_version", "_commit_timestamp", "_change_ordinal");
+
   /** Debezium; AWS DMS; Delta Lake and Iceberg; GoldenGate; Hudi; Qlik; Snowflake; Datastream. */
   private static final Set<String> WORDS =
       Set.of(
@@ -22,7 +37,7 @@ public final class Operations {
           "_hoodie_operation",
           "header__change_oper",
           "header__operation",
-          "metadata$action",
+          SNOWFLAKE,
           "_metadata_change_type",
           "source_metadata.change_type");
 
@@ -52,12 +67,42 @@ public final class Operations {
         || key.equals(SQL_SERVER);
   }
 
-  /** Reads this column's cells, or throws {@link BadCell}: an unknown word may mean a deletion. */
-  public static Function<@Nullable Object, Operation> reader(String column) {
+  /**
+   * Where Snowflake says which of this column's rows belong to updates, or {@link ColumnMap#NONE}.
+   */
+  public static int updateColumn(Table table, String column) {
+    return IntStream.range(0, table.columns().size())
+        .filter(at -> ColumnMap.key(table.columns().get(at).name()).equals("metadata$isupdate"))
+        .filter(_ -> ColumnMap.key(column).equals(SNOWFLAKE))
+        .findFirst()
+        .orElse(ColumnMap.NONE);
+  }
+
+  /**
+   * Reads this column's cells.
+   *
+   * @param versions the name of the column of versions
+   * @param times how the source spells its times
+   */
+  public static Reader reader(String column, String versions, EventTimes times) {
     String key = ColumnMap.key(column);
     if (key.endsWith("deleted_at")) {
-      return cell -> Values.isEmpty(cell) ? STORE : DELETE;
+      var deletions = new DeletionTimes(times);
+      return (cell, _) -> deletions.deletes(cell) ? DELETE : STORE;
     }
+    Function<@Nullable Object, Operation> words = words(key);
+    // A stream or a commit holds net changes, so an id that it both deletes and inserts has stayed.
+    boolean net = key.equals(SNOWFLAKE) || COMMITS.contains(ColumnMap.key(versions));
+    return (cell, update) -> {
+      Operation said = words.apply(cell);
+      if (Values.isEmpty(update)) {
+        return net && said == DELETE ? CLEAR : said;
+      }
+      return !said.stores() && Values.number(update, NumberText.POINT) != 0 ? CLEAR : said;
+    };
+  }
+
+  private static Function<@Nullable Object, Operation> words(String key) {
     Function<String, Operation> meaning =
         key.endsWith("deleted")
             ? Operations::ofFlag
@@ -84,7 +129,10 @@ public final class Operations {
           "snapshot",
           "load" ->
           STORE;
-      case "u", "update", "+u", "upsert", "update_postimage", "update_after" -> STORE;
+      case "u", "update", "+u", "upsert", "update_postimage", "update_after", "update-insert" ->
+          AFTER;
+      // Datastream writes it only for an update that has changed the primary key.
+      case "update-delete" -> CLEAR;
       case "b", "beforeimage", "-u", "update_preimage", "update_before" -> BEFORE;
       default ->
           throw new BadCell(
@@ -103,7 +151,8 @@ public final class Operations {
   private static Operation ofNumber(String word) {
     return switch (word) {
       case "1" -> DELETE;
-      case "2", "4", "5" -> STORE;
+      case "2" -> STORE;
+      case "4", "5" -> AFTER;
       case "3" -> BEFORE;
       default -> ofWord(word);
     };

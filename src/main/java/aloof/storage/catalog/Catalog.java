@@ -491,6 +491,14 @@ public final class Catalog implements StateMachine {
     return loads.undosAfter(position, Set.copyOf(orRestamped));
   }
 
+  synchronized Optional<LoadReceipt> receiptAt(long position) {
+    return loads.receiptAt(position);
+  }
+
+  synchronized List<LoadReceipt> restingOn(List<Long> positions) {
+    return loads.restingOn(positions);
+  }
+
   synchronized SeenRecords seen() {
     return loads.seen();
   }

@@ -95,6 +95,12 @@ public final class CatalogService {
   }
 
   private List<LoadReceipt> receipts(LoadsQuery query) {
+    if (query.getGroundsCount() > 0) {
+      return catalog.restingOn(query.getGroundsList());
+    }
+    if (query.hasPosition()) {
+      return catalog.receiptAt(query.getPosition()).stream().toList();
+    }
     if (query.hasUndosAfter()) {
       return catalog.undosAfter(query.getUndosAfter(), query.getRestampedList());
     }

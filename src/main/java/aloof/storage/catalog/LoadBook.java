@@ -11,6 +11,7 @@ import aloof.proto.RowExpiry;
 import aloof.proto.SavedCatalog;
 import aloof.proto.SeenRecords;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -61,6 +62,10 @@ final class LoadBook {
     return Optional.ofNullable(byKey.get(key));
   }
 
+  Optional<LoadReceipt> receiptAt(long position) {
+    return Optional.ofNullable(byPosition.get(position));
+  }
+
   /** The last load up to this position that brought records. */
   Optional<LoadReceipt> lastWithRecords(long position) {
     return byPosition.headMap(position, true).descendingMap().values().stream()
@@ -90,6 +95,14 @@ final class LoadBook {
                     || load.getRestampedList().stream().anyMatch(orRestamped::contains)
                     || (forgot && load.getPosition() == byPosition.firstKey()))
         .toList();
+  }
+
+  /** Newest first, the loads that have one of these positions among their {@link Grounds}. */
+  List<LoadReceipt> restingOn(List<Long> positions) {
+    return from(Collections.min(positions)).stream()
+        .filter(load -> Grounds.includeAny(load.getGrounds(), positions))
+        .toList()
+        .reversed();
   }
 
   /** Only to replay a commit of release 0.4.0. */

@@ -9,6 +9,7 @@ import aloof.proto.CatalogReply;
 import aloof.proto.CatalogResult;
 import aloof.proto.HoldRequest;
 import aloof.proto.LoadCheckReply;
+import aloof.proto.LoadGrounds;
 import aloof.proto.LoadNote;
 import aloof.proto.LoadReceipt;
 import aloof.proto.PieceFile;
@@ -203,6 +204,12 @@ public final class Load implements AutoCloseable {
     claim = claim.toBuilder().mergeFrom(part).build();
   }
 
+  /** Says for which changes it has passed over rows, or with null that there are none. */
+  void restOn(@Nullable LoadGrounds grounds) {
+    var changed = claim.toBuilder();
+    claim = (grounds == null ? changed.clearGrounds() : changed.setGrounds(grounds)).build();
+  }
+
   /** Keeps a small value in the catalog, if and when this load commits. */
   public void note(String name, ByteString value) {
     if (name.isEmpty() || name.length() + value.size() > MAX_NOTE_BYTES) {
@@ -227,7 +234,8 @@ public final class Load implements AutoCloseable {
 
   /**
    * The same for rows that were chosen in this state of the bank. If a change since has touched one
-   * of their ids, nothing is committed, and the load is empty again.
+   * of their ids, or undone one of the load's grounds, nothing is committed, and the load is empty
+   * again.
    */
   Optional<LoadReceipt> commitIfUntouched(@Nullable CatalogHead chosenAt) {
     Optional<LoadReceipt> receipt = guarded(() -> finish(chosenAt));
@@ -333,7 +341,7 @@ public final class Load implements AutoCloseable {
       CatalogCommand.Commit.Builder commit, @Nullable CatalogHead chosenAt, Supplier<Target> now) {
     var fanout = new Fanout(now, peers, scheduler);
     precondition.ifPresent(given -> given.guard(commit, fanout));
-    if (chosenAt == null || commit.getWritten().getPiecesCount() == 0) {
+    if (chosenAt == null || (commit.getWritten().getPiecesCount() == 0 && !claim.hasGrounds())) {
       return true;
     }
     long seen = precondition.isPresent() ? commit.getIfPosition() : now.get().position();
@@ -341,7 +349,13 @@ public final class Load implements AutoCloseable {
     commit.setIfPosition(position).setIfHistory(chosenAt.getHistory());
     var since = RivalQuery.newBuilder().setFromPosition(chosenAt.getPosition() + 1).build();
     return position == chosenAt.getPosition()
-        || !new LoadReview(commit.getWritten(), fanout).isContested(since, position);
+        || !(lostGrounds(chosenAt)
+            || new LoadReview(commit.getWritten(), fanout).isContested(since, position));
+  }
+
+  private boolean lostGrounds(CatalogHead chosenAt) {
+    return claim.hasGrounds()
+        && UndoChains.read(peers).touch(claim.getGrounds(), chosenAt.getPosition());
   }
 
   /** Sending the commit again shows the catalog that this loader has not given it up. */

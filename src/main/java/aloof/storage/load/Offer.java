@@ -3,6 +3,7 @@ package aloof.storage.load;
 import aloof.model.Attributes;
 import aloof.model.RecordId;
 import aloof.storage.piece.Batch;
+import aloof.storage.piece.Operation;
 import aloof.storage.piece.Stamp;
 import aloof.storage.piece.Version;
 import com.google.protobuf.ByteString;
@@ -12,18 +13,20 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A row or a deletion of a versioned load, as it lies in the {@link Spool}: key, version and {@link
- * Stamp#content content}; the text id after its length; and then the size of a value in bytes, the
- * time, the values, and the attributes after their length, or a size of 0.
+ * Stamp#content content}; the text id after its length; the operation; and then the size of a value
+ * in bytes, the time, the values, and the attributes after their length, or a size of 0.
  */
 public final class Offer implements Comparable<Offer> {
   /** The content of a bad row. It never leaves the loader. */
   static final long REJECTED = Stamp.BEFORE + 1;
 
-  private static final int FIXED_BYTES = 44;
+  private static final int FIXED_BYTES = 45;
+  private static final Operation[] OPERATIONS = Operation.values();
 
   private final long key;
   private final Version version;
   private final byte @Nullable [] text;
+  private final Operation operation;
   private final ByteBuffer block;
   private final int valueBytes;
   private final int timeAt;
@@ -41,6 +44,10 @@ public final class Offer implements Comparable<Offer> {
     if (text != null) {
       block.get(text);
     }
+    operation = OPERATIONS[block.get()];
+    if (operation == Operation.CLEAR) {
+      content = Stamp.BEFORE;
+    }
     valueBytes = block.get();
     timeAt = block.position();
     attributesAt = timeAt + 8 + valueBytes * features;
@@ -51,7 +58,9 @@ public final class Offer implements Comparable<Offer> {
     return FIXED_BYTES + idBytes + 8 * features + Attributes.MAX_BYTES;
   }
 
-  /** {@link #writeValues} or {@link #writeNoValues} must follow. */
+  /**
+   * These bytes make up a load's digest, which receipts keep. {@link #writeOperation} must follow.
+   */
   static void writeId(
       ByteBuffer out, long key, byte @Nullable [] text, Version version, long content) {
     out.putLong(key).putLong(version.high()).putLong(version.low()).putLong(content);
@@ -59,6 +68,12 @@ public final class Offer implements Comparable<Offer> {
     if (text != null) {
       out.put(text);
     }
+  }
+
+  /** {@link #writeValues} or {@link #writeNoValues} must follow. */
+  @SuppressWarnings("EnumOrdinal")
+  static void writeOperation(ByteBuffer out, Operation operation) {
+    out.put((byte) operation.ordinal());
   }
 
   static void writeValues(
@@ -94,6 +109,10 @@ public final class Offer implements Comparable<Offer> {
     return version;
   }
 
+  Operation operation() {
+    return operation;
+  }
+
   long content() {
     return content;
   }
@@ -127,11 +146,16 @@ public final class Offer implements Comparable<Offer> {
     return key == other.key && Arrays.equals(text, other.text);
   }
 
+  boolean sameIdAndVersion(Offer other) {
+    return sameId(other) && version.equals(other.version);
+  }
+
   /** By id, and then by falling version. Bad rows and then earlier images end their version. */
   @Override
   public int compareTo(Offer other) {
     int byId = key != other.key ? Long.compare(key, other.key) : Arrays.compare(text, other.text);
     int order = byId != 0 ? byId : other.version.compareTo(version);
-    return order != 0 ? order : Long.compare(other.content, content);
+    order = order != 0 ? order : Long.compare(other.content, content);
+    return order != 0 ? order : operation.compareTo(other.operation);
   }
 }

@@ -45,6 +45,7 @@ final class Offers implements AutoCloseable {
   private final Supplier<String> digest = Suppliers.memoize(() -> hasher.hash().toString());
   private long count;
   private boolean timeVersions;
+  private boolean anyUnreadable;
 
   Offers(Schema schema, boolean keepValues, int partitions, IdDigest.Maker digests, Path folder) {
     this.digests = digests;
@@ -61,6 +62,11 @@ final class Offers implements AutoCloseable {
   void add(Batch batch) {
     Version[] versions = Objects.requireNonNull(batch.versions());
     for (int row = 0; row < batch.rows(); row++) {
+      Operation operation = Objects.requireNonNull(batch.operations())[row];
+      if (operation == Operation.UNREADABLE || operation == Operation.UNVERSIONED) {
+        anyUnreadable = true;
+        continue;
+      }
       if (batch.isGood(row)) {
         if (count++ > 0 && versions[row].isTime() != timeVersions) {
           throw new Refusal("Some of the load's versions are times, and others are numbers.");
@@ -76,19 +82,20 @@ final class Offers implements AutoCloseable {
     long key = text != null ? IdKeys.of(text) : Objects.requireNonNull(batch.ids())[row];
     long time = batch.times() == null ? Batch.NO_TIME : batch.times()[row];
     Operation operation = Objects.requireNonNull(batch.operations())[row];
-    boolean read = operation == Operation.STORE && readValues(batch, row);
+    boolean read = operation.stores() && readValues(batch, row);
     long content =
         switch (operation) {
-          case STORE ->
+          case STORE, AFTER ->
               read
                   ? Stamp.content(columns, values, time, schema.attributes(), batch.attributes(row))
                   : Stamp.UNREAD;
-          case DELETE -> Stamp.DELETED;
+          case DELETE, CLEAR -> Stamp.DELETED;
           case BEFORE -> Stamp.BEFORE;
-          case REJECTED -> Offer.REJECTED;
+          case REJECTED, UNVERSIONED, UNREADABLE -> Offer.REJECTED;
         };
     Offer.writeId(entry.clear(), key, text, version, content);
     hasher.putBytes(entry.array(), entry.arrayOffset(), entry.position());
+    Offer.writeOperation(entry, operation);
     if (read && keepValues) {
       Offer.writeValues(entry, time, values, batch.floats() != null, batch.attributes(row));
     } else {
@@ -114,6 +121,11 @@ final class Offers implements AutoCloseable {
 
   long count() {
     return count;
+  }
+
+  /** Whether a bad row may have any id and version. */
+  boolean anyUnreadable() {
+    return anyUnreadable;
   }
 
   /** Of all that was added, whatever the bank takes of it. */
@@ -145,17 +157,9 @@ final class Offers implements AutoCloseable {
    *     once
    */
   List<Offer> newest(Share share, boolean countDeletions) {
-    List<Offer> all = new ArrayList<>();
-    for (int bucket = share.from(); bucket < share.to(); bucket++) {
-      for (ByteBuffer block : spool.blocks(bucket)) {
-        while (block.hasRemaining()) {
-          all.add(new Offer(block, schema.size()));
-        }
-      }
-    }
     List<Offer> newest = new ArrayList<>();
     Offer first = null;
-    for (Offer offer : effective(sorted(all))) {
+    for (Offer offer : effective(all(share))) {
       if (first == null || !offer.sameId(first)) {
         newest.add(offer);
         first = offer;
@@ -170,6 +174,19 @@ final class Offers implements AutoCloseable {
       }
     }
     return newest;
+  }
+
+  /** In their natural order. */
+  List<Offer> all(Share share) {
+    List<Offer> all = new ArrayList<>();
+    for (int bucket = share.from(); bucket < share.to(); bucket++) {
+      for (ByteBuffer block : spool.blocks(bucket)) {
+        while (block.hasRemaining()) {
+          all.add(new Offer(block, schema.size()));
+        }
+      }
+    }
+    return sorted(all);
   }
 
   /** Sorting the keys' leading bits as plain numbers leaves little to compare. */
@@ -191,10 +208,7 @@ final class Offers implements AutoCloseable {
     Offer last = null;
     for (Offer offer : sorted) {
       boolean idKept =
-          offer.content() == Stamp.BEFORE
-              && last != null
-              && offer.sameId(last)
-              && offer.version().equals(last.version());
+          offer.content() == Stamp.BEFORE && last != null && offer.sameIdAndVersion(last);
       if (!idKept && offer.content() != Offer.REJECTED) {
         kept.add(offer);
       }

@@ -159,6 +159,36 @@ final class Undo {
             });
   }
 
+  /** A row that was passed over is stored nowhere, so no undo can give it its turn. */
+  private void requireNothingRestsOnIt(UndoChains chains) {
+    var query = LoadsQuery.newBuilder().addAllGrounds(chains.chain(load.getPosition())).build();
+    Set<Long> cancelled = chains.cancelledAfter(0);
+    for (LoadReceipt later : peers.awaitCatalog(BankCalls.LOADS, query).getReceiptsList()) {
+      if (!cancelled.contains(later.getPosition())) {
+        throw new Refusal(
+            "'%s' can't be undone while '%s' stands, which has passed over rows with some of its ids. Undo that first, and then load it again under a new key."
+                .formatted(load.getKey(), later.getKey()));
+      }
+    }
+  }
+
+  /** A load that is put back gets only the rows that it took at first. */
+  private void requireSameGrounds(UndoChains chains) {
+    long root = chains.root(load.getPosition());
+    if (chains.standingUndo(root).isEmpty()) {
+      return;
+    }
+    var query = LoadsQuery.newBuilder().setPosition(root).build();
+    for (LoadReceipt first : peers.awaitCatalog(BankCalls.LOADS, query).getReceiptsList()) {
+      Optional<LoadReceipt> undo = chains.shaking(first.getGrounds(), root);
+      if (undo.isPresent()) {
+        throw new Refusal(
+            "'%s' can't be put back, since it has passed over rows whose ids '%s' has changed. Load it again under a new key."
+                .formatted(first.getKey(), undo.get().getKey()));
+      }
+    }
+  }
+
   private CatalogResult commit(CatalogResult begun, Fanout fanout) {
     long ticket = begun.getTicket();
     long epoch = fanout.target().get().placement().epoch();
@@ -261,6 +291,8 @@ final class Undo {
               load.getIds()));
     }
     if (ticket == 0) {
+      requireNothingRestsOnIt(chains);
+      requireSameGrounds(chains);
       precondition.ifPresent(
           given -> requireNoRival(given, fanout, head, question, sum.getUntouched()));
     }

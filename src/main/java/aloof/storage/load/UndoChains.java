@@ -1,11 +1,14 @@
 package aloof.storage.load;
 
 import aloof.proto.CatalogHead;
+import aloof.proto.LoadGrounds;
 import aloof.proto.LoadReceipt;
 import aloof.proto.LoadsQuery;
 import aloof.proto.RowExpiry;
 import aloof.storage.catalog.BankCaller;
 import aloof.storage.catalog.BankCalls;
+import aloof.storage.catalog.Grounds;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Optional;
@@ -69,6 +72,37 @@ record UndoChains(List<LoadReceipt> undos) {
   long root(long position) {
     long undone = undoneBy(position);
     return undone == 0 ? position : root(undone);
+  }
+
+  /** The {@link #root} of this position, and the undos that took it back or put it back. */
+  List<Long> chain(long position) {
+    List<Long> links = new ArrayList<>(List.of(root(position)));
+    for (LoadReceipt undo : undos) {
+      if (links.contains(undo.getUndoes())) {
+        links.add(undo.getPosition());
+      }
+    }
+    return links;
+  }
+
+  /** The newest undo that leaves one of these changes other than it stood at this position. */
+  Optional<LoadReceipt> shaking(LoadGrounds grounds, long position) {
+    return undos.reversed().stream()
+        .takeWhile(undo -> undo.getPosition() > position)
+        .filter(
+            undo -> {
+              List<Long> links = chain(undo.getPosition());
+              return Grounds.includeAny(grounds, links)
+                  && links.stream().filter(link -> link > position).count() % 2 == 1;
+            })
+        .findFirst();
+  }
+
+  /** Whether any undo after this position concerns one of these changes. */
+  boolean touch(LoadGrounds grounds, long position) {
+    return undos.stream()
+        .filter(undo -> undo.getPosition() > position)
+        .anyMatch(undo -> Grounds.includeAny(grounds, chain(undo.getPosition())));
   }
 
   /** The expiries that came before this position and were undone after it. */

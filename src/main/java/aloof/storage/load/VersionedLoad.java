@@ -9,10 +9,12 @@ import aloof.proto.CatalogQuery;
 import aloof.proto.CatalogUpdate;
 import aloof.proto.JudgeReply;
 import aloof.proto.JudgeRequest;
+import aloof.proto.LoadGrounds;
 import aloof.proto.LoadReceipt;
 import aloof.proto.VersionRules;
 import aloof.storage.catalog.BankCaller;
 import aloof.storage.catalog.BankCalls;
+import aloof.storage.catalog.Grounds;
 import aloof.storage.piece.Batch;
 import aloof.storage.piece.IdDigest;
 import aloof.task.Scheduler;
@@ -28,6 +30,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Rows and deletions with versions, for one thread. Once all are added, the bank's nodes rule on
@@ -51,6 +54,14 @@ public final class VersionedLoad implements AutoCloseable {
 
     /** All have been heard. A refusal from here stops the load. */
     default void end() {}
+
+    /**
+     * Whether the rows are only those that a survey of their source has found wanted. That has seen
+     * the others, and the next one offers them again.
+     */
+    default boolean followsSurvey() {
+      return false;
+    }
 
     default Hearer andThen(Hearer next) {
       return new Both(this, next);
@@ -81,6 +92,11 @@ public final class VersionedLoad implements AutoCloseable {
       first.end();
       second.end();
     }
+
+    @Override
+    public boolean followsSurvey() {
+      return first.followsSurvey() || second.followsSurvey();
+    }
   }
 
   private record Ruled(List<Offer> offers, ByteString rulings, List<JudgeReply> replies) {}
@@ -94,6 +110,7 @@ public final class VersionedLoad implements AutoCloseable {
   private final int partitions;
   private final Offers offers;
   private final Set<Integer> restamped = new TreeSet<>();
+  private @Nullable LoadGrounds grounds;
 
   /**
    * The bank's, or the one to propose. If another wins, only the order of the rows is less handy.
@@ -126,13 +143,13 @@ public final class VersionedLoad implements AutoCloseable {
 
   /** Has the bank rule on them as it is now, and changes nothing. */
   public void judge(Hearer hearer) {
-    judge(state(), hearer);
+    judge(state(), false, hearer);
     hearer.end();
   }
 
   /**
    * Stores the winners through a load that has no rows yet. If another change touches one of them
-   * first, the bank rules again.
+   * first, or undoes what another row has lost to, the bank rules again.
    *
    * @param passedOver rows that the caller has passed over itself, for the receipt
    */
@@ -141,13 +158,16 @@ public final class VersionedLoad implements AutoCloseable {
     if (load.committed().isPresent()) {
       return load.commit();
     }
+    // A feed reads its source anew after an undo.
+    boolean once = rules.getFeed() == 0 && !hearer.followsSurvey();
     for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
       CatalogUpdate state = saltedState();
       var winners = new Winners(load, rules, state.getHead());
       hearer.begin();
-      judge(state, hearer.andThen(winners));
+      judge(state, once, hearer.andThen(winners));
       hearer.end();
       winners.end();
+      load.restOn(grounds);
       load.describe(
           LoadReceipt.newBuilder()
               .setPassedOver(passedOver + offers.count() - winners.taken())
@@ -175,14 +195,18 @@ public final class VersionedLoad implements AutoCloseable {
     return state;
   }
 
-  private void judge(CatalogUpdate state, Hearer hearer) {
+  private void judge(CatalogUpdate state, boolean wantsGrounds, Hearer given) {
     if (state.getHead().getLayout().getPartitions() != partitions) {
       throw restoredMeanwhile();
     }
+    grounds = null;
+    var images = new LoneImages(offers, schema);
+    Hearer hearer = given.followsSurvey() ? given : given.andThen(images);
     var fanout = new Fanout(Target.following(state, peers, scheduler), peers, scheduler);
     JudgeRequest question =
         JudgeRequest.newBuilder()
             .setRules(rules)
+            .setWantsGrounds(wantsGrounds)
             .setMinPosition(state.getHead().getPosition())
             .setHistory(state.getHead().getHistory())
             .build();
@@ -196,6 +220,7 @@ public final class VersionedLoad implements AutoCloseable {
           new Asking(scheduler.fork("judge", () -> ask(share, question, fanout)), share.bytes()));
     }
     asking.forEach(rest -> tell(rest, hearer));
+    images.end();
   }
 
   private Ruled ask(Offers.Share share, JudgeRequest question, Fanout fanout) {
@@ -225,6 +250,9 @@ public final class VersionedLoad implements AutoCloseable {
     for (JudgeReply reply : ruled.replies()) {
       hearer.met(reply.getMetList());
       restamped.addAll(reply.getRestampedList());
+      if (reply.hasGrounds()) {
+        grounds = grounds == null ? reply.getGrounds() : Grounds.union(grounds, reply.getGrounds());
+      }
     }
     ByteString.ByteIterator rulings = ruled.rulings().iterator();
     for (Offer offer : ruled.offers()) {

@@ -44,7 +44,7 @@ public record Batch(
   }
 
   public boolean isGood(int row) {
-    return operations == null || operations[row] != Operation.REJECTED;
+    return operations == null || operations[row].isGood();
   }
 
   public int goodRows() {

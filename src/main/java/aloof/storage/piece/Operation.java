@@ -1,14 +1,34 @@
 package aloof.storage.piece;
 
-/** What a row of a versioned load does. Only one that stores has values. */
+/** What a row of a versioned load does. */
 public enum Operation {
   STORE,
+  /** Stores the row as an update has left it. */
+  AFTER,
+  /** It comes after any row of its id and version. */
   DELETE,
   /**
-   * The row as it was before an update, which may have changed the id. It deletes, unless its id
-   * has another row of that version.
+   * A deletion that comes before any row of its id and version, since updates are spelled so too.
+   */
+  CLEAR,
+  /**
+   * The row as it was before an update. It is like {@link #CLEAR}, but deletes only if the update
+   * has changed the id, which an {@link #AFTER} must show.
    */
   BEFORE,
-  /** A bad row. It only shows that its id outlived the update of its version. */
-  REJECTED
+  /** A bad row. It only shows that its id has a row of its version. */
+  REJECTED,
+  /** A bad row of which only the id is known. */
+  UNVERSIONED,
+  /** A bad row of which not even the id is known. */
+  UNREADABLE;
+
+  /** Only such a row has values. */
+  public boolean stores() {
+    return this == STORE || this == AFTER;
+  }
+
+  public boolean isGood() {
+    return this != REJECTED && this != UNVERSIONED && this != UNREADABLE;
+  }
 }

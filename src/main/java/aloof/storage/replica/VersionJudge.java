@@ -3,14 +3,13 @@ package aloof.storage.replica;
 import aloof.model.Schema;
 import aloof.proto.JudgeReply;
 import aloof.proto.JudgeRequest;
+import aloof.proto.LoadGrounds;
 import aloof.proto.VersionRules;
 import aloof.rpc.Endpoint;
 import aloof.storage.catalog.BankCalls;
 import aloof.storage.catalog.BankSchemas;
 import aloof.storage.catalog.CatalogView;
 import aloof.storage.load.Ruling;
-import aloof.storage.piece.IdDigest;
-import aloof.storage.piece.KeySearch;
 import aloof.storage.piece.Piece;
 import aloof.storage.piece.Stamp;
 import aloof.storage.piece.Version;
@@ -22,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A node's part of a versioned load: it finds what {@link Contest} needs to rule on each row. */
@@ -44,7 +44,11 @@ record VersionJudge(CatalogCache follower, PieceFetcher fetcher) {
     int[] undecided = hearing.undecided.keySet().stream().mapToInt(row -> row).toArray();
     long[] records = records(view, request, undecided);
     hearing.undecided.forEach((row, contest) -> hearing.decide(row, contest, records[row]));
-    return hearing.reply();
+    JudgeReply.Builder reply = hearing.reply();
+    if (request.getWantsGrounds() && !hearing.passedOver.isEmpty()) {
+      reply.setGrounds(grounds(view, request, hearing));
+    }
+    return reply.build();
   }
 
   /** Most rows are decided as their stamps are found, and leave the collector nothing to copy. */
@@ -54,6 +58,7 @@ record VersionJudge(CatalogCache follower, PieceFetcher fetcher) {
     private final List<Version> ends;
     private final byte[] rulings;
     private final Map<Integer, Contest> undecided = new LinkedHashMap<>();
+    private final BitSet passedOver = new BitSet();
     private final Set<Integer> met = new TreeSet<>();
     private final Set<Integer> restamped = new TreeSet<>();
 
@@ -84,55 +89,57 @@ record VersionJudge(CatalogCache follower, PieceFetcher fetcher) {
     void decide(int row, Contest contest, long record) {
       Ruling ruling = contest.ruling(record);
       rulings[row] = ruling.code();
+      passedOver.set(row, ruling != Ruling.TAKE);
       Stamp stamp = contest.stamp();
       if (stamp != null && ruling.stamps()) {
         restamped.add(stamp.feed());
       }
     }
 
-    JudgeReply reply() {
+    JudgeReply.Builder reply() {
       return JudgeReply.newBuilder()
           .setRulings(ByteString.copyFrom(rulings))
           .addAllMet(met)
-          .addAllRestamped(restamped)
-          .build();
+          .addAllRestamped(restamped);
     }
   }
 
   /** Has each row heard once, with its id's stamp. */
   private void findStamps(CatalogView view, JudgeRequest request, Hearing hearing) {
-    List<Piece> pieces = ListedPiece.pieces(fetcher.stamps(view, request.getPartition()));
-    BitSet found = pieces.isEmpty() ? new BitSet() : search(pieces, view, request, hearing);
+    OfferedIds ids = ids(view, request, IntStream.range(0, request.getKeysCount()));
+    BitSet found = new BitSet();
+    for (Piece piece : ListedPiece.pieces(fetcher.stamps(view, request.getPartition()))) {
+      ids.in(
+          piece,
+          (i, row) -> {
+            if (!found.get(i)) {
+              found.set(i);
+              hearing.hear(i, piece.tombstones() ? null : piece.stamp(row));
+            }
+          });
+    }
     found.flip(0, request.getKeysCount());
     found.stream().forEach(row -> hearing.hear(row, null));
   }
 
-  /** Returns the rows that were heard. */
-  private static BitSet search(
-      List<Piece> pieces, CatalogView view, JudgeRequest request, Hearing hearing) {
-    var maker = new IdDigest.Maker(view.head().getIdSalt(), request.getRules().getScope());
-    boolean text = request.getTextsCount() > 0;
-    long[] heads = new long[request.getKeysCount()];
-    int[] tails = new int[heads.length];
-    for (int i = 0; i < heads.length; i++) {
-      IdDigest id = maker.of(request.getKeys(i), text ? request.getTexts(i).toByteArray() : null);
-      heads[i] = id.head();
-      tails[i] = id.tail();
+  private static OfferedIds ids(CatalogView view, JudgeRequest request, IntStream rows) {
+    return new OfferedIds(request, rows.toArray(), view.head().getIdSalt());
+  }
+
+  /** A row has lost to its id's stamps, and to its records too if the ruling has read those. */
+  private LoadGrounds grounds(CatalogView view, JudgeRequest request, Hearing hearing) {
+    OfferedIds byStamp = ids(view, request, hearing.passedOver.stream());
+    int[] read = hearing.passedOver.stream().filter(hearing.undecided::containsKey).toArray();
+    OfferedIds byRecord = ids(view, request, Arrays.stream(read));
+    var finder = new GroundsFinder(view);
+    for (ListedPiece listed : fetcher.all(view, request.getPartition())) {
+      if (listed.piece().stamps()) {
+        finder.add(listed, byStamp);
+      } else if (read.length > 0) {
+        finder.add(listed, byRecord);
+      }
     }
-    var search = new KeySearch(heads);
-    BitSet found = new BitSet();
-    for (Piece piece : pieces) {
-      search.in(
-          piece,
-          (i, row) -> {
-            Stamp stamp = found.get(i) ? null : piece.stamp(row);
-            if (stamp != null && stamp.id().tail() == tails[i]) {
-              found.set(i);
-              hearing.hear(i, piece.tombstones() ? null : stamp);
-            }
-          });
-    }
-    return found;
+    return finder.found();
   }
 
   /** For each of the asked rows, the {@link Stamp#content} of its id's record. */
@@ -143,7 +150,7 @@ record VersionJudge(CatalogCache follower, PieceFetcher fetcher) {
       return contents;
     }
     long position = view.head().getPosition();
-    var search = new KeySearch(Arrays.stream(asked).mapToLong(request::getKeys).toArray());
+    OfferedIds ids = ids(view, request, Arrays.stream(asked));
     BitSet found = new BitSet();
     for (ListedPiece listed :
         fetcher.visible(view, List.of(request.getPartition()), position).getFirst()) {
@@ -152,13 +159,10 @@ record VersionJudge(CatalogCache follower, PieceFetcher fetcher) {
       Schema schema = BankSchemas.columns(view.head(), listed.ref().getColumns());
       long columns = Stamp.columns(schema);
       double[] values = new double[piece.features()];
-      search.in(
+      ids.in(
           piece,
-          (index, row) -> {
-            int i = asked[index];
-            if (found.get(i)
-                || (request.getTextsCount() > 0
-                    && !piece.id(row).bytes().equals(request.getTexts(i)))) {
+          (i, row) -> {
+            if (found.get(i)) {
               return;
             }
             found.set(i);

@@ -304,6 +304,82 @@ class VersionedLoadTest {
     bank.assertTidy();
   }
 
+  private LoadReceipt undo(LoadReceipt change) {
+    return bank.client.undo(change.getKey()).receipt();
+  }
+
+  private void assertHinders(LoadReceipt later, LoadReceipt change) {
+    String refusal = assertThrows(Refusal.class, () -> undo(change)).getMessage();
+    assertTrue(refusal.contains("'" + later.getKey() + "'"), refusal);
+  }
+
+  @Test
+  void aLoadIsNotUndoneWhileALaterOneHasPassedOverRowsForIt() {
+    LoadReceipt other = feed(put(9, 1, 0));
+    LoadReceipt mistake = feed(put(1, 5, 1), put(2, 9, 1), delete(3, 9));
+    bank.client.compact();
+    for (Change loser : List.of(put(1, 5, 1), put(2, 5, 2), put(3, 5, 2), delete(2, 5))) {
+      LoadReceipt later = feed(loser);
+      assertHinders(later, mistake);
+      undo(later);
+    }
+    feed(put(1, 5, 1));
+    undo(other);
+    assertHolds(Map.of(1, 1, 2, 1));
+  }
+
+  @Test
+  void norOnceAnUndoHasWrittenItsVersionsAgain() {
+    LoadReceipt first = feed(put(1, 5, 1), put(2, 5, 1));
+    undo(feed(put(1, 9, 2)));
+    bank.client.compact();
+    LoadReceipt later = feed(put(1, 4, 3));
+    assertHinders(later, first);
+    LoadReceipt withoutLater = undo(later);
+    LoadReceipt withoutFirst = undo(first);
+    assertHinders(withoutFirst, withoutLater);
+    LoadReceipt firstAgain = undo(withoutFirst);
+    undo(withoutLater);
+    assertHinders(later, firstAgain);
+    assertHolds(Map.of(1, 1, 2, 1));
+  }
+
+  @Test
+  void norIsAChangeByHandOrAnExpiry() {
+    feed(put(1, 5, 0), put(2, 5, 0), put(3, 5, 0));
+    LoadReceipt correction = correct(2, 9);
+    LoadReceipt erasure = erase(3);
+    bank.client.expire(Instant.ofEpochMilli(2));
+    LoadReceipt expiry = bank.client.loads(1).getFirst();
+    bank.client.compact();
+    LoadReceipt later = feed(delete(1, 5), put(2, 5, 1), delete(3, 5));
+    List<LoadReceipt> byHand = List.of(expiry, erasure, correction);
+    byHand.forEach(change -> assertHinders(later, change));
+    undo(later);
+    byHand.forEach(this::undo);
+    assertHolds(Map.of(1, 0, 2, 0, 3, 0));
+  }
+
+  @Test
+  void aLoadThatLostToManyHindersEvenTheOldest() {
+    List<Change> changes = IntStream.range(0, 40).mapToObj(id -> put(id, 5, 0)).toList();
+    List<LoadReceipt> loads = changes.stream().map(this::feed).toList();
+    LoadReceipt replay = feed("replay", changes);
+    assertHinders(replay, loads.getFirst());
+    assertHinders(replay, loads.getLast());
+  }
+
+  @Test
+  void rowsThatLostToALoadAreTakenIfThatIsUndoneBeforeTheCommit() {
+    LoadReceipt first = feed(put(1, 9, 0));
+    beforeFirstCommit = () -> undo(first);
+    feed(put(1, 5, 1));
+    LoadReceipt second = feed(put(2, 9, 0));
+    beforeFirstCommit = () -> undo(second);
+    assertEquals(List.of(2L, 0L, 0L, 0L), counts(feed(put(2, 5, 1), put(3, 5, 1))));
+    assertHolds(Map.of(1, 1, 2, 1, 3, 1));
+  }
+
   @Test
   void aKeyIsRepeatedWithTheSameRowsWhateverHasWon() {
     feed(put(1, 9, 0));

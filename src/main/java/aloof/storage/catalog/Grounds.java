@@ -1,0 +1,41 @@
+package aloof.storage.catalog;
+
+import aloof.proto.LoadGrounds;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Sets;
+import java.util.Collection;
+import java.util.List;
+
+/**
+ * The changes for which a versioned load has passed over rows. Those rows are stored nowhere, so
+ * none of these changes may be taken back, or put back, while the load stands.
+ */
+public final class Grounds {
+  /** The catalog keeps tens of thousands of receipts in memory. */
+  private static final int MOST_LISTED = 32;
+
+  private Grounds() {}
+
+  public static LoadGrounds of(Iterable<Long> positions) {
+    return bounded(positions, 0);
+  }
+
+  public static LoadGrounds union(LoadGrounds a, LoadGrounds b) {
+    return bounded(
+        Iterables.concat(a.getPositionsList(), b.getPositionsList()),
+        Math.max(a.getAllUpTo(), b.getAllUpTo()));
+  }
+
+  private static LoadGrounds bounded(Iterable<Long> positions, long allUpTo) {
+    List<Long> falling = List.copyOf(Sets.newTreeSet(positions).tailSet(allUpTo, false).reversed());
+    return LoadGrounds.newBuilder()
+        .addAllPositions(Iterables.limit(falling, MOST_LISTED))
+        .setAllUpTo(falling.size() > MOST_LISTED ? falling.get(MOST_LISTED) : allUpTo)
+        .build();
+  }
+
+  public static boolean includeAny(LoadGrounds grounds, Collection<Long> positions) {
+    return positions.stream()
+        .anyMatch(at -> at <= grounds.getAllUpTo() || grounds.getPositionsList().contains(at));
+  }
+}
