@@ -1,8 +1,8 @@
 package aloof.ingest;
 
-import aloof.ingest.table.Operations;
 import aloof.ingest.table.BadCell;
 import aloof.ingest.table.NumberText;
+import aloof.ingest.table.Operations;
 import aloof.ingest.table.Values;
 import aloof.model.Schema;
 import aloof.model.Transform;

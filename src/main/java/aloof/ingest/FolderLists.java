@@ -52,7 +52,9 @@ final class FolderLists {
       for (List<Manifest> ofOneKind : manifestsIn(folder)) {
         for (Manifest manifest : ofOneKind) {
           requireListed(manifest);
-          manifest.checksums.stream().filter(sum -> files.contains(sum.file())).forEach(Checksum::verify);
+          manifest.checksums.stream()
+              .filter(sum -> files.contains(sum.file()))
+              .forEach(Checksum::verify);
         }
         refuseUnlisted(folder, ofOneKind);
       }

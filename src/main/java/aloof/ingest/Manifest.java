@@ -1,6 +1,5 @@
 package aloof.ingest;
 
-import com.google.common.collect.HashBasedTable;
 import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -9,12 +8,12 @@ import aloof.ingest.table.FileErrors;
 import aloof.model.Refusal;
 import com.google.common.base.Ascii;
 import com.google.common.base.Splitter;
+import com.google.common.collect.HashBasedTable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -231,7 +230,10 @@ final class Manifest {
     Optional<Path> named = find(text);
     // A lost subfolder's file would pass for its namesake, as the end of a longer path.
     List<Path> earlier =
-        named.filter(FolderRules::mayHoldRows).map(found -> spellings.put(column, found, places(text))).orElse(null);
+        named
+            .filter(FolderRules::mayHoldRows)
+            .map(found -> spellings.put(column, found, places(text)))
+            .orElse(null);
     if (earlier != null && !earlier.equals(places(text))) {
       throw new Refusal(
           "%s lists %s and another file of that name, and one is missing; copy the whole export, or name the files to load."

@@ -1,21 +1,19 @@
 package aloof.ingest;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
-import aloof.ingest.table.BadCell;
-import aloof.ingest.table.Ids;
-import aloof.ingest.table.ColumnMap;
-import aloof.ingest.table.RowBlock;
-import aloof.ingest.table.ColumnCells;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import aloof.ingest.sql.SqlSource;
 import aloof.ingest.sql.SqlTable;
+import aloof.ingest.table.BadCell;
+import aloof.ingest.table.ColumnCells;
+import aloof.ingest.table.ColumnMap;
+import aloof.ingest.table.Ids;
 import aloof.ingest.table.Listener;
 import aloof.ingest.table.ReadOptions;
+import aloof.ingest.table.RowBlock;
 import aloof.model.Attributes;
 import aloof.model.Schema;
 import aloof.storage.piece.Batch;
@@ -30,6 +28,8 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AttributesTest {
   private static final Schema SCHEMA =
@@ -126,7 +126,16 @@ class AttributesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"6.759649826438453e+18", "4.11111e+015", "6.759649826438453E18", "6759649826438453248.0", "4,11111E+15 ", "-6.75965E+18", "4e+15"})
+  @ValueSource(
+      strings = {
+        "6.759649826438453e+18",
+        "4.11111e+015",
+        "6.759649826438453E18",
+        "6759649826438453248.0",
+        "4,11111E+15 ",
+        "-6.75965E+18",
+        "4e+15"
+      })
   void aRoundedNumberIsABadRowInAnySpellingAndSource(String card) {
     Scanned.assertRefused("lost digits", () -> read("id,a,b,card\n1,1,2,\"" + card + "\"\n", null));
     assertThrows(BadCell.class, () -> Ids.text(card.strip(), false));

@@ -1,15 +1,15 @@
 package aloof.ingest;
 
-import java.security.MessageDigest;
-import java.util.HexFormat;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static aloof.ingest.Scanned.assertRefused;
 import static java.nio.charset.StandardCharsets.UTF_16LE;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;

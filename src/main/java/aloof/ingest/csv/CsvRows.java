@@ -67,7 +67,9 @@ final class CsvRows {
     }
   }
 
-  /** Each of several joined files may have a byte-order mark, after which a quote opens no field. */
+  /**
+   * Each of several joined files may have a byte-order mark, after which a quote opens no field.
+   */
   private static String withoutMarks(String chunk) {
     return chunk.indexOf('\ufeff') < 0 ? chunk : chunk.replaceAll("(?m)^\ufeff", "");
   }

@@ -22,7 +22,8 @@ public final class Ids {
   /** Without its sign, as in 12e45, it may be a code in hex. */
   private static final Pattern SIGNED_EXPONENT = Pattern.compile("-?\\d([.,]\\d+)?[eE]\\+\\d{2,3}");
 
-  private static final Pattern AS_FLOAT = Pattern.compile("-?(\\d+[.,]0+|\\d\\.\\d+[eE]\\+?\\d{1,3})");
+  private static final Pattern AS_FLOAT =
+      Pattern.compile("-?(\\d+[.,]0+|\\d\\.\\d+[eE]\\+?\\d{1,3})");
 
   private static final CharMatcher MARK_OR_PLUS = CharMatcher.anyOf(".,+").precomputed();
   private static final int MAX_FLOAT_CHARS = 255;
