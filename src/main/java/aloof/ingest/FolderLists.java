@@ -53,7 +53,7 @@ final class FolderLists {
         for (Manifest manifest : ofOneKind) {
           requireListed(manifest);
           manifest.checksums.stream()
-              .filter(sum -> files.contains(sum.file()))
+              .filter(sum -> files.contains(sum.subject()))
               .forEach(Checksum::verify);
         }
         refuseUnlisted(folder, ofOneKind);
