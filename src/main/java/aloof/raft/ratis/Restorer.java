@@ -12,6 +12,7 @@ import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -65,11 +66,22 @@ final class Restorer implements StateMachine {
 
   private void stage(BackupPart part) {
     machines.all().values().forEach(StateMachine::requireEmpty);
-    String name = hex(part.getDigest());
-    ByteString before = staged().read(name).orElse(ByteString.EMPTY);
-    if (part.getOffset() == before.size()) {
-      staged().put(name, before.concat(part.getBytes()));
+    List<String> parts = staged().names(hex(part.getDigest()));
+    if (part.getOffset() == (parts.isEmpty() ? 0 : endOf(parts.getLast()))) {
+      staged().put(nameOf(part), part.getBytes());
     }
+  }
+
+  /** A file's first part has its digest for a name. The others sort after it by their offsets. */
+  private static String nameOf(BackupPart part) {
+    return hex(part.getDigest())
+        + (part.getOffset() == 0 ? "" : "+" + HexFormat.of().toHexDigits((long) part.getOffset()));
+  }
+
+  private long endOf(String part) {
+    int plus = part.indexOf('+');
+    long offset = plus < 0 ? 0 : HexFormat.fromHexDigitsToLong(part.substring(plus + 1));
+    return offset + staged().read(part).orElseThrow().size();
   }
 
   private void finish(RestoreCommand.Finish finish) throws InvalidProtocolBufferException {
@@ -78,13 +90,11 @@ final class Restorer implements StateMachine {
     }
     Map<String, StateMachine> all = machines.all();
     all.values().forEach(StateMachine::requireEmpty);
-    requireStaged(finish.getState());
-    RaftSnapshot backup =
-        RaftSnapshot.parseFrom(staged().read(hex(finish.getState())).orElseThrow());
+    RaftSnapshot backup = RaftSnapshot.parseFrom(whole(finish.getState()));
     if (backup.getFiles().getNamesCount() != backup.getFiles().getDigestsCount()) {
       throw new InvalidProtocolBufferException("Each file needs a digest.");
     }
-    backup.getFiles().getDigestsList().forEach(this::requireStaged);
+    backup.getFiles().getDigestsList().forEach(this::join);
     Map<String, ByteString> merged = new TreeMap<>();
     new TreeMap<>(backup.getMachinesMap())
         .forEach((name, saved) -> merged.put(name, merge(name, all.get(name), saved)));
@@ -106,10 +116,25 @@ final class Restorer implements StateMachine {
     }
   }
 
-  private void requireStaged(ByteString digest) {
-    HashCode held = machines.files().digest(NAME + "/" + hex(digest));
-    if (held == null || !held.toString().equals(hex(digest))) {
+  private ByteString whole(ByteString digest) {
+    List<ByteString> parts =
+        staged().names(hex(digest)).stream()
+            .map(part -> staged().read(part).orElseThrow())
+            .toList();
+    ByteString whole = ByteString.copyFrom(parts);
+    if (parts.isEmpty() || !BackupService.digest(whole).equals(digest)) {
       throw new Refusal("Part of the backup has not arrived. Restore it again.");
+    }
+    return whole;
+  }
+
+  /** Makes one file of a bulk file's parts. */
+  private void join(ByteString digest) {
+    HashCode first = machines.files().digest(NAME + "/" + hex(digest));
+    if (first == null || !first.toString().equals(hex(digest))) {
+      ByteString whole = whole(digest);
+      staged().names(hex(digest)).forEach(staged()::delete);
+      staged().put(hex(digest), whole);
     }
   }
 

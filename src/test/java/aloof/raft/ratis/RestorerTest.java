@@ -18,6 +18,7 @@ import aloof.raft.FeatureLevel;
 import aloof.raft.ratis.TestRaftGroup.Node;
 import aloof.web.state.Tokens;
 import aloof.web.state.WebState;
+import com.google.common.io.MoreFiles;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -25,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -91,6 +93,31 @@ final class RestorerTest {
             web.get().accounts, level, nothing.build().toByteString(), TestRaftGroup.PATIENCE);
       }
       return web.get().accounts.byHash(hash).isPresent();
+    }
+  }
+
+  @Test
+  void aStagedStateTakesItsOwnSizeOnDisk() throws IOException {
+    try (TestRaftGroup group = new TestRaftGroup(root, "a").up()) {
+      Node node = group.leader();
+      node.add(IntStream.range(0, 5000).boxed().toList().toString().replace(" ", ""));
+      List<String> saved = node.read();
+      ByteString state = node.log.machines().save().toByteString();
+      node.add("later");
+      for (int from = 0; from < state.size(); from += 1000) {
+        stage(node, state, from, Math.min(from + 1000, state.size()));
+      }
+      assertEquals(
+          state.size(),
+          MoreFiles.listFiles(group.folder("a").resolve("files")).stream()
+              .mapToLong(file -> file.toFile().length())
+              .sum());
+
+      // The parts outlast a snapshot.
+      group.stop("a");
+      var finish = RestoreCommand.Finish.newBuilder().setState(BackupService.digest(state));
+      send(group.up().leader(), RestoreCommand.newBuilder().setFinish(finish.setKey(7)));
+      assertEquals(saved, group.leader().read());
     }
   }
 
