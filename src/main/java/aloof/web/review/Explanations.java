@@ -11,15 +11,12 @@ import aloof.proto.StandingQuestion;
 import aloof.task.Scheduler;
 import aloof.web.http.Problem;
 import com.fasterxml.jackson.annotation.JsonTypeName;
-import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
 import io.helidon.http.Status;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
@@ -33,7 +30,6 @@ public final class Explanations {
   /** A list's own records past this many are explained one by one, when they are opened. */
   static final int PER_LIST = 2000;
 
-  private static final Duration RETRY = Duration.ofSeconds(5);
   private static final int LOOKUPS_AT_ONCE = 4;
 
   public interface Explainer {
@@ -57,63 +53,40 @@ public final class Explanations {
       return state == State.READY;
     }
 
+    /** About its size on the heap. */
+    long bytes() {
+      return byId.values().stream().mapToLong(each -> 256L + each.getSerializedSize()).sum();
+    }
+
     static Found unavailable(String reason) {
       return new Found(State.UNAVAILABLE, reason, Map.of());
     }
   }
 
-  private record Ended(Found found, long nanos) {}
-
   /** A snapshot's records never change, so runs with the same list share one search. */
   private record Key(long snapshot, StandingQuestion question, String digest) {}
 
   private final Explainer explainer;
-  private final Scheduler scheduler;
   private final Semaphore lookups = new Semaphore(LOOKUPS_AT_ONCE);
-
-  private final Cache<Key, CompletableFuture<Ended>> searches =
-      CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(4).build();
+  private final SharedWork<Key, Found> searches;
 
   public Explanations(Explainer explainer, Scheduler scheduler) {
     this.explainer = explainer;
-    this.scheduler = scheduler;
+    searches = new SharedWork<>("explain", scheduler, found -> !found.ready(), Found::bytes);
   }
 
   /** Starts the search if need be, and waits for it no longer than {@code patience}. */
   Found ofList(RunRecord run, Supplier<List<RecordId>> ownIds, Duration patience) {
     Question question = run.getQuestion();
     Key key = new Key(question.getSnapshot(), StandingQuestions.whole(question), run.getDigest());
-    CompletableFuture<Ended> search =
-        searches
-            .asMap()
-            .compute(key, (_, old) -> worthKeeping(old) ? old : start(question, ownIds));
-    if (patience.isPositive()) {
-      scheduler.await(search, patience);
-    }
-    return search.isDone() ? scheduler.join(search).found() : Found.PENDING;
-  }
-
-  /** A failure is kept for a moment, so that readers learn of it and can't set off a storm. */
-  private boolean worthKeeping(@Nullable CompletableFuture<Ended> search) {
-    if (search == null || !search.isDone()) {
-      return search != null;
-    }
-    Ended ended = search.join();
-    return ended.found().ready() || scheduler.nanos() - ended.nanos() < RETRY.toNanos();
-  }
-
-  private CompletableFuture<Ended> start(Question question, Supplier<List<RecordId>> ownIds) {
-    return scheduler.fork(
-        "explain",
-        () -> {
-          List<RecordId> ids = ownIds.get().stream().limit(PER_LIST).toList();
-          return new Ended(search(question, ids), scheduler.nanos());
-        });
+    return searches
+        .get(key, () -> search(question, ownIds.get().stream().limit(PER_LIST).toList()), patience)
+        .orElse(Found.PENDING);
   }
 
   /** Drops the values of retired snapshots, whose deleted records must be gone everywhere. */
   void forget(LongPredicate retired) {
-    searches.asMap().keySet().removeIf(key -> retired.test(key.snapshot));
+    searches.forget(key -> retired.test(key.snapshot));
   }
 
   /** Searches for one record now. */

@@ -6,11 +6,10 @@ import aloof.storage.load.BankClient;
 import aloof.storage.load.StoredRecords;
 import aloof.task.Scheduler;
 import aloof.web.review.Reviews.Compared;
-import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.ImmutableDoubleArray;
+import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
@@ -18,8 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +26,6 @@ import org.jspecify.annotations.Nullable;
  * looks, and in the background, so that the list can be read while the nodes don't answer.
  */
 public final class ListedRecords {
-  private static final Duration RETRY = Duration.ofSeconds(5);
   private static final int IDS_AT_ONCE = 500;
 
   /**
@@ -39,61 +35,54 @@ public final class ListedRecords {
   record Details(
       @Nullable Instant time,
       Map<String, String> attributes,
-      @Nullable ImmutableDoubleArray values) {}
+      @Nullable ImmutableDoubleArray values) {
+    /** About its size on the heap. */
+    long bytes() {
+      return 160 + 96L * attributes.size() + (values == null ? 0 : 8L * values.length());
+    }
+  }
 
   private record Key(Reviews.Key list, long snapshot) {}
 
-  private record Fetch(CompletableFuture<Map<RecordId, Details>> found, long startNanos) {}
-
   private final BankClient bank;
-  private final Scheduler scheduler;
-  private final Cache<Key, Fetch> fetches =
-      CacheBuilder.newBuilder()
-          .concurrencyLevel(1)
-          .maximumSize(8)
-          .expireAfterAccess(Duration.ofHours(1))
-          .build();
+  private final SharedWork<Key, Optional<Map<RecordId, Details>>> fetches;
 
   public ListedRecords(BankClient bank, Scheduler scheduler) {
     this.bank = bank;
-    this.scheduler = scheduler;
+    fetches =
+        new SharedWork<>(
+            "fetch listed",
+            scheduler,
+            Optional::isEmpty,
+            found -> found.orElse(Map.of()).values().stream().mapToLong(Details::bytes).sum());
   }
 
   /** Empty unless they come within {@code patience} of the fetch's start. */
   Optional<Map<RecordId, Details>> of(
       Compared list, Supplier<List<RecordId>> ownIds, List<String> features, Duration patience) {
     var key = new Key(list.key(), list.snapshot());
-    Fetch fetch =
-        fetches
-            .asMap()
-            .compute(
-                key,
-                (_, old) ->
-                    worthKeeping(old)
-                        ? old
-                        : new Fetch(
-                            scheduler.fork(
-                                "fetch listed", () -> fetch(key.snapshot, ownIds.get(), features)),
-                            scheduler.nanos()));
-    Duration left = patience.minusNanos(scheduler.nanos() - fetch.startNanos);
-    if (left.isPositive()) {
-      scheduler.await(fetch.found, left);
-    }
-    return fetch.found.state() == Future.State.SUCCESS
-        ? Optional.of(fetch.found.resultNow())
-        : Optional.empty();
+    return fetches
+        .get(
+            key,
+            () -> tryFetch(key.snapshot, ownIds.get(), features),
+            patience.minus(fetches.age(key)))
+        .flatMap(found -> found);
   }
 
-  /** A failure is kept for a moment, so that readers can't set off a storm. */
-  private boolean worthKeeping(@Nullable Fetch fetch) {
-    return fetch != null
-        && (!fetch.found.isCompletedExceptionally()
-            || scheduler.nanos() - fetch.startNanos < RETRY.toNanos());
+  private Optional<Map<RecordId, Details>> tryFetch(
+      long snapshot, List<RecordId> ids, List<String> features) {
+    try {
+      return Optional.of(fetch(snapshot, ids, features));
+    } catch (RuntimeException e) {
+      // The list is still worth reading without them.
+      System.getLogger("aloof.web").log(Level.WARNING, "Listed records can't be read: " + e);
+      return Optional.empty();
+    }
   }
 
   /** Drops those of retired snapshots, whose deleted records must be gone everywhere. */
   void forget(LongPredicate retired) {
-    fetches.asMap().keySet().removeIf(key -> retired.test(key.snapshot));
+    fetches.forget(key -> retired.test(key.snapshot));
   }
 
   Map<RecordId, Details> fetch(long snapshot, List<RecordId> ids, List<String> features) {

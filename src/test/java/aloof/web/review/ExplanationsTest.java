@@ -12,6 +12,7 @@ import aloof.sim.SimProcess;
 import aloof.sim.Simulation;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class ExplanationsTest {
@@ -35,9 +36,13 @@ class ExplanationsTest {
 
   /** Reads as the list does, and checks that it took no time. */
   private Explanations.Found read(long run) {
+    return read(run, 1);
+  }
+
+  private Explanations.Found read(long run, long snapshot) {
     RunRecord list =
         RunRecord.newBuilder()
-            .setQuestion(Question.newBuilder().setRun(run).setSnapshot(1))
+            .setQuestion(Question.newBuilder().setRun(run).setSnapshot(snapshot))
             .build();
     var found =
         member.fork("read", () -> explanations.ofList(list, () -> List.of(ID), Duration.ZERO));
@@ -52,6 +57,20 @@ class ExplanationsTest {
     simulation.runFor(SEARCH.multipliedBy(2));
     assertTrue(read(2).byId().containsKey(ID));
     assertEquals(1, searches);
+  }
+
+  @Test
+  void manyOpenListsAreSearchedOnceEachAndFourAtATime() {
+    int lists = 16;
+    for (int turn = 1; turn <= lists / 4; turn++) {
+      for (int poll = 0; poll < 3; poll++) {
+        LongStream.rangeClosed(1, lists).forEach(run -> read(run, run));
+      }
+      simulation.runFor(SEARCH.plusSeconds(1));
+      assertEquals(4 * turn, searches);
+    }
+    assertTrue(LongStream.rangeClosed(1, lists).allMatch(run -> read(run, run).ready()));
+    assertEquals(lists, searches);
   }
 
   @Test
