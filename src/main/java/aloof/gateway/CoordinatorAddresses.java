@@ -7,6 +7,7 @@ import aloof.proto.Seating;
 import aloof.raft.FeatureLevel;
 import aloof.raft.ReplicatedLog;
 import aloof.raft.ValueMachine;
+import aloof.raft.membership.RaftConfig;
 import aloof.raft.membership.Seats;
 import aloof.rpc.Method;
 import aloof.rpc.Role;
@@ -35,7 +36,6 @@ public final class CoordinatorAddresses extends ValueMachine {
           Set.of(Role.GATEWAY));
 
   private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(10);
-  private static final int MOST_COORDINATORS = 3;
   private static final Pattern ADDRESS =
       Pattern.compile("([A-Za-z0-9.-]{1,253}|\\[[0-9A-Fa-f:.]{2,45}]):[0-9]{1,5}");
 
@@ -73,7 +73,7 @@ public final class CoordinatorAddresses extends ValueMachine {
    * @param fromLeader whether to take it whatever its version, since a restored ledger counts anew
    */
   void note(Seating seating, boolean fromLeader) {
-    if (seating.getHoldersCount() > MOST_COORDINATORS
+    if (seating.getHoldersCount() > RaftConfig.MOST_MEMBERS
         || !moved(seating).stream()
             .map(SeatHolder::getAddress)
             .allMatch(CoordinatorAddresses::isAddress)) {

@@ -31,6 +31,13 @@ class CoordinatorAddressesTest {
   }
 
   @Test
+  void aMoveAmongFiveIsFollowed() {
+    CoordinatorAddresses bank = bank("old:1");
+    bank.note(move(foundedAt("old:1", "old:2", "old:3", "old:4", "old:5"), 4, "new:5"), true);
+    assertEquals(List.of("new:5", "old:1"), bank.addresses());
+  }
+
+  @Test
   void aMoveOutlastsTheLedgersRestore() {
     CoordinatorAddresses bank = bankThatFollowedAMove();
     Seating restored = foundedAt("new:1", "old:2");

@@ -17,6 +17,8 @@ import java.util.List;
  */
 public record RaftConfig(
     Role role, Seats seats, SeatHolder holder, int seat, Path folder, int supportedLevel) {
+  public static final int MOST_MEMBERS = 5;
+
   /** For a member of a group as it was founded. */
   public RaftConfig(Role role, String self, List<Member> members, Path folder) {
     this(
@@ -38,7 +40,9 @@ public record RaftConfig(
   public static int seatOf(Seating seating, String name) {
     List<String> names =
         seating.getHoldersList().stream().map(SeatHolder::getName).distinct().toList();
-    if (names.size() != seating.getHoldersCount() || names.size() > 5 || !names.contains(name)) {
+    if (names.size() != seating.getHoldersCount()
+        || names.size() > MOST_MEMBERS
+        || !names.contains(name)) {
       throw new Refusal(
           "A Raft group needs 1 to 5 members with distinct names, " + name + " among them.");
     }
