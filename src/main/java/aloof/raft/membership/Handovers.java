@@ -41,6 +41,8 @@ public final class Handovers implements StateMachine {
   public static Seating next(Seating current, int seat, Member successor) {
     var next = current.toBuilder().setVersion(current.getVersion() + 1);
     next.getHoldersBuilder(seat)
+        .clear()
+        .setPredecessor(current.getHolders(seat).getAddress())
         .setName(successor.name())
         .setAddress(successor.address())
         .setSince(next.getVersion());

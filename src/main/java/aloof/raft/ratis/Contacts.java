@@ -1,9 +1,13 @@
 package aloof.raft.ratis;
 
+import static com.google.common.collect.ImmutableSet.toImmutableSet;
+
 import aloof.proto.RaftStanding;
 import aloof.raft.membership.MemberCalls;
+import com.google.common.collect.Sets;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +45,10 @@ final class Contacts {
       return failed - answered >= FAILURES;
     }
 
+    synchronized boolean misses(Contact other) {
+      return standing.getCannotCallList().contains(other.seat);
+    }
+
     synchronized boolean votesAnd(Predicate<RaftStanding> state, long ping) {
       return answered >= ping && standing.getVoting() && state.test(standing);
     }
@@ -69,9 +77,15 @@ final class Contacts {
   }
 
   /**
-   * Whether the last ping found that the others vote, are a majority, and are all in this state.
+   * Whether the last ping found a majority of the group that could do without this member: they
+   * vote, can all call each other, and are in this state.
    */
-  synchronized boolean allVoteAnd(Predicate<RaftStanding> state) {
-    return others.size() > 1 && others.stream().allMatch(other -> other.votesAnd(state, pings));
+  synchronized boolean couldElectAmong(Predicate<RaftStanding> state) {
+    Set<Contact> fit =
+        others.stream().filter(other -> other.votesAnd(state, pings)).collect(toImmutableSet());
+    int majority = (others.size() + 1) / 2 + 1;
+    return fit.size() >= majority
+        && Sets.combinations(fit, majority).stream()
+            .anyMatch(some -> some.stream().allMatch(one -> some.stream().noneMatch(one::misses)));
   }
 }

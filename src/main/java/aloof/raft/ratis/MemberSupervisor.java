@@ -57,9 +57,18 @@ final class MemberSupervisor implements AutoCloseable {
     this.scrubPause = scrubPause;
   }
 
-  void start() {
+  /**
+   * @param inherited stands in for the first comparison, if the folder holds all that it covers
+   */
+  void start(@Nullable VoteFloor inherited) {
     try {
-      scheduler.await(machines.reaching(open().replay()), Duration.ofMinutes(1));
+      Replica opened = open();
+      scheduler.await(machines.reaching(opened.replay()), Duration.ofMinutes(1));
+      if (inherited != null && inherited.allowsCandidateWith(opened.last())) {
+        // A seat is handed over only while all who stay vote.
+        joinedVoters = true;
+        opened.compared(inherited);
+      }
     } catch (IOException | UncheckedIOException e) {
       // Until then it is like a member with an empty folder.
       LOG.log(ERROR, "Raft failed and will be opened again: " + e);
@@ -75,6 +84,7 @@ final class MemberSupervisor implements AutoCloseable {
 
   private synchronized LogFolder folder() throws IOException {
     if (folder == null) {
+      FolderCopy.dropUnfinished(config.folder());
       folder = new LogFolder(config.folder(), config.size());
     }
     return folder;
@@ -117,7 +127,9 @@ final class MemberSupervisor implements AutoCloseable {
         if (open == null) {
           open = open();
         }
-        join(open);
+        if (!open.standing().getVoting()) {
+          join(open);
+        }
         watch(open);
       } catch (CancellationException _) {
         return;

@@ -61,6 +61,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
   private static final Duration SCRUB_PAUSE = Duration.ofMinutes(1);
 
   private final RaftConfig config;
+  private final Network network;
   private final Scheduler scheduler;
   private final LongSupplier socketBytes;
   private final MemberCalls peers;
@@ -75,6 +76,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
       ByteString.copyFrom(ClientId.randomId().toByteString().toByteArray());
   private final AtomicLong calls = new AtomicLong();
   private volatile @Nullable MemberSupervisor keeper;
+  private @Nullable VoteFloor inherited;
   private volatile long followedProcess;
   private volatile BooleanSupplier slowDisk = () -> false;
 
@@ -92,6 +94,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
       LongSupplier socketBytes,
       Consumer<String> stop) {
     this.config = config;
+    this.network = network;
     this.scheduler = scheduler;
     this.socketBytes = socketBytes;
     handovers = new Handovers(config.seats(), new RaftFolder(config.folder()));
@@ -157,14 +160,36 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
   void start(Duration scrubPause) {
     var started = new MemberSupervisor(config, machines, peers, scheduler, scrubPause, superseded);
     keeper = started;
-    started.start();
+    started.start(inherited);
     scheduler.keep("raise the level", this::raiseLevel);
     scheduler.keep("ping the members", this::keepInTouch);
     scheduler.keep("watch the leader", this::watchLeader);
   }
 
+  RaftConfig config() {
+    return config;
+  }
+
+  /** Lets this member start with the floor of the one whose folder it has just been given. */
+  void inherit(VoteFloor floor) {
+    inherited = floor;
+  }
+
+  /** See {@link Replica#promised}. */
+  Optional<RaftStanding> promised() {
+    return openReplica()
+        .flatMap(Replica::promised)
+        .map(standing -> standing.toBuilder().setFounding(handovers.founding()).build());
+  }
+
+  boolean othersVote() {
+    return peers.others().stream().allMatch(this::votes);
+  }
+
   private void watchLeader() {
+    CandidateWatch candidateWatch = new CandidateWatch();
     while (!scheduler.await(closed, LeaderWatch.TICK)) {
+      openReplica().ifPresent(candidateWatch::tick);
       openReplica().ifPresent(leaderWatch::tick);
     }
   }
@@ -184,11 +209,10 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
   }
 
   private Optional<String> whyOthersWouldLeadBetter() {
-    if (contacts.allVoteAnd(other -> other.getCannotCallList().equals(List.of(config.seat())))) {
-      return Optional.of("no other member can call it");
+    if (contacts.couldElectAmong(other -> other.getCannotCallList().contains(config.seat()))) {
+      return Optional.of("most other members can't call it");
     }
-    return isSlow()
-            && contacts.allVoteAnd(other -> !other.getSlow() && other.getCannotCallCount() == 0)
+    return isSlow() && contacts.couldElectAmong(other -> !other.getSlow())
         ? Optional.of(
             "its %s is slow, and the other members' are not"
                 .formatted(scheduler.isSlow() ? "machine" : "disk"))
@@ -266,7 +290,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
 
   /**
    * Gives a member's seat to another process, or to the same one at another address. Those who stay
-   * must all vote, since the successor gets its floor and its log from them.
+   * must all vote, since the successor depends on them if the {@link SeatTransfer} fails.
    */
   public void handOver(String member, Member successor) {
     if (!isFounded() && config.seats().current().getFounding() != 0) {
@@ -278,16 +302,20 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     if (peers.others().isEmpty()) {
       throw new Refusal(member + " is the only member. Stop it, and use aloof relocate.");
     }
-    Seating next = Handovers.next(current, seat, successor);
+    Seating.Builder next = Handovers.next(current, seat, successor).toBuilder();
     // Refuses a successor that has another seat.
-    RaftConfig.seatOf(next, successor.name());
+    RaftConfig.seatOf(next.build(), successor.name());
+    if (votes(seat)) {
+      var ticket = SeatTransfer.ticketOf(successor.address(), config.role(), network);
+      next.getHoldersBuilder(seat).setTicket(scheduler.join(ticket));
+    }
     for (int other = 0; other < config.size(); other++) {
       if (other != seat && !votes(other)) {
         throw new Unavailable(
             "%s can be replaced only while %s votes.".formatted(member, peers.name(other)));
       }
     }
-    submit(handovers, FeatureLevel.SECOND, next.toByteString(), ATTEMPT.multipliedBy(2));
+    submit(handovers, FeatureLevel.SIXTH, next.build().toByteString(), ATTEMPT.multipliedBy(2));
   }
 
   /** Gives the group's seating a founding, after which no other site's seating can replace it. */

@@ -9,11 +9,13 @@ import aloof.raft.membership.RaftConfig;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.proto.RaftProtos.TermIndexProto;
 import org.apache.ratis.protocol.ClientId;
@@ -40,6 +42,7 @@ final class Replica implements AutoCloseable {
   private final RaftServer.Division division;
   private final VoteGate gate;
   private final AtomicLong appends = new AtomicLong();
+  private final AtomicLong bids = new AtomicLong();
   private volatile @Nullable VoteFloor floor;
   private volatile long abstainsUntil = System.nanoTime();
 
@@ -137,6 +140,14 @@ final class Replica implements AutoCloseable {
         .build();
   }
 
+  /**
+   * The standing of a member that votes. It then covers every vote and acknowledgement that this
+   * seat has given, also before this life.
+   */
+  Optional<RaftStanding> promised() {
+    return Optional.of(standing()).filter(RaftStanding::getVoting);
+  }
+
   long leaderTerm() {
     DivisionInfo info = division.getInfo();
     long term = info.getCurrentTerm();
@@ -159,17 +170,49 @@ final class Replica implements AutoCloseable {
     // Ratis takes this request only in the name of the leader that it knows, if it knows one.
     RaftPeerId sender =
         Objects.requireNonNullElse(division.getInfo().getLeaderId(), server.getId());
-    server.startLeaderElection(
-        StartLeaderElectionRequestProto.newBuilder()
-            .setServerRequest(
-                RaftRpcRequestProto.newBuilder()
-                    .setRequestorId(sender.toByteString())
-                    .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(RatisSettings.GROUP)))
-            .setLeaderLastEntry(
-                TermIndexProto.newBuilder()
-                    .setTerm(last.term())
-                    .setIndex(Math.max(0, last.index())))
+    try {
+      server.startLeaderElection(
+          StartLeaderElectionRequestProto.newBuilder()
+              .setServerRequest(from(sender))
+              .setLeaderLastEntry(
+                  TermIndexProto.newBuilder()
+                      .setTerm(last.term())
+                      .setIndex(Math.max(0, last.index())))
+              .build());
+    } catch (IllegalStateException e) {
+      throw new IOException("The next term can't be written.", e);
+    }
+  }
+
+  void noteBid() {
+    bids.incrementAndGet();
+  }
+
+  /** Rises whenever this member asks for a vote. */
+  long bids() {
+    return bids.get();
+  }
+
+  boolean isCandidate() {
+    return division.getInfo().isCandidate();
+  }
+
+  /**
+   * Makes a candidate a follower, which stands again after its timeout. Ratis does that at a bid of
+   * the one that it has voted for, so this is a bid to itself in the term that it has.
+   */
+  void withdraw() throws IOException {
+    server.requestVote(
+        RequestVoteRequestProto.newBuilder()
+            .setServerRequest(from(server.getId()))
+            .setCandidateTerm(division.getInfo().getCurrentTerm())
             .build());
+  }
+
+  private static RaftRpcRequestProto.Builder from(RaftPeerId sender) {
+    return RaftRpcRequestProto.newBuilder()
+        .setRequestorId(sender.toByteString())
+        .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(RatisSettings.GROUP));
   }
 
   /** Steps down, and doesn't stand for a while. */

@@ -136,7 +136,8 @@ final class Transport implements RaftServerRpc, ServerFactory {
   @Override
   public RequestVoteReplyProto requestVote(RequestVoteRequestProto bid) throws IOException {
     VoteGate gate = replica.gate();
-    if (replica.abstains() || !gate.allows(bid)) {
+    replica.noteBid();
+    if (replica.abstains() || !gate.allowsOwn(bid)) {
       return gate.reject(bid);
     }
     return IOUtils.getFromFuture(

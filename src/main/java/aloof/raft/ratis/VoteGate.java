@@ -25,6 +25,9 @@ final class VoteGate {
   private final RaftServer server;
   private final SnapshotFiles snapshots;
 
+  /** The last term in which a peer got this member's vote. Guarded by this. */
+  private long votedIn;
+
   VoteGate(Replica replica, RaftServer server, SnapshotFiles snapshots) {
     this.replica = replica;
     this.server = server;
@@ -32,12 +35,20 @@ final class VoteGate {
   }
 
   /** Whether the floor lets this bid win, be it a peer's or this member's own. */
-  boolean allows(RequestVoteRequestProto bid) {
+  private boolean allows(RequestVoteRequestProto bid) {
     VoteFloor floor = replica.floor();
     LogPosition last = LogPosition.of(bid.getCandidateLastEntry());
     // A pre-vote names the term before the one that it would contest.
     return floor.allowsElectionIn(bid.getCandidateTerm() + (bid.getPreVote() ? 1 : 0))
         && floor.allowsCandidateWith(last);
+  }
+
+  /**
+   * Ratis raises a candidate's term outside its lock (RATIS-2761), so it may stand in a term in
+   * which it is just voting for another.
+   */
+  synchronized boolean allowsOwn(RequestVoteRequestProto bid) {
+    return allows(bid) && (bid.getPreVote() || bid.getCandidateTerm() > votedIn);
   }
 
   /** A "no" that names the floor's term, which moves a candidate behind it up to that term. */
@@ -56,7 +67,11 @@ final class VoteGate {
     // Ratis ignores votes from empty logs, its own partial guard against lost disks. The floor
     // replaces that guard, so an empty member reports the log that it vouches for.
     LogPosition vouched = replica.last().max(replica.floor().log());
-    return server.requestVote(bid).toBuilder()
+    RequestVoteReplyProto reply = server.requestVote(bid);
+    if (reply.getServerReply().getSuccess() && !bid.getPreVote()) {
+      votedIn = bid.getCandidateTerm();
+    }
+    return reply.toBuilder()
         .setLastEntry(TermIndexProto.newBuilder().setTerm(vouched.term()).setIndex(vouched.index()))
         .build();
   }

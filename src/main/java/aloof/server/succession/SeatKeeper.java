@@ -2,6 +2,7 @@ package aloof.server.succession;
 
 import aloof.proto.SeatHolder;
 import aloof.proto.Seating;
+import aloof.raft.ratis.SeatTransfer;
 import aloof.server.monitoring.Metrics;
 import aloof.server.monitoring.Readiness;
 import aloof.server.process.ProcessContext;
@@ -26,21 +27,24 @@ public final class SeatKeeper {
   public record Duties(
       Runnable start, Supplier<Optional<String>> lacking, Consumer<Metrics> metrics) {}
 
-  private record Seated(HeldSeat seat, Duties duties) {
-    void start() {
-      seat.log.start();
-      duties.start().run();
-    }
-  }
+  private record Seated(HeldSeat seat, Duties duties) {}
 
   private final ProcessContext context;
   private final Function<HeldSeat, Duties> assemble;
+  private final SeatTransfer transfer;
   private volatile @Nullable Seated seated;
 
   /** Takes the seat that the process has now, if any, and starts nothing. */
   public SeatKeeper(ProcessContext context, Function<HeldSeat, Duties> assemble) {
     this.context = context;
     this.assemble = assemble;
+    transfer =
+        new SeatTransfer(
+            context.self.role(),
+            context.seats,
+            context.network,
+            context.endpoint,
+            context.scheduler);
     if (context.seatIn(context.seats.current()).isPresent()) {
       context.awaitSeating();
     }
@@ -50,7 +54,7 @@ public final class SeatKeeper {
   }
 
   public void start() {
-    seated().ifPresent(Seated::start);
+    seated().ifPresent(this::begin);
     context.scheduler.start("seat", this::follow);
   }
 
@@ -82,6 +86,12 @@ public final class SeatKeeper {
     return new Seated(seat, assemble.apply(seat));
   }
 
+  private void begin(Seated now) {
+    transfer.take(now.seat().log);
+    now.seat().log.start();
+    now.duties().start().run();
+  }
+
   private void follow() {
     try {
       while (true) {
@@ -95,7 +105,7 @@ public final class SeatKeeper {
             LOG.log(Level.INFO, "Takes a seat in its Raft group.");
             Seated now = sit(seating);
             seated = now;
-            now.start();
+            begin(now);
           }
         }
         if (given.isEmpty()) {
@@ -123,6 +133,6 @@ public final class SeatKeeper {
   private void leave(Seated was) {
     LOG.log(Level.INFO, "Leaves its seat in its Raft group.");
     seated = null;
-    was.seat().close();
+    transfer.leave(was.seat().log, was.seat()::close);
   }
 }

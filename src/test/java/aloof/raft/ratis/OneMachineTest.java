@@ -29,6 +29,22 @@ final class OneMachineTest {
   }
 
   @Test
+  void aLeaderOfFiveGivesWayWhileAnotherMemberIsDown() throws IOException {
+    try (TestRaftGroup group = new TestRaftGroup(root, "v", "w", "x", "y", "z").up()) {
+      List<String> followers = group.followers();
+      var leader = group.leader();
+      group.kill(followers.getLast());
+      group.deaf.add(leader.name);
+      assertDoesNotThrow(() -> group.node(followers.getFirst()).add("word"));
+
+      group.deaf.clear();
+      var slow = group.leader();
+      slow.log.watchDisk(() -> true);
+      group.eventually("another leader", () -> !group.leader().equals(slow));
+    }
+  }
+
+  @Test
   void aLeaderWithASlowDiskGivesWayOnlyToFasterOnes() {
     try (TestRaftGroup group = new TestRaftGroup(root, "x", "y", "z").up()) {
       var leader = group.leader();

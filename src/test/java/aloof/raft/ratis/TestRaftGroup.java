@@ -4,11 +4,13 @@ import static org.junit.jupiter.api.Assertions.fail;
 
 import aloof.model.Refusal;
 import aloof.model.Unavailable;
+import aloof.proto.RaftCall;
 import aloof.proto.Seating;
 import aloof.raft.Drawer;
 import aloof.raft.FeatureLevel;
 import aloof.raft.Words;
 import aloof.raft.membership.Member;
+import aloof.raft.membership.MemberCalls;
 import aloof.raft.membership.RaftConfig;
 import aloof.raft.membership.SeatGossip;
 import aloof.raft.membership.Seats;
@@ -40,6 +42,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 
 /** Real Ratis servers on real folders, joined by a network in memory whose links can be cut. */
 public final class TestRaftGroup implements AutoCloseable {
@@ -59,6 +62,7 @@ public final class TestRaftGroup implements AutoCloseable {
   volatile Consumer<RatisLog> equip = _ -> {};
 
   private final Path root;
+  private final Map<String, Host> hosts = new ConcurrentHashMap<>();
   private final Map<String, Node> running = new ConcurrentHashMap<>();
   private final Set<List<String>> cuts = ConcurrentHashMap.newKeySet();
   private final Set<String> muted = ConcurrentHashMap.newKeySet();
@@ -66,58 +70,28 @@ public final class TestRaftGroup implements AutoCloseable {
   /** Members whose port takes no calls. Their own calls work. */
   final Set<String> deaf = ConcurrentHashMap.newKeySet();
 
+  /** Members that hear from their leader, but whose disks take no entry. */
+  final Set<String> stalled = ConcurrentHashMap.newKeySet();
+
   /** From and to, the routes whose connections look refused. */
   final Set<List<String>> rejected = ConcurrentHashMap.newKeySet();
 
-  /** One life of a member's process. */
-  public final class Node implements Network, Endpoint {
-    public final String name;
-    final Words words = new Words("words");
-    final Words others = new Words("others");
+  /** One life of a process, with or without a seat. */
+  private final class Host implements Network, Endpoint {
+    final String name;
     final Seats seats = new Seats(names.stream().map(n -> new Member(n, n)).toList());
-    final SeatGossip gossip = new SeatGossip(seats, this);
-    public final RatisLog log;
-    public final Drawer drawer;
-    final CompletableFuture<String> stopped = new CompletableFuture<>();
+    final SeatTransfer transfer;
     private final Map<String, BiFunction<Caller, Message, Message>> handlers =
         new ConcurrentHashMap<>();
 
-    private Node(String name, Seating known) {
+    Host(String name) {
       this.name = name;
-      seats.learn(known);
-      RaftConfig config =
-          new RaftConfig(
-              Role.GATEWAY,
-              seats,
-              seats.current(),
-              name,
-              folder(name),
-              levels.getOrDefault(name, FeatureLevel.SUPPORTED));
-      log = new RatisLog(config, this, this, scheduler, () -> 0, stopped::complete);
-      drawer = new Drawer(log.files("drawer"));
-      log.register(drawer);
-      log.register(words);
-      log.register(others);
-      equip.accept(log);
-      gossip.serve(this, Role.GATEWAY, () -> !log.isFounded());
+      transfer = new SeatTransfer(Role.GATEWAY, seats, this, this, scheduler);
     }
 
     @Override
     public boolean refuses(String address) {
-      return !running.containsKey(address) || rejected.contains(List.of(name, address));
-    }
-
-    String add(String word) {
-      return add(word, PATIENCE);
-    }
-
-    String add(String word, Duration timeout) {
-      return log.submit(words, ByteString.copyFromUtf8(word), timeout).toStringUtf8();
-    }
-
-    public List<String> read() {
-      log.catchUp(PATIENCE);
-      return words.all();
+      return !hosts.containsKey(address) || rejected.contains(List.of(name, address));
     }
 
     @Override
@@ -139,13 +113,19 @@ public final class TestRaftGroup implements AutoCloseable {
                 if (isMuted(name) || deaf.contains(address)) {
                   throw new Unavailable("muted");
                 }
-                Node target = running.get(address);
-                if (target == null || !equals(running.get(name))) {
+                if (stalled.contains(address) && hasEntries(method, request)) {
+                  throw new Unavailable("stalled");
+                }
+                Host target = hosts.get(address);
+                if (target == null || !equals(hosts.get(name))) {
                   throw new Unavailable("down");
+                }
+                if (!target.handlers.containsKey(method.name())) {
+                  throw new Unavailable("no seat");
                 }
                 Caller caller = new Caller(Role.GATEWAY, "bank", name);
                 R reply = (R) target.handlers.get(method.name()).apply(caller, request);
-                if (!target.equals(running.get(address))) {
+                if (!target.equals(hosts.get(address))) {
                   throw new Unavailable("killed before it answered");
                 }
                 travel(address, name, timeout);
@@ -159,9 +139,63 @@ public final class TestRaftGroup implements AutoCloseable {
     }
   }
 
+  /** A process while it holds a seat. */
+  public final class Node {
+    public final String name;
+    final Words words = new Words("words");
+    final Words others = new Words("others");
+    final Seats seats;
+    final SeatGossip gossip;
+    public final RatisLog log;
+    public final Drawer drawer;
+    final CompletableFuture<String> stopped = new CompletableFuture<>();
+
+    private Node(Host host, Seating known) {
+      name = host.name;
+      seats = host.seats;
+      gossip = new SeatGossip(seats, host);
+      seats.learn(known);
+      RaftConfig config =
+          new RaftConfig(
+              Role.GATEWAY,
+              seats,
+              seats.current(),
+              name,
+              folder(name),
+              levels.getOrDefault(name, FeatureLevel.SUPPORTED));
+      log = new RatisLog(config, host, host, scheduler, () -> 0, stopped::complete);
+      drawer = new Drawer(log.files("drawer"));
+      log.register(drawer);
+      log.register(words);
+      log.register(others);
+      equip.accept(log);
+      gossip.serve(host, Role.GATEWAY, () -> !log.isFounded());
+    }
+
+    String add(String word) {
+      return add(word, PATIENCE);
+    }
+
+    String add(String word, Duration timeout) {
+      return log.submit(words, ByteString.copyFromUtf8(word), timeout).toStringUtf8();
+    }
+
+    public List<String> read() {
+      log.catchUp(PATIENCE);
+      return words.all();
+    }
+  }
+
   public TestRaftGroup(Path root, String... names) {
     this.root = root;
     this.names = List.of(names);
+  }
+
+  private static boolean hasEntries(Method<?, ?> method, Message request) throws IOException {
+    return method.name().equals(MemberCalls.APPEND.name())
+        && AppendEntriesRequestProto.parseFrom(((RaftCall) request).getRatis().toByteArray())
+                .getEntriesCount()
+            > 0;
   }
 
   private void travel(String from, String to, Duration timeout) {
@@ -187,10 +221,29 @@ public final class TestRaftGroup implements AutoCloseable {
   }
 
   Node start(String name, Seating known) {
-    Node node = new Node(name, known);
+    standBy(name);
+    return seat(name, known);
+  }
+
+  /** Starts a process without a seat. */
+  void standBy(String name) {
+    hosts.put(name, new Host(name));
+  }
+
+  /** Has a running process take its seat. */
+  Node seat(String name, Seating known) {
+    Node node = new Node(hosts.get(name), known);
     running.put(name, node);
+    hosts.get(name).transfer.take(node.log);
     node.log.start(scrubPause);
     return node;
+  }
+
+  /** Has a process leave the seat that it has lost, and run on. */
+  void unseat(String name, Seating known) {
+    Node node = running.remove(name);
+    node.seats.learn(known);
+    hosts.get(name).transfer.leave(node.log, node.log::close);
   }
 
   public Node node(String name) {
@@ -215,6 +268,7 @@ public final class TestRaftGroup implements AutoCloseable {
 
   /** Stops a member as a kill would: without the snapshot that a clean stop writes. */
   public void kill(String name) throws IOException {
+    hosts.remove(name);
     Node node = running.remove(name);
     Path atDeath = backUp(name);
     node.log.close();
@@ -222,6 +276,7 @@ public final class TestRaftGroup implements AutoCloseable {
   }
 
   public void stop(String name) {
+    hosts.remove(name);
     running.remove(name).log.close();
   }
 

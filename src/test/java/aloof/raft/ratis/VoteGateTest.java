@@ -70,19 +70,24 @@ final class VoteGateTest implements Network, Endpoint {
       assertFalse(votes(5, BEST), "it may have voted in term 5");
       assertFalse(votes(6, new LogPosition(3, 6)), "it may have acknowledged entry 7");
       assertTrue(votes(6, BEST));
+      assertFalse(log.replica().gate().allowsOwn(bid(6, BEST)), "it has voted for x in term 6");
+      assertTrue(log.replica().gate().allowsOwn(bid(7, BEST)));
       assertEquals(AppendResult.SUCCESS, heartbeat(6));
 
       assertThrows(Refusal.class, () -> send("stranger", MemberCalls.STANDING, ByteString.EMPTY));
     }
   }
 
+  private static RequestVoteRequestProto bid(long term, LogPosition last) {
+    return RequestVoteRequestProto.newBuilder()
+        .setServerRequest(fromX())
+        .setCandidateTerm(term)
+        .setCandidateLastEntry(last.toRatis().toProto())
+        .build();
+  }
+
   private boolean votes(long term, LogPosition last) throws IOException {
-    var bid =
-        RequestVoteRequestProto.newBuilder()
-            .setServerRequest(fromX())
-            .setCandidateTerm(term)
-            .setCandidateLastEntry(last.toRatis().toProto());
-    return RequestVoteReplyProto.parseFrom(ratis(MemberCalls.VOTE, bid.build().toByteArray()))
+    return RequestVoteReplyProto.parseFrom(ratis(MemberCalls.VOTE, bid(term, last).toByteArray()))
         .getServerReply()
         .getSuccess();
   }
