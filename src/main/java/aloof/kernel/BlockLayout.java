@@ -1,7 +1,5 @@
 package aloof.kernel;
 
-import jdk.incubator.vector.FloatVector;
-
 /**
  * How a block of {@link #WIDTH} records is held in an {@code int[]}. A record is its offset from a
  * center, as one signed byte a feature and one float scale. Word {@code g} packs the features
@@ -13,8 +11,8 @@ import jdk.incubator.vector.FloatVector;
  * r}. While it is filled it is row-major.
  */
 public record BlockLayout(int features) {
-  /** Floats in one vector register. */
-  public static final int LANES = FloatVector.SPECIES_PREFERRED.length();
+  /** Floats in one vector: 4, 8 or 16. */
+  public static final int LANES = VectorSupport.SHAPE.vectorBitSize() / Float.SIZE;
 
   public static final int WIDTH = 2 * LANES;
 

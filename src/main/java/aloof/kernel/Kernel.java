@@ -7,9 +7,11 @@ import aloof.model.Transform;
  * differently. They hold no state.
  */
 public interface Kernel {
-  /** {@code -Daloof.kernel=plain} chooses the plain twin. */
+  /** {@code -Daloof.kernel=plain} chooses the plain twin on any processor. */
   Kernel ACTIVE =
-      "plain".equals(System.getProperty("aloof.kernel")) ? new PlainKernel() : new VectorKernel();
+      "plain".equals(System.getProperty("aloof.kernel")) || !VectorSupport.suffices()
+          ? new PlainKernel()
+          : new VectorKernel();
 
   /** Queries that {@link #scan} takes at once. */
   int GROUP = 4;
@@ -28,7 +30,7 @@ public interface Kernel {
 
   /**
    * Writes {@code (raw - origin) * unit} for each of {@code count} rows, from row {@code at} on.
-   * {@code unit} is zero past the last feature.
+   * Past a row's last feature it writes zeros, whatever follows that row in {@code raw}.
    */
   void shift(
       BlockLayout layout,

@@ -14,8 +14,8 @@ import jdk.incubator.vector.VectorSpecies;
  * vector that crosses a call is boxed.
  */
 final class Lanes {
-  static final VectorSpecies<Float> F = FloatVector.SPECIES_PREFERRED;
-  static final VectorSpecies<Integer> I = IntVector.SPECIES_PREFERRED;
+  static final VectorSpecies<Float> F = VectorSupport.SHAPE.withLanes(float.class);
+  static final VectorSpecies<Integer> I = VectorSupport.SHAPE.withLanes(int.class);
 
   /** Adding this rounds a small float to an integer, which is then the low byte of its bits. */
   static final float ROUNDER = 0x1.8p23f;

@@ -8,7 +8,10 @@ import aloof.model.Transform;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 
-/** The kernel in plain loops: the twin that tests compare {@link VectorKernel} with. */
+/**
+ * The kernel in plain loops: for processors that can't run {@link VectorKernel}, and its twin in
+ * tests.
+ */
 final class PlainKernel implements Kernel {
   @Override
   public void shift(
@@ -22,7 +25,7 @@ final class PlainKernel implements Kernel {
     for (int r = 0; r < count; r++) {
       for (int f = 0; f < layout.stride(); f++) {
         rows[(at + r) * layout.stride() + f] =
-            (raw[r * layout.features() + f] - origin[f]) * unit[f];
+            f < layout.features() ? (raw[r * layout.features() + f] - origin[f]) * unit[f] : 0;
       }
     }
   }
@@ -350,35 +353,29 @@ final class PlainKernel implements Kernel {
   }
 
   private static void squares(
-      int stride, float[] columns, int count, float[] rows, int row, float[] out) {
-    for (int i = 0; i < Math.ceilDiv(count, WIDTH) * WIDTH; i++) {
-      out[i] = 0;
+      int stride, float[] columns, int[] blocks, float[] rows, int row, float[] out, int at) {
+    for (int i = 0; i < blocks.length * WIDTH; i++) {
+      int point = blocks[i / WIDTH] * stride * WIDTH + i % WIDTH;
+      float sum = 0;
       for (int f = 0; f < stride; f++) {
-        float gap = columns[(i / WIDTH * stride + f) * WIDTH + i % WIDTH] - rows[row + f];
-        out[i] += gap * gap;
+        float gap = columns[point + f * WIDTH] - rows[row + f];
+        sum += gap * gap;
       }
+      out[at + i] = sum;
     }
   }
 
   @Override
   public void blockSquares(
       int stride, float[] columns, int[] blocks, float[] rows, int row, float[] out) {
-    float[] all = new float[columns.length / stride];
-    squares(stride, columns, all.length, rows, row, all);
-    for (int b = 0; b < blocks.length; b++) {
-      System.arraycopy(all, blocks[b] * WIDTH, out, b * WIDTH, WIDTH);
-    }
+    squares(stride, columns, blocks, rows, row, out, 0);
   }
 
   @Override
   public void groupSquares(
       int stride, float[] columns, int[] blocks, float[] rows, int first, float[] out) {
-    float[] all = new float[columns.length / stride];
     for (int j = 0; j < GROUP; j++) {
-      squares(stride, columns, all.length, rows, (first + j) * stride, all);
-      for (int b = 0; b < blocks.length; b++) {
-        System.arraycopy(all, blocks[b] * WIDTH, out, (j * blocks.length + b) * WIDTH, WIDTH);
-      }
+      squares(stride, columns, blocks, rows, (first + j) * stride, out, j * blocks.length * WIDTH);
     }
   }
 

@@ -36,7 +36,7 @@ import jdk.incubator.vector.VectorSpecies;
  * budget for inlining before it reaches the {@link Lanes}, and the loop then boxes its vectors.
  */
 final class VectorKernel implements Kernel {
-  private static final VectorSpecies<Double> D = DoubleVector.SPECIES_PREFERRED;
+  private static final VectorSpecies<Double> D = VectorSupport.SHAPE.withLanes(double.class);
 
   @Override
   public void shift(
@@ -51,8 +51,7 @@ final class VectorKernel implements Kernel {
     int stride = layout.stride();
     for (int r = 0; r < count; r++) {
       for (int f = 0; f < stride; f += LANES) {
-        load(raw, r * features + f)
-            .sub(load(origin, f))
+        gap(raw, r * features + f, origin, f, keep(features - f))
             .mul(load(unit, f))
             .intoArray(rows, (at + r) * stride + f);
       }

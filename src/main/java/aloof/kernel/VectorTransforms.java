@@ -21,7 +21,7 @@ import jdk.incubator.vector.VectorSpecies;
  * its rare branches are left to it. journal/transforms.md has the gain.
  */
 final class VectorTransforms {
-  private static final VectorSpecies<Double> D = DoubleVector.SPECIES_PREFERRED;
+  private static final VectorSpecies<Double> D = VectorSupport.SHAPE.withLanes(double.class);
 
   private static final double LN2_HIGH = 0x1.62e42feep-1;
   private static final double LN2_LOW = 0x1.a39ef35793c76p-33;

@@ -83,8 +83,7 @@ class IndexPropertiesTest {
   }
 
   /** Watches the oldest records, so that it asks about the same ones as on earlier nights. */
-  private static void check(
-      Index index, Map<RecordId, double[]> live, int k, SplittableRandom random) {
+  static void check(Index index, Map<RecordId, double[]> live, int k, SplittableRandom random) {
     Map<RecordId, Double> bounds = climbAll(index, k);
     assertEquals(live.keySet(), bounds.keySet());
     List<double[]> nearest = new ArrayList<>();

@@ -4,7 +4,7 @@ import aloof.kernel.BlockLayout;
 import aloof.kernel.Kernel;
 import aloof.model.Rows;
 import aloof.task.Scheduler;
-import java.io.Reader;
+import com.google.common.base.Verify;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -255,6 +255,7 @@ final class Encoder {
           used += layout.fields();
           tame++;
         } else {
+          requireFar(ref);
           int[] row = new int[layout.fields()];
           row[layout.refField()] = ref;
           wild.add(row, new int[] {1});
@@ -265,6 +266,14 @@ final class Encoder {
         reached[cell] = true;
       }
       return tame;
+    }
+
+    /** Searches pass over the wild records as far away, so that must be why this one failed. */
+    private void requireFar(int ref) {
+      Frame frame = shape.frame();
+      Verify.verify(
+          frame.leastNorm(pieces.point(ref, frame.scales)) >= Margins.LEAST_WILD_NORM,
+          "A record can't be encoded, and is not far away.");
     }
 
     private float encode(int cell, float[] rows, int offset, int ref) {

@@ -136,6 +136,11 @@ public final class Frame {
     return moved;
   }
 
+  /** A scaled point's largest feature in the frame, since its norm's square may overflow. */
+  public double leastNorm(double[] point) {
+    return Arrays.stream(precise(point)).map(Math::abs).max().orElseThrow();
+  }
+
   private double shift(double scaled, int feature) {
     return (scaled - origin[feature]) * unit;
   }

@@ -87,14 +87,10 @@ final class WildSearch {
           k,
           q ->
               placed.isWild(q)
-                  && radius.applyAsDouble(q) + tameNorm >= SHORT * leastNorm(queries.get(q)),
+                  && radius.applyAsDouble(q) + tameNorm
+                      >= SHORT * frame.leastNorm(queries.get(q).point()),
           this::tameRefs);
     }
-  }
-
-  /** The largest feature, since the norm's square may overflow. */
-  private double leastNorm(Query query) {
-    return Arrays.stream(frame.precise(query.point())).map(Math::abs).max().orElseThrow();
   }
 
   private double largestTameNorm() {

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class IndexFolder {
   /** Rises with any change to what the files hold or mean, such as a margin or the encoding. */
-  static final int FORMAT = 3;
+  static final int FORMAT = 4;
 
   /** An index leaves this much of the disk to the records, which matter more. */
   static final long RESERVE_BYTES = 256 << 20;

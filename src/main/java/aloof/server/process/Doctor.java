@@ -316,7 +316,13 @@ public final class Doctor {
 
   private void vectors() {
     int bits = VectorSupport.bits();
-    if (bits >= 256 || (bits == 128 && System.getProperty("os.arch").equals("aarch64"))) {
+    if (!VectorSupport.suffices()) {
+      report(
+          "vectors",
+          Grade.WARN,
+          "The JVM lacks vectors or FMA, so runs use plain loops and are many times slower."
+              + " Let this machine use AVX2 and FMA.");
+    } else if (bits >= 256 || (bits == 128 && System.getProperty("os.arch").equals("aarch64"))) {
       report("vectors", Grade.OK, "The JVM uses vectors of %d bits.", bits);
     } else {
       report(
