@@ -6,18 +6,19 @@ import java.lang.foreign.MemorySegment;
 import java.util.BitSet;
 
 /** A column of int64 in which each is followed by its check, so that one read finds both. */
-record CheckedColumn(PieceBytes bytes, long start, int rows, BitSet erased) implements LongColumn {
+record CheckedColumn(PieceBytes bytes, long start, int rows, int seal, BitSet erased)
+    implements LongColumn {
   static final int ENTRY_BYTES = 12;
 
   private static final int STEP = 2048;
 
   /** Puts the entries of the rows from {@code first} on into a column of a file. */
-  static void write(byte[] file, int start, int first, long[] values, int count) {
+  static void write(byte[] file, int start, int first, long[] values, int count, int seal) {
     int[] words = new int[3 * count];
     for (int i = 0; i < count; i++) {
       words[3 * i] = (int) values[i];
       words[3 * i + 1] = (int) (values[i] >>> 32);
-      words[3 * i + 2] = IdKeys.check(values[i], first + i);
+      words[3 * i + 2] = IdKeys.check(values[i], first + i) ^ seal;
     }
     long at = start + (long) ENTRY_BYTES * first;
     MemorySegment.copy(words, 0, MemorySegment.ofArray(file), INT, at, words.length);
@@ -39,7 +40,7 @@ record CheckedColumn(PieceBytes bytes, long start, int rows, BitSet erased) impl
   @Override
   public long get(int row) {
     long value = unchecked(row);
-    if (IdKeys.check(value, row) != bytes.intAt(at(row) + 8)) {
+    if ((IdKeys.check(value, row) ^ seal) != bytes.intAt(at(row) + 8)) {
       throw damage();
     }
     return value;
@@ -59,7 +60,7 @@ record CheckedColumn(PieceBytes bytes, long start, int rows, BitSet erased) impl
   private void decode(int[] words, int first, int count, long[] into) {
     for (int i = 0; i < count; i++) {
       long value = value(words, i);
-      if (IdKeys.check(value, first + i) != words[3 * i + 2] && !erased.get(first + i)) {
+      if ((IdKeys.check(value, first + i) ^ seal) != words[3 * i + 2] && !erased.get(first + i)) {
         throw damage();
       }
       into[first + i] = value;

@@ -20,6 +20,18 @@ public interface Disk {
     public static Mapping onHeap(byte[] bytes) {
       return new Mapping(MemorySegment.ofArray(bytes), () -> true);
     }
+
+    Mapping andAfterUnmap(Runnable action) {
+      return new Mapping(
+          bytes,
+          () -> {
+            boolean unmapped = unmap.getAsBoolean();
+            if (unmapped) {
+              action.run();
+            }
+            return unmapped;
+          });
+    }
   }
 
   /** Bytes for one place in a file. */
@@ -47,11 +59,6 @@ public interface Disk {
   /** Advises that a synced file won't be read soon, and need not stay in memory. */
   default void evict(String name) {}
 
-  /** Whether a file is in memory, judging by a little in its middle. */
-  default boolean isResident(String name) {
-    return true;
-  }
-
   /** Renames atomically, replacing any file of that name. */
   void rename(String from, String to) throws IOException;
 
@@ -63,10 +70,20 @@ public interface Disk {
 
   ByteString read(String name) throws IOException;
 
+  /** What the file would hold after a restart of the machine, whatever is in memory. */
+  default ByteString readFromDevice(String name) throws IOException {
+    return read(name);
+  }
+
   /**
    * A file's bytes stay readable, also after a deletion, and take up space until they are unmapped.
    */
   Mapping map(String name) throws IOException;
+
+  /** Like {@link #map}, for files of which any number may stay open. */
+  default FileView view(String name) throws IOException {
+    return new FileView.InMemory(map(name));
+  }
 
   long freeBytes() throws IOException;
 }

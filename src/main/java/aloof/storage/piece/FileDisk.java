@@ -2,6 +2,7 @@ package aloof.storage.piece;
 
 import static java.nio.file.StandardOpenOption.READ;
 
+import aloof.raft.DeviceReads;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.io.FileInputStream;
@@ -18,19 +19,26 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.concurrent.Semaphore;
 
 /**
  * The real disk. It reads and writes through streams, because a channel keeps a direct buffer as
  * large as its largest transfer for every thread that has used it.
  */
 public final class FileDisk implements Disk {
-  /** Smaller files go on the heap, since a process may have only 65,530 mappings. */
+  /** Smaller files go on the heap, which spares mappings. */
   private static final int MAP_FROM_BYTES = 32 << 10;
 
   private final Path folder;
   private final FileStore volume;
+  private final ViewBudget budget;
 
   public FileDisk(Path folder) {
+    this(folder, ViewBudget.OF_PROCESS);
+  }
+
+  FileDisk(Path folder, ViewBudget budget) {
+    this.budget = budget;
     this.folder = folder.toAbsolutePath();
     try {
       Files.createDirectories(this.folder);
@@ -84,18 +92,6 @@ public final class FileDisk implements Disk {
   }
 
   @Override
-  public boolean isResident(String name) {
-    try (FileChannel file = FileChannel.open(folder.resolve(name), READ);
-        Arena arena = Arena.ofConfined()) {
-      long half = file.size() / 2;
-      return file.map(FileChannel.MapMode.READ_ONLY, half, Math.min(half, MAP_FROM_BYTES), arena)
-          .isLoaded();
-    } catch (IOException _) {
-      return false;
-    }
-  }
-
-  @Override
   public void rename(String from, String to) throws IOException {
     Files.move(folder.resolve(from), folder.resolve(to), StandardCopyOption.ATOMIC_MOVE);
   }
@@ -113,6 +109,28 @@ public final class FileDisk implements Disk {
   @Override
   public ByteString read(String name) throws IOException {
     return UnsafeByteOperations.unsafeWrap(readArray(name));
+  }
+
+  @Override
+  public ByteString readFromDevice(String name) throws IOException {
+    return UnsafeByteOperations.unsafeWrap(
+        DeviceReads.readAll(folder.resolve(name), volume.getBlockSize()));
+  }
+
+  @Override
+  public FileView view(String name) throws IOException {
+    long size = Files.size(folder.resolve(name));
+    boolean small = size < MAP_FROM_BYTES;
+    Semaphore room = small ? budget.heapBytes() : budget.mappings();
+    int cost = small ? (int) size : 1;
+    if (room.tryAcquire(cost)) {
+      try {
+        return new FileView.InMemory(map(name).andAfterUnmap(() -> room.release(cost)));
+      } catch (IOException _) {
+        room.release(cost); // A refused mapping is no damage. If the file has any, a read tells.
+      }
+    }
+    return new FileView.OnDisk(folder.resolve(name), size);
   }
 
   @Override

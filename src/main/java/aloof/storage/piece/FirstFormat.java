@@ -54,8 +54,9 @@ public final class FirstFormat {
   public static ByteString digest(PieceFile file) {
     byte[] bytes = file.getBytes().toByteArray();
     PieceShape now = PieceShape.read(PieceName.of(file.getRef()), bytes, bytes.length);
+    Seal.toggle(now, bytes);
     int flags = now.flags() & ~PieceShape.ALL_TIMED;
-    var then = new PieceShape(1, flags, now.rows(), now.features(), now.textBytes(), List.of());
+    var then = new PieceShape(1, flags, now.rows(), now.features(), now.textBytes(), List.of(), 0);
     byte[] old = new byte[then.size()];
     then.writeTo(MemorySegment.ofArray(old));
     int width = now.rowBytes();

@@ -192,7 +192,7 @@ public final class Packing {
       previous[series] += zigzag >>> 1 ^ -(zigzag & 1);
       longs[row] = previous[series];
     }
-    CheckedColumn.write(bytes, series(series), first, longs, rows);
+    CheckedColumn.write(bytes, series(series), first, longs, rows, shape.seal());
   }
 
   private long longAt(int row) {

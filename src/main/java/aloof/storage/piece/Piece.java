@@ -59,7 +59,7 @@ public final class Piece implements Rows {
         new PieceKeys(bytes, shape, header, erased.rows(), earlier == null ? null : earlier.keys);
     times = new PieceTimes(bytes, shape, header, erased.rows());
     attributes = new PieceAttributes(bytes, shape);
-    stampsAt = Math.max(shape.section(Section.STAMPS), shape.section(Section.VOID_STAMPS));
+    stampsAt = shape.stamps();
     tombstones = shape.features() == 0 && shape.section(Section.STAMPS) < 0;
     extent = earlier == null ? null : earlier.extent;
   }
@@ -284,7 +284,8 @@ public final class Piece implements Rows {
 
   /** Of a piece of {@link #stamps}. */
   public Stamp stamp(int row) {
-    return Stamp.read(bytes, stampsAt, row, keys.get(Objects.checkIndex(row, count())));
+    return Stamp.read(
+        bytes, stampsAt, shape.seal(), row, keys.get(Objects.checkIndex(row, count())));
   }
 
   /** For two rows with the same key. */
@@ -399,8 +400,8 @@ public final class Piece implements Rows {
     long[] origins = new long[count()];
     int length = 8 * count();
     bytes.expect(shape.origins(), length);
-    byte[] copy =
-        bytes.checkedCopy(shape.origins(), length, bytes.intAt((long) shape.origins() + length));
+    int checksum = bytes.intAt((long) shape.origins() + length) ^ shape.seal();
+    byte[] copy = bytes.checkedCopy(shape.origins(), length, checksum);
     MemorySegment.copy(MemorySegment.ofArray(copy), LONG, 0, origins, 0, origins.length);
     return Optional.of(origins);
   }

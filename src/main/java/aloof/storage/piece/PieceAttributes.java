@@ -27,6 +27,7 @@ final class PieceAttributes {
 
   private final PieceBytes file;
   private final int rows;
+  private final int seal;
   private final int endsAt;
   private final int entriesAt;
   private final int entryBytes;
@@ -34,6 +35,7 @@ final class PieceAttributes {
   PieceAttributes(PieceBytes file, PieceShape shape) {
     this.file = file;
     rows = shape.rows();
+    seal = shape.seal();
     endsAt = shape.section(Section.ATTRIBUTES);
     entriesAt = shape.attributes();
     entryBytes = shape.size() - entriesAt;
@@ -110,7 +112,7 @@ final class PieceAttributes {
 
   private void verify(byte[] copy, int from, int length, int row) {
     int at = from + length - CHECK_BYTES;
-    if (check(copy, from, at - from, row)
+    if ((check(copy, from, at - from, row) ^ seal)
         != Ints.fromBytes(copy[at + 3], copy[at + 2], copy[at + 1], copy[at])) {
       throw file.damage("a row's attributes fail their checksum");
     }

@@ -234,13 +234,14 @@ public final class PieceBuilder {
             ? List.of(new Section(Section.ATTRIBUTES, PieceAttributes.bytes(rows, attributeBytes)))
             : stamps.isEmpty() ? List.of() : List.of(new Section(tag, Stamp.BYTES * order.length));
     var shape =
-        new PieceShape(PieceShape.FORMAT, flags, order.length, features, keptTextBytes, sections);
+        new PieceShape(
+            PieceShape.UNSEALED_FORMAT, flags, order.length, features, keptTextBytes, sections, 0);
     byte[] file = new byte[shape.size()];
     for (int row = 0, at = shape.section(tag); at >= 0 && row < order.length; row++) {
       stamps.get(order[row]).write(file, at, row);
     }
     writeKeys(shape, order, file);
-    CheckedColumn.write(file, shape.times(), 0, timeColumn, timeColumn.length);
+    CheckedColumn.write(file, shape.times(), 0, timeColumn, timeColumn.length, shape.seal());
     PieceTimes.writeRange(timeColumn, MemorySegment.ofArray(file));
     if (hasTexts()) {
       writeTexts(shape, order, file);
@@ -259,7 +260,7 @@ public final class PieceBuilder {
         PieceRef.newBuilder()
             .setPartition(partition)
             .setTicket(ticket)
-            .setDigest(writeHeader(shape, file, salt))
+            .setDigest(nameAndSeal(shape, file, salt))
             .setRows(order.length)
             .setStamps(!stamps.isEmpty())
             .setBytes(file.length);
@@ -312,7 +313,7 @@ public final class PieceBuilder {
 
   private void writeKeys(PieceShape shape, int[] order, byte[] bytes) {
     long[] sorted = gather(keys, order);
-    CheckedColumn.write(bytes, shape.keys(), 0, sorted, sorted.length);
+    CheckedColumn.write(bytes, shape.keys(), 0, sorted, sorted.length, shape.seal());
     MemorySegment file = MemorySegment.ofArray(bytes);
     file.set(LONG, PieceShape.MIN_KEY, sorted[0]);
     file.set(LONG, PieceShape.MAX_KEY, sorted[sorted.length - 1]);
@@ -353,7 +354,6 @@ public final class PieceBuilder {
         MemorySegment.copy(narrow, 0, file, FLOAT, at, count * (features + 1));
       }
       shape.writeRowChecks(bytes, first, count);
-      file.set(INT, shape.chunkChecksums() + 4L * chunk, crc(bytes, at, count * stride));
     }
   }
 
@@ -380,24 +380,48 @@ public final class PieceBuilder {
     column.set(INT, 8L * order.length, crc(bytes, shape.origins(), 8 * order.length));
   }
 
-  /** Completes the header and returns the digest. */
-  private ByteString writeHeader(PieceShape shape, byte[] bytes, long salt) {
+  /**
+   * Completes an unsealed file, and returns its digest. The content's digest is as in format 2, so
+   * a load's repeat is known across releases. The name differs, since the bytes do.
+   */
+  private ByteString nameAndSeal(PieceShape unsealed, byte[] bytes, long salt) {
     MemorySegment file = MemorySegment.ofArray(bytes);
+    unsealed.writeTo(file);
+    contentDigest = unsealed.contentDigest(bytes);
+    ByteString digest = digest(salt, contentDigest);
+    digest.copyTo(bytes, PieceShape.DIGEST);
+    PieceShape shape = unsealed.sealedWith(file.get(INT, PieceShape.DIGEST));
     shape.writeTo(file);
+    Seal.toggle(shape, bytes);
+    writeChecksums(shape, bytes);
+    return digest;
+  }
+
+  static ByteString digest(long salt, ByteString contentDigest) {
+    byte[] hash =
+        Hashing.sha256()
+            .newHasher()
+            .putInt(FORMAT)
+            .putLong(salt)
+            .putBytes(contentDigest.toByteArray())
+            .hash()
+            .asBytes();
+    return ByteString.copyFrom(hash, 0, PieceShape.DIGEST_BYTES);
+  }
+
+  private static void writeChecksums(PieceShape shape, byte[] bytes) {
+    MemorySegment file = MemorySegment.ofArray(bytes);
+    for (int chunk = 0; chunk < shape.chunks(); chunk++) {
+      int at = shape.values() + chunk * Rows.CHUNK * shape.stride();
+      int length = Math.min(Rows.CHUNK * shape.stride(), shape.keys() - at);
+      file.set(INT, shape.chunkChecksums() + 4L * chunk, crc(bytes, at, length));
+    }
     int map = shape.erasedMap();
     CRC32C tail = new CRC32C();
     tail.update(bytes, shape.textEnds(), shape.text() - shape.textEnds());
     tail.update(bytes, shape.origins(), shape.attributes() - shape.origins());
     file.set(INT, PieceShape.MAP_CHECKSUM, crc(bytes, map, shape.values() - map));
     file.set(INT, PieceShape.TAIL_CHECKSUM, (int) tail.getValue());
-    contentDigest = shape.contentDigest(bytes);
-    Hashing.sha256()
-        .newHasher()
-        .putLong(salt)
-        .putBytes(contentDigest.toByteArray())
-        .hash()
-        .writeBytesTo(bytes, PieceShape.DIGEST, PieceShape.DIGEST_BYTES);
     file.set(INT, shape.headerChecksum(), crc(bytes, 0, shape.headerChecksum()));
-    return ByteString.copyFrom(bytes, PieceShape.DIGEST, PieceShape.DIGEST_BYTES);
   }
 }

@@ -4,6 +4,7 @@ import static aloof.storage.piece.PieceShape.INT;
 import static aloof.storage.piece.PieceShape.LONG;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
+import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
@@ -19,14 +20,18 @@ final class PieceBytes {
 
   private final PieceName name;
   private final Consumer<Damage> onDamage;
-  private final AtomicReference<@Nullable MemorySegment> file;
+  private final AtomicReference<@Nullable FileView> file;
 
   PieceBytes(PieceName name, MemorySegment file, Consumer<Damage> onDamage) {
+    this(name, new FileView.InMemory(new Disk.Mapping(file, () -> true)), onDamage);
+  }
+
+  PieceBytes(PieceName name, FileView file, Consumer<Damage> onDamage) {
     this(name, new AtomicReference<>(file), onDamage);
   }
 
   private PieceBytes(
-      PieceName name, AtomicReference<@Nullable MemorySegment> file, Consumer<Damage> onDamage) {
+      PieceName name, AtomicReference<@Nullable FileView> file, Consumer<Damage> onDamage) {
     this.name = name;
     this.file = file;
     this.onDamage = onDamage;
@@ -42,7 +47,7 @@ final class PieceBytes {
   }
 
   /** Moves to a repaired copy, so that an index built on this object stays valid. */
-  void repoint(MemorySegment repaired) {
+  void repoint(FileView repaired) {
     file.set(repaired);
   }
 
@@ -52,7 +57,7 @@ final class PieceBytes {
   }
 
   long size() {
-    return file().byteSize();
+    return file().size();
   }
 
   /** The copy is at the start of an array that lasts until this thread's next copy. */
@@ -74,9 +79,9 @@ final class PieceBytes {
 
   private void copyTo(byte[] into, long at, int length) {
     try {
-      MemorySegment.copy(file(), JAVA_BYTE, at, into, 0, length);
+      MemorySegment.copy(file().slice(at, length), JAVA_BYTE, 0, into, 0, length);
       Paging.checkLastRead();
-    } catch (InternalError | IllegalStateException e) {
+    } catch (InternalError | IllegalStateException | IOException e) {
       throw failure(e);
     }
   }
@@ -92,29 +97,29 @@ final class PieceBytes {
 
   void readInts(long at, int count, int[] into) {
     try {
-      MemorySegment.copy(file(), INT, at, into, 0, count);
+      MemorySegment.copy(file().slice(at, 4L * count), INT, 0, into, 0, count);
       Paging.checkLastRead();
-    } catch (InternalError | IllegalStateException e) {
+    } catch (InternalError | IllegalStateException | IOException e) {
       throw failure(e);
     }
   }
 
   int intAt(long at) {
     try {
-      int value = file().get(INT, at);
+      int value = file().slice(at, Integer.BYTES).get(INT, 0);
       Paging.checkLastRead();
       return value;
-    } catch (InternalError | IllegalStateException e) {
+    } catch (InternalError | IllegalStateException | IOException e) {
       throw failure(e);
     }
   }
 
   long longAt(long at) {
     try {
-      long value = file().get(LONG, at);
+      long value = file().slice(at, Long.BYTES).get(LONG, 0);
       Paging.checkLastRead();
       return value;
-    } catch (InternalError | IllegalStateException e) {
+    } catch (InternalError | IllegalStateException | IOException e) {
       throw failure(e);
     }
   }
@@ -122,7 +127,7 @@ final class PieceBytes {
   /** See {@link Paging#fetch}. */
   void expect(long at, long length) {
     try {
-      Paging.fetch(file(), at, length);
+      file().expect(at, length);
     } catch (IllegalStateException e) {
       throw failure(e);
     }
@@ -131,7 +136,7 @@ final class PieceBytes {
   /** See {@link Paging#preload}. */
   void preload() {
     try {
-      Paging.preload(file());
+      file().preload();
     } catch (IllegalStateException e) {
       throw failure(e);
     }
@@ -139,7 +144,7 @@ final class PieceBytes {
 
   boolean isResident(long at, long length) {
     try {
-      return Paging.isResident(file(), at, length);
+      return file().isResident(at, length);
     } catch (IllegalStateException e) {
       throw failure(e);
     }
@@ -152,8 +157,8 @@ final class PieceBytes {
     return damage;
   }
 
-  private MemorySegment file() {
-    MemorySegment now = file.get();
+  private FileView file() {
+    FileView now = file.get();
     if (now == null) {
       throw released();
     }
@@ -161,7 +166,7 @@ final class PieceBytes {
   }
 
   private Damage failure(Throwable cause) {
-    return cause instanceof InternalError ? damage("the disk failed") : released();
+    return cause instanceof IllegalStateException ? released() : damage("the disk failed");
   }
 
   /** Not reported: a file of this name may be here again, and sound. */

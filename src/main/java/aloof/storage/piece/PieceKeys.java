@@ -41,7 +41,7 @@ final class PieceKeys {
     column =
         shape.isFirstFormat()
             ? FirstFormat.Column.keys(bytes, shape, header)
-            : new CheckedColumn(bytes, shape.keys(), rows, erased);
+            : new CheckedColumn(bytes, shape.keys(), rows, shape.seal(), erased);
     KeyPrints known = earlier == null ? null : earlier.prints;
     prints = known == null ? null : known.without(erased);
   }

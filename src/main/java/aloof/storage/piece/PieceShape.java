@@ -37,10 +37,19 @@ import java.util.zip.CRC32C;
  * other checksum depends on it: a CRC over bytes and their own CRC is the same whatever the bytes
  * are.
  *
+ * <p>So the header can't vouch for a row, and a block of another piece would pass. Each check in
+ * the body is therefore xored with the piece's {@link Seal}, which format 2 lacks.
+ *
  * <p>A piece without features holds tombstones or stamps. See also {@link FirstFormat}.
  */
 record PieceShape(
-    int format, int flags, int rows, int features, int textBytes, List<Section> sections) {
+    int format,
+    int flags,
+    int rows,
+    int features,
+    int textBytes,
+    List<Section> sections,
+    int seal) {
   record Section(int tag, int bytes) {
     /** A {@link Stamp} for each row. */
     static final int STAMPS = 1;
@@ -82,7 +91,8 @@ record PieceShape(
   /** Some row is erased. */
   static final int ERASED = 32;
 
-  static final int FORMAT = 2;
+  static final int FORMAT = 3;
+  static final int UNSEALED_FORMAT = 2;
   static final int FLAGS = 8;
   static final int MAP_CHECKSUM = 24;
   static final int TAIL_CHECKSUM = 28;
@@ -98,6 +108,11 @@ record PieceShape(
   private static final int KNOWN_FLAGS = WIDE | TEXT | TIMED | ORIGINS | ALL_TIMED | ERASED;
   private static final int MAX_SECTIONS = 16;
   static final int MAX_HEADER_BYTES = 768;
+
+  /** The same in the newest format. */
+  PieceShape sealedWith(int seal) {
+    return new PieceShape(FORMAT, flags, rows, features, textBytes, sections, seal);
+  }
 
   boolean has(int flag) {
     return (flags & flag) != 0;
@@ -175,6 +190,11 @@ record PieceShape(
     return -1;
   }
 
+  /** Where the stamps begin, withdrawn or not, or -1. */
+  int stamps() {
+    return Math.max(section(Section.STAMPS), section(Section.VOID_STAMPS));
+  }
+
   /** Where the attributes' entries begin, or else the file's end. */
   int attributes() {
     int ends = section(Section.ATTRIBUTES);
@@ -217,7 +237,7 @@ record PieceShape(
     int rowBytes = rowBytes();
     int at = values() + first * stride();
     for (int row = first; row < first + count && features > 0; row++) {
-      int check = crc(file, at, rowBytes) ^ row;
+      int check = crc(file, at, rowBytes) ^ row ^ seal;
       at += rowBytes;
       for (int shift = 0; shift < 32; shift += 8) {
         file[at++] = (byte) (check >>> shift);
@@ -240,18 +260,20 @@ record PieceShape(
 
   /** What a little-endian header says, right or wrong. */
   static PieceShape unchecked(ByteBuffer header) {
-    int count = header.getInt(4) == FORMAT ? Math.clamp(header.getInt(TABLE), 0, MAX_SECTIONS) : 0;
+    int format = header.getInt(4);
+    int count = format >= UNSEALED_FORMAT ? Math.clamp(header.getInt(TABLE), 0, MAX_SECTIONS) : 0;
     List<Section> sections = new ArrayList<>();
     for (int at = TABLE + 4; sections.size() < count && at + 8 <= header.limit(); at += 8) {
       sections.add(new Section(header.getInt(at), header.getInt(at + 4)));
     }
     return new PieceShape(
-        header.getInt(4),
+        format,
         header.getInt(FLAGS),
         header.getInt(12),
         header.getInt(16),
         header.getInt(20),
-        List.copyOf(sections));
+        List.copyOf(sections),
+        format > UNSEALED_FORMAT ? header.getInt(DIGEST) : 0);
   }
 
   /** Whether a piece of at most this size can have this shape. */
@@ -275,8 +297,8 @@ record PieceShape(
     if (header.length < TABLE + 4 || fields.get(INT, 0) != MAGIC) {
       throw new Damage(name, "it is not a piece");
     }
-    if (fields.get(INT, 4) != 1 && fields.get(INT, 4) != FORMAT) {
-      throw new Damage(name, "its format is " + fields.get(INT, 4) + ", not 1 or 2");
+    if (fields.get(INT, 4) < 1 || fields.get(INT, 4) > FORMAT) {
+      throw new Damage(name, "its format is " + fields.get(INT, 4) + ", not 1 to " + FORMAT);
     }
     PieceShape shape = unchecked(ByteBuffer.wrap(header).order(ByteOrder.LITTLE_ENDIAN));
     int end = shape.headerChecksum();

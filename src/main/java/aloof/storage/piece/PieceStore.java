@@ -48,12 +48,12 @@ public final class PieceStore {
   private static final long WIPE_BYTES = 8 << 20;
 
   /**
-   * A file that has been mapped.
+   * A file that has been opened.
    *
    * @param stored the piece as the file has it
    * @param listed the piece as it was last asked for, with those rows erased and perhaps more
    */
-  private record Opened(Piece stored, Piece listed, Disk.Mapping mapping) {}
+  private record Opened(Piece stored, Piece listed, FileView view) {}
 
   private final Disk disk;
   private final AtomicLong writes = new AtomicLong();
@@ -284,11 +284,11 @@ public final class PieceStore {
     synchronized (this) {
       Opened old = opened.get(name);
       if (old == null) {
-        lingering.add(fresh.mapping().unmap());
+        lingering.add(fresh.view()::close);
       } else if (old.stored().erased().equals(fresh.stored().erased())) {
-        old.stored().bytes().repoint(fresh.mapping().bytes());
-        opened.put(name, new Opened(old.stored(), old.listed(), fresh.mapping()));
-        lingering.add(old.mapping().unmap());
+        old.stored().bytes().repoint(fresh.view());
+        opened.put(name, new Opened(old.stored(), old.listed(), fresh.view()));
+        lingering.add(old.view()::close);
       } else {
         opened.put(name, fresh);
         linger(old);
@@ -302,7 +302,7 @@ public final class PieceStore {
     lingering.add(
         () -> {
           gone.stored().bytes().release();
-          return gone.mapping().unmap().getAsBoolean();
+          return gone.view().close();
         });
   }
 
@@ -327,7 +327,7 @@ public final class PieceStore {
       }
     } finally {
       if (!kept) {
-        var _ = fresh.mapping().unmap().getAsBoolean();
+        var _ = fresh.view().close();
       }
     }
   }
@@ -347,7 +347,7 @@ public final class PieceStore {
         piece = piece.without(erased, reporter(name, erased));
       }
       if (!piece.equals(known.listed())) {
-        opened.put(name, new Opened(known.stored(), piece, known.mapping()));
+        opened.put(name, new Opened(known.stored(), piece, known.view()));
         changes++;
       }
       return piece;
@@ -355,13 +355,13 @@ public final class PieceStore {
   }
 
   private Opened mapPiece(PieceName name) {
-    Disk.Mapping mapping = map(name);
+    FileView view = view(name);
     try {
-      Piece piece = Piece.open(new PieceBytes(name, mapping.bytes(), _ -> {}));
+      Piece piece = Piece.open(new PieceBytes(name, view, _ -> {}));
       piece = piece.without(piece.erasedRows(), reporter(name, piece.erasedRows()));
-      return new Opened(piece, piece, mapping);
+      return new Opened(piece, piece, view);
     } catch (Damage e) {
-      var _ = mapping.unmap().getAsBoolean();
+      var _ = view.close();
       throw report(name, e);
     }
   }
@@ -440,7 +440,7 @@ public final class PieceStore {
       batch.forEach(
           (name, wipe) ->
               opened.computeIfPresent(
-                  name, (_, old) -> new Opened(wipe.wanted(), wipe.wanted(), old.mapping())));
+                  name, (_, old) -> new Opened(wipe.wanted(), wipe.wanted(), old.view())));
     }
     finish(pages);
   }
@@ -477,14 +477,14 @@ public final class PieceStore {
 
   private boolean isOnHeap(PieceName name) {
     Opened known = opened.get(name);
-    return known != null && holds(name) && !known.mapping().bytes().isMapped();
+    return known != null && holds(name) && known.view().isCopy();
   }
 
   /** The wanted partitions' pieces in a bundle, verified. */
   public List<PieceFile> slices(PieceName bundle, IntPredicate wanted) {
     var _ = held(bundle);
-    Disk.Mapping mapping = map(bundle);
-    var bytes = new PieceBytes(bundle, mapping.bytes(), _ -> {});
+    FileView view = view(bundle);
+    var bytes = new PieceBytes(bundle, view, _ -> {});
     try {
       return Bundle.slices(
           bundle,
@@ -497,19 +497,19 @@ public final class PieceStore {
     } catch (Damage e) {
       throw report(bundle, e);
     } finally {
-      var _ = mapping.unmap().getAsBoolean();
+      var _ = view.close();
     }
   }
 
-  private Disk.Mapping map(PieceName name) {
+  private FileView view(PieceName name) {
     try {
-      return disk.map(name.file());
+      return disk.view(name.file());
     } catch (IOException e) {
       throw report(name, new Damage(name, e.toString()));
     }
   }
 
-  /** Null if the file is held but not yet mapped. */
+  /** Null if the file is held but not yet opened. */
   private synchronized @Nullable Opened held(PieceName name) {
     if (!holds(name)) {
       throw new Damage(name, "this machine has no sound copy");
@@ -539,24 +539,55 @@ public final class PieceStore {
   }
 
   /**
-   * The whole file, freshly read and verified, if this node has a sound copy. A copy that failed
-   * before gets another chance, since a read error may pass and there may be no other copy.
+   * The whole file, read from the device and verified, if this node has a sound copy. A copy that
+   * failed before gets another chance, since a read error may pass and there may be no other copy.
    */
   public Optional<ByteString> readVerified(PieceName name) {
     return readVerified(name, _ -> true);
   }
 
-  /**
-   * Verifies a file, and returns its size, or 0 if it is not sound. It stays out of memory if it
-   * was, or a pass over all files would push out the index.
-   */
+  /** Verifies a file, and returns its size, or 0 if it was not sound. */
   public int scrub(PieceName name) {
-    boolean resident = disk.isResident(name.file());
-    int bytes = readVerified(name).map(ByteString::size).orElse(0);
-    if (!resident) {
-      evict(name);
+    Optional<ByteString> bytes = readVerified(name);
+    if (bytes.isEmpty() && isDamaged(name)) {
+      rewriteFromMemory(name);
     }
-    return bytes;
+    return bytes.map(ByteString::size).orElse(0);
+  }
+
+  private synchronized boolean isDamaged(PieceName name) {
+    return damaged.contains(name);
+  }
+
+  /** The page cache may have the last sound copy. */
+  private void rewriteFromMemory(PieceName name) {
+    try {
+      ByteString cached = disk.read(name.file());
+      var ref = name.toRef().toBuilder().setErased(verify(name, cached).encoded());
+      put(List.of(PieceFile.newBuilder().setRef(ref).setBytes(cached).build()));
+    } catch (IOException | Unavailable _) {
+      // It stays damaged, and is fetched from another machine.
+    }
+  }
+
+  /** Takes over a file that somebody has put into the folder since the start, if there is one. */
+  public void lookFor(PieceName name) {
+    try {
+      if (disk.has(name.file()) && addUnverified(name)) {
+        var _ = scrub(name);
+      }
+    } catch (IOException _) {
+      // It stays missing.
+    }
+  }
+
+  private synchronized boolean addUnverified(PieceName name) {
+    if (arriving.contains(name) || !files.add(name)) {
+      return false;
+    }
+    damaged.add(name);
+    changes++;
+    return true;
   }
 
   /** Like {@link #readVerified(PieceName)}, if the copy has all rows that the entry stands for. */
@@ -573,9 +604,12 @@ public final class PieceStore {
       wipesBefore = wipes;
     }
     try {
-      ByteString bytes = disk.read(name.file());
+      ByteString bytes = disk.readFromDevice(name.file());
       ErasedRows erased = verify(name, bytes);
       if (!holds(name)) {
+        // Whoever put it back may not have synced it.
+        disk.sync(name.file());
+        disk.syncFolder();
         remap(name);
       }
       if (!erased.rows().isEmpty()) {
@@ -602,7 +636,7 @@ public final class PieceStore {
 
   /**
    * Deletes a piece if the condition holds. From the moment it is tested, the piece no longer
-   * counts as held. Those who have opened it can read it until {@link #release}.
+   * counts as held. Those who have it in memory can read it until {@link #release}.
    */
   public void deleteIf(PieceName name, BooleanSupplier condition) throws IOException {
     synchronized (this) {

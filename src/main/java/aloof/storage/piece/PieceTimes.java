@@ -29,7 +29,7 @@ final class PieceTimes {
       column = FirstFormat.Column.times(bytes, shape, header);
     } else {
       latest = header.get(LONG, PieceShape.MAX_TIME);
-      column = new CheckedColumn(bytes, shape.times(), shape.rows(), erased);
+      column = new CheckedColumn(bytes, shape.times(), shape.rows(), shape.seal(), erased);
     }
     timeless = shape.has(PieceShape.ALL_TIMED) ? erased : null;
   }

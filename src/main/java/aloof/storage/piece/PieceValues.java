@@ -111,7 +111,7 @@ final class PieceValues {
         checks > 0
             ? bytes.intAt(checks + 4L * row)
             : Ints.fromBytes(copy[end + 3], copy[end + 2], copy[end + 1], copy[end]);
-    if ((PieceShape.crc(copy, at, end - at) ^ row) != expected) {
+    if ((PieceShape.crc(copy, at, end - at) ^ row ^ shape.seal()) != expected) {
       throw bytes.damage("a row fails its checksum");
     }
   }

@@ -71,10 +71,10 @@ public record Stamp(IdDigest id, Version version, long content, int feed) {
     entry.putInt(id.tail()).putInt(feed).putInt(PieceShape.crc(file, at, CHECKED_BYTES) ^ row);
   }
 
-  static Stamp read(PieceBytes file, int section, int row, long key) {
+  static Stamp read(PieceBytes file, int section, int seal, int row, long key) {
     byte[] copy = file.copy(section + (long) BYTES * row, BYTES);
     ByteBuffer entry = ByteBuffer.wrap(copy).order(ByteOrder.LITTLE_ENDIAN);
-    if ((PieceShape.crc(copy, 0, CHECKED_BYTES) ^ row) != entry.getInt(CHECKED_BYTES)) {
+    if ((PieceShape.crc(copy, 0, CHECKED_BYTES) ^ row ^ seal) != entry.getInt(CHECKED_BYTES)) {
       throw file.damage("a stamp fails its checksum");
     }
     var version = new Version(entry.getLong(), entry.getLong());

@@ -136,9 +136,20 @@ public final class Repairer {
         0,
         List.of(),
         _ -> {
+          lookForPutBackFiles();
           restore(_ -> {});
           return report().toBuilder().setRepaired(store.repairedCount() - before).build();
         });
+  }
+
+  private void lookForPutBackFiles() {
+    List<Integer> own = follower.view().placement().partitionsOf(self);
+    CatalogView view = follower.current(own);
+    for (int partition : own) {
+      fetcher.missing(view.partition(partition).getPiecesList()).stream()
+          .map(PieceName::of)
+          .forEach(store::lookFor);
+    }
   }
 
   /** Never blocks on another machine. */

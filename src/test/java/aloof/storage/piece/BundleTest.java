@@ -40,7 +40,7 @@ class BundleTest {
         List.of(0, 9, 239),
         IntStream.range(0, 999).filter(p -> Bundle.spans(bundle.getRef(), p)).boxed().toList());
     assertEquals(
-        "5-7-31448e2d334f8212ea68efbf6ead153a.bundle", PieceName.of(bundle.getRef()).file());
+        "5-7-8180a22ef3377e0cd74e0e122781fbc0.bundle", PieceName.of(bundle.getRef()).file());
   }
 
   @Test

@@ -27,6 +27,10 @@ class PieceAttributesTest {
   }
 
   private static PieceFile encode(int rows, IntFunction<String> card) {
+    return builder(rows, card).encode(0, 1, 0);
+  }
+
+  private static PieceBuilder builder(int rows, IntFunction<String> card) {
     var builder = new PieceBuilder(SCHEMA, false);
     for (int row = rows - 1; row >= 0; row--) {
       builder.addId(row, null, row);
@@ -34,7 +38,7 @@ class PieceAttributesTest {
       builder.addAttributes(attributes(row, card.apply(row)));
       builder.addOrigin(7);
     }
-    return builder.encode(0, 1, 0);
+    return builder;
   }
 
   private static PieceFile wiped(PieceFile file, BitSet rows) {
@@ -57,8 +61,12 @@ class PieceAttributesTest {
   void aWipedBodyIsTheSameWhateverTheErasedAttributesWere() {
     BitSet erased = new BitSet();
     IntStream.of(0, 1, 511, 512, 1499).forEach(erased::set);
-    PieceFile one = wiped(encode(1500, _ -> "card "), erased);
-    PieceFile other = wiped(encode(1500, row -> erased.get(row) ? "4111 " : "card "), erased);
+    List<PieceFile> both =
+        TestPieces.sealedAlike(
+            () -> builder(1500, _ -> "card "),
+            () -> builder(1500, row -> erased.get(row) ? "4111 " : "card "));
+    PieceFile one = wiped(both.getFirst(), erased);
+    PieceFile other = wiped(both.getLast(), erased);
     assertEquals(
         one.getBytes().substring(0, PieceShape.DIGEST),
         other.getBytes().substring(0, PieceShape.DIGEST));

@@ -5,20 +5,27 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertSame;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import aloof.model.RecordId;
 import aloof.model.Schema;
 import aloof.proto.PieceFile;
+import com.google.common.reflect.Reflection;
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.io.StringReader;
 import java.lang.foreign.Arena;
+import java.lang.reflect.InvocationHandler;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
+import java.util.Properties;
 import java.util.TreeMap;
+import java.util.concurrent.Semaphore;
 import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -155,6 +162,76 @@ class PieceStoreTest {
     store.release();
     assertEquals(1, mappings());
     assertEquals(ROWS - 1, last(piece));
+  }
+
+  @Test
+  void piecesPastTheBudgetAreReadWithoutAMappingOrACopy() throws IOException {
+    var budget = new ViewBudget(new Semaphore(2), new Semaphore(0));
+    store = new PieceStore(new FileDisk(folder, budget));
+    for (int ticket = 10; ticket < 15; ticket++) {
+      store.put(
+          List.of(file.toBuilder().setRef(file.getRef().toBuilder().setTicket(ticket)).build()));
+    }
+    List<PieceName> names = store.names();
+    names.forEach(each -> assertEquals(ROWS - 1, last(store.open(each))));
+    assertEquals(2, mappings());
+    Piece unmapped = store.open(names.getLast());
+    assertEquals(77, unmapped.find(RecordId.of(77)));
+
+    PieceFile small =
+        TestPieces.encode(Schema.numbered(1, false), Map.of(RecordId.of(5), new double[] {5}));
+    store.put(List.of(small));
+    Piece uncopied = store.open(small.getRef());
+    assertEquals(RecordId.of(5), uncopied.id(0));
+    Files.write(folder.resolve(PieceName.of(small.getRef()).file()), new byte[0]);
+    assertThrows(Damage.class, () -> uncopied.id(0));
+    assertFalse(store.holds(small.getRef()));
+
+    for (PieceName each : store.names()) {
+      store.deleteIf(each, () -> true);
+    }
+    store.release();
+    assertThrows(Damage.class, () -> last(unmapped));
+    assertEquals(0, store.damagedCount());
+    assertEquals(2, budget.mappings().availablePermits());
+  }
+
+  @Test
+  void aScrubReadsTheDeviceThoughTheFileIsMapped() throws IOException {
+    store.evict(name);
+    long uncached = bytesFromDevices();
+    assertEquals(ROWS - 1, last(store.open(name)));
+    long cached = bytesFromDevices();
+    assumeTrue(cached > uncached, "The folder is on no device.");
+    assertEquals(file.getBytes().size(), store.scrub(name));
+    assertTrue(bytesFromDevices() - cached >= file.getBytes().size());
+  }
+
+  private static long bytesFromDevices() throws IOException {
+    Path counts = Path.of("/proc/thread-self/io");
+    assumeTrue(Files.isReadable(counts), "The system counts no reads.");
+    var fields = new Properties();
+    fields.load(new StringReader(Files.readString(counts)));
+    return Long.parseLong(fields.getProperty("read_bytes"));
+  }
+
+  @Test
+  void aCopyThatIsSoundOnlyInMemoryIsNotHeldUntilAScrubHasRewrittenIt() throws IOException {
+    Path path = folder.resolve(name.file());
+    Object badFile = Files.getAttribute(path, "fileKey");
+    Disk disk = new FileDisk(folder);
+    InvocationHandler badSector =
+        (_, method, arguments) ->
+            method.getName().equals("readFromDevice")
+                    && Files.getAttribute(path, "fileKey").equals(badFile)
+                ? ByteString.copyFrom(new byte[512]).concat(file.getBytes().substring(512))
+                : method.invoke(disk, arguments);
+    store = new PieceStore(Reflection.newProxy(Disk.class, badSector));
+    assertTrue(store.readVerified(name).isEmpty());
+    assertFalse(store.holds(name));
+    assertEquals(0, store.scrub(name));
+    assertEquals(1, store.repairedCount());
+    assertEquals(file.getBytes(), store.readVerified(name).orElseThrow());
   }
 
   private long mappings() throws IOException {

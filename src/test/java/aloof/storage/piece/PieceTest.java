@@ -11,6 +11,7 @@ import aloof.model.Rows;
 import aloof.model.Schema;
 import aloof.proto.PieceFile;
 import com.google.common.collect.Iterables;
+import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -101,13 +102,12 @@ class PieceTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"false, false", "true, false", "false, true", "true, true"})
-  void aFlippedBitAnywhereIsNoticedOrHarmless(boolean text, boolean firstFormat)
-      throws IOException {
+  @CsvSource({"false, 3", "true, 3", "false, 2", "true, 2", "false, 1", "true, 1"})
+  void aFlippedBitAnywhereIsNoticedOrHarmless(boolean text, int format) throws IOException {
     Schema schema = Schema.numbered(3, text);
     Map<RecordId, double[]> rows = rows(schema, 9, text);
     PieceFile now = TestPieces.encode(schema, rows);
-    PieceFile file = firstFormat ? asWrittenBefore(now, text) : now;
+    PieceFile file = format < PieceShape.FORMAT ? asWrittenBefore(now, text, format) : now;
     List<Function<Piece, Object>> reads = new ArrayList<>();
     reads.add(piece -> values(piece, 0, 9));
     reads.add(piece -> Arrays.toString(piece.times()));
@@ -145,15 +145,28 @@ class PieceTest {
     }
   }
 
-  /** Release 0.4.0's file of the same rows. */
-  private static PieceFile asWrittenBefore(PieceFile file, boolean text) throws IOException {
-    String name = "format-1-" + (text ? "text" : "integer") + ".piece";
+  /** Release 0.4.0's or 0.5.0's file of the same rows. */
+  private static PieceFile asWrittenBefore(PieceFile file, boolean text, int format)
+      throws IOException {
+    String name = "format-" + format + "-" + (text ? "text" : "integer") + ".piece";
+    ByteString digest = format == 1 ? FirstFormat.digest(file) : digestInFormat2(file);
     try (var in = PieceTest.class.getResourceAsStream(name)) {
       return PieceFile.newBuilder()
-          .setRef(file.getRef().toBuilder().setDigest(FirstFormat.digest(file)))
+          .setRef(file.getRef().toBuilder().setDigest(digest))
           .setBytes(ByteString.readFrom(in))
           .build();
     }
+  }
+
+  /** Under a salt of 0. */
+  private static ByteString digestInFormat2(PieceFile file) {
+    PieceShape shape = TestPieces.open(file).shape();
+    byte[] bytes = file.getBytes().toByteArray();
+    Seal.toggle(shape, bytes);
+    bytes[4] = PieceShape.UNSEALED_FORMAT;
+    byte[] content = shape.contentDigest(bytes).toByteArray();
+    byte[] hash = Hashing.sha256().newHasher().putLong(0).putBytes(content).hash().asBytes();
+    return ByteString.copyFrom(hash, 0, PieceShape.DIGEST_BYTES);
   }
 
   @Test
@@ -251,6 +264,9 @@ class PieceTest {
         HexFormat.of().formatHex(FirstFormat.digest(file).toByteArray()));
     assertEquals(
         "0d57ce523f5b865800024fbd7c7aa713",
+        HexFormat.of().formatHex(digestInFormat2(file).toByteArray()));
+    assertEquals(
+        "71a2c0e250caa2d38603fbbfe74a1a5f",
         HexFormat.of().formatHex(file.getRef().getDigest().toByteArray()));
     assertEquals(226, IdKeys.partition(123456789, 240));
   }

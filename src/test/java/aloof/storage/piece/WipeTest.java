@@ -40,7 +40,7 @@ class WipeTest {
   private PieceFile file;
 
   /** Each row's value and time, but not its key, depend on the secret if it is among those. */
-  private static PieceFile encode(int rows, boolean text, BitSet those, long secret) {
+  private static PieceBuilder builder(int rows, boolean text, BitSet those, long secret) {
     Schema schema = Schema.numbered(2, text);
     List<RecordId> ids =
         LongStream.rangeClosed(1, rows)
@@ -56,11 +56,15 @@ class WipeTest {
           IdKeys.of(id, text), text ? id.bytes().toByteArray() : null, TIME + row + shift);
       builder.addValues(new double[] {row + 0.1, shift}, 0);
     }
-    return builder.encode(0, 1, 0);
+    return builder;
   }
 
   private void put(int rows, boolean text) throws IOException {
-    file = encode(rows, text, new BitSet(), 0);
+    put(builder(rows, text, new BitSet(), 0).encode(0, 1, 0));
+  }
+
+  private void put(PieceFile piece) throws IOException {
+    file = piece;
     store = new PieceStore(new FileDisk(folder));
     store.put(List.of(file));
   }
@@ -111,11 +115,14 @@ class WipeTest {
   @CsvSource({"false, -5000", "true, 5000"})
   void exceptForItsNameAWipedFileIsTheSameWhateverTheRowsWere(boolean text, long secret)
       throws IOException {
-    put(3000, text);
     BitSet erased = rows(0, 511, 512, 2999);
+    List<PieceFile> both =
+        TestPieces.sealedAlike(
+            () -> builder(3000, text, erased, 0), () -> builder(3000, text, erased, secret));
+    put(both.getFirst());
     store.wipe(List.of(erasing(file, erased)));
     byte[] wiped = Files.readAllBytes(folder.resolve(PieceName.of(file.getRef()).file()));
-    PieceFile other = encode(3000, text, erased, secret);
+    PieceFile other = both.getLast();
     ByteString otherWiped = Wipe.apply(other.toBuilder().setRef(erasing(other, erased)).build());
     assertArrayEquals(nameless(otherWiped.toByteArray()), nameless(wiped));
 

@@ -15,6 +15,7 @@ import aloof.storage.load.Load;
 import aloof.storage.piece.Batch;
 import aloof.storage.piece.PieceName;
 import com.google.protobuf.ByteString;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -203,6 +204,24 @@ class StorageFaultTest {
     files.forEach(disk::flipBit);
     assertEquals(files.size(), bank.client.scrub());
     assertEquals(List.of(), files.stream().filter(disk::damaged).toList());
+  }
+
+  @Test
+  void aScrubFindsAFileThatWasPutBackAfterTheStart() throws IOException {
+    SimBank bank = bank(1, 1, SCHEMA);
+    String node = bank.name(0);
+    bank.load(bank.rows(0, 200, 1));
+    SimDisk disk = bank.disks.get(node);
+    String file = disk.names().getFirst();
+    var bytes = disk.image().get(file);
+    bank.process(node).crash();
+    disk.lose(file);
+    bank.start(node);
+    bank.sim.runFor(Duration.ofSeconds(20));
+    disk.mount(bank.process(node)).write(file, bytes);
+    assertEquals(1, bank.client.scrub());
+    assertTrue(disk.holdsDurably(file));
+    bank.assertHolds(bank.rows(0, 200, 1));
   }
 
   @Test
