@@ -37,6 +37,7 @@ class EveryProcessorTest {
   }
 
   /** Takes whether the vector kernel lacks its instructions. */
+  @SuppressWarnings("JUnitMethodInvoked") // This is their runner in the other JVM.
   static void main(String[] arguments) {
     for (int features : new int[] {1, 3, 6, 39}) {
       new KernelArithmeticTest().bothKernelsAgreeWithPlainArithmetic(features);
