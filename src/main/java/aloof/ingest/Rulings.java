@@ -91,7 +91,7 @@ final class Rulings implements VersionedLoad.Hearer, AutoCloseable {
       text.add(
           String.format(
               Locale.ROOT,
-              "Another source, address or query has loaded %,d of the ids with higher versions: see %s. If their watermarks have fallen since, load once with --adopt take. If the higher must win, use --version-column for --watermark. If the sources count differently, give this one a --version-scope.",
+              "Another source, address or query, or an earlier poll, has loaded %,d of the ids with higher versions: see %s. If their watermarks have fallen since, load once with --adopt take. If this source only lags, wait, or give --adopt keep. If the higher must win, use --version-column for --watermark. If the sources count differently, give this one a --version-scope.",
               newer,
               listFile));
     }

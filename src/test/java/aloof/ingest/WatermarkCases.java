@@ -305,16 +305,48 @@ abstract class WatermarkCases {
   }
 
   @Test
-  void soIsOneFromALogThatCountsAnew() throws SQLException {
+  void soIsOneFromALogThatCountsAnewOnceTheUserSaysSo() throws SQLException {
     deleting = true;
     table("int");
     insert("(1, 9)");
     night();
     bank.store(1, 1, 2);
     database.execute("UPDATE t SET mark = 1");
+    assertRefused("--adopt take", this::night);
+    choice = Choice.TAKE;
     assertEquals(List.of(1), night());
+    choice = Choice.ASK;
     bank.store(1, 1, 2);
     assertEquals(List.of(), night());
+  }
+
+  @Test
+  void aLaggingLogOfDeletionsDeletesNoLaterRecord() throws SQLException {
+    deleting = true;
+    table("int");
+    insert("(1, 1), (1, 3)");
+    night();
+    database.execute("DELETE FROM t WHERE mark = 3");
+    assertEquals(List.of(), night());
+    bank.store(1, 1, 2);
+    assertRefused("--adopt keep", this::night);
+    choice = Choice.KEEP;
+    assertEquals(List.of(), night());
+    choice = Choice.ASK;
+    insert("(1, 3)");
+    assertEquals(List.of(), night());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a = NULL, mark = 3", "a = NULL", "mark = NULL"})
+  void anOlderRowDoesNotStandInForABadOne(String damage) throws SQLException {
+    table("int");
+    rejects = dir.resolve("rejects.csv");
+    database.execute("INSERT INTO t VALUES (1, 1, 4, 4), (1, 2, 40, 40)");
+    night();
+    database.execute("UPDATE t SET " + damage + " WHERE mark = 2");
+    assertEquals(List.of(), night());
+    assertEquals(List.of(40.0, 40.0), bank.records().get(1));
   }
 
   @Test

@@ -364,6 +364,7 @@ public final class Bank implements Machines {
       case BEGIN, COMMIT, EXPIRE, SWAPS -> FeatureLevel.FIFTH;
       case KEEP_MILLIS, RETIRE_MACHINE, READMIT_MACHINE, AGES, NEW_HISTORY -> FeatureLevel.FOURTH;
       case PRESENT, MOVE_MACHINE -> FeatureLevel.FIFTH;
+      case ABORT_TICKET -> command.getUnlessShared() ? FeatureLevel.SIXTH : FeatureLevel.FIRST;
       default -> FeatureLevel.FIRST;
     };
   }

@@ -98,7 +98,7 @@ public final class Catalog implements StateMachine {
                   now,
                   next));
       case COMMIT -> commit(command.getCommit(), now, next, result);
-      case ABORT_TICKET -> close(command.getAbortTicket(), next);
+      case ABORT_TICKET -> abort(command, next);
       case SWAP ->
           swap(
               CatalogCommand.Swaps.newBuilder()
@@ -337,6 +337,15 @@ public final class Catalog implements StateMachine {
     return head.getOpenTicketsList().stream().filter(wanted).findFirst();
   }
 
+  private void abort(CatalogCommand command, CatalogHead.Builder next) {
+    long number = command.getAbortTicket();
+    boolean shared =
+        ticket(open -> open.getNumber() == number && open.getRepeatedRevision() > 0).isPresent();
+    if (!(shared && command.getUnlessShared())) {
+      close(number, next);
+    }
+  }
+
   private void close(long ticket, CatalogHead.Builder next) {
     next.clearOpenTickets()
         .addAllOpenTickets(keep(head.getOpenTicketsList(), open -> open.getNumber() != ticket));
@@ -503,8 +512,8 @@ public final class Catalog implements StateMachine {
     return loads.seen();
   }
 
-  synchronized Changes changes(ChangesQuery query) {
-    return loads.changes(query, head);
+  synchronized Changes changes(ChangesQuery query, Instant now) {
+    return loads.changes(query, head, now);
   }
 
   void onMove(Runnable listener) {

@@ -25,7 +25,7 @@ public final class CatalogLeader {
   /** The more there is to copy, the longer it pays to wait for a machine: 100 s a gigabyte. */
   private static final long GRACE_BYTES_PER_SECOND = 10_000_000;
 
-  private static final Duration UNDO_TIME = Duration.ofHours(24);
+  static final Duration UNDO_TIME = Duration.ofHours(24);
 
   /** So that one entry, and one look at each partition, ends the time of many loads. */
   private static final Duration UNDO_SLACK = Duration.ofHours(1).minus(WriteTimer.GRAIN);

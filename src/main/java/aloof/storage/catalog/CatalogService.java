@@ -78,7 +78,7 @@ public final class CatalogService {
         BankCalls.CHANGES,
         (_, query) -> {
           log.catchUp(Bank.RAFT_TIMEOUT);
-          return catalog.changes(query);
+          return catalog.changes(query, scheduler.now());
         });
     endpoint.serve(
         BankCalls.NOTE,

@@ -1,5 +1,6 @@
 package aloof.storage.catalog;
 
+import java.time.Instant;
 import aloof.proto.CatalogCommand;
 import aloof.proto.CatalogHead;
 import aloof.proto.Changes;
@@ -119,27 +120,42 @@ final class LoadBook {
         : Etags.after(byPosition.lastEntry().getValue(), newestRepeat);
   }
 
-  Changes changes(ChangesQuery query, CatalogHead head) {
+  Changes changes(ChangesQuery query, CatalogHead head, Instant now) {
     SeenRecords seen = query.getSince();
     var changes = Changes.newBuilder();
     from(seen.getPosition() + 1).stream()
         .filter(change -> !change.getKeepRule())
         .findFirst()
         .ifPresent(first -> changes.getRivalsBuilder().setFromPosition(first.getPosition()));
+    // Nothing tells which ids such a load has passed over, but the bank knew each of them.
+    if (from(seen.getPosition() + 1).stream().anyMatch(LoadReceipt::hasGrounds)) {
+      changes.getRivalsBuilder().setAnyTrace(true);
+    }
     head.getExpiriesList().stream()
         .filter(RowExpiry::hasRecords)
         .filter(
             expiry ->
                 expiry.getPosition() > seen.getPosition()
-                    || lastRepeat(expiry.getPosition()) > seen.getRevision())
+                    || (lastRepeat(expiry.getPosition()) > seen.getRevision() && !isUndone(expiry.getPosition())))
         .mapToLong(RowExpiry::getBeforeMillis)
         .max()
         .ifPresent(millis -> changes.getRivalsBuilder().setExpiredBeforeMillis(millis));
     return changes
         .setUnknown(!has(seen))
+        .setErasedEarly(erasedEarly(head, now))
         .setRepeated(lastRepeat(query.getLoad()) > seen.getRevision())
         .setPosition(head.getPosition())
         .build();
+  }
+
+  /** Whether a change of the last day has removed ids whose traces may be gone already. */
+  private boolean erasedEarly(CatalogHead head, Instant now) {
+    long since = now.minus(CatalogLeader.UNDO_TIME).toEpochMilli();
+    return byPosition.headMap(head.getUndoableFrom(), false).descendingMap().values().stream()
+        .takeWhile(change -> change.getTimeMillis() > since)
+        .anyMatch(
+            change ->
+                change.getRows() > (change.getDeletion() ? 0 : change.getAdded() + change.getReplaced()));
   }
 
   private boolean has(SeenRecords seen) {

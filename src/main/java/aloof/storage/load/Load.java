@@ -1,5 +1,6 @@
 package aloof.storage.load;
 
+import aloof.model.Conflict;
 import aloof.model.Refusal;
 import aloof.model.Schema;
 import aloof.model.Unavailable;
@@ -102,6 +103,9 @@ public final class Load implements AutoCloseable {
   private long renewedNanos;
   private long revision;
   private boolean ended;
+
+  /** Its etag was refused, which says nothing against another request under its key. */
+  private boolean gaveWay;
 
   /**
    * Begins the load.
@@ -255,7 +259,7 @@ public final class Load implements AutoCloseable {
     ended = true;
     try {
       peers.askCatalog(
-          BankCalls.COMMAND, CatalogCommand.newBuilder().setAbortTicket(begun.getTicket()).build());
+          BankCalls.COMMAND, CatalogCommand.newBuilder().setAbortTicket(begun.getTicket()).setUnlessShared(gaveWay).build());
     } catch (Unavailable e) {
       // It can't commit by itself, and its ticket runs out within a day.
     }
@@ -278,6 +282,7 @@ public final class Load implements AutoCloseable {
       ended = false;
       return result;
     } catch (Refusal | Uploader.DisksFull e) {
+      gaveWay = e instanceof Conflict;
       abort();
       throw e;
     }

@@ -32,6 +32,7 @@ public final class Offer implements Comparable<Offer> {
   private final int timeAt;
   private final int attributesAt;
   private long content;
+  private boolean superseded;
 
   /** Reads the block's next one. */
   Offer(ByteBuffer block, int features) {
@@ -124,6 +125,15 @@ public final class Offer implements Comparable<Offer> {
   /** The source names this deletion once more. */
   void countDeletion() {
     content--;
+  }
+
+  /** Whether its id has a bad row that may be newer. */
+  boolean isSuperseded() {
+    return superseded;
+  }
+
+  void supersede() {
+    superseded = true;
   }
 
   public long time() {

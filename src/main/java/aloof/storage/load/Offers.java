@@ -29,6 +29,8 @@ final class Offers implements AutoCloseable {
 
   private static final long SHARE_BYTES = 4 << 20;
 
+  private static final Version ABOVE_ALL = new Version(Long.MAX_VALUE, 0);
+
   /** Some buckets of one partition, which are read together. */
   record Share(int partition, int from, int to, long bytes) {}
 
@@ -65,6 +67,9 @@ final class Offers implements AutoCloseable {
       Operation operation = Objects.requireNonNull(batch.operations())[row];
       if (operation == Operation.UNREADABLE || operation == Operation.UNVERSIONED) {
         anyUnreadable = true;
+        if (operation == Operation.UNVERSIONED) {
+          add(batch, row, ABOVE_ALL);
+        }
         continue;
       }
       if (batch.isGood(row)) {
@@ -94,7 +99,10 @@ final class Offers implements AutoCloseable {
           case REJECTED, UNVERSIONED, UNREADABLE -> Offer.REJECTED;
         };
     Offer.writeId(entry.clear(), key, text, version, content);
-    hasher.putBytes(entry.array(), entry.arrayOffset(), entry.position());
+    // Earlier releases' digests, which a repeat must match, lack such rows.
+    if (operation != Operation.UNVERSIONED) {
+      hasher.putBytes(entry.array(), entry.arrayOffset(), entry.position());
+    }
     Offer.writeOperation(entry, operation);
     if (read && keepValues) {
       Offer.writeValues(entry, time, values, batch.floats() != null, batch.attributes(row));
@@ -209,10 +217,13 @@ final class Offers implements AutoCloseable {
     for (Offer offer : sorted) {
       boolean idKept =
           offer.content() == Stamp.BEFORE && last != null && offer.sameIdAndVersion(last);
+      if (last != null && last.content() == Offer.REJECTED && offer.sameId(last)) {
+        offer.supersede();
+      }
       if (!idKept && offer.content() != Offer.REJECTED) {
         kept.add(offer);
       }
-      last = offer;
+      last = idKept ? last : offer;
     }
     return kept;
   }

@@ -49,7 +49,16 @@ record Precondition(SeenRecords seen, boolean onlyNew) {
     // The nodes are asked about this history, so the commit must not pass in another.
     commit.setIfHistory(fanout.target().get().history());
     Changes changes = changes(fanout.peers());
-    RivalQuery rivals = changes.getRivals().toBuilder().setAnyTrace(onlyNew).build();
+    if (onlyNew
+        && changes.getErasedEarly()
+        && !commit.getReceipt().getDeletion()
+        && !isCommitted(commit.getReceipt().getKey(), fanout.peers())) {
+      throw new Conflict(
+          "Nothing was changed, since this could revive records that were erased in the last day."
+              + " Name the etag that it is based on, from a receipt or the list of loads.");
+    }
+    RivalQuery rivals =
+        onlyNew ? changes.getRivals().toBuilder().setAnyTrace(true).build() : changes.getRivals();
     if ((onlyNew || changes.hasRivals())
         && new LoadReview(commit.getWritten(), fanout).isContested(rivals, changes.getPosition())
         // The rival may be this same load, sent twice. The catalog then answers with its receipt.

@@ -20,16 +20,18 @@ public enum Ruling {
   MISSING,
   /** An earlier release may have taken it, and the bank's record is another. */
   DIFFERENT,
-  /** Its version has fallen if the source of the stored one is this feed under another name. */
+  /** Its version has fallen if the source of the stored one is this feed under another name, or a log that counts anew. */
   NEWER,
   /** Its stamp is in a range that the survey skipped, where its id may have another row. */
-  SKIPPED;
+  SKIPPED,
+  /** Stamp it, since a change by hand has made the record this very row. */
+  CAUGHT_UP;
 
   private static final Ruling[] ALL = values();
 
   /** Whether the load stores anything for the row. */
   public boolean stamps() {
-    return this == TAKE || this == STAMP || this == KEPT;
+    return this == TAKE || this == STAMP || this == KEPT || this == CAUGHT_UP;
   }
 
   /** Whether only the user can decide. */

@@ -1,5 +1,6 @@
 package aloof.storage.load;
 
+import aloof.model.Conflict;
 import static java.util.stream.Collectors.toSet;
 
 import aloof.model.Refusal;
@@ -74,8 +75,9 @@ final class Undo {
       CatalogResult done = commit(begun.getResult(), fanout);
       return new BankClient.Undone(done.getReceipt(), false, done.getRevision());
     } catch (Refusal e) {
-      long revision =
-          command(CatalogCommand.newBuilder().setAbortTicket(ticket)).getResult().getRevision();
+      // The same undo may be under way with a newer etag.
+      var abort = CatalogCommand.newBuilder().setAbortTicket(ticket).setUnlessShared(e instanceof Conflict);
+      long revision = command(abort).getResult().getRevision();
       // The load that touched the ids may be this same undo, sent twice.
       return new BankClient.Undone(earlier(receiptOf(key).orElseThrow(() -> e)), true, revision);
     }

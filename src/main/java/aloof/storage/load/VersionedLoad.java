@@ -207,6 +207,7 @@ public final class VersionedLoad implements AutoCloseable {
         JudgeRequest.newBuilder()
             .setRules(rules)
             .setWantsGrounds(wantsGrounds)
+            .addAllFeatures(schema.names())
             .setMinPosition(state.getHead().getPosition())
             .setHistory(state.getHead().getHistory())
             .build();
@@ -230,6 +231,9 @@ public final class VersionedLoad implements AutoCloseable {
     for (List<Offer> part : Lists.partition(newest, REQUEST_ROWS)) {
       var request = question.toBuilder().setPartition(share.partition());
       for (Offer offer : part) {
+        if (offer.isSuperseded()) {
+          request.addSuperseded(request.getKeysCount());
+        }
         request.addKeys(offer.key()).addContents(offer.content());
         request.addVersions(offer.version().high()).addVersions(offer.version().low());
         if (schema.textIds()) {

@@ -1,5 +1,6 @@
 package aloof.storage.replica;
 
+import java.util.Set;
 import aloof.proto.VersionRules;
 import aloof.proto.VersionRules.Adoption;
 import aloof.storage.load.Ruling;
@@ -18,18 +19,19 @@ import org.jspecify.annotations.Nullable;
  * another source has left the higher one, only the user knows whether both read one table.
  *
  * @param content the row's, as in a {@link Stamp}
+ * @param superseded whether the id has a bad row that may be newer
  * @param stamp of the last row that was taken for the id
  */
-record Contest(VersionRules rules, Version version, long content, @Nullable Stamp stamp) {
+record Contest(VersionRules rules, Version version, long content, boolean superseded, @Nullable Stamp stamp) {
   /** Whether the ruling depends on the stored record, which most don't. */
   boolean needsRecord() {
     return byStamp() == null;
   }
 
   /**
-   * @param record the stored record's content, or {@link Stamp#DELETED} if there is none
+   * @param record the stored record's content in each order of its features. Empty if there is none
    */
-  Ruling ruling(long record) {
+  Ruling ruling(Set<Long> record) {
     Ruling ruling = byStamp();
     if (ruling != null) {
       return ruling;
@@ -40,8 +42,13 @@ record Contest(VersionRules rules, Version version, long content, @Nullable Stam
     if (isBelowAnotherSource(stamp)) {
       return belowAnotherSource(stamp, record);
     }
+    boolean fell = version.compareTo(stamp.version()) < 0;
     if (deletesAgain(stamp)) {
-      return adopt(record);
+      return fell ? belowOwnDeletion(record) : adopt(record);
+    }
+    // Not for a deletion, whose record an expiry's undo may bring back.
+    if (record.contains(content) && !fell) {
+      return record.contains(stamp.content()) ? Ruling.SAME : Ruling.CAUGHT_UP;
     }
     return matches(stamp.content(), record) ? Ruling.TAKE : Ruling.BY_HAND;
   }
@@ -51,7 +58,7 @@ record Contest(VersionRules rules, Version version, long content, @Nullable Stam
   }
 
   /** Under {@code TAKE} each such id becomes this feed's, so that it is not asked about again. */
-  private Ruling belowAnotherSource(Stamp taken, long record) {
+  private Ruling belowAnotherSource(Stamp taken, Set<Long> record) {
     boolean take = rules.getChoice() == Adoption.Choice.TAKE;
     // Times mean the same everywhere, but nobody has said that two tables share a counter.
     if (!take && !version.isTime()) {
@@ -64,6 +71,14 @@ record Contest(VersionRules rules, Version version, long content, @Nullable Stam
       return take ? Ruling.KEPT : Ruling.BY_HAND;
     }
     return take ? Ruling.TAKE : Ruling.NEWER;
+  }
+
+  /** Only the user knows whether the log counts anew, or this copy of it lacks its last rows. */
+  private Ruling belowOwnDeletion(Set<Long> record) {
+    if (rules.getChoice() == Adoption.Choice.TAKE) {
+      return Ruling.TAKE;
+    }
+    return record.isEmpty() || rules.getChoice() == Adoption.Choice.KEEP ? Ruling.OLDER : Ruling.NEWER;
   }
 
   /**
@@ -91,14 +106,14 @@ record Contest(VersionRules rules, Version version, long content, @Nullable Stam
     if (rules.getFeed() == 0 && (order < 0 || (order == 0 && revives))) {
       return Ruling.OLDER;
     }
+    if (superseded && order < 0) {
+      return Ruling.OLDER;
+    }
     if (isBelowAnotherSource(stamp)) {
       return rules.getChoice() == Adoption.Choice.KEEP ? Ruling.OLDER : null;
     }
-    if (isAdopted()) {
+    if (isAdopted() || order < 0) {
       return null;
-    }
-    if (order < 0) {
-      return deletesAgain(stamp) ? Ruling.TAKE : null;
     }
     return order > 0 ? Ruling.TAKE : atSameVersion(stamp.content(), stamp.feed());
   }
@@ -128,18 +143,18 @@ record Contest(VersionRules rules, Version version, long content, @Nullable Stam
             || (stamp != null && version.equals(stamp.version())));
   }
 
-  private Ruling adopt(long record) {
+  private Ruling adopt(Set<Long> record) {
     if (matches(content, record)) {
       return Ruling.STAMP;
     }
     return switch (rules.getChoice()) {
       case KEEP -> Ruling.KEPT;
       case TAKE, ALL -> Ruling.TAKE;
-      case ASK, UNRECOGNIZED -> record < 0 ? Ruling.MISSING : Ruling.DIFFERENT;
+      case ASK, UNRECOGNIZED -> record.isEmpty() ? Ruling.MISSING : Ruling.DIFFERENT;
     };
   }
 
-  private static boolean matches(long content, long record) {
-    return content < 0 ? record < 0 : content == record;
+  private static boolean matches(long content, Set<Long> record) {
+    return content < 0 ? record.isEmpty() : record.contains(content);
   }
 }

@@ -1,5 +1,6 @@
 package aloof.storage.replica;
 
+import java.util.Comparator;
 import aloof.proto.RivalQuery;
 import aloof.proto.RowExpiry;
 import aloof.storage.catalog.CatalogView;
@@ -44,13 +45,16 @@ record Rivals(CatalogView view, RivalQuery query) {
             .filter(expiry -> expiry.hasRecords() && expiry.getPosition() >= first)
             .map(RowExpiry::getPosition)
             .collect(Collectors.toSet());
+    // With all newer pieces, which show the rows that were replaced before they expired.
     List<ListedPiece> suspects =
         stored.stream()
-            .filter(
+            .sorted(Comparator.comparingLong(each -> each.ref().getPosition()))
+            .dropWhile(
                 each ->
-                    each.ref().getPosition() >= first
-                        || expiredBefore(each, expiries) < expiredBefore(each, Set.of()))
-            .toList();
+                    each.ref().getPosition() < first
+                        && expiredBefore(each, expiries) == expiredBefore(each, Set.of()))
+            .toList()
+            .reversed();
     List<BitSet> shared = shared(fresh, suspects);
     return IntStream.range(0, suspects.size())
         .anyMatch(
@@ -69,7 +73,7 @@ record Rivals(CatalogView view, RivalQuery query) {
     return view.expiredBefore(listed.ref(), view.head().getPosition(), except);
   }
 
-  /** For each stored piece, its rows whose id a fresh piece has too. */
+  /** For each stored piece, its rows that are the newest with a fresh piece's id. */
   private static List<BitSet> shared(List<Piece> fresh, List<ListedPiece> stored) {
     List<Piece> all = new ArrayList<>(fresh);
     all.addAll(ListedPiece.pieces(stored));
@@ -77,8 +81,8 @@ record Rivals(CatalogView view, RivalQuery query) {
     IdJoin.run(
         all,
         fresh.size(),
-        (newer, newerRow, older, row) -> {
-          if (newer < fresh.size() || rows.get(newer).get(newerRow)) {
+        (newer, _, older, row) -> {
+          if (newer < fresh.size()) {
             rows.get(older).set(row);
           }
         });

@@ -1,5 +1,9 @@
 package aloof.storage.replica;
 
+import com.google.common.base.Suppliers;
+import java.util.function.Supplier;
+import java.util.Collections;
+import java.util.HashMap;
 import aloof.model.Schema;
 import aloof.proto.JudgeReply;
 import aloof.proto.JudgeRequest;
@@ -42,10 +46,10 @@ record VersionJudge(CatalogCache follower, PieceFetcher fetcher) {
     var hearing = new Hearing(request);
     findStamps(view, request, hearing);
     int[] undecided = hearing.undecided.keySet().stream().mapToInt(row -> row).toArray();
-    long[] records = records(view, request, undecided);
-    hearing.undecided.forEach((row, contest) -> hearing.decide(row, contest, records[row]));
+    Map<Integer, Set<Long>> records = records(view, request, undecided);
+    hearing.undecided.forEach((row, contest) -> hearing.decide(row, contest, records.getOrDefault(row, Set.of())));
     JudgeReply.Builder reply = hearing.reply();
-    if (request.getWantsGrounds() && !hearing.passedOver.isEmpty()) {
+    if (!hearing.passedOver.isEmpty()) {
       reply.setGrounds(grounds(view, request, hearing));
     }
     return reply.build();
@@ -78,18 +82,19 @@ record VersionJudge(CatalogCache follower, PieceFetcher fetcher) {
         }
       }
       var version = new Version(request.getVersions(2 * row), request.getVersions(2 * row + 1));
-      var contest = new Contest(request.getRules(), version, request.getContents(row), stamp);
+      boolean superseded = Collections.binarySearch(request.getSupersededList(), row) >= 0;
+      var contest = new Contest(request.getRules(), version, request.getContents(row), superseded, stamp);
       if (contest.needsRecord()) {
         undecided.put(row, contest);
       } else {
-        decide(row, contest, Stamp.DELETED);
+        decide(row, contest, Set.of());
       }
     }
 
-    void decide(int row, Contest contest, long record) {
+    void decide(int row, Contest contest, Set<Long> record) {
       Ruling ruling = contest.ruling(record);
       rulings[row] = ruling.code();
-      passedOver.set(row, ruling != Ruling.TAKE);
+      passedOver.set(row, request.getWantsGrounds() ? ruling != Ruling.TAKE : ruling == Ruling.CAUGHT_UP);
       Stamp stamp = contest.stamp();
       if (stamp != null && ruling.stamps()) {
         restamped.add(stamp.feed());
@@ -142,12 +147,11 @@ record VersionJudge(CatalogCache follower, PieceFetcher fetcher) {
     return finder.found();
   }
 
-  /** For each of the asked rows, the {@link Stamp#content} of its id's record. */
-  private long[] records(CatalogView view, JudgeRequest request, int[] asked) {
-    long[] contents = new long[request.getKeysCount()];
-    Arrays.fill(contents, Stamp.DELETED);
+  /** For those of the asked rows whose ids have a record, its {@link RecordContents}. */
+  private Map<Integer, Set<Long>> records(CatalogView view, JudgeRequest request, int[] asked) {
+    Map<Integer, Set<Long>> records = new HashMap<>();
     if (asked.length == 0) {
-      return contents;
+      return records;
     }
     long position = view.head().getPosition();
     OfferedIds ids = ids(view, request, Arrays.stream(asked));
@@ -156,24 +160,17 @@ record VersionJudge(CatalogCache follower, PieceFetcher fetcher) {
         fetcher.visible(view, List.of(request.getPartition()), position).getFirst()) {
       Piece piece = listed.piece();
       long expiredBefore = view.expiredBefore(listed.ref(), position);
-      Schema schema = BankSchemas.columns(view.head(), listed.ref().getColumns());
-      long columns = Stamp.columns(schema);
-      double[] values = new double[piece.features()];
+      Supplier<RecordContents> contents =
+          Suppliers.memoize(() -> new RecordContents(listed, view.head(), request.getFeaturesList()));
       ids.in(
           piece,
           (i, row) -> {
-            if (found.get(i)) {
-              return;
+            if (!found.get(i) && !piece.tombstones() && piece.time(row) >= expiredBefore) {
+              records.put(i, contents.get().of(row));
             }
             found.set(i);
-            if (!piece.tombstones() && piece.time(row) >= expiredBefore) {
-              piece.read(row, 1, values);
-              contents[i] =
-                  Stamp.content(
-                      columns, values, piece.time(row), schema.attributes(), piece.attributes(row));
-            }
           });
     }
-    return contents;
+    return records;
   }
 }

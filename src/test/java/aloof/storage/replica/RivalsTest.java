@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Writes that say what they are based on, beside the changes that they have not seen. */
 class RivalsTest {
@@ -113,6 +114,75 @@ class RivalsTest {
     bank.assertHolds(Map.of());
     bank.load(request(), "old", old);
     bank.assertHolds(old);
+  }
+
+  @Test
+  void anExpiryDoesNotCountForARowThatWasReplacedBefore() {
+    List<Double> values = List.of(1.0, 1.0);
+    bank.load(Map.of(bank.id(1), new Row(values, 1)));
+    bank.load(Map.of(bank.id(1), new Row(values, 20)));
+    BankClient late = request();
+    assertEquals(0, bank.client.expire(Instant.ofEpochMilli(9)).getRows());
+    assertEquals(
+        1, bank.load(late, "third", Map.of(bank.id(1), new Row(values, 30))).getReplaced());
+  }
+
+  @Test
+  void norOnceItIsUndoneHoweverOften() {
+    String expiry = bank.client.expire(Instant.ofEpochMilli(9)).getKey();
+    bank.client.undo(expiry);
+    BankClient late = request();
+    assertTrue(bank.client.undo(expiry).repeated());
+    var old = Map.of(bank.id(1), new Row(List.of(1.0, 1.0), 1));
+    bank.load(late, "old", old);
+    bank.assertHolds(old);
+  }
+
+  @Test
+  void forADayAfterAnEarlyErasureNoIdIsKnownToBeNew() {
+    BankClient blind = bank.client.onlyNew();
+    bank.load(bank.rows(0, 9, 1));
+    bank.endUndoAndCompact();
+    LoadReceipt first = bank.load(blind, "nothing was removed", bank.rows(9, 20, 1));
+    bank.delete(List.of(bank.id(0)));
+    bank.endUndoAndCompact();
+    assertThrows(Conflict.class, () -> bank.load(blind, "late", bank.rows(0, 1, 1)));
+    assertEquals(first, bank.load(blind, first.getKey(), bank.rows(9, 20, 1)));
+    bank.load(request(), "with an etag", bank.rows(20, 21, 1));
+    bank.sim.runFor(Duration.ofHours(24));
+    bank.load(blind, "next day", bank.rows(21, 22, 1));
+    bank.assertHolds(bank.rows(1, 22, 1));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRequestThatGivesWayLeavesAnotherOfItsKeyAlone(boolean beginsFirst) {
+    BankClient late = request();
+    bank.load(bank.rows(0, 9, 1));
+    Load first = (beginsFirst ? late : request()).load("day");
+    Load second = (beginsFirst ? request() : late).load("day");
+    List.of(first, second).forEach(load -> load.add(bank.batch(bank.rows(0, 9, 2))));
+    Load outdated = beginsFirst ? first : second;
+    assertOvertaken(outdated::commit);
+    outdated.abort();
+    (beginsFirst ? second : first).commit();
+    bank.assertHolds(bank.rows(0, 9, 2));
+  }
+
+  @Test
+  void soDoesAnUndo() {
+    BankClient late = request();
+    bank.load(bank.client, "day", bank.rows(0, 9, 2));
+    var commits = new AtomicInteger();
+    bank.steps.withhold =
+        command -> {
+          if (command.hasCommit() && commits.incrementAndGet() == 1) {
+            assertOvertaken(() -> late.undo("day"));
+          }
+          return false;
+        };
+    request().undo("day");
+    bank.assertHolds(Map.of());
   }
 
   @Test

@@ -6,11 +6,13 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import aloof.model.Conflict;
 import aloof.model.RecordId;
 import aloof.model.Refusal;
 import aloof.model.Schema;
 import aloof.proto.LoadReceipt;
 import aloof.proto.VersionRules;
+import aloof.storage.load.BankClient;
 import aloof.storage.load.Load;
 import aloof.storage.load.Offer;
 import aloof.storage.load.Ruling;
@@ -378,6 +380,60 @@ class VersionedLoadTest {
     beforeFirstCommit = () -> undo(second);
     assertEquals(List.of(2L, 0L, 0L, 0L), counts(feed(put(2, 5, 1), put(3, 5, 1))));
     assertHolds(Map.of(1, 1, 2, 1, 3, 1));
+  }
+
+  @Test
+  void aLateWriteGivesWayToALoadThatPassedOverItsRows() {
+    feed(put(1, 5, 0));
+    BankClient late = bank.request();
+    assertEquals(0, feed(put(1, 5, 0)).getRows());
+    assertThrows(Conflict.class, () -> bank.delete(late, List.of(bank.id(1))));
+    bank.load(late, "new", Map.of(bank.id(2), Row.of(2)));
+    assertHolds(Map.of(1, 0, 2, 2));
+  }
+
+  @Test
+  void aRecordThatEqualsItsSourcesRowIsNoChangeByHand() {
+    feed(put(1, 5, 0));
+    LoadReceipt reload = bank.load(Map.of(bank.id(1), new Row(List.of(1.0), 1)));
+    assertHinders(feed(put(1, 5, 1)), reload);
+    feed(put(1, 5, 2));
+    assertHolds(Map.of(1, 2));
+  }
+
+  private long taken(Schema columns, double... values) {
+    Batch one = batch(List.of(put(1, 5, 0)));
+    try (Load load = bank.client.load("feed " + ++keys, columns);
+        VersionedLoad rows =
+            bank.client.versioned(VersionRules.getDefaultInstance(), columns, true, folder)) {
+      rows.add(
+          new Batch(
+              1,
+              one.ids(),
+              one.textIds(),
+              null,
+              values,
+              one.times(),
+              one.versions(),
+              one.operations(),
+              null));
+      return rows.commit(load, 0, (_, _) -> {}).getRows();
+    }
+  }
+
+  @Test
+  void featuresInAnotherOrderMakeNoOtherRow() {
+    Schema wider = Schema.numbered(2, textIds);
+    Schema reversed =
+        Schema.from(
+            wider.toMessage().toBuilder()
+                .clearNames()
+                .addAllNames(wider.names().reversed())
+                .build());
+    assertEquals(1, taken(wider, 1, 2));
+    assertEquals(0, taken(reversed, 2, 1));
+    assertEquals(1, taken(reversed, 1, 2));
+    assertEquals(0, taken(wider, 2, 1));
   }
 
   @Test
