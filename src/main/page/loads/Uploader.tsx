@@ -32,6 +32,7 @@ const FLAGS = {
   strict: 'Refuse on a warning',
   acceptDrift: 'Accept drift',
   acceptCardIds: 'Accept card ids',
+  acceptStripping: 'Accept stripping',
 } satisfies {
   [Name in keyof ReadOptions]: string;
 };

@@ -26,9 +26,10 @@ public record LoadOptions(
    *
    * @param drift features that seem to be in other units than the stored ones
    * @param cardIds ids that seem to be card numbers
+   * @param stripping that records lose their event times or attributes
    */
-  public record Accepted(boolean drift, boolean cardIds) {
-    public static final Accepted NOTHING = new Accepted(false, false);
+  public record Accepted(boolean drift, boolean cardIds, boolean stripping) {
+    public static final Accepted NOTHING = new Accepted(false, false, false);
   }
 
   public static final LoadOptions INGEST =

@@ -16,11 +16,13 @@ import aloof.proto.LoadReceipt;
 import aloof.proto.VersionRules;
 import aloof.storage.load.BankClient;
 import aloof.storage.load.BankClient.Columns;
+import aloof.storage.load.Lacks;
 import aloof.storage.load.Load;
 import aloof.storage.load.VersionedLoad;
 import aloof.storage.piece.Batch;
 import aloof.synthetic.Generator;
 import aloof.synthetic.Slice;
+import com.google.common.collect.Lists;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -85,14 +87,24 @@ public final class Loader {
       boolean acceptsHiddenRows) {}
 
   private record Checked(
-      long accepted, long passedOver, long rejected, boolean mayLackRows, List<String> warnings) {
+      long accepted,
+      long passedOver,
+      long rejected,
+      boolean mayLackRows,
+      List<String> warnings,
+      Lacks lacks) {
     Checked(Scan scan, Source source, List<String> warnings) {
+      this(scan, source, warnings, Lacks.NOTHING);
+    }
+
+    Checked(Scan scan, Source source, List<String> warnings, Lacks lacks) {
       this(
           scan.accepted(),
           source.passedOver(),
           scan.rejected(),
           scan.hiding().isPresent(),
-          warnings);
+          warnings,
+          lacks);
     }
   }
 
@@ -238,7 +250,8 @@ public final class Loader {
       return load(
           fingerprint,
           job,
-          new Columns(columns.founding(), columns.required(), columns.required()));
+          new Columns(
+              columns.founding(), columns.inForce(), columns.required(), columns.required()));
     }
   }
 
@@ -292,6 +305,7 @@ public final class Loader {
             ? checkAgain(load.schema(), job, rows)
             : check(load.schema(), columns, job, rows, load::note);
     job.basis().forEach(load::require);
+    load.refuseToStrip(checked.lacks());
     load.describe(
         LoadReceipt.newBuilder()
             .setRejected(checked.rejected())
@@ -387,11 +401,13 @@ public final class Loader {
         warnings.addAll(ownWarnings(scan, schema));
         return new Checked(scan, source, warnings);
       }
+      boolean lacksTimes = false;
       if (options.read().timeColumn() != null) {
         notes.accept(TIMES_NOTE, TIMED);
       } else if (scan.accepted() > 0 && hasTimes(options, notes)) {
+        lacksTimes = true;
         warnings.add(
-            "The bank's records have event times, and this load names no time column. Its rows, also those that replace stored ones, will be in no window and never expire.");
+            "The bank's records have event times, and this load names no time column. Its rows will be in no window and never expire.");
       }
       Profile history = history(schema, columns);
       if (job.rules() == null && !options.accepted().drift()) {
@@ -403,7 +419,23 @@ public final class Loader {
       }
       history.add(scan.profile());
       notes.accept(profileNote(schema, columns), history.toMessage().toByteString());
-      return new Checked(scan, source, warnings);
+      if (options.accepted().stripping() || scan.accepted() == 0) {
+        return new Checked(scan, source, warnings);
+      }
+      requireAllAttributes(schema, columns.inForce());
+      return new Checked(scan, source, warnings, new Lacks(lacksTimes, scan.absentAttributes()));
+    }
+  }
+
+  /** A column is stored as a feature or as an attribute, and an announcement may be withdrawn. */
+  private static void requireAllAttributes(Schema stored, Schema inForce) {
+    List<String> features = Lists.transform(stored.names(), ColumnMap::key);
+    for (String attribute : inForce.attributes()) {
+      if (features.contains(ColumnMap.key(attribute))) {
+        throw new Refusal(
+            "The attribute '%s' is announced as a feature, and would be stored only as that, also if the change is withdrawn. Give --accept-stripping if that is meant."
+                .formatted(attribute));
+      }
     }
   }
 

@@ -126,7 +126,13 @@ final class Scan implements AutoCloseable {
   Scan survey(boolean idsOnly) {
     var load =
         new LoadOptions(
-            options, delete, true, false, null, versioning, new LoadOptions.Accepted(true, true));
+            options,
+            delete,
+            true,
+            false,
+            null,
+            versioning,
+            new LoadOptions.Accepted(true, true, true));
     var survey = new Scan(schema, idsOnly || delete, load, Listener.SILENT);
     survey.lenient = lenient;
     survey.optional = idsOnly ? List.of() : optional;
@@ -346,6 +352,11 @@ final class Scan implements AutoCloseable {
     return rejected;
   }
 
+  /** Those that some table has no column for. */
+  List<String> absentAttributes() {
+    return List.copyOf(absentAttributes);
+  }
+
   Profile profile() {
     return profile;
   }
@@ -357,10 +368,9 @@ final class Scan implements AutoCloseable {
     warnings.addAll(columnWarnings.judgeTimes());
     if (!absentAttributes.isEmpty()) {
       warnings.add(
-          "A source lacks the attribute%s %s. Its rows have none, also those that replace stored ones."
+          "A source lacks the attribute%s %s. Its rows have none."
               .formatted(
-                  absentAttributes.size() > 1 ? "s" : "",
-                  ColumnMap.names(List.copyOf(absentAttributes))));
+                  absentAttributes.size() > 1 ? "s" : "", ColumnMap.names(absentAttributes())));
     }
     return warnings;
   }

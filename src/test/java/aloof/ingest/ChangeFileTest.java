@@ -279,7 +279,7 @@ class ChangeFileTest {
     assertTrue(api.send("POST", "/v1/loads", changes).error(400).contains("opColumn __op"));
     assertEquals(
         List.of(4, 1, 0, 0, 2),
-        counts(api.send("POST", "/v1/loads?opColumn=__op&versionColumn=lsn", changes).ok()));
+        counts(api.change("POST", "/v1/loads?opColumn=__op&versionColumn=lsn", changes).ok()));
     assertEquals(List.of("2.0", "none"), stored(70, 71));
   }
 

@@ -51,6 +51,11 @@ final class IngestCommand extends LoadCommand {
       description = "Load ids that look like card numbers, which other banks may then see.")
   boolean acceptCardIds;
 
+  @Option(
+      names = "--accept-stripping",
+      description = "Let records lose their event times or attributes.")
+  boolean acceptStripping;
+
   @ArgGroup(exclusive = false, heading = "%nSynthetic records, without a file:%n")
   @Nullable Synthetic synthetic;
 
@@ -60,7 +65,8 @@ final class IngestCommand extends LoadCommand {
         new LoadOptions(read.options(contents), false, dryRun, strict, rejects)
             .with(versions.versioning());
     if (synthetic == null) {
-      loadSource(options.with(new LoadOptions.Accepted(acceptDrift, acceptCardIds)));
+      loadSource(
+          options.with(new LoadOptions.Accepted(acceptDrift, acceptCardIds, acceptStripping)));
       return;
     }
     if (files != null || sql != null || key != null || !options.equals(LoadOptions.INGEST)) {

@@ -1,6 +1,5 @@
 package aloof.storage.catalog;
 
-import java.time.Instant;
 import aloof.proto.CatalogCommand;
 import aloof.proto.CatalogHead;
 import aloof.proto.Changes;
@@ -11,6 +10,7 @@ import aloof.proto.RequestArrival;
 import aloof.proto.RowExpiry;
 import aloof.proto.SavedCatalog;
 import aloof.proto.SeenRecords;
+import java.time.Instant;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
@@ -136,7 +136,8 @@ final class LoadBook {
         .filter(
             expiry ->
                 expiry.getPosition() > seen.getPosition()
-                    || (lastRepeat(expiry.getPosition()) > seen.getRevision() && !isUndone(expiry.getPosition())))
+                    || (lastRepeat(expiry.getPosition()) > seen.getRevision()
+                        && !isUndone(expiry.getPosition())))
         .mapToLong(RowExpiry::getBeforeMillis)
         .max()
         .ifPresent(millis -> changes.getRivalsBuilder().setExpiredBeforeMillis(millis));
@@ -155,7 +156,8 @@ final class LoadBook {
         .takeWhile(change -> change.getTimeMillis() > since)
         .anyMatch(
             change ->
-                change.getRows() > (change.getDeletion() ? 0 : change.getAdded() + change.getReplaced()));
+                change.getRows()
+                    > (change.getDeletion() ? 0 : change.getAdded() + change.getReplaced()));
   }
 
   private boolean has(SeenRecords seen) {

@@ -71,7 +71,7 @@ public final class BankClient {
   public record Note(String name, long version, Optional<ByteString> value, boolean forgotten) {}
 
   /** The bank's founding schema, and see {@link BankSchemas}. */
-  public record Columns(Schema founding, Schema required, Schema wanted) {}
+  public record Columns(Schema founding, Schema inForce, Schema required, Schema wanted) {}
 
   private final long bundleUnderBytes;
   private final LoadReceipt label;
@@ -153,7 +153,10 @@ public final class BankClient {
             .awaitCatalog(BankCalls.QUERY, CatalogQuery.newBuilder().setLatest(true).build())
             .getHead();
     return new Columns(
-        Schema.from(head.getSchema()), BankSchemas.required(head), BankSchemas.wanted(head));
+        Schema.from(head.getSchema()),
+        BankSchemas.inForce(head),
+        BankSchemas.required(head),
+        BankSchemas.wanted(head));
   }
 
   /** The features that a load must have. */

@@ -100,6 +100,7 @@ public final class Load implements AutoCloseable {
   private LoadReceipt claim;
   private final List<LoadNote> requiredNotes = new ArrayList<>();
   private final Magnitudes magnitudes;
+  private Lacks lacks = Lacks.NOTHING;
   private long renewedNanos;
   private long revision;
   private boolean ended;
@@ -214,6 +215,11 @@ public final class Load implements AutoCloseable {
     claim = (grounds == null ? changed.clearGrounds() : changed.setGrounds(grounds)).build();
   }
 
+  /** Has the commit refused if it would strip any of this from a stored record. */
+  public void refuseToStrip(Lacks lacking) {
+    lacks = lacking;
+  }
+
   /** Keeps a small value in the catalog, if and when this load commits. */
   public void note(String name, ByteString value) {
     if (name.isEmpty() || name.length() + value.size() > MAX_NOTE_BYTES) {
@@ -259,7 +265,11 @@ public final class Load implements AutoCloseable {
     ended = true;
     try {
       peers.askCatalog(
-          BankCalls.COMMAND, CatalogCommand.newBuilder().setAbortTicket(begun.getTicket()).setUnlessShared(gaveWay).build());
+          BankCalls.COMMAND,
+          CatalogCommand.newBuilder()
+              .setAbortTicket(begun.getTicket())
+              .setUnlessShared(gaveWay)
+              .build());
     } catch (Unavailable e) {
       // It can't commit by itself, and its ticket runs out within a day.
     }
@@ -312,8 +322,8 @@ public final class Load implements AutoCloseable {
             .mapToLong(PieceRef::getRows)
             .sum();
     long epoch = target.get().placement().epoch();
-    LoadCheckReply checked =
-        new LoadReview(written, new Fanout(target, peers, scheduler)).run(true);
+    var review = new LoadReview(written, new Fanout(target, peers, scheduler));
+    LoadCheckReply checked = review.run(true);
     long removed = deletion ? 0 : checked.getRemoved();
     long replaced = checked.getReplaced() - removed;
     long routed = router.takeCount();
@@ -338,7 +348,13 @@ public final class Load implements AutoCloseable {
     if (!deletion) {
       commit.setColumns(schema.toMessage()).putAllLargest(magnitudes.byName());
     }
-    return guard(commit, chosenAt, target) ? submit(commit, chosenAt) : Optional.empty();
+    if (!guard(commit, chosenAt, target)) {
+      return Optional.empty();
+    }
+    if (replaced > 0) {
+      lacks.refuseStripping(review);
+    }
+    return submit(commit, chosenAt);
   }
 
   /** Binds the commit to the state in which its conditions hold. False if it must choose anew. */

@@ -20,7 +20,10 @@ public enum Ruling {
   MISSING,
   /** An earlier release may have taken it, and the bank's record is another. */
   DIFFERENT,
-  /** Its version has fallen if the source of the stored one is this feed under another name, or a log that counts anew. */
+  /**
+   * Its version has fallen if the source of the stored one is this feed under another name, or a
+   * log that counts anew.
+   */
   NEWER,
   /** Its stamp is in a range that the survey skipped, where its id may have another row. */
   SKIPPED,

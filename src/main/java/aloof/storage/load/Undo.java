@@ -1,8 +1,8 @@
 package aloof.storage.load;
 
-import aloof.model.Conflict;
 import static java.util.stream.Collectors.toSet;
 
+import aloof.model.Conflict;
 import aloof.model.Refusal;
 import aloof.model.Unavailable;
 import aloof.proto.CatalogCommand;
@@ -76,7 +76,8 @@ final class Undo {
       return new BankClient.Undone(done.getReceipt(), false, done.getRevision());
     } catch (Refusal e) {
       // The same undo may be under way with a newer etag.
-      var abort = CatalogCommand.newBuilder().setAbortTicket(ticket).setUnlessShared(e instanceof Conflict);
+      var abort =
+          CatalogCommand.newBuilder().setAbortTicket(ticket).setUnlessShared(e instanceof Conflict);
       long revision = command(abort).getResult().getRevision();
       // The load that touched the ids may be this same undo, sent twice.
       return new BankClient.Undone(earlier(receiptOf(key).orElseThrow(() -> e)), true, revision);

@@ -1,11 +1,11 @@
 package aloof.storage.replica;
 
-import java.util.Set;
 import aloof.proto.VersionRules;
 import aloof.proto.VersionRules.Adoption;
 import aloof.storage.load.Ruling;
 import aloof.storage.piece.Stamp;
 import aloof.storage.piece.Version;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * @param superseded whether the id has a bad row that may be newer
  * @param stamp of the last row that was taken for the id
  */
-record Contest(VersionRules rules, Version version, long content, boolean superseded, @Nullable Stamp stamp) {
+record Contest(
+    VersionRules rules, Version version, long content, boolean superseded, @Nullable Stamp stamp) {
   /** Whether the ruling depends on the stored record, which most don't. */
   boolean needsRecord() {
     return byStamp() == null;
@@ -78,7 +79,9 @@ record Contest(VersionRules rules, Version version, long content, boolean supers
     if (rules.getChoice() == Adoption.Choice.TAKE) {
       return Ruling.TAKE;
     }
-    return record.isEmpty() || rules.getChoice() == Adoption.Choice.KEEP ? Ruling.OLDER : Ruling.NEWER;
+    return record.isEmpty() || rules.getChoice() == Adoption.Choice.KEEP
+        ? Ruling.OLDER
+        : Ruling.NEWER;
   }
 
   /**

@@ -57,7 +57,9 @@ final class RecordContents {
     var contents = ImmutableSet.<Long>builder();
     for (Order order : orders) {
       Arrays.setAll(values, feature -> stored[order.from()[feature]]);
-      contents.add(Stamp.content(order.columns(), values, piece.time(row), attributes, piece.attributes(row)));
+      contents.add(
+          Stamp.content(
+              order.columns(), values, piece.time(row), attributes, piece.attributes(row)));
     }
     return contents.build();
   }

@@ -1,13 +1,17 @@
 package aloof.storage.replica;
 
-import java.util.Comparator;
+import aloof.model.Attributes;
+import aloof.model.Rows;
 import aloof.proto.RivalQuery;
 import aloof.proto.RowExpiry;
+import aloof.storage.catalog.BankSchemas;
 import aloof.storage.catalog.CatalogView;
 import aloof.storage.piece.IdJoin;
 import aloof.storage.piece.Piece;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -16,8 +20,8 @@ import java.util.stream.Stream;
 
 /**
  * Tells whether a load that is not committed yet would overrule changes that its sender has not
- * seen. It reads what compaction keeps for their undo: their ids with their positions, and expired
- * rows.
+ * seen, or strip records of what its rows lack. It reads what compaction keeps for their undo:
+ * their ids with their positions, and expired rows.
  */
 record Rivals(CatalogView view, RivalQuery query) {
   /**
@@ -26,11 +30,38 @@ record Rivals(CatalogView view, RivalQuery query) {
   boolean touch(List<Piece> fresh, List<ListedPiece> stored) {
     return (query.hasExpiredBeforeMillis() && fresh.stream().anyMatch(this::hasExpiredRow))
         || (query.hasFromPosition() && changedSince(fresh, stored))
+        || ((query.getWithTime() || query.getWithAttributesCount() > 0) && strips(fresh, stored))
         || (query.getAnyTrace() && !shared(fresh, stored).stream().allMatch(BitSet::isEmpty));
   }
 
   private boolean hasExpiredRow(Piece fresh) {
     return !fresh.tombstones() && !fresh.olderThan(query.getExpiredBeforeMillis()).isEmpty();
+  }
+
+  private boolean strips(List<Piece> fresh, List<ListedPiece> stored) {
+    List<ListedPiece> records = stored.stream().filter(each -> !each.piece().stamps()).toList();
+    List<BitSet> replaced =
+        shared(
+            fresh.stream().filter(each -> !each.tombstones() && !each.stamps()).toList(), records);
+    return IntStream.range(0, records.size())
+        .anyMatch(i -> !replaced.get(i).isEmpty() && hasMore(records.get(i), replaced.get(i)));
+  }
+
+  private boolean hasMore(ListedPiece listed, BitSet rows) {
+    Piece piece = listed.piece();
+    if (piece.tombstones()) {
+      return false;
+    }
+    List<String> names =
+        BankSchemas.stored(view.head(), listed.ref().getColumns()).getAttributesList();
+    rows.andNot(piece.olderThan(expiredBefore(listed, Set.of())));
+    return rows.stream()
+        .anyMatch(
+            row ->
+                (query.getWithTime() && piece.time(row) != Rows.NO_TIME)
+                    || !Collections.disjoint(
+                        Attributes.decode(names, piece.attributes(row)).keySet(),
+                        query.getWithAttributesList()));
   }
 
   /** Also true if the changes' undo has ended, since their traces may be gone. */

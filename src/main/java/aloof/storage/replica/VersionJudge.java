@@ -1,30 +1,28 @@
 package aloof.storage.replica;
 
-import com.google.common.base.Suppliers;
-import java.util.function.Supplier;
-import java.util.Collections;
-import java.util.HashMap;
-import aloof.model.Schema;
 import aloof.proto.JudgeReply;
 import aloof.proto.JudgeRequest;
 import aloof.proto.LoadGrounds;
 import aloof.proto.VersionRules;
 import aloof.rpc.Endpoint;
 import aloof.storage.catalog.BankCalls;
-import aloof.storage.catalog.BankSchemas;
 import aloof.storage.catalog.CatalogView;
 import aloof.storage.load.Ruling;
 import aloof.storage.piece.Piece;
 import aloof.storage.piece.Stamp;
 import aloof.storage.piece.Version;
+import com.google.common.base.Suppliers;
 import com.google.protobuf.ByteString;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -47,7 +45,8 @@ record VersionJudge(CatalogCache follower, PieceFetcher fetcher) {
     findStamps(view, request, hearing);
     int[] undecided = hearing.undecided.keySet().stream().mapToInt(row -> row).toArray();
     Map<Integer, Set<Long>> records = records(view, request, undecided);
-    hearing.undecided.forEach((row, contest) -> hearing.decide(row, contest, records.getOrDefault(row, Set.of())));
+    hearing.undecided.forEach(
+        (row, contest) -> hearing.decide(row, contest, records.getOrDefault(row, Set.of())));
     JudgeReply.Builder reply = hearing.reply();
     if (!hearing.passedOver.isEmpty()) {
       reply.setGrounds(grounds(view, request, hearing));
@@ -83,7 +82,8 @@ record VersionJudge(CatalogCache follower, PieceFetcher fetcher) {
       }
       var version = new Version(request.getVersions(2 * row), request.getVersions(2 * row + 1));
       boolean superseded = Collections.binarySearch(request.getSupersededList(), row) >= 0;
-      var contest = new Contest(request.getRules(), version, request.getContents(row), superseded, stamp);
+      var contest =
+          new Contest(request.getRules(), version, request.getContents(row), superseded, stamp);
       if (contest.needsRecord()) {
         undecided.put(row, contest);
       } else {
@@ -94,7 +94,8 @@ record VersionJudge(CatalogCache follower, PieceFetcher fetcher) {
     void decide(int row, Contest contest, Set<Long> record) {
       Ruling ruling = contest.ruling(record);
       rulings[row] = ruling.code();
-      passedOver.set(row, request.getWantsGrounds() ? ruling != Ruling.TAKE : ruling == Ruling.CAUGHT_UP);
+      passedOver.set(
+          row, request.getWantsGrounds() ? ruling != Ruling.TAKE : ruling == Ruling.CAUGHT_UP);
       Stamp stamp = contest.stamp();
       if (stamp != null && ruling.stamps()) {
         restamped.add(stamp.feed());
@@ -161,7 +162,8 @@ record VersionJudge(CatalogCache follower, PieceFetcher fetcher) {
       Piece piece = listed.piece();
       long expiredBefore = view.expiredBefore(listed.ref(), position);
       Supplier<RecordContents> contents =
-          Suppliers.memoize(() -> new RecordContents(listed, view.head(), request.getFeaturesList()));
+          Suppliers.memoize(
+              () -> new RecordContents(listed, view.head(), request.getFeaturesList()));
       ids.in(
           piece,
           (i, row) -> {

@@ -41,6 +41,9 @@ public record LoadApi(
           "acceptDrift", "boolean", "Load a feature that seems to be in other units.");
   private static final Parameter ACCEPT_CARD_IDS =
       Parameter.optional("acceptCardIds", "boolean", "Load ids that look like card numbers.");
+  private static final Parameter ACCEPT_STRIPPING =
+      Parameter.optional(
+          "acceptStripping", "boolean", "Let records lose their event times or attributes.");
   private static final Parameter ID_COLUMN =
       Parameter.optional("idColumn", "string", "The column of ids, by default id.");
   private static final Parameter TIME_COLUMN =
@@ -103,7 +106,7 @@ public record LoadApi(
         Route.of("POST /v1/loads", "Loads a Parquet or CSV file, all or nothing.", LOADER)
             .query(Route.KEY, NAME, DRY_RUN, STRICT, ID_COLUMN, DECIMAL, ENCODING, VERBATIM_IDS)
             .query(LIST_COLUMN, LIST_ORDER, TIME_COLUMN, TIME_FORMAT, TIME_ZONE, COMPLETES)
-            .query(ACCEPT_DRIFT, ACCEPT_CARD_IDS)
+            .query(ACCEPT_DRIFT, ACCEPT_CARD_IDS, ACCEPT_STRIPPING)
             .query(MULTILINE, QUOTE, SINGLE_HEADER, ID_PATTERN, EXPECT_ROWS)
             .query(VERSION_COLUMN, OP_COLUMN, VERSION_SCOPE)
             .ifMatch(IF_MATCH)
@@ -147,7 +150,8 @@ public record LoadApi(
             delete,
             call.flag(DRY_RUN),
             call.flag(STRICT),
-            new LoadOptions.Accepted(call.flag(ACCEPT_DRIFT), call.flag(ACCEPT_CARD_IDS)),
+            new LoadOptions.Accepted(
+                call.flag(ACCEPT_DRIFT), call.flag(ACCEPT_CARD_IDS), call.flag(ACCEPT_STRIPPING)),
             new ReadOptions.Given(
                 call.text(ID_COLUMN).orElse(null),
                 call.text(LIST_COLUMN).orElse(null),

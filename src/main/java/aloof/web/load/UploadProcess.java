@@ -50,7 +50,7 @@ final class UploadProcess {
   private static final Pattern OPTION =
       Pattern.compile(
           "--((id|list|time|op|version)-column|version-scope|time-(format|zone)|decimal|encoding|verbatim-ids|strict"
-              + "|multiline|quote|single-header|id-pattern|expect-rows|accept-(drift|card-ids))");
+              + "|multiline|quote|single-header|id-pattern|expect-rows|accept-(drift|card-ids|stripping))");
 
   record Options(
       String key,

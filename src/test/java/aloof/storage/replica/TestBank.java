@@ -52,6 +52,16 @@ public final class TestBank {
     bank.bank().change(SchemaChange.newBuilder().setFollow(follow));
   }
 
+  /** Has the bank agree to this as the schema's second version. */
+  public void announce(Schema next) {
+    var first = SchemaVersion.newBuilder().setVersion(1).setSchema(bank.schema.toMessage());
+    var follow = SchemaChange.Follow.newBuilder().setInForce(first).setSettled(1);
+    bank.bank().change(SchemaChange.newBuilder().setFollow(follow));
+    var second = SchemaVersion.newBuilder().setVersion(2).setSchema(next.toMessage());
+    var agree = SchemaChange.Agree.newBuilder().setVersion(second);
+    bank.bank().change(SchemaChange.newBuilder().setAgree(agree));
+  }
+
   public void endUndoAndCompact() {
     bank.endUndoAndCompact();
   }

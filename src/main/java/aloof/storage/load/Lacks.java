@@ -1,0 +1,24 @@
+package aloof.storage.load;
+
+import aloof.model.Refusal;
+import aloof.proto.RivalQuery;
+import java.util.List;
+
+/** What a load's source has no column for, and so would strip from the records that it replaces. */
+public record Lacks(boolean time, List<String> attributes) {
+  public static final Lacks NOTHING = new Lacks(false, List.of());
+
+  /** Refuses the load if one of those records has any of it. */
+  void refuseStripping(LoadReview review) {
+    if (time && review.isContested(RivalQuery.newBuilder().setWithTime(true).build(), 0)) {
+      throw new Refusal(
+          "The load names no time column, and would replace records that have event times. Give --time-column, or --accept-stripping if they are to lose them.");
+    }
+    var withAny = RivalQuery.newBuilder().addAllWithAttributes(attributes).build();
+    if (!attributes.isEmpty() && review.isContested(withAny, 0)) {
+      throw new Refusal(
+          "The load has no column '%s', and would replace records that have such an attribute. Add it, or give --accept-stripping if they are to lose it."
+              .formatted(String.join("' or '", attributes)));
+    }
+  }
+}

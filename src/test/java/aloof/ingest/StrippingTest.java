@@ -1,0 +1,70 @@
+package aloof.ingest;
+
+import static aloof.ingest.Scanned.assertRefused;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import aloof.ingest.table.Listener;
+import aloof.model.Schema;
+import aloof.proto.LoadReceipt;
+import aloof.storage.replica.TestBank;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Loads that would leave records without their event times or attributes. */
+class StrippingTest {
+  private static final LoadOptions UNTIMED = LoadOptions.INGEST;
+  private static final LoadOptions TIMED =
+      new LoadOptions(Scanned.options("timeColumn", "at"), false, false, false, null);
+  private static final LoadOptions.Accepted MEANT = new LoadOptions.Accepted(false, false, true);
+
+  @TempDir Path dir;
+  private final TestBank bank =
+      new TestBank(new Schema(Scanned.AB.features(), false, List.of("card")));
+
+  private LoadReceipt load(String csv, LoadOptions options) throws IOException {
+    var file = new InputFiles(List.of(Files.writeString(dir.resolve("a.csv"), csv)));
+    return new Loader(bank.client(), LoadKeys.random(), Listener.SILENT)
+        .files(file, dir, options)
+        .stored();
+  }
+
+  @BeforeEach
+  void loadOneWithBothAndOneWithNeither() throws IOException {
+    load("id,a,b,card,at\n1,1,1,5,2024-01-01\n2,1,1,,\n", TIMED);
+  }
+
+  @Test
+  void aTimeIsStrippedOnlyIfThatIsMeant() throws IOException {
+    String rows = "id,a,b,card,v\n1,2,2,5,1\n";
+    assertRefused("--time-column", () -> load(rows, UNTIMED));
+    assertRefused("--time-column", () -> load(rows, UNTIMED.with(new Versioning("v", null, null))));
+    assertEquals(List.of(1.0, 1.0), bank.records().get(1));
+    assertEquals(1, load(rows, UNTIMED.with(MEANT)).getReplaced());
+  }
+
+  @Test
+  void soIsAnAttribute() throws IOException {
+    String rows = "id,a,b,at\n1,2,2,2024-01-01\n";
+    assertRefused("no column 'card'", () -> load(rows, TIMED));
+    assertEquals(1, load(rows, TIMED.with(MEANT)).getReplaced());
+  }
+
+  @Test
+  void rowsThatStripNothingLoad() throws IOException {
+    String rows = "id,a,b,v,op\n1,,,1,d\n2,2,2,1,u\n3,2,2,1,c\n";
+    assertEquals(3, load(rows, UNTIMED.with(new Versioning("v", "op", null))).getRows());
+  }
+
+  @Test
+  void anAttributeGivesWayToAnAnnouncedFeatureOnlyIfThatIsMeant() throws IOException {
+    bank.announce(Scanned.schema(false, "a", "b", "card"));
+    String rows = "id,a,b,card,at\n3,2,2,5,2024-01-01\n";
+    assertRefused("'card' is announced as a feature", () -> load(rows, TIMED));
+    assertEquals(1, load(rows, TIMED.with(MEANT)).getAdded());
+  }
+}
